@@ -1,0 +1,9 @@
+/** Runs google-java-format with the given options on every main and test source file. */
+void main(String[] options) throws Exception {
+  try (var paths = Files.walk(Path.of("."))) {
+    var sources =
+        paths.map(Path::toString).filter(path -> path.matches(".*/src/(main|test)/java/.*\\.java"));
+    com.google.googlejavaformat.java.Main.main(
+        Stream.concat(Stream.of(options), sources).toArray(String[]::new));
+  }
+}

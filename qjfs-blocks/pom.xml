@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.qjfs</groupId>
+    <artifactId>qjfs-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>qjfs-blocks</artifactId>
+  <description>Block index, replica locations and storage node management.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.qjfs</groupId>
+      <artifactId>qjfs-store</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.qjfs</groupId>
+      <artifactId>qjfs-hdfs-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,5 @@
+/** Fault injection, history recording and linearizability checking. */
+@NullMarked
+package io.qjfs.faulttests;
+
+import org.jspecify.annotations.NullMarked;

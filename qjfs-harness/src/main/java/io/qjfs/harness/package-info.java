@@ -1,0 +1,5 @@
+/** Control of a local cluster through its launcher, for tools and tests. */
+@NullMarked
+package io.qjfs.harness;
+
+import org.jspecify.annotations.NullMarked;

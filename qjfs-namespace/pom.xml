@@ -1,0 +1,29 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.qjfs</groupId>
+    <artifactId>qjfs-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>qjfs-namespace</artifactId>
+  <description>HDFS client methods as functions from a namespace view to a reply or an edit.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.qjfs</groupId>
+      <artifactId>qjfs-store</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.qjfs</groupId>
+      <artifactId>qjfs-blocks</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.qjfs</groupId>
+      <artifactId>qjfs-hdfs-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>
