@@ -1,0 +1,65 @@
+package io.qjfs.protocol;
+
+import io.netty.buffer.ByteBuf;
+import org.apache.hadoop.thirdparty.protobuf.MessageLite;
+
+/**
+ * One received call. It holds no pooled memory, so it needs no release.
+ *
+ * <p>The getters and {@link #isConnectionOpen} are callable from any thread; all other methods only
+ * on the event loop that delivered the call. While its connection is open, a call must be completed
+ * exactly once, by {@link #sendReply()} or {@link #sendError}, because it counts toward the limits
+ * on outstanding calls. After the connection has closed, completion is optional and sends nothing.
+ */
+public interface RpcCall {
+  /** Returns the interned protocol name; see {@link Protocols}. */
+  String getProtocol();
+
+  /** Returns the interned method name. */
+  String getMethod();
+
+  int getCallId();
+
+  /** Returns bytes 0 to 7 of the client ID, big-endian. */
+  long getClientIdHigh();
+
+  /** Returns bytes 8 to 15 of the client ID, big-endian. */
+  long getClientIdLow();
+
+  /** Returns the number of earlier attempts, or -1 if the client does not count them. */
+  int getRetryCount();
+
+  Caller getCaller();
+
+  /** Returns exactly the encoded request message. The array is never reused or modified. */
+  byte[] getRequest();
+
+  RpcConnection getConnection();
+
+  /**
+   * Returns an empty heap buffer for the encoded response message, without a length prefix. The
+   * buffer is shared by the event loop and valid until its next {@code beginReply}. A partly
+   * written reply may be abandoned: call {@link #sendError}, or {@code beginReply} again later.
+   */
+  ByteBuf beginReply();
+
+  /** Completes the call with the bytes written since {@link #beginReply}. Flushing is automatic. */
+  void sendReply();
+
+  /** Completes the call with a generated protobuf message. */
+  default void sendReply(MessageLite response) {
+    ProtoMessages.writeMessage(beginReply(), response);
+    sendReply();
+  }
+
+  /** Completes the call with an exception. The connection stays open. */
+  void sendError(RemoteError error);
+
+  default void closeConnection() {
+    getConnection().close();
+  }
+
+  default boolean isConnectionOpen() {
+    return getConnection().isOpen();
+  }
+}
