@@ -1,0 +1,107 @@
+package io.qjfs.server.retry;
+
+import io.qjfs.common.ChunkSink;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Committed state of the retry table, written as the chunks that {@link RetryTableLoader} reads.
+ */
+public final class RetrySnapshot implements AutoCloseable {
+  /** One per checkpoint: firstOrdinal, serviceMillis. */
+  static final int COUNTERS_CHUNK = 100;
+
+  /** Repeated: clientIndex, key, outcomeCount, highestSequence, evictedSequence, eviction time. */
+  static final int CLIENTS_CHUNK = 101;
+
+  /** The first entry's ordinal, then repeated: clientIndex, sequence, length, outcome. */
+  static final int OUTCOMES_CHUNK = 102;
+
+  private static final int CLIENT_BYTES = ClientKey.SIZE_BYTES + 2 * Integer.BYTES + 3 * Long.BYTES;
+  private static final int MAX_CHUNK_BYTES = 4 << 20;
+
+  private final RetryTable.Counters counters;
+  private final List<@Nullable ClientRecord> clients;
+  private final OutcomeLog log;
+  private final Runnable releaseAction;
+
+  RetrySnapshot(
+      RetryTable.Counters counters,
+      List<@Nullable ClientRecord> clients,
+      OutcomeLog log,
+      Runnable releaseAction) {
+    this.counters = counters;
+    this.clients = clients;
+    this.log = log;
+    this.releaseAction = releaseAction;
+  }
+
+  /** Writes every chunk and returns the digest, recomputed from the records written. */
+  public long writeChunks(ChunkSink sink) throws IOException {
+    long totalBytes =
+        (clients.size() + 1L) * CLIENT_BYTES + counters.endPosition() - counters.startPosition();
+    ByteBuffer chunk = ByteBuffer.allocate((int) Math.min(totalBytes, MAX_CHUNK_BYTES));
+    chunk.putLong(counters.firstOrdinal()).putLong(counters.serviceMillis());
+    flushChunk(sink, COUNTERS_CHUNK, chunk);
+    long digestSum = writeClients(sink, chunk) + writeOutcomes(sink, chunk);
+    return RetryTable.combineDigests(digestSum, counters.nextOrdinal(), counters.serviceMillis());
+  }
+
+  private long writeClients(ChunkSink sink, ByteBuffer chunk) throws IOException {
+    long digestSum = 0;
+    for (int index = 0; index < clients.size(); index++) {
+      ClientRecord client = clients.get(index);
+      if (client == null) {
+        continue;
+      }
+      if (chunk.remaining() < CLIENT_BYTES) {
+        flushChunk(sink, CLIENTS_CHUNK, chunk);
+      }
+      client.key().writeTo(chunk.putInt(index));
+      chunk.putInt(client.outcomeCount()).putLong(client.highestSequence());
+      chunk.putLong(client.evictedSequence()).putLong(client.evictionServiceMillis());
+      digestSum += client.computeDigest();
+    }
+    flushChunk(sink, CLIENTS_CHUNK, chunk);
+    return digestSum;
+  }
+
+  private long writeOutcomes(ChunkSink sink, ByteBuffer chunk) throws IOException {
+    long digestSum = 0;
+    long position = counters.startPosition();
+    for (long ordinal = counters.firstOrdinal(); ordinal < counters.nextOrdinal(); ordinal++) {
+      position = log.skipPadding(position);
+      int length = log.getOutcomeLength(position);
+      if (chunk.remaining() < OutcomeLog.HEADER_BYTES + length) {
+        flushChunk(sink, OUTCOMES_CHUNK, chunk);
+      }
+      if (chunk.position() == 0) {
+        chunk.putLong(ordinal);
+      }
+      int clientIndex = log.getClientIndex(position);
+      chunk.putInt(clientIndex).putLong(log.getSequence(position)).putChar((char) length);
+      log.copyOutcome(position, chunk);
+      ClientRecord client = Objects.requireNonNull(clients.get(clientIndex));
+      digestSum += RetryTable.computeEntryDigest(log, position, client, ordinal);
+      position = log.getEntryEnd(position);
+    }
+    flushChunk(sink, OUTCOMES_CHUNK, chunk);
+    return digestSum;
+  }
+
+  private static void flushChunk(ChunkSink sink, int chunkType, ByteBuffer chunk)
+      throws IOException {
+    if (chunk.position() > 0) {
+      sink.acceptChunk(chunkType, chunk.flip());
+      chunk.clear();
+    }
+  }
+
+  @Override
+  public void close() {
+    releaseAction.run();
+  }
+}

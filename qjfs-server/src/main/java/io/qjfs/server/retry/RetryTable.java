@@ -1,0 +1,273 @@
+package io.qjfs.server.retry;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Outcomes of recent changes by client and call ID, in txid order. Only the sequencer calls it.
+ *
+ * <p>The active records outcomes before they commit, after a {@link #createSavepoint savepoint} per
+ * batch. A standby applies committed edits only and needs no savepoints.
+ */
+public final class RetryTable {
+  public static final int MAX_OUTCOME_BYTES = 32 * 1024;
+
+  /** 32 consecutive call IDs share a bucket, so most insertions touch a cached one. */
+  private static final int BUCKET_SEQUENCE_SHIFT = 5;
+
+  private record ClientUndo(int clientIndex, @Nullable ClientRecord previous) {}
+
+  private record Savepoint(Counters counters, List<ClientUndo> clientUndos) {}
+
+  /** The table's scalar state. An ordinal counts the outcomes recorded since format. */
+  record Counters(
+      long startPosition,
+      long endPosition,
+      long firstOrdinal,
+      long nextOrdinal,
+      long outcomeDigest,
+      long serviceMillis) {}
+
+  private final RetryLimits limits;
+  private final ClientTable clients;
+  private final OutcomeLog log;
+
+  /** Position of each bucket's newest entry. A chain ends at the first evicted position. */
+  private final long[] buckets;
+
+  private final ArrayDeque<Savepoint> savepoints = new ArrayDeque<>();
+  private final AtomicInteger openSnapshotCount = new AtomicInteger();
+  private long startPosition;
+  private long firstOrdinal;
+  private long nextOrdinal;
+  private long outcomeDigest;
+  private long serviceMillis;
+
+  public RetryTable(RetryLimits limits) {
+    this(limits, new ClientTable(), new OutcomeLog(), 0, 0);
+  }
+
+  /** Indexes the loaded log and recomputes its digest. */
+  RetryTable(
+      RetryLimits limits,
+      ClientTable clients,
+      OutcomeLog log,
+      long firstOrdinal,
+      long serviceMillis) {
+    this.limits = limits;
+    this.clients = clients;
+    this.log = log;
+    this.firstOrdinal = firstOrdinal;
+    this.nextOrdinal = firstOrdinal;
+    this.serviceMillis = serviceMillis;
+    buckets = new long[Integer.highestOneBit(Math.max(limits.maxOutcomeCount() / 8, 1))];
+    Arrays.fill(buckets, -1);
+    for (long position = 0; position < log.getEndPosition(); position = log.getEntryEnd(position)) {
+      position = log.skipPadding(position);
+      indexEntry(
+          position, clients.getRecord(log.getClientIndex(position)), log.getSequence(position));
+    }
+  }
+
+  public RetryLookup findCall(ClientKey key, int callId) {
+    int clientIndex = clients.findIndex(key);
+    if (clientIndex < 0) {
+      return clients.getClientCount() < limits.maxClientCount()
+          ? RetryLookup.Absent.NEW_CALL
+          : RetryLookup.Absent.CLIENT_LIMIT_REACHED;
+    }
+    ClientRecord client = clients.getRecord(clientIndex);
+    long sequence = client.toSequence(callId);
+    if (sequence > client.highestSequence()) {
+      return RetryLookup.Absent.NEW_CALL;
+    }
+    for (long position = buckets[getBucketIndex(clientIndex, sequence)];
+        position >= startPosition;
+        position = log.getPreviousPosition(position)) {
+      if (log.getSequence(position) == sequence && log.getClientIndex(position) == clientIndex) {
+        byte[] outcome = new byte[log.getOutcomeLength(position)];
+        log.copyOutcome(position, ByteBuffer.wrap(outcome));
+        return new RetryLookup.Recorded(outcome);
+      }
+    }
+    return sequence <= client.evictedSequence()
+        ? RetryLookup.Absent.POSSIBLY_EVICTED
+        : RetryLookup.Absent.NEW_CALL;
+  }
+
+  /** Records the outcome that occupies length bytes of source at offset. */
+  public void recordOutcome(ClientKey key, int callId, ByteBuffer source, int offset, int length) {
+    int clientIndex = clients.findIndex(key);
+    ClientRecord client;
+    if (clientIndex < 0) {
+      clientIndex = clients.findFreeIndex();
+      client = ClientRecord.create(key, callId);
+    } else {
+      client = clients.getRecord(clientIndex);
+    }
+    long sequence = client.toSequence(callId);
+    setClient(clientIndex, client.addOutcome(sequence));
+    indexEntry(log.append(clientIndex, sequence, source, offset, length), client, sequence);
+  }
+
+  /** Sets the time for which the cluster has had an active. Outages do not count. */
+  public void setServiceMillis(long serviceMillis) {
+    this.serviceMillis = serviceMillis;
+  }
+
+  public long getServiceMillis() {
+    return serviceMillis;
+  }
+
+  public RetryLimits getLimits() {
+    return limits;
+  }
+
+  public boolean exceedsLimits() {
+    return getOutcomeCount() > limits.maxOutcomeCount()
+        || log.getEndPosition() - startPosition > limits.getMaxOutcomeBytes()
+        || clients.getClientsWithOutcomes() > limits.maxClientCount() / 2;
+  }
+
+  public void evictOldestOutcome() {
+    if (firstOrdinal == nextOrdinal) {
+      throw new IllegalStateException("Eviction from an empty retry table: ordinal=" + nextOrdinal);
+    }
+    long position = log.skipPadding(startPosition);
+    int clientIndex = log.getClientIndex(position);
+    ClientRecord client = clients.getRecord(clientIndex);
+    outcomeDigest -= computeEntryDigest(log, position, client, firstOrdinal++);
+    setClient(clientIndex, client.evictOutcome(log.getSequence(position), serviceMillis));
+    startPosition = log.getEntryEnd(position);
+  }
+
+  /** Removes evicted call IDs from before cutoffServiceMillis, and clients with no other state. */
+  public void expireClients(long cutoffServiceMillis) {
+    for (int index = clients.findUsedIndex(0);
+        index >= 0;
+        index = clients.findUsedIndex(index + 1)) {
+      ClientRecord client = clients.getRecord(index);
+      if (client.evictedSequence() != ClientRecord.NO_SEQUENCE
+          && client.evictionServiceMillis() < cutoffServiceMillis) {
+        setClient(index, client.outcomeCount() == 0 ? null : client.clearEvictedSequence());
+      }
+    }
+  }
+
+  /** Starts a group of uncommitted changes. */
+  public void createSavepoint() {
+    savepoints.add(new Savepoint(getCounters(), new ArrayList<>()));
+  }
+
+  /** Commits the oldest group of changes. */
+  public void releaseSavepoint() {
+    savepoints.remove();
+  }
+
+  /** Reverts every uncommitted change. */
+  public void rollback() {
+    Counters committed = getCommittedCounters();
+    for (long position = committed.endPosition();
+        position < log.getEndPosition();
+        position = log.getEntryEnd(position)) {
+      position = log.skipPadding(position);
+      long previousPosition = log.getPreviousPosition(position);
+      if (previousPosition < committed.endPosition()) {
+        buckets[getBucketIndex(log.getClientIndex(position), log.getSequence(position))] =
+            previousPosition;
+      }
+    }
+    getClientUndos().forEach(undo -> clients.setRecord(undo.clientIndex(), undo.previous()));
+    savepoints.clear();
+    log.truncate(committed.endPosition());
+    startPosition = committed.startPosition();
+    firstOrdinal = committed.firstOrdinal();
+    nextOrdinal = committed.nextOrdinal();
+    outcomeDigest = committed.outcomeDigest();
+    serviceMillis = committed.serviceMillis();
+  }
+
+  /** Captures the committed state for a checkpoint, which another thread then writes. */
+  public RetrySnapshot pinSnapshot() {
+    List<@Nullable ClientRecord> records = clients.copyRecords();
+    getClientUndos().forEach(undo -> records.set(undo.clientIndex(), undo.previous()));
+    openSnapshotCount.incrementAndGet();
+    return new RetrySnapshot(
+        getCommittedCounters(), records, log.createReadView(), openSnapshotCount::decrementAndGet);
+  }
+
+  public long getOutcomeCount() {
+    return nextOrdinal - firstOrdinal;
+  }
+
+  public int getClientCount() {
+    return clients.getClientCount();
+  }
+
+  /** Returns the digest of the latest state, uncommitted changes included. */
+  public long getDigest() {
+    return combineDigests(outcomeDigest + clients.getDigest(), nextOrdinal, serviceMillis);
+  }
+
+  static long combineDigests(long recordDigestSum, long nextOrdinal, long serviceMillis) {
+    return Hashes.combine(Hashes.combine(recordDigestSum, nextOrdinal), serviceMillis);
+  }
+
+  static long computeEntryDigest(OutcomeLog log, long position, ClientRecord client, long ordinal) {
+    long hash =
+        Hashes.combine(Hashes.combine(client.keyDigest(), ordinal), log.getSequence(position));
+    return log.hashOutcome(hash, position);
+  }
+
+  private void indexEntry(long position, ClientRecord client, long sequence) {
+    long committedStartPosition =
+        savepoints.isEmpty() ? startPosition : savepoints.element().counters().startPosition();
+    int bucketIndex = getBucketIndex(log.getClientIndex(position), sequence);
+    log.setPreviousPosition(
+        position, buckets[bucketIndex] >= committedStartPosition ? buckets[bucketIndex] : -1);
+    buckets[bucketIndex] = position;
+    outcomeDigest += computeEntryDigest(log, position, client, nextOrdinal++);
+    if (openSnapshotCount.get() == 0) {
+      log.releaseBefore(committedStartPosition);
+    }
+  }
+
+  private int getBucketIndex(int clientIndex, long sequence) {
+    long hash = Hashes.combine(Hashes.combine(0, clientIndex), sequence >> BUCKET_SEQUENCE_SHIFT);
+    return (int) hash & (buckets.length - 1);
+  }
+
+  private void setClient(int clientIndex, @Nullable ClientRecord record) {
+    ClientRecord previous = clients.setRecord(clientIndex, record);
+    if (!savepoints.isEmpty()) {
+      savepoints.getLast().clientUndos().add(new ClientUndo(clientIndex, previous));
+    }
+  }
+
+  /** Returns the undo records of every uncommitted change, newest first. */
+  private List<ClientUndo> getClientUndos() {
+    return savepoints.stream()
+        .flatMap(savepoint -> savepoint.clientUndos().stream())
+        .toList()
+        .reversed();
+  }
+
+  private Counters getCounters() {
+    return new Counters(
+        startPosition,
+        log.getEndPosition(),
+        firstOrdinal,
+        nextOrdinal,
+        outcomeDigest,
+        serviceMillis);
+  }
+
+  private Counters getCommittedCounters() {
+    return savepoints.isEmpty() ? getCounters() : savepoints.element().counters();
+  }
+}

@@ -1,0 +1,192 @@
+package io.qjfs.server.retry;
+
+import static io.qjfs.server.retry.RetryLookup.Absent.CLIENT_LIMIT_REACHED;
+import static io.qjfs.server.retry.RetryLookup.Absent.NEW_CALL;
+import static io.qjfs.server.retry.RetryLookup.Absent.POSSIBLY_EVICTED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class RetryTableTest {
+  private static final ClientKey ALICE = ClientKey.of(1, 2, "alice");
+  private static final byte[] OUTCOME = {1, 2, 3};
+
+  private record Call(ClientKey key, int callId, byte[] outcome) {}
+
+  private record Chunk(int type, byte[] bytes) {}
+
+  @Test
+  void anotherUserWithTheSameIdsGetsNoOutcome() {
+    RetryTable table = new RetryTable(new RetryLimits(8, 8, 100));
+    recordCall(table, new Call(ALICE, 7, OUTCOME));
+    assertRecorded(table, new Call(ALICE, 7, OUTCOME));
+    assertThat(table.findCall(ClientKey.of(1, 2, "bob"), 7)).isEqualTo(NEW_CALL);
+  }
+
+  @Test
+  void callAtOrBelowAnEvictedCallIdIsUnknownUntilTheClientExpires() {
+    RetryTable table = new RetryTable(new RetryLimits(1, 8, 100));
+    table.setServiceMillis(50);
+    recordCall(table, new Call(ALICE, Integer.MAX_VALUE, OUTCOME));
+    recordCall(table, new Call(ClientKey.of(3, 4, "bob"), 1, OUTCOME));
+    assertThat(table.findCall(ALICE, Integer.MAX_VALUE - 5)).isEqualTo(POSSIBLY_EVICTED);
+    assertThat(table.findCall(ALICE, 0)).isEqualTo(NEW_CALL);
+    table.expireClients(50);
+    assertThat(table.findCall(ALICE, Integer.MAX_VALUE)).isEqualTo(POSSIBLY_EVICTED);
+    table.expireClients(51);
+    assertThat(table.findCall(ALICE, Integer.MAX_VALUE)).isEqualTo(NEW_CALL);
+    assertThat(table.getClientCount()).isEqualTo(1);
+  }
+
+  @Test
+  void outcomeFromBeforeTheCallIdsWrappedDoesNotMatch() {
+    RetryTable table = new RetryTable(new RetryLimits(100, 8, 100));
+    for (int callId : new int[] {5, 700_000_000, 1_400_000_000, 2_100_000_000, 6}) {
+      recordCall(table, new Call(ALICE, callId, OUTCOME));
+    }
+    assertThat(table.findCall(ALICE, 5)).isEqualTo(NEW_CALL);
+    assertRecorded(table, new Call(ALICE, 2_100_000_000, OUTCOME));
+  }
+
+  @Test
+  void clientCountAndOutcomeBytesAreBounded() {
+    RetryTable table = new RetryTable(new RetryLimits(1000, 4, 100));
+    for (int callId = 0; callId < 400; callId++) {
+      recordCall(table, new Call(ClientKey.of(callId / 100, 0, "u"), callId, new byte[20_000]));
+    }
+    assertThat(table.getOutcomeCount()).isBetween(40L, 53L);
+    assertThat(table.findCall(ALICE, 0)).isEqualTo(CLIENT_LIMIT_REACHED);
+  }
+
+  @Test
+  void rollbackAndCheckpointMatchAReplicaThatAppliesCommittedCallsOnly() throws IOException {
+    for (int seed = 0; seed < 20; seed++) {
+      Random random = new Random(seed);
+      RetryLimits limits = new RetryLimits(1 + random.nextInt(300), 1000, 100);
+      RetryTable active = new RetryTable(limits);
+      RetryTable replica = new RetryTable(limits);
+      List<Call> committed = new ArrayList<>();
+      List<List<Call>> uncommitted = new ArrayList<>();
+      for (int step = 0; step < 500; step++) {
+        int action = random.nextInt(20);
+        if (action < 10) {
+          active.createSavepoint();
+          uncommitted.add(recordRandomCalls(active, random, step));
+        } else if (action < 18 && !uncommitted.isEmpty()) {
+          active.releaseSavepoint();
+          uncommitted.getFirst().forEach(call -> recordCall(replica, call));
+          committed.addAll(uncommitted.removeFirst());
+        } else {
+          if (action == 19) {
+            active = loadTable(writeChunks(active, replica.getDigest()), limits);
+          } else {
+            active.rollback();
+          }
+          uncommitted.clear();
+          assertThat(active.getDigest()).as("seed=%d", seed).isEqualTo(replica.getDigest());
+          int evictedCount = Math.max(0, committed.size() - limits.maxOutcomeCount());
+          for (Call call : committed.subList(0, evictedCount)) {
+            assertThat(active.findCall(call.key(), call.callId())).isEqualTo(POSSIBLY_EVICTED);
+          }
+          for (Call call : committed.subList(evictedCount, committed.size())) {
+            assertRecorded(active, call);
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void snapshotIsUnaffectedByLaterEvictions() throws IOException {
+    RetryTable table = new RetryTable(new RetryLimits(100, 1000, 100));
+    Random random = new Random(1);
+    recordRandomCalls(table, random, 0);
+    long expectedDigest = table.getDigest();
+    try (RetrySnapshot snapshot = table.pinSnapshot()) {
+      for (int step = 1; step < 500; step++) {
+        recordRandomCalls(table, random, step);
+      }
+      assertThat(snapshot.writeChunks((_, _) -> {})).isEqualTo(expectedDigest);
+    }
+  }
+
+  @Test
+  void corruptChunkIsRejectedOrChangesTheDigest() throws IOException {
+    RetryLimits limits = new RetryLimits(100, 1000, 100);
+    RetryTable table = new RetryTable(limits);
+    recordCall(table, new Call(ALICE, 1, OUTCOME));
+    Random random = new Random(2);
+    for (int attempt = 0; attempt < 200; attempt++) {
+      List<Chunk> chunks = writeChunks(table, table.getDigest());
+      Chunk chunk = chunks.get(random.nextInt(chunks.size()));
+      // The leading ordinal of an outcomes chunk only orders the chunks.
+      int firstIndex = chunk.type() == RetrySnapshot.OUTCOMES_CHUNK ? Long.BYTES : 0;
+      chunk.bytes()[random.nextInt(firstIndex, chunk.bytes().length)] ^=
+          (byte) (1 << random.nextInt(8));
+      try {
+        assertThat(loadTable(chunks, limits).getDigest()).isNotEqualTo(table.getDigest());
+      } catch (IOException e) {
+        assertThat(e).hasMessageContaining("retry table");
+      }
+    }
+  }
+
+  private static List<Call> recordRandomCalls(RetryTable table, Random random, int step) {
+    List<Call> calls = new ArrayList<>();
+    for (int index = random.nextInt(12); index >= 0; index--) {
+      byte[] outcome = new byte[random.nextInt(900)];
+      random.nextBytes(outcome);
+      Call call =
+          new Call(ClientKey.of(random.nextInt(6), 0, "u"), step * 4 + random.nextInt(60), outcome);
+      if (table.findCall(call.key(), call.callId()) == NEW_CALL) {
+        recordCall(table, call);
+        calls.add(call);
+      }
+    }
+    return calls;
+  }
+
+  private static void recordCall(RetryTable table, Call call) {
+    table.recordOutcome(
+        call.key(), call.callId(), ByteBuffer.wrap(call.outcome()), 0, call.outcome().length);
+    while (table.exceedsLimits()) {
+      table.evictOldestOutcome();
+    }
+  }
+
+  private static List<Chunk> writeChunks(RetryTable table, long expectedDigest) throws IOException {
+    List<Chunk> chunks = new ArrayList<>();
+    try (RetrySnapshot snapshot = table.pinSnapshot()) {
+      long digest =
+          snapshot.writeChunks(
+              (type, chunk) -> {
+                chunks.add(new Chunk(type, new byte[chunk.remaining()]));
+                chunk.get(chunks.getLast().bytes());
+              });
+      assertThat(digest).isEqualTo(expectedDigest);
+    }
+    Collections.reverse(chunks);
+    return chunks;
+  }
+
+  private static RetryTable loadTable(List<Chunk> chunks, RetryLimits limits) throws IOException {
+    RetryTableLoader loader = new RetryTableLoader();
+    for (Chunk chunk : chunks) {
+      loader.acceptChunk(chunk.type(), ByteBuffer.wrap(chunk.bytes()));
+    }
+    return loader.buildTable(limits);
+  }
+
+  private static void assertRecorded(RetryTable table, Call call) {
+    assertThat(table.findCall(call.key(), call.callId()))
+        .isInstanceOfSatisfying(
+            RetryLookup.Recorded.class,
+            recorded -> assertThat(recorded.outcome()).isEqualTo(call.outcome()));
+  }
+}
