@@ -70,6 +70,11 @@ public final class ProtoReader {
     return position;
   }
 
+  /** Returns the position at which the current message ends. */
+  public int getLimit() {
+    return limit;
+  }
+
   /** Returns whether the current message has another field. */
   public boolean hasRemaining() {
     return position < limit;

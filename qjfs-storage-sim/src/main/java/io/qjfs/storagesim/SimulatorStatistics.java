@@ -1,0 +1,50 @@
+package io.qjfs.storagesim;
+
+/**
+ * Gauges and counters of one or more simulator processes. A session is one running node's
+ * relationship with one namespace server.
+ *
+ * @param runningNodeCount nodes that are not stopped
+ * @param sessionCount running nodes times namespace servers
+ * @param unreportedSessionCount sessions that are not registered, whose last heartbeat failed, or
+ *     whose server has not acknowledged a full report since the last registration
+ * @param pendingIncrementalCount replica changes that a server has not acknowledged
+ * @param replicaCount replicas on all nodes, running or not
+ * @param fullReportCount acknowledged full reports
+ * @param reportedReplicaCount replicas in acknowledged full reports
+ * @param incrementalReportCount acknowledged incremental report calls
+ * @param deletedReplicaCount replicas deleted on command
+ * @param transferredReplicaCount replicas copied on command
+ * @param recoveredBlockCount block recoveries that the active accepted
+ * @param ignoredCommandCount commands from a server that the node did not regard as active
+ */
+public record SimulatorStatistics(
+    long runningNodeCount,
+    long sessionCount,
+    long unreportedSessionCount,
+    long pendingIncrementalCount,
+    long replicaCount,
+    long fullReportCount,
+    long reportedReplicaCount,
+    long incrementalReportCount,
+    long deletedReplicaCount,
+    long transferredReplicaCount,
+    long recoveredBlockCount,
+    long ignoredCommandCount) {
+
+  SimulatorStatistics addStatistics(SimulatorStatistics other) {
+    return new SimulatorStatistics(
+        runningNodeCount + other.runningNodeCount,
+        sessionCount + other.sessionCount,
+        unreportedSessionCount + other.unreportedSessionCount,
+        pendingIncrementalCount + other.pendingIncrementalCount,
+        replicaCount + other.replicaCount,
+        fullReportCount + other.fullReportCount,
+        reportedReplicaCount + other.reportedReplicaCount,
+        incrementalReportCount + other.incrementalReportCount,
+        deletedReplicaCount + other.deletedReplicaCount,
+        transferredReplicaCount + other.transferredReplicaCount,
+        recoveredBlockCount + other.recoveredBlockCount,
+        ignoredCommandCount + other.ignoredCommandCount);
+  }
+}
