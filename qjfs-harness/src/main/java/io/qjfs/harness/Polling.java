@@ -1,0 +1,58 @@
+package io.qjfs.harness;
+
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+
+/** Waits for conditions in other processes. */
+public final class Polling {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  private Polling() {}
+
+  /** Polls until {@code condition} is true. An exception from it counts as false. */
+  public static void waitUntil(String description, Duration timeout, Callable<Boolean> condition) {
+    waitForValue(description, timeout, condition, Boolean::booleanValue);
+  }
+
+  /**
+   * Polls {@code source} and returns the first value that satisfies {@code condition}.
+   *
+   * @throws IllegalStateException after {@code timeout}, with the last value and exception
+   */
+  public static <T> T waitForValue(
+      String description, Duration timeout, Callable<T> source, Predicate<T> condition) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      T value = null;
+      Exception failure = null;
+      try {
+        value = source.call();
+        if (condition.test(value)) {
+          return value;
+        }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      } catch (Exception e) {
+        failure = e;
+      }
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IllegalStateException(
+            "Timeout of %d s expired while waiting for %s; last value: %s"
+                .formatted(timeout.toSeconds(), description, value),
+            failure);
+      }
+      sleepFor(POLL_INTERVAL);
+    }
+  }
+
+  /** Sleeps, and turns an interrupt into an unchecked exception. */
+  public static void sleepFor(Duration duration) {
+    try {
+      Thread.sleep(duration);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("Interrupted during a sleep of " + duration, e);
+    }
+  }
+}

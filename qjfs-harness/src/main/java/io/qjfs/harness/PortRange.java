@@ -1,0 +1,65 @@
+package io.qjfs.harness;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.SocketException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/**
+ * A reservation of 100 consecutive free TCP ports on loopback, below the ephemeral range.
+ *
+ * <p>A UDP socket on the first port excludes other reservations, also while the cluster is stopped.
+ */
+public final class PortRange implements AutoCloseable {
+  public static final int PORT_COUNT = 100;
+  private static final int FIRST_PORT = 20_000;
+  private static final int RANGE_COUNT = 80;
+
+  private final DatagramSocket reservation;
+  private final int basePort;
+
+  private PortRange(int basePort) throws SocketException {
+    this.reservation = new DatagramSocket(basePort, InetAddress.getLoopbackAddress());
+    this.basePort = basePort;
+  }
+
+  public static PortRange reserveFreeRange() {
+    int firstIndex = ThreadLocalRandom.current().nextInt(RANGE_COUNT);
+    IOException failure = new IOException("No range of 100 free ports from " + FIRST_PORT);
+    for (int i = 0; i < RANGE_COUNT; i++) {
+      int basePort = FIRST_PORT + (firstIndex + i) % RANGE_COUNT * PORT_COUNT;
+      try {
+        PortRange range = new PortRange(basePort);
+        if (IntStream.range(basePort, basePort + PORT_COUNT).allMatch(PortRange::isPortFree)) {
+          return range;
+        }
+        range.close();
+      } catch (SocketException e) {
+        failure.addSuppressed(e);
+      }
+    }
+    throw new UncheckedIOException(failure);
+  }
+
+  private static boolean isPortFree(int port) {
+    try {
+      new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  public int getBasePort() {
+    return basePort;
+  }
+
+  @Override
+  public void close() {
+    reservation.close();
+  }
+}

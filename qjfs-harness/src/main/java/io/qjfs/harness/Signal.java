@@ -1,0 +1,45 @@
+package io.qjfs.harness;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+
+/** Linux signals, sent with kill(2) so that the time of a fault is exact. */
+public enum Signal {
+  KILL(9),
+  TERM(15),
+  CONT(18),
+  STOP(19);
+
+  @SuppressWarnings("restricted")
+  private static final MethodHandle KILL_FUNCTION =
+      Linker.nativeLinker()
+          .downcallHandle(
+              Linker.nativeLinker().defaultLookup().findOrThrow("kill"),
+              FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
+
+  private final int number;
+
+  Signal(int number) {
+    this.number = number;
+  }
+
+  /** Sends this signal to one process, which must exist. */
+  public void sendTo(long pid) {
+    // kill(2) treats zero and negative values as process groups.
+    if (pid <= 1) {
+      throw new IllegalArgumentException("Invalid pid=" + pid);
+    }
+    int result;
+    try {
+      result = (int) KILL_FUNCTION.invokeExact(Math.toIntExact(pid), number);
+    } catch (Throwable e) {
+      throw new IllegalStateException("Cannot call kill(2)", e);
+    }
+    if (result != 0) {
+      throw new IllegalStateException("Cannot send SIG%s to pid=%d".formatted(this, pid));
+    }
+  }
+}
