@@ -1,0 +1,91 @@
+package io.qjfs.journal;
+
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A namespace server's access to the quorum journal. It tails as a standby, claims an epoch by
+ * itself when the lease is free, and writes as the active.
+ *
+ * <p>Not thread-safe: every method must be called on the client's executor. The {@link
+ * JournalListener} runs on that executor too, possibly inside one of these methods, and must not
+ * call the client except through the executor.
+ *
+ * <p>A batch is atomic: commit, truncation and tailing never split it.
+ */
+public interface JournalClient {
+  /** Largest payload of one batch. */
+  int MAX_PAYLOAD_BYTES = 16 << 20;
+
+  /**
+   * Starts tailing after {@code appliedTxid}, which must be the last txid of a batch or the txid at
+   * which the journal was formatted. May be called again after a checkpoint load; an active steps
+   * down first.
+   */
+  void start(long appliedTxid);
+
+  /** Steps down if active, then neither tails nor claims until the next {@link #start}. */
+  void suspend();
+
+  /**
+   * Appends one batch. Ignored unless this client is active in {@code epoch} and is not draining
+   * for a handover; {@link JournalListener#onStepDown} then reports the batch as not sent. The
+   * caller bounds the uncommitted bytes.
+   *
+   * @param firstTxid the previous batch's last txid plus 1
+   * @param editCount number of txids that the batch occupies, at least 1
+   * @param payload 1 to {@link #MAX_PAYLOAD_BYTES} remaining bytes, copied before the call returns
+   */
+  void append(long epoch, long firstTxid, int editCount, ByteBuffer payload);
+
+  /**
+   * Requests a confirm round that is sent after this call. Tickets increase; one round serves all
+   * waiting tickets. Ignored unless this client is active in {@code epoch}.
+   */
+  void confirm(long epoch, long ticket);
+
+  /** Reports that tailed edits are applied through {@code txid}. Tailing pauses without it. */
+  void reportApplied(long txid);
+
+  /**
+   * Reports that the request path is alive. Call it about every 100 ms in every role. After {@link
+   * JournalOptions#progressTimeout} without it an active steps down and a standby does not claim.
+   */
+  void reportProgress();
+
+  /** Allows or forbids claims; initially forbidden. Cancels a takeover, but deposes no active. */
+  void setEligible(boolean eligible);
+
+  /**
+   * Stops sending appends, waits until those already sent are committed, steps down and passes the
+   * lease to a standby.
+   *
+   * @param successorId the standby, or null for the most caught-up one
+   * @return false, with no effect, if this client is not active or no such standby is eligible
+   */
+  boolean handOver(@Nullable String successorId);
+
+  /** Reports, on the active, that a client call has arrived since the last report. */
+  void reportClientContact();
+
+  /** Reports, on a standby, that a retried client call has arrived since the last report. */
+  void reportRetriedCalls();
+
+  /**
+   * Lets journal servers delete segments that end at or before {@code txid}, which need not end a
+   * batch. Valid in any role. The caller has confirmed the checkpoint copies and subtracted the
+   * edits to retain.
+   */
+  void purge(long txid);
+
+  /**
+   * Operator override: lets the next claim succeed on any majority of journal servers, including
+   * those that are recovering or have lost data. Acknowledged edits may be lost.
+   *
+   * @return false, with no effect, unless a majority is reachable and forms no claim quorum
+   */
+  boolean forceClaim();
+
+  /** Returns an immutable snapshot of this client's state and its view of the journal servers. */
+  JournalStatus getStatus();
+}

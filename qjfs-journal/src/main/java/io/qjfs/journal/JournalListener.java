@@ -1,0 +1,47 @@
+package io.qjfs.journal;
+
+import java.nio.ByteBuffer;
+
+/** Events of a {@link JournalClient}, delivered in order on its executor. Must not block. */
+public interface JournalListener {
+  /**
+   * Delivers the next committed batch. Batches of the current active epoch are reported by {@link
+   * #onCommit} instead.
+   *
+   * @param payload heap buffer that the listener may retain but must not modify; empty for an
+   *     epoch-start record, which occupies one txid
+   */
+  void onEdits(long firstTxid, long lastTxid, ByteBuffer payload);
+
+  /**
+   * This server is the active. {@link #onEdits} has delivered everything through {@code lastTxid},
+   * the committed epoch-start record. The next append starts at {@code lastTxid + 1}.
+   */
+  void onActive(long epoch, long lastTxid);
+
+  /** Batches through {@code txid} are synced on a majority. */
+  void onCommit(long epoch, long txid);
+
+  /** A majority has confirmed {@code epoch} for every ticket through {@code ticket}. */
+  void onConfirm(long epoch, long ticket);
+
+  /**
+   * This server is a standby again, and tailing resumes after {@code commitTxid}, which {@link
+   * #onCommit} or {@link #onActive} has already reported. The outcome of later edits through {@code
+   * lastSentTxid} is unknown. Edits after {@code lastSentTxid} were sent to no journal server.
+   */
+  void onStepDown(long epoch, long commitTxid, long lastSentTxid);
+
+  /**
+   * True while this server expects to become the active shortly, so it should hold client calls.
+   * Becomes false after {@link #onActive}. An active that claims a higher epoch for itself reports
+   * true before {@link #onStepDown}.
+   */
+  void onActiveSuspected(boolean suspected);
+
+  /**
+   * The next edits are purged. The client is suspended until {@link JournalClient#start} is called
+   * with the txid of a checkpoint at or above {@code purgedTxid}.
+   */
+  void onEditsPurged(long purgedTxid);
+}

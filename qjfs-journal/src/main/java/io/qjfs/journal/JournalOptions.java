@@ -1,0 +1,88 @@
+package io.qjfs.journal;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Timeouts and sizes of the journal. No value affects safety.
+ *
+ * @param leaseTimeout silence of the lease holder after which a journal server accepts a claim
+ * @param confirmTimeout limit for a confirm round, for a claim, and for silence on a connection
+ * @param commitTimeout time without commit progress after which the active steps down
+ * @param progressTimeout limit between calls of {@link JournalClient#reportProgress}
+ * @param clientContactTimeout time without client calls after which the active hands over to a
+ *     standby that receives retried calls
+ * @param scrubInterval delay between two checksum passes over a journal server's final segments
+ * @param segmentBytes preallocated size of a segment file
+ * @param cacheBytes committed batches that a journal server keeps in memory
+ * @param windowBytes limit of unsynced bytes per stream and of unapplied bytes on a standby
+ * @param readBytes size at which a reply to a tail request is cut
+ */
+public record JournalOptions(
+    Duration leaseTimeout,
+    Duration confirmTimeout,
+    Duration commitTimeout,
+    Duration progressTimeout,
+    Duration clientContactTimeout,
+    Duration scrubInterval,
+    int segmentBytes,
+    int cacheBytes,
+    int windowBytes,
+    int readBytes) {
+
+  /** The production defaults. */
+  public static final JournalOptions DEFAULTS =
+      new JournalOptions(
+          Duration.ofMillis(400),
+          Duration.ofSeconds(2),
+          Duration.ofSeconds(10),
+          Duration.ofSeconds(5),
+          Duration.ofSeconds(3),
+          Duration.ofMinutes(10),
+          32 << 20,
+          4 << 20,
+          16 << 20,
+          2 << 20);
+
+  /** Returns a copy with another lease timeout, and a confirm timeout of at least twice that. */
+  public JournalOptions withLeaseTimeout(Duration timeout) {
+    Duration newConfirmTimeout = Collections.max(List.of(confirmTimeout, timeout.multipliedBy(2)));
+    return new JournalOptions(
+        timeout,
+        newConfirmTimeout,
+        commitTimeout,
+        progressTimeout,
+        clientContactTimeout,
+        scrubInterval,
+        segmentBytes,
+        cacheBytes,
+        windowBytes,
+        readBytes);
+  }
+
+  /** Returns a copy with another segment size. */
+  public JournalOptions withSegmentBytes(int sizeBytes) {
+    return new JournalOptions(
+        leaseTimeout,
+        confirmTimeout,
+        commitTimeout,
+        progressTimeout,
+        clientContactTimeout,
+        scrubInterval,
+        sizeBytes,
+        cacheBytes,
+        windowBytes,
+        readBytes);
+  }
+
+  /** Returns the period at which timeouts are checked: 10 ms by default. */
+  public long getTickNanos() {
+    return leaseTimeout.toNanos() / 40;
+  }
+
+  /** Returns the period of heartbeats on every journal connection: 50 ms by default. */
+  public long getHeartbeatNanos() {
+    return leaseTimeout.toNanos() / 8;
+  }
+}

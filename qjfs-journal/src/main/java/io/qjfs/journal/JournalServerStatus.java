@@ -1,0 +1,38 @@
+package io.qjfs.journal;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * State of one journal server, as it reports it.
+ *
+ * @param voter false while the server is recovering
+ * @param dataLost the disk was found empty or behind the mark, and the server is not yet admitted
+ * @param promisedEpoch highest epoch that the server has accepted
+ * @param lastLogEpoch epoch of the record at {@code syncedTxid}
+ * @param syncedTxid end of the durable log
+ * @param commitTxid end of the log prefix that the server knows to be committed
+ * @param purgedTxid the log starts after this txid
+ * @param segmentCount number of segment files
+ * @param damagedSegmentCount segments that failed verification and are not yet fetched again
+ * @param syncLatencyMicros moving average of the duration of a group write and its sync
+ * @param leaseHolderId namespace server that holds the lease, or null if the lease is free
+ * @param standbys connected namespace servers that are ready to take over
+ */
+public record JournalServerStatus(
+    boolean voter,
+    boolean dataLost,
+    long promisedEpoch,
+    long lastLogEpoch,
+    long syncedTxid,
+    long commitTxid,
+    long purgedTxid,
+    int segmentCount,
+    int damagedSegmentCount,
+    long syncLatencyMicros,
+    @Nullable String leaseHolderId,
+    List<Standby> standbys) {
+
+  /** An eligible standby, as described by its last heartbeat. */
+  public record Standby(String id, long appliedTxid, boolean hasRetriedCalls) {}
+}

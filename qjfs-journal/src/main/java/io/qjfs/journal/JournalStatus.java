@@ -1,0 +1,62 @@
+package io.qjfs.journal;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Snapshot of a {@link JournalClient}.
+ *
+ * @param role what the client is doing
+ * @param epoch the epoch that it writes, or else the highest promised epoch that it has seen
+ * @param commitTxid highest txid known to be committed
+ * @param appliedTxid highest txid applied here; the lag is {@code commitTxid - appliedTxid}
+ * @param leaseHolderId namespace server that holds the lease on a majority, or null
+ * @param claimObstacle what a claim would wait for if the lease were free, or null if nothing
+ * @param servers every configured journal server, in configuration order
+ * @param standbys other namespace servers that are ready to take over
+ * @param lastTakeover phases of this client's most recent successful claim, or null
+ * @param eventCounts occurrences of each {@link JournalEvent} since the process started
+ */
+public record JournalStatus(
+    Role role,
+    long epoch,
+    long commitTxid,
+    long appliedTxid,
+    @Nullable String leaseHolderId,
+    @Nullable String claimObstacle,
+    List<Server> servers,
+    List<JournalServerStatus.Standby> standbys,
+    @Nullable Takeover lastTakeover,
+    Map<JournalEvent, Long> eventCounts) {
+
+  /** Roles in the order of a takeover. */
+  public enum Role {
+    STANDBY,
+    CANDIDATE,
+    RECOVERING,
+    ACTIVE
+  }
+
+  /** A journal server and its latest report; {@code status} is null while it is unreachable. */
+  public record Server(String id, @Nullable JournalServerStatus status) {}
+
+  /**
+   * Durations of the phases of one takeover.
+   *
+   * @param epoch the claimed epoch
+   * @param detectionMicros from the previous holder's last message to a journal server until the
+   *     claim started
+   * @param claimMicros probe, promise and confirm rounds
+   * @param recoveryMicros until the epoch-start record was committed
+   * @param replayMicros until the last recovered edit was delivered to the listener
+   * @param replayedEditCount edits that were not yet applied when the claim started
+   */
+  public record Takeover(
+      long epoch,
+      long detectionMicros,
+      long claimMicros,
+      long recoveryMicros,
+      long replayMicros,
+      long replayedEditCount) {}
+}
