@@ -1,0 +1,101 @@
+package io.qjfs.common.memory;
+
+import java.lang.foreign.MemorySegment;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * A zero-filled range of address space that never moves and uses memory only where it is touched.
+ *
+ * <p>The first 2 MiB use small pages, so a nearly empty region costs a few KiB. The rest uses
+ * transparent huge pages, which shorten both TLB misses and the exit of a killed process.
+ *
+ * <p>Thread-safe. Access after {@link #close} crashes the process, so the owner must stop every
+ * thread that uses the region first.
+ */
+public final class NativeRegion implements AutoCloseable {
+  private static final long HUGE_PAGE_BYTES = 2L << 20;
+  private static final long MAX_PRETOUCH_BYTES = 16L << 20;
+  private static final Executor PRETOUCH_EXECUTOR =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("memory-pretouch").daemon().factory());
+
+  private final long mappingAddress;
+  private final long mappingBytes;
+  private final long address;
+  private final long sizeBytes;
+  private final MemorySegment segment;
+  private final AtomicLong pretouchLimit = new AtomicLong(HUGE_PAGE_BYTES);
+  private boolean isClosed;
+
+  private NativeRegion(long sizeBytes) {
+    this.sizeBytes = sizeBytes;
+    mappingBytes = alignToHugePage(sizeBytes) + HUGE_PAGE_BYTES;
+    mappingAddress = MemorySyscalls.mapMemory(mappingBytes);
+    address = alignToHugePage(mappingAddress);
+    segment = NativeMemory.getSegment(address, sizeBytes);
+    if (sizeBytes > HUGE_PAGE_BYTES) {
+      MemorySyscalls.adviseMemory(
+          address + HUGE_PAGE_BYTES,
+          alignToHugePage(sizeBytes) - HUGE_PAGE_BYTES,
+          MemorySyscalls.MADV_HUGEPAGE);
+    }
+  }
+
+  /** Reserves {@code sizeBytes} of address space, which may exceed physical memory. */
+  public static NativeRegion reserve(long sizeBytes) {
+    if (sizeBytes <= 0) {
+      throw new IllegalArgumentException("sizeBytes must be positive: sizeBytes=" + sizeBytes);
+    }
+    return new NativeRegion(sizeBytes);
+  }
+
+  /** Returns the start address, aligned to 2 MiB, for use with {@link NativeMemory}. */
+  public long getAddress() {
+    return address;
+  }
+
+  public long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Returns a bounds-checked segment over the whole region. */
+  public MemorySegment getSegment() {
+    return segment;
+  }
+
+  /**
+   * Faults in the pages that follow offset {@code usedBytes} on a background thread, without
+   * changing their contents. Cheap enough to call on every growth of a table.
+   */
+  public void pretouchAfter(long usedBytes) {
+    long end =
+        alignToHugePage(Math.min(sizeBytes, usedBytes + Math.min(usedBytes, MAX_PRETOUCH_BYTES)));
+    long previousEnd = pretouchLimit.get();
+    if (end > previousEnd && pretouchLimit.compareAndSet(previousEnd, end)) {
+      long start = Math.max(previousEnd, usedBytes & -HUGE_PAGE_BYTES);
+      PRETOUCH_EXECUTOR.execute(() -> populatePages(start, end));
+    }
+  }
+
+  private synchronized void populatePages(long start, long end) {
+    // One call per page: the kernel holds the process's mmap lock for the duration of each call.
+    for (long offset = start; offset < end && !isClosed; offset += HUGE_PAGE_BYTES) {
+      MemorySyscalls.adviseMemory(
+          address + offset, HUGE_PAGE_BYTES, MemorySyscalls.MADV_POPULATE_WRITE);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    if (!isClosed) {
+      isClosed = true;
+      MemorySyscalls.unmapMemory(mappingAddress, mappingBytes);
+    }
+  }
+
+  private static long alignToHugePage(long value) {
+    return (value + HUGE_PAGE_BYTES - 1) & -HUGE_PAGE_BYTES;
+  }
+}

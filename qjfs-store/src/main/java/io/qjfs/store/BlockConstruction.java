@@ -1,0 +1,54 @@
+package io.qjfs.store;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * State of a block that is not complete. Only the last block of an open file can have one.
+ *
+ * @param state why the block is not complete
+ * @param recoveryId generation stamp that a recovery will assign, or 0
+ * @param targetKeys keys of the storage nodes expected to hold replicas; never modified
+ */
+public record BlockConstruction(State state, long recoveryId, long[] targetKeys) {
+  private static final State[] STATES = State.values();
+
+  /** The ordinals are part of the edit and checkpoint formats. */
+  public enum State {
+    UNDER_CONSTRUCTION,
+    UNDER_RECOVERY,
+    /** Under a recovery that truncates the replicas to the block's recorded length. */
+    UNDER_TRUNCATION
+  }
+
+  /** Returns the state of a block that a client writes to {@code targetKeys}. */
+  public static BlockConstruction ofTargets(long... targetKeys) {
+    return new BlockConstruction(State.UNDER_CONSTRUCTION, 0, targetKeys);
+  }
+
+  static void writeOptional(@Nullable BlockConstruction construction, ByteWriter output) {
+    if (construction == null) {
+      output.writeByte(0);
+      return;
+    }
+    output.writeByte(construction.state.ordinal() + 1);
+    output.writeVarint(construction.recoveryId);
+    output.writeVarint(construction.targetKeys.length);
+    for (long targetKey : construction.targetKeys) {
+      output.writeLong(targetKey);
+    }
+  }
+
+  static @Nullable BlockConstruction readOptional(ByteReader input) {
+    int stateCode = input.readBoundedInt("blockState", STATES.length);
+    if (stateCode == 0) {
+      return null;
+    }
+    long recoveryId = input.readVarint();
+    long[] targetKeys =
+        new long[input.readBoundedInt("targetCount", input.getRemainingBytes() / Long.BYTES)];
+    for (int i = 0; i < targetKeys.length; i++) {
+      targetKeys[i] = input.readLong();
+    }
+    return new BlockConstruction(STATES[stateCode - 1], recoveryId, targetKeys);
+  }
+}

@@ -1,0 +1,107 @@
+package io.qjfs.store;
+
+import java.util.Arrays;
+
+/**
+ * Reads what {@link ByteWriter} writes. Malformed input throws {@link StoreFormatException}. Not
+ * thread-safe.
+ */
+final class ByteReader {
+  private byte[] bytes = Bytes.EMPTY;
+  private int position;
+  private int limit;
+
+  void wrapArray(byte[] array, int offset, int end) {
+    // The comparison avoids the garbage collector's write barrier.
+    if (bytes != array) {
+      bytes = array;
+    }
+    position = offset;
+    limit = end;
+  }
+
+  byte[] getArray() {
+    return bytes;
+  }
+
+  int getPosition() {
+    return position;
+  }
+
+  int getRemainingBytes() {
+    return limit - position;
+  }
+
+  /** Advances by {@code length} bytes and returns the previous position. */
+  int skipBytes(int length) {
+    if (length > limit - position) {
+      throw createRangeError("fieldLength", length, limit - position);
+    }
+    int start = position;
+    position = start + length;
+    return start;
+  }
+
+  int readByte() {
+    return bytes[skipBytes(1)] & 0xff;
+  }
+
+  long readLong() {
+    return Bytes.getLong(bytes, skipBytes(Long.BYTES));
+  }
+
+  long readVarint() {
+    if (position + Long.BYTES <= bytes.length) {
+      long word = Bytes.getLong(bytes, position);
+      long stopBits = ~word & Bytes.HIGH_BITS;
+      if (stopBits != 0) {
+        skipBytes((Long.numberOfTrailingZeros(stopBits) >> 3) + 1);
+        return Long.compress(word & (stopBits ^ (stopBits - 1)), ~Bytes.HIGH_BITS);
+      }
+    }
+    return readVarintBytewise();
+  }
+
+  private long readVarintBytewise() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      int group = readByte();
+      value |= (long) (group & 0x7f) << shift;
+      if (group < 0x80) {
+        return value;
+      }
+    }
+    throw new StoreFormatException("Varint is longer than 10 bytes: position=" + position);
+  }
+
+  long readSignedVarint() {
+    long value = readVarint();
+    return (value >>> 1) ^ -(value & 1);
+  }
+
+  /** Reads a varint between 0 and {@code maximum}. */
+  int readBoundedInt(String fieldName, int maximum) {
+    long value = readVarint();
+    if (value < 0 || value > maximum) {
+      throw createRangeError(fieldName, value, maximum);
+    }
+    return (int) value;
+  }
+
+  /** Reads the length of a byte string, or a count of elements that take a byte or more each. */
+  int readLength() {
+    return readBoundedInt("length", limit - position);
+  }
+
+  byte[] readByteString() {
+    int length = readLength();
+    int start = skipBytes(length);
+    return length == 0 ? Bytes.EMPTY : Arrays.copyOfRange(bytes, start, start + length);
+  }
+
+  private StoreFormatException createRangeError(String fieldName, long value, int maximum) {
+    return new StoreFormatException(
+        "Value out of range: %s=%d, maximum=%d, position=%d"
+            .formatted(fieldName, value, maximum, position));
+  }
+}

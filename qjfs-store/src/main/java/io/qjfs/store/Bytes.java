@@ -1,0 +1,43 @@
+package io.qjfs.store;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** Little-endian word access to byte arrays. */
+final class Bytes {
+  static final byte[] EMPTY = new byte[0];
+  static final long HIGH_BITS = 0x8080808080808080L;
+  static final long LOW_BITS = 0x0101010101010101L;
+
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private Bytes() {}
+
+  static long getLong(byte[] bytes, int offset) {
+    return (long) LONG.get(bytes, offset);
+  }
+
+  static void putLong(byte[] bytes, int offset, long value) {
+    LONG.set(bytes, offset, value);
+  }
+
+  /** Returns the word at {@code offset}, with the bytes at and after {@code end} read as zero. */
+  static long getPaddedLong(byte[] bytes, int offset, int end) {
+    if (offset + Long.BYTES <= bytes.length) {
+      return keepLowBytes(getLong(bytes, offset), end - offset);
+    }
+    long word = 0;
+    for (int i = end - 1; i >= offset; i--) {
+      word = (word << 8) | (bytes[i] & 0xff);
+    }
+    return word;
+  }
+
+  /** Clears all but the first {@code byteCount} bytes. A count above 7 keeps the whole word. */
+  static long keepLowBytes(long word, int byteCount) {
+    int halfShift = Math.min(byteCount, Long.BYTES) * 4;
+    return word & ~(-1L << halfShift << halfShift);
+  }
+}

@@ -1,0 +1,22 @@
+package io.qjfs.store;
+
+import io.qjfs.common.ChunkSink;
+import java.io.IOException;
+
+/** A pinned version, for use on any thread. It retains only the memory that it can see. */
+public interface NamespaceSnapshot extends AutoCloseable {
+  long getTxid();
+
+  /** Returns the incremental digest that {@link NamespaceStore#sealVersion} returned. */
+  long getDigest();
+
+  /**
+   * Writes every chunk, using the calling thread and {@code threadCount - 1} temporary threads.
+   *
+   * @return the digest recomputed from the written records
+   */
+  long writeChunks(ChunkSink sink, int threadCount) throws IOException;
+
+  @Override
+  void close();
+}

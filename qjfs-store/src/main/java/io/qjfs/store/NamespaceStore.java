@@ -1,0 +1,79 @@
+package io.qjfs.store;
+
+import java.nio.ByteBuffer;
+
+/**
+ * The multi-version namespace. Edits change the <em>latest</em> version; {@link #sealVersion} makes
+ * it immutable; {@link #publish} shows a sealed version to readers; {@link #rollback} drops every
+ * unpublished version.
+ *
+ * <p>One thread, the sequencer, calls every method that does not say otherwise.
+ */
+public interface NamespaceStore extends AutoCloseable {
+  /**
+   * Creates a store at txid 0 that holds only the root directory.
+   *
+   * @param memoryLimitBytes off-heap use at which {@link #hasCapacity} turns false
+   */
+  static NamespaceStore createEmpty(
+      long memoryLimitBytes, BlockListener listener, InodeAttributes rootAttributes) {
+    throw new UnsupportedOperationException("NamespaceStore.createEmpty is not implemented yet");
+  }
+
+  /** Starts loading a checkpoint. The parameters are those of {@link #createEmpty}. */
+  static NamespaceLoader newLoader(long memoryLimitBytes, BlockListener listener) {
+    throw new UnsupportedOperationException("NamespaceStore.newLoader is not implemented yet");
+  }
+
+  /** Returns the view that includes every applied edit. It is always the same object. */
+  NamespaceView getLatestView();
+
+  /**
+   * Applies the remaining bytes of {@code primitives}, without changing the buffer's position.
+   *
+   * @throws StoreFormatException if a primitive is malformed or its precondition fails; only {@link
+   *     #rollback} and {@link #close} are valid afterwards
+   */
+  void apply(ByteBuffer primitives);
+
+  /**
+   * Like {@link #apply}, for replay: copies the bytes at the absolute {@code offset} and applies
+   * them together with later edits, so that their cache misses overlap. They take effect, or throw,
+   * no later than the next {@link #apply}, {@link #getLatestView} or {@link #sealVersion}.
+   */
+  void applyDeferred(ByteBuffer buffer, int offset, int length);
+
+  /** Ends the latest version at {@code lastTxid} and returns its digest. */
+  long sealVersion(long lastTxid);
+
+  /** Publishes every sealed version up to {@code txid} and reports their block changes. */
+  void publish(long txid);
+
+  /** Drops every edit after the published version. */
+  void rollback();
+
+  /** Returns false when edits that add data should be refused. {@link #apply} keeps working. */
+  boolean hasCapacity();
+
+  /** Pins the published version. */
+  NamespaceSnapshot pinSnapshot();
+
+  /** Registers a reader. Any thread. */
+  NamespaceReader newReader();
+
+  /** Returns the last txid of the published version. Any thread. */
+  long getPublishedTxid();
+
+  /** Returns the digest of the published version. Any thread. */
+  long getPublishedDigest();
+
+  /** Returns the off-heap bytes in use when the published version was sealed. Any thread. */
+  long getUsedBytes();
+
+  /** Returns {@link #getUsedBytes} plus free memory that is still resident. Any thread. */
+  long getResidentBytes();
+
+  /** Releases the memory as soon as every current read has ended and every snapshot is closed. */
+  @Override
+  void close();
+}

@@ -1,0 +1,107 @@
+package io.qjfs.store;
+
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One consistent version of the namespace. A view belongs to one thread.
+ *
+ * <p>A directory is identified by its <em>directory number</em>, a small positive integer that is
+ * the same on every server, survives renames and checkpoints, and is reused after a deletion. Names
+ * are 1 to 255 bytes and are ordered as signed bytes.
+ */
+public interface NamespaceView {
+  int NO_DIRECTORY = 0;
+  int ROOT_DIRECTORY = 1;
+  long ROOT_INODE_ID = 16385;
+
+  /** The stamp of a block that was never recovered or appended to. It takes no memory. */
+  long INITIAL_GENERATION_STAMP = 1001;
+
+  /** Receives inodes. It may call the view, with another flyweight. */
+  @FunctionalInterface
+  interface InodeVisitor {
+    /** Returns whether to continue with the next inode. */
+    boolean visitInode(Inode inode);
+  }
+
+  /** Loads the named child into {@code result}. Returns false, leaving it unchanged, if absent. */
+  boolean lookup(int directory, byte[] name, int offset, int length, Inode result);
+
+  default boolean lookup(int directory, byte[] name, Inode result) {
+    return lookup(directory, name, 0, name.length, result);
+  }
+
+  /** Loads an existing directory into {@code result}, with an empty name. */
+  void readDirectory(int directory, Inode result);
+
+  /**
+   * Visits, in order, the children whose names follow {@code startAfter} (empty for all).
+   *
+   * @return the number of children after the last one visited
+   */
+  int list(int directory, byte[] startAfter, Inode flyweight, InodeVisitor visitor);
+
+  int getChildCount(int directory);
+
+  /** Returns the parent, or {@link #NO_DIRECTORY} for the root. */
+  int getParent(int directory);
+
+  /** Returns the absolute path. Scans the children of every ancestor, so keep it off hot paths. */
+  String getPath(int directory);
+
+  /** Returns the exact totals of a subtree without walking it, also in the latest view. */
+  Summary getSummary(int directory);
+
+  /**
+   * Returns the nearest directory at or above {@code directory} that has an extension, or {@link
+   * #NO_DIRECTORY} (also a valid argument). Takes constant time if no directory has one.
+   */
+  int findAncestorWithExtension(int directory);
+
+  /** Loads an open file. Returns false if it is closed, deleted or below a deleted directory. */
+  boolean readOpenFile(long inodeId, Inode result);
+
+  /** Visits every file that {@link #readOpenFile} finds, in no particular order. */
+  void forEachOpenFile(Inode flyweight, InodeVisitor visitor);
+
+  /** Returns the number of open files, including those in subtrees that are not yet freed. */
+  int getOpenFileCount();
+
+  /** Returns the value stored by {@link EditBuilder#putRecord}, or null. */
+  byte @Nullable [] getRecord(int recordType, byte[] key);
+
+  /** Visits the key and value of every record of one type, in signed-byte order of the keys. */
+  void forEachRecord(int recordType, BiConsumer<byte[], byte[]> visitor);
+
+  /** Returns the highest inode ID ever added. */
+  long getLastInodeId();
+
+  /** Returns the highest block ID ever added, or 0. */
+  long getLastBlockId();
+
+  /** Returns the highest stamp or recovery ID ever used, at least the initial stamp. */
+  long getLastGenerationStamp();
+
+  /** Returns the number of blocks, including those in subtrees that are not yet freed. */
+  long getBlockCount();
+
+  /** Returns whether a deleted subtree waits for {@link EditBuilder#freeDetached}. */
+  boolean hasDetachedDirectories();
+
+  /** Returns the lowest unused directory number above {@code directory}. Latest view only. */
+  int findFreeDirectoryAfter(int directory);
+
+  /** Returns an opaque token for {@link #isDirectoryUnchanged}. It is never 0. */
+  long getVersion();
+
+  /**
+   * Revalidates a path that a reader resolved, without touching the tables. Latest view only.
+   *
+   * @param version {@link #getVersion} of the reader's view
+   * @return true only if the directory has not been moved or removed and has kept its attributes
+   *     and extension since then; occasionally false although it has. If true for every directory
+   *     of a path, including the root, the path resolves to the same directories as before.
+   */
+  boolean isDirectoryUnchanged(int directory, long version);
+}
