@@ -1,0 +1,136 @@
+package io.qjfs.common;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Properties;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * A server's data directory, locked against other processes until it is closed. Its {@code VERSION}
+ * file records the format version, the cluster ID and the server ID.
+ */
+public final class DataDirectory implements Closeable {
+  private static final int FORMAT_VERSION = 1;
+  private static final String VERSION_FILE = "VERSION";
+  private static final String LOCK_FILE = "lock";
+  private static final Set<String> IGNORED_NAMES =
+      Set.of(LOCK_FILE, VERSION_FILE + ".tmp", "lost+found");
+
+  private final Path path;
+  private final FileChannel lockChannel;
+
+  private DataDirectory(Path path, FileChannel lockChannel) {
+    this.path = path;
+    this.lockChannel = lockChannel;
+  }
+
+  /** Initializes and locks a missing or empty directory; refuses one that holds anything. */
+  public static DataDirectory format(Path path, String clusterId, String serverId)
+      throws IOException {
+    checkEmpty(path);
+    return open(path, clusterId, serverId);
+  }
+
+  /** Throws unless {@link #format} would accept {@code path}. */
+  public static void checkEmpty(Path path) throws IOException {
+    if (!isEmpty(path)) {
+      throw new IOException("Refusing to format %s: the directory is not empty".formatted(path));
+    }
+  }
+
+  /**
+   * Locks the directory. A missing or empty one, as after a disk replacement, is adopted. One that
+   * belongs to another cluster or server, or has a newer format, is refused.
+   */
+  public static DataDirectory open(Path path, String clusterId, String serverId)
+      throws IOException {
+    Path versionFile = path.resolve(VERSION_FILE);
+    if (!isEmpty(path) && !Files.exists(versionFile)) {
+      throw new IOException(
+          "%s is not a qjfs data directory: it is not empty and has no %s file"
+              .formatted(path, VERSION_FILE));
+    }
+    PrivateFiles.createDirectory(path);
+    FileChannel lockChannel =
+        PrivateFiles.openFile(
+            path.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      if (!tryLock(lockChannel)) {
+        throw new IOException("Data directory %s is locked by another process".formatted(path));
+      }
+      if (Files.exists(versionFile)) {
+        checkVersionFile(versionFile, clusterId, serverId);
+      } else {
+        PrivateFiles.writeFile(
+            versionFile,
+            "format-version=%d\ncluster-id=%s\nserver-id=%s\n"
+                .formatted(FORMAT_VERSION, clusterId, serverId));
+        PrivateFiles.syncDirectory(path.resolve(".."));
+      }
+      return new DataDirectory(path, lockChannel);
+    } catch (IOException | RuntimeException e) {
+      lockChannel.close();
+      throw e;
+    }
+  }
+
+  public Path getPath() {
+    return path;
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockChannel.close();
+  }
+
+  private static boolean tryLock(FileChannel channel) throws IOException {
+    try {
+      return channel.tryLock() != null;
+    } catch (OverlappingFileLockException e) {
+      return false;
+    }
+  }
+
+  private static boolean isEmpty(Path path) throws IOException {
+    if (Files.notExists(path)) {
+      return true;
+    }
+    try (Stream<Path> entries = Files.list(path)) {
+      return entries.allMatch(entry -> IGNORED_NAMES.contains(entry.getFileName().toString()));
+    }
+  }
+
+  private static void checkVersionFile(Path file, String clusterId, String serverId)
+      throws IOException {
+    Properties properties = new Properties();
+    try (InputStream input = Files.newInputStream(file)) {
+      properties.load(input);
+    }
+    checkProperty(
+        file,
+        properties,
+        "format-version",
+        Integer.toString(FORMAT_VERSION),
+        "has a format that this release cannot read");
+    checkProperty(file, properties, "cluster-id", clusterId, "belongs to another cluster");
+    checkProperty(file, properties, "server-id", serverId, "belongs to another server");
+  }
+
+  private static void checkProperty(
+      Path file, Properties properties, String key, String expected, String problem)
+      throws IOException {
+    String actual = properties.getProperty(key);
+    if (!expected.equals(actual)) {
+      throw new IOException(
+          "Data directory %s %s: %s=%s, expected %s"
+              .formatted(file.getParent(), problem, key, actual, expected));
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package io.qjfs.common;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
+
+/** Creates files and directories that only their owner can access. */
+public final class PrivateFiles {
+  private PrivateFiles() {}
+
+  /** Creates {@code directory} if it is missing, and restricts it to its owner in either case. */
+  public static void createDirectory(Path directory) throws IOException {
+    Files.createDirectories(directory);
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+  }
+
+  /** Opens {@code file}; if the call creates it, only its owner can access it. */
+  public static FileChannel openFile(Path file, OpenOption... options) throws IOException {
+    return FileChannel.open(
+        file,
+        Set.of(options),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+  }
+
+  /** Replaces {@code file} atomically and durably. */
+  public static void writeFile(Path file, String content) throws IOException {
+    Path directory = requireNonNull(file.toAbsolutePath().getParent());
+    Path temporaryFile = directory.resolve(file.getFileName() + ".tmp");
+    try (FileChannel channel =
+        openFile(
+            temporaryFile,
+            StandardOpenOption.CREATE,
+            StandardOpenOption.TRUNCATE_EXISTING,
+            StandardOpenOption.WRITE)) {
+      Channels.newOutputStream(channel).write(content.getBytes(UTF_8));
+      channel.force(true);
+    }
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    syncDirectory(directory);
+  }
+
+  /** Makes the creation, renaming and deletion of entries in {@code directory} durable. */
+  public static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+  }
+}

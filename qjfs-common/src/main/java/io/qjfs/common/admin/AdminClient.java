@@ -1,0 +1,89 @@
+package io.qjfs.common.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.util.NetUtil;
+import io.qjfs.common.tls.TlsIdentity;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Map;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
+import tools.jackson.core.JacksonException;
+
+/**
+ * Calls any {@link AdminServer} of the cluster. Thread-safe; connections are pooled. A timeout
+ * applies to connecting and to each read. An error reply is thrown as {@link AdminException}.
+ */
+public final class AdminClient {
+  private static final int MAX_CONNECT_TIMEOUT_MILLIS = 10_000;
+
+  private final SSLSocketFactory socketFactory;
+
+  public AdminClient(TlsIdentity identity) {
+    this.socketFactory = identity.newJdkContext().getSocketFactory();
+  }
+
+  /** Makes a call without arguments. */
+  public <T> T call(InetSocketAddress address, String path, Class<T> replyType, Duration timeout)
+      throws IOException {
+    return call(address, path, Map.of(), replyType, timeout);
+  }
+
+  public <T> T call(
+      InetSocketAddress address, String path, Object request, Class<T> replyType, Duration timeout)
+      throws IOException {
+    try (InputStream input = openStream(address, path, request, timeout)) {
+      return Json.MAPPER.readValue(input.readNBytes(AdminServer.MAX_JSON_BYTES), replyType);
+    } catch (JacksonException e) {
+      throw new IOException(
+          "Invalid reply: address=%s, path=%s: %s".formatted(address, path, e.getOriginalMessage()),
+          e);
+    }
+  }
+
+  /**
+   * Calls a stream handler. Reading throws if the connection closes before the announced length.
+   */
+  public InputStream openStream(
+      InetSocketAddress address, String path, Object request, Duration timeout) throws IOException {
+    URI uri =
+        URI.create(
+            "https://"
+                + NetUtil.toSocketAddressString(address.getHostString(), address.getPort())
+                + AdminServer.PATH_PREFIX
+                + path);
+    HttpsURLConnection connection = (HttpsURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+    connection.setSSLSocketFactory(socketFactory);
+    // The trust manager authenticates the peer by cluster membership instead of by host name.
+    connection.setHostnameVerifier((_, _) -> true);
+    connection.setInstanceFollowRedirects(false);
+    connection.setConnectTimeout(Math.clamp(timeout.toMillis(), 1, MAX_CONNECT_TIMEOUT_MILLIS));
+    connection.setReadTimeout(Math.clamp(timeout.toMillis(), 1, Integer.MAX_VALUE));
+    connection.setRequestProperty("Content-Type", "application/json");
+    connection.setDoOutput(true);
+    byte[] body = Json.MAPPER.writeValueAsBytes(request);
+    // Streaming mode also prevents the JDK from sending the request a second time.
+    connection.setFixedLengthStreamingMode(body.length);
+    try (OutputStream output = connection.getOutputStream()) {
+      output.write(body);
+    }
+    int statusCode = connection.getResponseCode();
+    if (statusCode != HttpURLConnection.HTTP_OK) {
+      try (InputStream error = connection.getErrorStream()) {
+        throw new AdminException(
+            statusCode,
+            error == null
+                ? "HTTP status " + statusCode
+                : new String(error.readNBytes(AdminServer.MAX_JSON_BYTES), UTF_8));
+      }
+    }
+    return connection.getInputStream();
+  }
+}

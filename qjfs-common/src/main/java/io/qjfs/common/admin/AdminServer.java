@@ -1,0 +1,160 @@
+package io.qjfs.common.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsParameters;
+import com.sun.net.httpserver.HttpsServer;
+import io.qjfs.common.Failures;
+import io.qjfs.common.tls.TlsIdentity;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import javax.net.ssl.SSLParameters;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
+
+/**
+ * Serves administration calls to cluster members. A call is {@code POST /v1/PATH} with a JSON body;
+ * the reply is JSON or a byte stream. Each call has its own thread, so handlers may block. Handlers
+ * can be added at any time.
+ */
+public final class AdminServer implements AutoCloseable {
+  static final String PATH_PREFIX = "/v1";
+  static final int MAX_JSON_BYTES = 16 << 20;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(AdminServer.class);
+  private static final int MAX_CONCURRENT_CALLS = 256;
+
+  /** Computes the reply to a request; both are mapped to JSON. */
+  public interface JsonHandler<T> {
+    Object handleRequest(T request) throws Exception;
+  }
+
+  /** Writes a reply of any length. A failure after {@link Reply#openBody} aborts the connection. */
+  public interface StreamHandler<T> {
+    void writeReply(T request, Reply reply) throws Exception;
+  }
+
+  /** The reply of a {@link StreamHandler}. */
+  public interface Reply {
+    /** Sends the success status. The handler must then write exactly {@code lengthBytes}. */
+    OutputStream openBody(long lengthBytes) throws IOException;
+  }
+
+  private final Map<String, StreamHandler<byte[]>> handlers = new ConcurrentHashMap<>();
+  private final ExecutorService executor = HttpServers.newExecutor("admin", MAX_CONCURRENT_CALLS);
+  private final HttpsServer server;
+
+  private AdminServer(HttpsServer server) {
+    this.server = server;
+  }
+
+  public static AdminServer start(InetSocketAddress address, TlsIdentity identity)
+      throws IOException {
+    HttpsServer server = HttpServers.bindServer(HttpsServer::create, address);
+    server.setHttpsConfigurator(
+        new HttpsConfigurator(identity.newJdkContext()) {
+          @Override
+          public void configure(HttpsParameters parameters) {
+            SSLParameters sslParameters = getSSLContext().getDefaultSSLParameters();
+            sslParameters.setProtocols(new String[] {TlsIdentity.PROTOCOL});
+            sslParameters.setNeedClientAuth(true);
+            parameters.setSSLParameters(sslParameters);
+          }
+        });
+    AdminServer adminServer = new AdminServer(server);
+    server.setExecutor(adminServer.executor);
+    server.createContext(PATH_PREFIX, adminServer::handleExchange);
+    server.start();
+    return adminServer;
+  }
+
+  /** Adds a call without arguments, such as {@code /status}. */
+  public void addHandler(String path, Callable<?> handler) {
+    addHandler(path, Object.class, _ -> requireNonNull(handler.call()));
+  }
+
+  public <T> void addHandler(String path, Class<T> requestType, JsonHandler<T> handler) {
+    addStreamHandler(
+        path,
+        requestType,
+        (request, reply) -> {
+          byte[] json = Json.MAPPER.writeValueAsBytes(handler.handleRequest(request));
+          reply.openBody(json.length).write(json);
+        });
+  }
+
+  public <T> void addStreamHandler(String path, Class<T> requestType, StreamHandler<T> handler) {
+    handlers.put(
+        PATH_PREFIX + path,
+        (body, reply) -> handler.writeReply(parseRequest(body, requestType), reply));
+  }
+
+  public InetSocketAddress getAddress() {
+    return server.getAddress();
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+    executor.shutdownNow();
+  }
+
+  private static <T> T parseRequest(byte[] body, Class<T> requestType) throws AdminException {
+    if (body.length > MAX_JSON_BYTES) {
+      throw new AdminException(
+          AdminException.BAD_REQUEST, "The request exceeds " + MAX_JSON_BYTES + " bytes");
+    }
+    try {
+      return Json.MAPPER.readValue(body, requestType);
+    } catch (JacksonException e) {
+      throw new AdminException(
+          AdminException.BAD_REQUEST, "Invalid request: " + e.getOriginalMessage());
+    }
+  }
+
+  private void handleExchange(HttpExchange exchange) throws IOException {
+    String path = exchange.getRequestURI().getPath();
+    try {
+      byte[] body = exchange.getRequestBody().readNBytes(MAX_JSON_BYTES + 1);
+      StreamHandler<byte[]> handler = handlers.get(path);
+      if (handler == null) {
+        throw new AdminException(
+            AdminException.NOT_FOUND, "Unknown path, or the server is still starting: " + path);
+      }
+      handler.writeReply(
+          body,
+          lengthBytes -> {
+            // The JDK server reads length 0 as chunked encoding and -1 as an empty body.
+            exchange.sendResponseHeaders(
+                HttpURLConnection.HTTP_OK, lengthBytes == 0 ? -1 : lengthBytes);
+            return exchange.getResponseBody();
+          });
+    } catch (Exception e) {
+      if (exchange.getResponseCode() == HttpURLConnection.HTTP_OK) {
+        // The JDK server closes the connection, and the client detects the missing bytes.
+        throw new IOException("Reply aborted: path=" + path, e);
+      }
+      Throwable cause = Failures.unwrapFailure(e);
+      if (!(cause instanceof AdminException)) {
+        LOGGER.warn("Administration call failed: path={}", path, cause);
+      }
+      exchange.sendResponseHeaders(
+          cause instanceof AdminException error
+              ? error.getStatusCode()
+              : AdminException.INTERNAL_ERROR,
+          0);
+      exchange.getResponseBody().write(Failures.describeFailure(cause).getBytes(UTF_8));
+    }
+    exchange.close();
+  }
+}

@@ -1,0 +1,145 @@
+package io.qjfs.common.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.snakeyaml.engine.v2.nodes.MappingNode;
+
+/**
+ * The configuration file, which is the same on every machine. To add a key or a section, add a
+ * record component (see {@link Default}). Relative paths resolve against the file's directory.
+ *
+ * @param clusterId identifies the cluster in data directories, certificates and connections
+ * @param nameservice the authority of the {@code hdfs://} URI that clients use
+ */
+public record ClusterConfig(
+    String clusterId,
+    @Default("qjfs") String nameservice,
+    List<NamespaceServerConfig> namespaceServers,
+    List<JournalServerConfig> journalServers,
+    TlsConfig tls,
+    SecurityConfig security,
+    JournalConfig journal,
+    NamespaceConfig namespace) {
+
+  /** The name of the certificate that command line tools present. */
+  public static final String ADMIN_NAME = "admin";
+
+  private static final Pattern IDENTIFIER = Pattern.compile("[A-Za-z0-9][A-Za-z0-9-]{0,62}");
+
+  public ClusterConfig {
+    checkIdentifier("cluster-id", clusterId);
+    checkIdentifier("nameservice", nameservice);
+    if (namespaceServers.isEmpty()) {
+      throw new InvalidValueException("namespace-servers", "expected at least one server");
+    }
+    if (journalServers.size() % 2 == 0) {
+      throw new InvalidValueException(
+          "journal-servers", "expected an odd number of servers, found " + journalServers.size());
+    }
+    Map<String, String> owners =
+        new HashMap<>(
+            Map.of(
+                "ID " + ADMIN_NAME,
+                "the administrator's certificate",
+                "ID ca",
+                "the certificate authority"));
+    namespaceServers.forEach(server -> checkServer("namespace-servers", server, owners));
+    journalServers.forEach(server -> checkServer("journal-servers", server, owners));
+  }
+
+  /** Reads {@code file}, or throws a {@link ConfigException} that names the key and the line. */
+  public static ClusterConfig load(Path file) {
+    return load(file, List.of());
+  }
+
+  /** Reads {@code file} with overrides such as {@code journal-servers.jn1.journal-port=9000}. */
+  public static ClusterConfig load(Path file, List<String> overrides) {
+    MappingNode root = ConfigDocument.readFile(file);
+    overrides.forEach(override -> ConfigDocument.applyOverride(root, override));
+    return new ConfigBinder(requireNonNull(file.toAbsolutePath().getParent()))
+        .bindRecord(ClusterConfig.class, root, "");
+  }
+
+  /** Parses {@code yaml} as if it were a file in {@code baseDirectory}. */
+  public static ClusterConfig parse(String yaml, Path baseDirectory) {
+    return new ConfigBinder(baseDirectory)
+        .bindRecord(
+            ClusterConfig.class,
+            ConfigDocument.parseMapping("configuration", yaml.getBytes(UTF_8)),
+            "");
+  }
+
+  /** Returns a section in which every key has its default. */
+  public static <T extends Record> T createDefaultSection(Class<T> sectionType) {
+    return new ConfigBinder(Path.of(""))
+        .bindRecord(sectionType, ConfigDocument.parseMapping("defaults", "{}".getBytes(UTF_8)), "");
+  }
+
+  /** Returns the namespace servers followed by the journal servers. */
+  public List<ServerConfig> getServers() {
+    return Stream.<ServerConfig>concat(namespaceServers.stream(), journalServers.stream()).toList();
+  }
+
+  public ServerConfig getServer(String id) {
+    return findServer(getServers(), id, "server");
+  }
+
+  public NamespaceServerConfig getNamespaceServer(String id) {
+    return findServer(namespaceServers, id, "namespace server");
+  }
+
+  public JournalServerConfig getJournalServer(String id) {
+    return findServer(journalServers, id, "journal server");
+  }
+
+  private static <T extends ServerConfig> T findServer(List<T> servers, String id, String role) {
+    return servers.stream()
+        .filter(server -> server.id().equals(id))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new ConfigException(
+                    "No %s has the ID '%s'; the configuration lists %s"
+                        .formatted(role, id, servers.stream().map(ServerConfig::id).toList())));
+  }
+
+  private static void checkIdentifier(String key, String value) {
+    if (!IDENTIFIER.matcher(value).matches()) {
+      throw new InvalidValueException(
+          key,
+          "invalid value '%s': expected up to 63 letters, digits and hyphens".formatted(value));
+    }
+  }
+
+  private static void checkServer(String listKey, ServerConfig server, Map<String, String> owners) {
+    String prefix = listKey + "." + server.id() + ".";
+    checkIdentifier(prefix + "id", server.id());
+    if (!server.host().matches("[A-Za-z0-9._:-]+")) {
+      throw new InvalidValueException(
+          prefix + "host",
+          "invalid value '%s': expected a host name or an IP address".formatted(server.host()));
+    }
+    Map<String, String> resources = new LinkedHashMap<>();
+    resources.put("id", "ID " + server.id());
+    server
+        .getPorts()
+        .forEach((key, port) -> resources.put(key, "port %d on %s".formatted(port, server.host())));
+    resources.put("data-directory", "%s on %s".formatted(server.dataDirectory(), server.host()));
+    resources.forEach(
+        (key, resource) -> {
+          String owner = owners.putIfAbsent(resource, server.id());
+          if (owner != null) {
+            throw new InvalidValueException(
+                prefix + key, resource + " is already used by " + owner);
+          }
+        });
+  }
+}

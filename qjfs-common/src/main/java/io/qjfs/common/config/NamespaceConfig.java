@@ -1,0 +1,29 @@
+package io.qjfs.common.config;
+
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * The {@code namespace} section.
+ *
+ * @param superuser the user who passes every permission check; by default the server's own user
+ * @param supergroup the group whose members pass every permission check
+ * @param leaseSoftLimit time without renewal after which another client may take over a file
+ * @param leaseHardLimit time without renewal after which the server recovers and closes a file
+ * @param trashInterval the trash interval announced to clients; zero leaves it to each client
+ */
+public record NamespaceConfig(
+    Optional<String> superuser,
+    @Default("supergroup") String supergroup,
+    @Default("3") @Range(min = 1, max = 512) int defaultReplication,
+    @Default("134217728") @Range(min = 1) long defaultBlockSize,
+    @Default("1048576") long minBlockSize,
+    @Default("1048576") @Range(min = 1) int maxDirectoryEntries,
+    @Default("1m") Duration leaseSoftLimit,
+    @Default("20m") Duration leaseHardLimit,
+    @Default("0s") Duration trashInterval) {
+
+  public String getSuperuser() {
+    return superuser.orElseGet(() -> System.getProperty("user.name"));
+  }
+}

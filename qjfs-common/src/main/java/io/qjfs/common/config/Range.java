@@ -1,0 +1,15 @@
+package io.qjfs.common.config;
+
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+
+/** Inclusive bounds of a numeric key. Without this annotation a number must not be negative. */
+@Retention(RetentionPolicy.RUNTIME)
+@Target(ElementType.RECORD_COMPONENT)
+@interface Range {
+  long min() default 0;
+
+  long max() default Long.MAX_VALUE;
+}

@@ -1,0 +1,144 @@
+package io.qjfs.common.tls;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.qjfs.common.config.ClusterConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManager;
+import javax.security.auth.x500.X500Principal;
+
+/**
+ * One member's key and certificate, and the peers that it trusts. Every context requires TLS 1.3
+ * with certificates on both sides. Netty contexts use BoringSSL where its native library loads.
+ */
+public final class TlsIdentity {
+  public static final String PROTOCOL = "TLSv1.3";
+
+  private final String name;
+  private final PrivateKey key;
+  private final X509Certificate[] chain;
+  private final MemberTrustManager trustManager;
+
+  TlsIdentity(
+      String name, PrivateKey key, List<X509Certificate> chain, MemberTrustManager trustManager) {
+    this.name = name;
+    this.key = key;
+    this.chain = chain.toArray(X509Certificate[]::new);
+    this.trustManager = trustManager;
+  }
+
+  /**
+   * Reads an identity from {@code tls.directory} and checks that peers would accept it.
+   *
+   * @param name a server ID or {@link ClusterConfig#ADMIN_NAME}
+   */
+  public static TlsIdentity load(ClusterConfig config, String name) throws IOException {
+    Path directory = config.tls().directory();
+    try {
+      List<X509Certificate> chain = PemFiles.readCertificates(directory, name);
+      MemberTrustManager trustManager =
+          new MemberTrustManager(
+              PemFiles.readCertificates(directory, CertificateAuthority.FILE_NAME),
+              config.clusterId(),
+              config.tls().allowedSubjects());
+      TlsIdentity identity =
+          new TlsIdentity(
+              name, PemFiles.readKey(directory, name, chain.getFirst()), chain, trustManager);
+      // TLS 1.3 handshakes pass the authentication type UNKNOWN.
+      trustManager.checkClientTrusted(identity.chain, "UNKNOWN");
+      if (!name.equals(ClusterConfig.ADMIN_NAME)) {
+        trustManager.checkServerTrusted(identity.chain, "UNKNOWN");
+      }
+      return identity;
+    } catch (NoSuchFileException e) {
+      throw new IOException(
+          "%s is missing; create it with 'qjfs certificates generate' and copy it to this machine"
+              .formatted(e.getFile()),
+          e);
+    } catch (CertificateException e) {
+      Throwable cause = e;
+      while (cause.getCause() != null) {
+        cause = cause.getCause();
+      }
+      throw new IOException(
+          "Certificate %s is not valid for this cluster: %s"
+              .formatted(PemFiles.getCertificateFile(directory, name), cause.getMessage()),
+          e);
+    }
+  }
+
+  /** Returns whether {@code directory} holds a certificate for {@code name}. */
+  public static boolean existsIn(Path directory, String name) {
+    return Files.exists(PemFiles.getCertificateFile(directory, name));
+  }
+
+  /** Writes {@code NAME.crt} and {@code NAME.key}. */
+  public void save(Path directory) throws IOException {
+    PemFiles.writeKeyAndCertificate(directory, name, key, chain[0]);
+  }
+
+  /** Returns the earliest expiry time in the certificate chain, including its authority. */
+  public Instant getExpiryTime() {
+    X500Principal issuer = chain[chain.length - 1].getIssuerX500Principal();
+    Optional<X509Certificate> authority =
+        Stream.of(trustManager.getAcceptedIssuers())
+            .filter(candidate -> candidate.getSubjectX500Principal().equals(issuer))
+            .max(Comparator.comparing(X509Certificate::getNotAfter));
+    return Stream.concat(Stream.of(chain), authority.stream())
+        .map(certificate -> certificate.getNotAfter().toInstant())
+        .min(Comparator.naturalOrder())
+        .orElseThrow();
+  }
+
+  public SslContext newNettyServerContext() throws SSLException {
+    return SslContextBuilder.forServer(key, chain)
+        .trustManager(trustManager)
+        .clientAuth(ClientAuth.REQUIRE)
+        .protocols(PROTOCOL)
+        .build();
+  }
+
+  public SslContext newNettyClientContext() throws SSLException {
+    return SslContextBuilder.forClient()
+        .keyManager(key, chain)
+        .trustManager(trustManager)
+        .endpointIdentificationAlgorithm(null)
+        .protocols(PROTOCOL)
+        .build();
+  }
+
+  /** Returns a context for either side. A server must also call {@code setNeedClientAuth}. */
+  public SSLContext newJdkContext() {
+    try {
+      // The store exists only in memory. PKCS12 would run a slow key derivation at every start.
+      KeyStore store = KeyStore.getInstance("JKS");
+      char[] password = new char[0];
+      store.load(null, null);
+      store.setKeyEntry(name, key, password, chain);
+      KeyManagerFactory factory = KeyManagerFactory.getInstance("SunX509");
+      factory.init(store, password);
+      SSLContext context = SSLContext.getInstance(PROTOCOL);
+      context.init(factory.getKeyManagers(), new TrustManager[] {trustManager}, null);
+      return context;
+    } catch (GeneralSecurityException | IOException e) {
+      throw new IllegalStateException("Cannot create a TLS context for " + name, e);
+    }
+  }
+}

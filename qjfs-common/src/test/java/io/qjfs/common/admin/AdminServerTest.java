@@ -1,0 +1,142 @@
+package io.qjfs.common.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.tls.CertificateAuthority;
+import io.qjfs.common.tls.TlsIdentity;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AdminServerTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final CertificateAuthority AUTHORITY = CertificateAuthority.generate("test");
+
+  record Message(String text, long number) {}
+
+  private final AdminClient client = new AdminClient(AUTHORITY.issueIdentity("admin"));
+  private AdminServer server;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server =
+        AdminServer.start(new InetSocketAddress("127.0.0.1", 0), AUTHORITY.issueIdentity("ns1"));
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.close();
+  }
+
+  @Test
+  void servesCallsConcurrently() throws Exception {
+    CyclicBarrier barrier = new CyclicBarrier(8);
+    server.addHandler(
+        "/increment",
+        Message.class,
+        request -> {
+          barrier.await(60, TimeUnit.SECONDS);
+          return new Message(request.text(), request.number() + 1);
+        });
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      List<Future<Message>> replies =
+          IntStream.range(0, 8)
+              .mapToObj(
+                  index ->
+                      executor.submit(
+                          () ->
+                              client.call(
+                                  server.getAddress(),
+                                  "/increment",
+                                  new Message("é", index),
+                                  Message.class,
+                                  TIMEOUT)))
+              .toList();
+      for (int index = 0; index < 8; index++) {
+        assertThat(replies.get(index).get()).isEqualTo(new Message("é", index + 1));
+      }
+    }
+  }
+
+  @Test
+  void propagatesErrorStatusAndMessage() {
+    server.addHandler(
+        "/fail",
+        () -> {
+          throw new ExecutionException(new AdminException(AdminException.CONFLICT, "not active"));
+        });
+    assertThatThrownBy(() -> client.call(server.getAddress(), "/fail", Message.class, TIMEOUT))
+        .hasMessage("not active")
+        .hasFieldOrPropertyWithValue("statusCode", AdminException.CONFLICT);
+    assertThatThrownBy(() -> client.call(server.getAddress(), "/missing", Message.class, TIMEOUT))
+        .hasFieldOrPropertyWithValue("statusCode", AdminException.NOT_FOUND);
+  }
+
+  @Test
+  void streamsBytesAndDetectsTruncation() throws IOException {
+    byte[] content = new byte[8 << 20];
+    new Random(1).nextBytes(content);
+    server.addStreamHandler(
+        "/bytes",
+        Integer.class,
+        (length, reply) -> reply.openBody(content.length).write(content, 0, length));
+    try (InputStream input =
+        client.openStream(server.getAddress(), "/bytes", content.length, TIMEOUT)) {
+      assertThat(Arrays.mismatch(input.readAllBytes(), content)).isEqualTo(-1);
+    }
+    try (InputStream input = client.openStream(server.getAddress(), "/bytes", 100_000, TIMEOUT)) {
+      assertThatThrownBy(input::readAllBytes)
+          .isInstanceOf(IOException.class)
+          .isNotInstanceOf(SocketTimeoutException.class);
+    }
+  }
+
+  @Test
+  void rejectsClientOfAnotherAuthority(@TempDir Path directory) throws IOException {
+    AtomicBoolean called = new AtomicBoolean();
+    server.addHandler("/status", () -> called.getAndSet(true));
+    // The client trusts both authorities, so only the server can reject the handshake.
+    CertificateAuthority otherAuthority = CertificateAuthority.generate("test");
+    Path tlsDirectory = directory.resolve("tls");
+    otherAuthority.save(tlsDirectory);
+    otherAuthority.issueIdentity("admin").save(tlsDirectory);
+    AUTHORITY.save(directory);
+    Files.write(
+        tlsDirectory.resolve("ca.crt"),
+        Files.readAllBytes(directory.resolve("ca.crt")),
+        StandardOpenOption.APPEND);
+    ClusterConfig config =
+        ClusterConfig.parse(
+            "{cluster-id: test, namespace-servers: [{id: n, host: h}], journal-servers: [{id: j,"
+                + " host: h}]}",
+            directory);
+    AdminClient otherClient = new AdminClient(TlsIdentity.load(config, "admin"));
+
+    assertThatThrownBy(
+            () -> otherClient.call(server.getAddress(), "/status", Boolean.class, TIMEOUT))
+        .isInstanceOf(IOException.class);
+    assertThat(called).isFalse();
+  }
+}
