@@ -38,8 +38,9 @@ public interface RpcCall {
 
   /**
    * Returns an empty heap buffer for the encoded response message, without a length prefix. The
-   * buffer is shared by the event loop and valid until its next {@code beginReply}. A partly
-   * written reply may be abandoned: call {@link #sendError}, or {@code beginReply} again later.
+   * buffer starts at a nonzero index, is shared by the event loop and is valid until its next
+   * {@code beginReply}. A partly written reply may be abandoned: call {@link #sendError}, or {@code
+   * beginReply} again later.
    */
   ByteBuf beginReply();
 

@@ -1,0 +1,90 @@
+package io.qjfs.protocol;
+
+import java.net.InetAddress;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The immutable policy that decides who may connect to an {@link RpcServer}, and as whom. */
+public final class Authentication {
+  private final GroupResolver groupResolver;
+  private final Predicate<InetAddress> trustedNetworks;
+  private final @Nullable SaslAcceptor saslAcceptor;
+  private final Map<String, ImpersonationRule> impersonationRules;
+
+  /**
+   * Creates a policy.
+   *
+   * @param trustedNetworks the addresses that may use simple authentication
+   * @param saslAcceptor enables Kerberos and delegation tokens, from any address
+   * @param impersonationRules by the short name of the real user
+   */
+  public Authentication(
+      GroupResolver groupResolver,
+      Predicate<InetAddress> trustedNetworks,
+      @Nullable SaslAcceptor saslAcceptor,
+      Map<String, ImpersonationRule> impersonationRules) {
+    this.groupResolver = groupResolver;
+    this.trustedNetworks = trustedNetworks;
+    this.saslAcceptor = saslAcceptor;
+    this.impersonationRules = Map.copyOf(impersonationRules);
+  }
+
+  /** Accepts simple authentication from loopback addresses only, without impersonation. */
+  public static Authentication createSimple(GroupResolver groupResolver) {
+    return createSimple(groupResolver, InetAddress::isLoopbackAddress);
+  }
+
+  /** Accepts simple authentication from {@code trustedNetworks}, without impersonation. */
+  public static Authentication createSimple(
+      GroupResolver groupResolver, Predicate<InetAddress> trustedNetworks) {
+    return new Authentication(groupResolver, trustedNetworks, null, Map.of());
+  }
+
+  GroupResolver getGroupResolver() {
+    return groupResolver;
+  }
+
+  @Nullable SaslAcceptor getSaslAcceptor() {
+    return saslAcceptor;
+  }
+
+  boolean isSimpleAllowed(InetAddress address) {
+    return trustedNetworks.test(address);
+  }
+
+  /** A Kerberos client that falls back to simple authentication states its full principal. */
+  UserNames resolveSimpleNames(UserNames statedNames) throws RemoteError {
+    return statedNames.toShortNames(
+        saslAcceptor == null ? PrincipalMapper.FIRST_COMPONENT : saslAcceptor.getPrincipalMapper());
+  }
+
+  void authorizeImpersonation(Caller caller) throws RemoteError {
+    if (caller.realUser() == null) {
+      return;
+    }
+    ImpersonationRule rule = impersonationRules.get(caller.realUser());
+    if (rule == null || !rule.permitsCaller(caller)) {
+      throw new RemoteError(
+          "org.apache.hadoop.security.authorize.AuthorizationException",
+          "User %s may not impersonate user=%s from address=%s"
+              .formatted(
+                  caller.realUser(), caller.user(), caller.remoteAddress().getHostAddress()));
+    }
+  }
+
+  /** Returns {@code caller} itself unless the user's cached groups have changed. */
+  Caller refreshGroups(Caller caller) {
+    Set<String> groups = groupResolver.getCachedGroups(caller.user(), caller.groups());
+    if (groups.equals(caller.groups())) {
+      return caller;
+    }
+    return new Caller(
+        caller.user(),
+        groups,
+        caller.remoteAddress(),
+        caller.authenticationMethod(),
+        caller.realUser());
+  }
+}

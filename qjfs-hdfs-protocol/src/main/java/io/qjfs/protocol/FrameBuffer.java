@@ -1,0 +1,93 @@
+package io.qjfs.protocol;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/**
+ * The unprocessed input of a connection. It borrows the caller's array while frames are processed
+ * and copies only a remainder, so a connection without a partial frame holds no memory.
+ */
+final class FrameBuffer {
+  private static final byte[] EMPTY = new byte[0];
+  private static final VarHandle BIG_ENDIAN_INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
+  private byte[] array = EMPTY;
+  private int start;
+  private int end;
+  private boolean borrowed;
+
+  /** Appends {@code length} bytes. Call {@link #detach} before {@code source} is reused. */
+  void appendBytes(byte[] source, int length) {
+    if (start == end) {
+      array = source;
+      start = 0;
+      end = length;
+      borrowed = true;
+      return;
+    }
+    if (borrowed || array.length - end < length) {
+      int requiredBytes = getSize() + length;
+      reallocate(requiredBytes + requiredBytes / 2);
+    }
+    System.arraycopy(source, 0, array, end, length);
+    end += length;
+  }
+
+  /** Makes room for {@code totalBytes} bytes, including those already buffered. */
+  void ensureCapacity(int totalBytes) {
+    if (borrowed || array.length - start < totalBytes) {
+      reallocate(totalBytes);
+    }
+  }
+
+  /** Stops using a borrowed array, and frees an owned one that is mostly consumed. */
+  void detach() {
+    if (start == end) {
+      clear();
+    } else if (borrowed || start > array.length / 2) {
+      reallocate(getSize());
+    }
+  }
+
+  void clear() {
+    array = EMPTY;
+    start = 0;
+    end = 0;
+    borrowed = false;
+  }
+
+  private void reallocate(int capacity) {
+    array = Arrays.copyOfRange(array, start, start + capacity);
+    end -= start;
+    start = 0;
+    borrowed = false;
+  }
+
+  byte[] getArray() {
+    return array;
+  }
+
+  int getStart() {
+    return start;
+  }
+
+  int getSize() {
+    return end - start;
+  }
+
+  /** Returns the length prefix of the next frame. Requires a size of at least 4. */
+  int peekFrameLength() {
+    return (int) BIG_ENDIAN_INT.get(array, start);
+  }
+
+  boolean hasCompleteFrame() {
+    return getSize() >= Integer.BYTES && getSize() - Integer.BYTES >= peekFrameLength();
+  }
+
+  void skipBytes(int length) {
+    start += length;
+  }
+}

@@ -1,0 +1,109 @@
+package io.qjfs.protocol;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Maps users to groups without blocking the caller. As in HDFS, a static entry replaces the
+ * operating system's answer. An expired cache entry stays in use while it is refreshed, and when
+ * the refresh fails. Thread-safe.
+ */
+public final class GroupResolver {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupResolver.class);
+  private static final Duration CACHE_TIME = Duration.ofMinutes(5);
+  private static final int NEGATIVE_CACHE_TIME_DIVISOR = 10;
+  private static final int MAX_CACHED_USERS = 200_000;
+  private static final int THREAD_COUNT = 8;
+
+  /** A source of group memberships, which may block. An unknown user has no groups. */
+  @FunctionalInterface
+  interface GroupSource {
+    Set<String> lookUpGroups(String user) throws IOException;
+  }
+
+  private static final class CacheEntry {
+    volatile CompletableFuture<Set<String>> groups = new CompletableFuture<>();
+    volatile long expiryNanos = System.nanoTime();
+    final AtomicBoolean refreshing = new AtomicBoolean();
+  }
+
+  private final Map<String, CompletableFuture<Set<String>>> staticGroups = new HashMap<>();
+  private final Map<String, CacheEntry> cache = new ConcurrentHashMap<>();
+  private final WorkerPool workers = new WorkerPool("group-lookup", THREAD_COUNT);
+  private final GroupSource source;
+  private final long cacheNanos;
+
+  /** Uses {@code staticGroups}, keyed by user, and the operating system for all other users. */
+  public GroupResolver(Map<String, ? extends Collection<String>> staticGroups) {
+    this(staticGroups, SystemGroups::lookUpGroups, CACHE_TIME);
+    // Links the native functions and loads the name service modules before the first client.
+    resolveGroups("root");
+  }
+
+  GroupResolver(
+      Map<String, ? extends Collection<String>> staticGroups,
+      GroupSource source,
+      Duration cacheTime) {
+    staticGroups.forEach(
+        (user, groups) ->
+            this.staticGroups.put(user, CompletableFuture.completedFuture(Set.copyOf(groups))));
+    this.source = source;
+    cacheNanos = cacheTime.toNanos();
+  }
+
+  /** Returns a completed future unless this is the first lookup of {@code user}. */
+  CompletableFuture<Set<String>> resolveGroups(String user) {
+    CompletableFuture<Set<String>> configured = staticGroups.get(user);
+    if (configured != null) {
+      return configured;
+    }
+    CacheEntry entry = cache.get(user);
+    if (entry == null) {
+      if (cache.size() >= MAX_CACHED_USERS) {
+        cache.clear();
+      }
+      entry = cache.computeIfAbsent(user, _ -> new CacheEntry());
+    }
+    if (System.nanoTime() - entry.expiryNanos >= 0 && entry.refreshing.compareAndSet(false, true)) {
+      startRefresh(user, entry);
+    }
+    return entry.groups;
+  }
+
+  Set<String> getCachedGroups(String user, Set<String> fallback) {
+    CompletableFuture<Set<String>> groups = resolveGroups(user);
+    return groups.state() == Future.State.SUCCESS ? groups.resultNow() : fallback;
+  }
+
+  private void startRefresh(String user, CacheEntry entry) {
+    workers
+        .submitTask(() -> Set.copyOf(source.lookUpGroups(user)))
+        .whenComplete(
+            (found, failure) -> {
+              CompletableFuture<Set<String>> previous = entry.groups;
+              Set<String> groups = failure == null ? found : previous.getNow(Set.of());
+              if (failure != null) {
+                LOG.warn("Group lookup failed for user={}: {}", user, failure.toString());
+              }
+              boolean negative = failure != null || groups.isEmpty();
+              long lifetimeNanos = negative ? cacheNanos / NEGATIVE_CACHE_TIME_DIVISOR : cacheNanos;
+              // Jitter spreads the refreshes of users who all connected at one failover.
+              lifetimeNanos -= ThreadLocalRandom.current().nextLong(lifetimeNanos / 2 + 1);
+              entry.groups = CompletableFuture.completedFuture(groups);
+              entry.expiryNanos = System.nanoTime() + lifetimeNanos;
+              entry.refreshing.set(false);
+              previous.complete(groups);
+            });
+  }
+}

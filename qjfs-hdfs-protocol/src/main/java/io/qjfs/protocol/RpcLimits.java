@@ -1,0 +1,29 @@
+package io.qjfs.protocol;
+
+import java.time.Duration;
+
+/**
+ * Resource limits of one {@link RpcServer}.
+ *
+ * @param maxConnections further connections are closed at once
+ * @param maxRequestBytes the largest frame of an authenticated connection
+ * @param maxCallsPerUser outstanding calls of one user on one event loop, where each KiB of a
+ *     request counts as another call. Beyond it the user's connections wait, except that each may
+ *     always have two calls outstanding.
+ * @param maxBufferedBytes budget for small requests and unsent replies, beyond which the connection
+ *     that holds the most is closed. Large frames wait for a second budget of the same size.
+ * @param idleTimeout closes a connection without traffic and without outstanding calls
+ * @param stallTimeout closes a connection that takes this long to authenticate, to send one frame
+ *     or to read one write of replies
+ */
+public record RpcLimits(
+    int maxConnections,
+    int maxRequestBytes,
+    int maxCallsPerUser,
+    long maxBufferedBytes,
+    Duration idleTimeout,
+    Duration stallTimeout) {
+  public static final RpcLimits DEFAULT =
+      new RpcLimits(
+          100_000, 128 << 20, 256, 512L << 20, Duration.ofHours(1), Duration.ofMinutes(1));
+}

@@ -1,0 +1,110 @@
+package io.qjfs.protocol;
+
+import io.netty.buffer.ByteBuf;
+import io.qjfs.protocol.RequestDecoder.MethodHeader;
+
+/** A call received by {@link RpcServer}. */
+final class ServerCall implements RpcCall {
+  private final ServerConnection connection;
+  private final MethodHeader header;
+  private final int callId;
+  private final long clientIdHigh;
+  private final long clientIdLow;
+  private final int retryCount;
+  private final Caller caller;
+  private final byte[] request;
+  private boolean completed;
+
+  ServerCall(
+      ServerConnection connection,
+      MethodHeader header,
+      int callId,
+      long clientIdHigh,
+      long clientIdLow,
+      int retryCount,
+      Caller caller,
+      byte[] request) {
+    this.connection = connection;
+    this.header = header;
+    this.callId = callId;
+    this.clientIdHigh = clientIdHigh;
+    this.clientIdLow = clientIdLow;
+    this.retryCount = retryCount;
+    this.caller = caller;
+    this.request = request;
+  }
+
+  @Override
+  public String getProtocol() {
+    return header.protocol();
+  }
+
+  @Override
+  public String getMethod() {
+    return header.method();
+  }
+
+  @Override
+  public int getCallId() {
+    return callId;
+  }
+
+  @Override
+  public long getClientIdHigh() {
+    return clientIdHigh;
+  }
+
+  @Override
+  public long getClientIdLow() {
+    return clientIdLow;
+  }
+
+  @Override
+  public int getRetryCount() {
+    return retryCount;
+  }
+
+  @Override
+  public Caller getCaller() {
+    return caller;
+  }
+
+  @Override
+  public byte[] getRequest() {
+    return request;
+  }
+
+  @Override
+  public RpcConnection getConnection() {
+    return connection;
+  }
+
+  @Override
+  public ByteBuf beginReply() {
+    return connection.getEncoder().beginBody();
+  }
+
+  @Override
+  public void sendReply() {
+    markCompleted();
+    connection.completeCall(request.length, connection.getEncoder().encodeSuccess(callId));
+  }
+
+  @Override
+  public void sendError(RemoteError error) {
+    markCompleted();
+    connection.completeCall(request.length, connection.getEncoder().encodeError(callId, error));
+  }
+
+  private void markCompleted() {
+    if (completed) {
+      throw new IllegalStateException("Call completed twice: " + this);
+    }
+    completed = true;
+  }
+
+  @Override
+  public String toString() {
+    return "method=" + header.method() + ", callId=" + callId + ", " + connection;
+  }
+}

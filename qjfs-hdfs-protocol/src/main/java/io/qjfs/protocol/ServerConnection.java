@@ -1,0 +1,464 @@
+package io.qjfs.protocol;
+
+import static io.qjfs.protocol.LargeFrameBudget.MAX_SMALL_FRAME_BYTES;
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.SocketChannel;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Framing and flow control of one connection. Confined to its event loop. */
+final class ServerConnection extends ChannelInboundHandlerAdapter implements RpcConnection {
+  private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
+
+  /** Outside the user's quota, so that a heartbeat or status call never waits for other calls. */
+  private static final int GUARANTEED_CALLS = 2;
+
+  /** Reply bytes per event loop iteration, and unsent bytes, at which a connection waits. */
+  private static final int MAX_UNSENT_BYTES = 64 << 10;
+
+  private static final int MIN_OUTPUT_BYTES = 256;
+
+  private final ServerLoop loop;
+  private final SocketChannel channel;
+  private final InetSocketAddress remoteAddress;
+  private final FrameBuffer input = new FrameBuffer();
+
+  private @Nullable Handshake handshake;
+  private @Nullable SaslSecurityLayer securityLayer;
+  private @Nullable Caller caller;
+  private @Nullable UserQuota quota;
+  private @Nullable ByteBuf output;
+  private @Nullable ArrayDeque<Runnable> deferredTasks;
+
+  private volatile boolean open = true;
+  private boolean readEnabled = true;
+  private boolean resumeScheduled;
+
+  /** Whether buffered input waits for the server, not for more bytes from the client. */
+  private boolean inputBlocked;
+
+  private int outstandingCalls;
+  private int outstandingWeight;
+  private int outputSizeHint = MIN_OUTPUT_BYTES;
+  private int frameReservationBytes;
+  private long largeRequestBytes;
+  private long smallRequestBytes;
+  private long unsentBytes;
+  private long bufferedBytes;
+  private long lastFrameMillis;
+  private long lastWriteMillis;
+
+  ServerConnection(ServerLoop loop, SocketChannel channel) {
+    this.loop = loop;
+    this.channel = channel;
+    remoteAddress = channel.remoteAddress();
+    lastFrameMillis = loop.getTimeMillis();
+    handshake = new Handshake(this, loop, remoteAddress.getAddress());
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf received = (ByteBuf) message;
+    int length = received.readableBytes();
+    received.readBytes(loop.readArray, 0, length).release();
+    if (open) {
+      if (getInputBytes() == 0 && handshake == null) {
+        lastFrameMillis = loop.getTimeMillis();
+      }
+      input.appendBytes(loop.readArray, length);
+      processInput();
+    }
+  }
+
+  private void processInput() {
+    if (inputBlocked && handshake == null) {
+      lastFrameMillis = loop.getTimeMillis();
+    }
+    inputBlocked = false;
+    try {
+      boolean progress = true;
+      while (open && progress) {
+        progress = processNextFrame();
+      }
+    } catch (FatalRpcException e) {
+      fail(e);
+    } catch (MalformedMessageException e) {
+      String message = "Malformed request: " + e.getMessage();
+      fail(new FatalRpcException(RpcErrorCodeProto.FATAL_DESERIALIZING_REQUEST, message));
+    } catch (RuntimeException e) {
+      closeAfterException(e);
+    }
+    loop.decoder.endFrame();
+    input.detach();
+    if (securityLayer != null) {
+      securityLayer.getInput().detach();
+    }
+    // Stopping only above a threshold saves two epoll_ctl calls for each short wait.
+    boolean shouldRead = !inputBlocked || getInputBytes() < SharedReadBufferAllocator.READ_BYTES;
+    if (shouldRead != readEnabled) {
+      readEnabled = shouldRead;
+      channel.config().setAutoRead(shouldRead);
+    }
+    updateBufferedBytes();
+  }
+
+  private boolean processNextFrame() throws FatalRpcException {
+    if (handshake != null) {
+      inputBlocked = handshake.isWaiting();
+      if (inputBlocked || !handshake.readPreamble(input)) {
+        return false;
+      }
+    }
+    SaslSecurityLayer layer = securityLayer;
+    FrameBuffer frames = layer == null ? input : layer.getInput();
+    if (isFrameReady(frames)) {
+      inputBlocked = !admitFrame();
+      if (!inputBlocked) {
+        handleFrame(beginFrame(frames));
+      }
+      return !inputBlocked;
+    }
+    if (layer != null && !inputBlocked && isFrameReady(input)) {
+      layer.unwrapFrame(beginFrame(input), loop.decoder);
+      return true;
+    }
+    return false;
+  }
+
+  /** Checks the length of the next frame, and reserves memory for a large incomplete one. */
+  private boolean isFrameReady(FrameBuffer frames) throws FatalRpcException {
+    if (frames.getSize() < Integer.BYTES) {
+      return false;
+    }
+    int length = frames.peekFrameLength();
+    int limit = handshake == null ? loop.limits.maxRequestBytes() : MAX_SMALL_FRAME_BYTES;
+    if (length <= 0 || length > limit) {
+      throw FatalRpcException.createProtocolError(
+          "Frame length=" + length + " is outside the range 1.." + limit);
+    }
+    if (frames.hasCompleteFrame()) {
+      return true;
+    }
+    if (length > MAX_SMALL_FRAME_BYTES && frameReservationBytes == 0) {
+      inputBlocked = !loop.largeFrames.tryReserve(this, length);
+      if (!inputBlocked) {
+        frameReservationBytes = length;
+        frames.ensureCapacity(Integer.BYTES + length + SharedReadBufferAllocator.READ_BYTES);
+      }
+    }
+    return false;
+  }
+
+  /** Applies back-pressure. Whatever ends the wait resumes the connection. */
+  private boolean admitFrame() {
+    if (quota == null) {
+      return true;
+    }
+    if (!isWritable()) {
+      return false;
+    }
+    if (outstandingCalls < GUARANTEED_CALLS
+        || quota.outstandingWeight < loop.limits.maxCallsPerUser()) {
+      return true;
+    }
+    quota.waitingConnections.add(this);
+    return false;
+  }
+
+  /** Consumes a complete frame, which stays readable through the decoder. Returns its call ID. */
+  private int beginFrame(FrameBuffer frames) {
+    int length = frames.peekFrameLength();
+    int offset = frames.getStart() + Integer.BYTES;
+    frames.skipBytes(Integer.BYTES + length);
+    if (length == frameReservationBytes) {
+      frameReservationBytes = 0;
+      loop.largeFrames.adjustReservation(-length);
+    } else if (length > MAX_SMALL_FRAME_BYTES) {
+      // Netty reads to the end of a half-closed socket, which can complete a waiting frame.
+      loop.largeFrames.removeConnection(this, 0);
+    }
+    return loop.decoder.beginFrame(frames.getArray(), offset, length);
+  }
+
+  private void handleFrame(int callId) throws FatalRpcException {
+    if (handshake != null) {
+      handshake.handleFrame(callId);
+      return;
+    }
+    lastFrameMillis = loop.getTimeMillis();
+    if (callId >= 0) {
+      ServerCall call = loop.decoder.readCall(this, requireNonNull(caller));
+      countCall(call.getRequest().length, 1);
+      loop.dispatchCall(call);
+    } else if (callId == RequestDecoder.PING_CALL_ID) {
+      loop.dispatchPing(this);
+    } else {
+      throw FatalRpcException.createProtocolError("Unexpected callId=" + callId);
+    }
+  }
+
+  private void countCall(int requestBytes, int sign) {
+    int weight = 1;
+    long deltaBytes = (long) sign * requestBytes;
+    if (requestBytes > MAX_SMALL_FRAME_BYTES) {
+      largeRequestBytes += deltaBytes;
+      loop.largeFrames.adjustReservation(deltaBytes);
+    } else {
+      smallRequestBytes += deltaBytes;
+      weight += requestBytes >> 10;
+    }
+    outstandingCalls += sign;
+    outstandingWeight += sign * weight;
+    requireNonNull(quota).outstandingWeight += sign * weight;
+  }
+
+  void enableSecurityLayer(SaslSecurityLayer layer) {
+    securityLayer = layer;
+  }
+
+  void completeHandshake(Caller authenticatedCaller) {
+    handshake = null;
+    caller = authenticatedCaller;
+    quota = loop.acquireQuota(authenticatedCaller.user());
+  }
+
+  ReplyEncoder getEncoder() {
+    if (!loop.eventLoop.inEventLoop()) {
+      throw new IllegalStateException("Reply from outside the event loop: " + this);
+    }
+    return loop.encoder;
+  }
+
+  void completeCall(int requestBytes, ByteBuf frame) {
+    if (open) {
+      countCall(requestBytes, -1);
+      writeFrame(frame);
+    }
+  }
+
+  /** Copies an encoded frame to the output, which is flushed at the end of the iteration. */
+  void writeFrame(ByteBuf plainFrame) {
+    ByteBuf frame =
+        securityLayer == null ? plainFrame : securityLayer.wrapFrame(plainFrame, loop.encoder);
+    int length = frame.readableBytes();
+    if (output == null) {
+      output = channel.alloc().directBuffer(Math.max(outputSizeHint, length));
+      loop.scheduleFlush(this);
+    }
+    if (unsentBytes == 0) {
+      lastWriteMillis = loop.getTimeMillis();
+    }
+    output.writeBytes(frame.array(), frame.readerIndex(), length);
+    unsentBytes += length;
+  }
+
+  void flushReplies() {
+    ByteBuf replies = output;
+    if (replies == null) {
+      return;
+    }
+    output = null;
+    int length = replies.readableBytes();
+    outputSizeHint = Math.clamp(2L * length, MIN_OUTPUT_BYTES, MAX_UNSENT_BYTES / 4);
+    ChannelFuture written = channel.writeAndFlush(replies);
+    if (written.isDone()) {
+      handleWriteComplete(length);
+    } else {
+      written.addListener(_ -> handleWriteComplete(length));
+      updateBufferedBytes();
+    }
+    resumeQuotaWaiter();
+  }
+
+  private void handleWriteComplete(int length) {
+    unsentBytes -= length;
+    lastWriteMillis = loop.getTimeMillis();
+    updateBufferedBytes();
+    if (inputBlocked || deferredTasks != null) {
+      scheduleResume();
+    }
+  }
+
+  /** Resumes the user's longest waiting connection, which resumes the next one in turn. */
+  private void resumeQuotaWaiter() {
+    if (quota != null
+        && !quota.waitingConnections.isEmpty()
+        && quota.outstandingWeight < loop.limits.maxCallsPerUser()) {
+      quota.waitingConnections.removeFirst().scheduleResume();
+    }
+  }
+
+  void scheduleResume() {
+    if (!resumeScheduled) {
+      resumeScheduled = true;
+      loop.scheduleResume(this);
+    }
+  }
+
+  void resume() {
+    resumeScheduled = false;
+    runDeferredTasks();
+    if (open) {
+      processInput();
+    }
+    resumeQuotaWaiter();
+  }
+
+  private void runDeferredTasks() {
+    ArrayDeque<Runnable> tasks = deferredTasks;
+    if (tasks == null) {
+      return;
+    }
+    for (int count = tasks.size(); count > 0 && isWritable(); count--) {
+      try {
+        tasks.remove().run();
+      } catch (RuntimeException e) {
+        closeAfterException(e);
+      }
+    }
+    if (tasks.isEmpty()) {
+      deferredTasks = null;
+    }
+  }
+
+  @Override
+  public boolean isWritable() {
+    return unsentBytes < MAX_UNSENT_BYTES || !open;
+  }
+
+  @Override
+  public void runWhenWritable(Runnable task) {
+    if (deferredTasks == null) {
+      deferredTasks = new ArrayDeque<>();
+    }
+    deferredTasks.add(task);
+    if (isWritable()) {
+      scheduleResume();
+    }
+  }
+
+  private int getInputBytes() {
+    return input.getSize() + (securityLayer == null ? 0 : securityLayer.getInput().getSize());
+  }
+
+  long getBufferedBytes() {
+    return bufferedBytes;
+  }
+
+  private void updateBufferedBytes() {
+    int unreservedInputBytes = Math.max(0, getInputBytes() - frameReservationBytes);
+    long currentBytes = open ? unreservedInputBytes + smallRequestBytes + unsentBytes : 0;
+    loop.adjustBufferedBytes(currentBytes - bufferedBytes);
+    bufferedBytes = currentBytes;
+  }
+
+  void handleTick() {
+    long inputAgeMillis = loop.getTimeMillis() - lastFrameMillis;
+    long outputAgeMillis = loop.getTimeMillis() - lastWriteMillis;
+    long stallMillis = loop.limits.stallTimeout().toMillis();
+    boolean awaitsInput = !open || handshake != null || (getInputBytes() > 0 && !inputBlocked);
+    if (awaitsInput && inputAgeMillis > stallMillis) {
+      closeForLimit("its handshake or request is incomplete after stallTimeoutMs=" + stallMillis);
+    } else if (unsentBytes > 0 && outputAgeMillis > stallMillis) {
+      closeForLimit("it has not read its replies for stallTimeoutMs=" + stallMillis);
+    } else if (outstandingCalls == 0
+        && Math.min(inputAgeMillis, outputAgeMillis) > loop.limits.idleTimeout().toMillis()) {
+      close();
+    } else if (caller != null) {
+      caller = loop.authentication.refreshGroups(caller);
+    }
+  }
+
+  /** Reports the error, then discards input until the client closes: a reset could drop it. */
+  void fail(FatalRpcException failure) {
+    if (failure.getErrorCode() != RpcErrorCodeProto.FATAL_UNAUTHORIZED) {
+      loop.counters.protocolErrors.increment();
+      loop.logClose(this, failure.getError().getMessage());
+    } else if (!failure.getError().hasType(ErrorType.STANDBY)) {
+      loop.counters.authenticationFailures.increment();
+      loop.logClose(this, failure.getError().getMessage());
+    }
+    if (outstandingCalls > 0) {
+      // A fatal reply fails all pending calls, but the outcome of these is unknown.
+      close();
+      return;
+    }
+    writeFrame(loop.encoder.encodeFatal(failure));
+    flushReplies();
+    releaseResources();
+    channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> channel.shutdownOutput());
+    channel.config().setAutoRead(true);
+  }
+
+  void closeForLimit(String reason) {
+    loop.counters.limitedConnections.increment();
+    loop.logClose(this, reason);
+    close();
+  }
+
+  void closeAfterException(Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      LOG.error("Closing connection after an unexpected exception, {}", this, cause);
+    }
+    close();
+  }
+
+  @Override
+  public boolean isOpen() {
+    return open;
+  }
+
+  @Override
+  public void close() {
+    flushReplies();
+    releaseResources();
+    channel.close();
+  }
+
+  private void releaseResources() {
+    if (!open) {
+      return;
+    }
+    open = false;
+    input.clear();
+    securityLayer = null;
+    updateBufferedBytes();
+    loop.largeFrames.removeConnection(this, frameReservationBytes + largeRequestBytes);
+    if (quota != null) {
+      quota.outstandingWeight -= outstandingWeight;
+      quota.waitingConnections.remove(this);
+      loop.releaseQuota(quota);
+      resumeQuotaWaiter();
+    }
+    if (deferredTasks != null) {
+      scheduleResume();
+    }
+  }
+
+  @Override
+  public void channelUnregistered(ChannelHandlerContext context) {
+    releaseResources();
+    loop.removeConnection(this);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    closeAfterException(cause);
+  }
+
+  @Override
+  public String toString() {
+    return "client=" + remoteAddress + (caller == null ? "" : ", user=" + caller.user());
+  }
+}

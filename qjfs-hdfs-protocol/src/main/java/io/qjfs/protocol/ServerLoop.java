@@ -1,0 +1,211 @@
+package io.qjfs.protocol;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.util.concurrent.ScheduledFuture;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What the connections of one event loop share: buffers, budgets, the timer and the handler. */
+final class ServerLoop {
+  private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
+  private static final long MAX_TICK_MILLIS = 5_000;
+  private static final int MAX_WARNINGS_PER_TICK = 5;
+  private static final int MAX_WARNING_LENGTH = 500;
+
+  final EventLoop eventLoop;
+  final RpcHandler handler;
+  final Authentication authentication;
+  final RpcLimits limits;
+  final ServerCounters counters;
+  final LargeFrameBudget largeFrames;
+  final RequestDecoder decoder = new RequestDecoder();
+  final ReplyEncoder encoder = new ReplyEncoder();
+  final byte[] readArray = new byte[SharedReadBufferAllocator.READ_BYTES];
+
+  private final SharedReadBufferAllocator readAllocator = new SharedReadBufferAllocator();
+  private final Set<ServerConnection> connections = new HashSet<>();
+  private final Map<String, UserQuota> quotas = new HashMap<>();
+  private final ArrayDeque<ServerConnection> flushQueue = new ArrayDeque<>();
+  private final ArrayDeque<ServerConnection> resumeQueue = new ArrayDeque<>();
+  private final Runnable finishTask = this::finishIteration;
+  private final Runnable resumeTask = this::resumeConnections;
+  private final long budgetBytes;
+  private final long tickMillis;
+  private final ScheduledFuture<?> timer;
+
+  /** Advances by timer ticks, so a pause of this process counts toward no timeout. */
+  private long timeMillis;
+
+  private long bufferedBytes;
+  private int newCallCount;
+  private int warningCount;
+  private boolean hasNewInput;
+  private boolean finishScheduled;
+  private boolean resumeScheduled;
+  private boolean closed;
+
+  ServerLoop(
+      EventLoop eventLoop,
+      RpcHandler handler,
+      Authentication authentication,
+      RpcLimits limits,
+      long budgetBytes,
+      ServerCounters counters) {
+    this.eventLoop = eventLoop;
+    this.handler = handler;
+    this.authentication = authentication;
+    this.limits = limits;
+    this.budgetBytes = budgetBytes;
+    this.counters = counters;
+    largeFrames = new LargeFrameBudget(budgetBytes);
+    long shortestTimeout =
+        Math.min(limits.idleTimeout().toMillis(), limits.stallTimeout().toMillis());
+    tickMillis = Math.clamp(shortestTimeout / 4, 1, MAX_TICK_MILLIS);
+    timer =
+        eventLoop.scheduleWithFixedDelay(
+            this::handleTick, tickMillis, tickMillis, TimeUnit.MILLISECONDS);
+  }
+
+  void addConnection(SocketChannel channel) {
+    if (counters.openConnections.incrementAndGet() > limits.maxConnections() || closed) {
+      counters.openConnections.decrementAndGet();
+      if (!closed) {
+        counters.limitedConnections.increment();
+        logClose("client=" + channel.remoteAddress(), "maxConnections=" + limits.maxConnections());
+      }
+      channel.close();
+      return;
+    }
+    ServerConnection connection = new ServerConnection(this, channel);
+    connections.add(connection);
+    channel.config().setRecvByteBufAllocator(readAllocator);
+    channel.pipeline().addLast("rpc", connection);
+  }
+
+  void removeConnection(ServerConnection connection) {
+    connections.remove(connection);
+    counters.openConnections.decrementAndGet();
+  }
+
+  UserQuota acquireQuota(String user) {
+    UserQuota quota = quotas.computeIfAbsent(user, UserQuota::new);
+    quota.connectionCount++;
+    return quota;
+  }
+
+  void releaseQuota(UserQuota quota) {
+    if (--quota.connectionCount == 0) {
+      quotas.remove(quota.user);
+    }
+  }
+
+  long getTimeMillis() {
+    return timeMillis;
+  }
+
+  void adjustBufferedBytes(long deltaBytes) {
+    bufferedBytes += deltaBytes;
+    if (bufferedBytes > budgetBytes) {
+      scheduleFinish();
+    }
+  }
+
+  void dispatchCall(ServerCall call) {
+    newCallCount++;
+    hasNewInput = true;
+    scheduleFinish();
+    handler.handleCall(call);
+  }
+
+  void dispatchPing(ServerConnection connection) {
+    hasNewInput = true;
+    scheduleFinish();
+    handler.handlePing(connection);
+  }
+
+  void scheduleFlush(ServerConnection connection) {
+    flushQueue.add(connection);
+    scheduleFinish();
+  }
+
+  /** Netty runs tasks after it has handled every ready socket. */
+  private void scheduleFinish() {
+    if (!finishScheduled && !closed) {
+      finishScheduled = true;
+      eventLoop.execute(finishTask);
+    }
+  }
+
+  private void finishIteration() {
+    try {
+      if (hasNewInput) {
+        hasNewInput = false;
+        counters.receivedCalls.add(newCallCount);
+        newCallCount = 0;
+        handler.handleReadComplete();
+      }
+    } finally {
+      finishScheduled = false;
+      while (!flushQueue.isEmpty()) {
+        flushQueue.remove().flushReplies();
+      }
+      while (bufferedBytes > budgetBytes) {
+        Collections.max(connections, Comparator.comparingLong(ServerConnection::getBufferedBytes))
+            .closeForLimit(
+                "it holds the largest part of maxBufferedBytes=" + limits.maxBufferedBytes());
+      }
+    }
+  }
+
+  /** A scheduled task, unlike an executed one, waits until the sockets have been polled again. */
+  void scheduleResume(ServerConnection connection) {
+    resumeQueue.add(connection);
+    if (!resumeScheduled && !closed) {
+      resumeScheduled = true;
+      eventLoop.schedule(resumeTask, 0, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void resumeConnections() {
+    resumeScheduled = false;
+    for (int count = resumeQueue.size(); count > 0; count--) {
+      resumeQueue.remove().resume();
+    }
+  }
+
+  private void handleTick() {
+    timeMillis += tickMillis;
+    warningCount = 0;
+    for (ServerConnection connection : List.copyOf(connections)) {
+      connection.handleTick();
+    }
+  }
+
+  /** Logs at a bounded rate, and without control characters, because clients choose the text. */
+  void logClose(Object connection, String reason) {
+    if (++warningCount <= MAX_WARNINGS_PER_TICK) {
+      String text = connection + ": " + reason;
+      text = text.substring(0, Math.min(text.length(), MAX_WARNING_LENGTH));
+      LOG.warn("Closing connection, {}", text.replaceAll("\\p{Cc}", "?"));
+    }
+  }
+
+  void close() {
+    if (!closed) {
+      closed = true;
+      timer.cancel(false);
+      List.copyOf(connections).forEach(ServerConnection::close);
+      readAllocator.releaseBuffer();
+    }
+  }
+}
