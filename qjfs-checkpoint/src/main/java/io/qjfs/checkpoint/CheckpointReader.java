@@ -1,0 +1,166 @@
+package io.qjfs.checkpoint;
+
+import io.qjfs.checkpoint.CheckpointFormat.Chunk;
+import io.qjfs.checkpoint.CheckpointFormat.Header;
+import io.qjfs.common.ChunkSink;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the chunks of a checkpoint in parallel, and checks each one before it delivers it. */
+public final class CheckpointReader implements Closeable {
+  /** Adjacent chunks that one thread reads in sequence: one request if the source is remote. */
+  private static final long MAX_RANGE_BYTES = 32 << 20;
+
+  private static final int MIN_RANGES_PER_THREAD = 4;
+
+  private final RangeSource source;
+  private final Header header;
+
+  /** Takes ownership of {@code source}, also on failure. */
+  CheckpointReader(RangeSource source) throws IOException {
+    this.source = source;
+    try {
+      header = CheckpointFormat.readHeader(source);
+    } catch (IOException e) {
+      source.close();
+      throw e;
+    }
+  }
+
+  /** Opens a checkpoint file of any cluster and checks its header. */
+  public static CheckpointReader open(Path file) throws IOException {
+    return new CheckpointReader(new FileSource(file));
+  }
+
+  public CheckpointInfo getInfo() {
+    return header.info();
+  }
+
+  /**
+   * Passes every chunk to {@code sink}, as a big-endian heap buffer at position 0. The first
+   * failure stops all threads; none uses {@code sink} after this method has ended.
+   *
+   * @throws DamagedCheckpointException possibly after other chunks have been delivered
+   */
+  public void readChunks(ChunkSink sink, int threadCount, ProgressListener progress)
+      throws IOException {
+    new ParallelRead(CheckpointFormat.readIndex(source, header), sink, progress).run(threadCount);
+  }
+
+  /** Reads the whole file and checks every checksum. */
+  public void verifyChunks(int threadCount, ProgressListener progress) throws IOException {
+    readChunks((_, _) -> {}, threadCount, progress);
+  }
+
+  @Override
+  public void close() throws IOException {
+    source.close();
+  }
+
+  @Override
+  public String toString() {
+    return source.toString();
+  }
+
+  private final class ParallelRead {
+    private final List<Chunk> chunks;
+    private final ChunkSink sink;
+    private final ProgressListener progress;
+    private final long totalBytes;
+    private final Queue<List<Chunk>> ranges = new ConcurrentLinkedQueue<>();
+    private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
+    private long completedBytes;
+    private int completedChunks;
+
+    ParallelRead(List<Chunk> chunks, ChunkSink sink, ProgressListener progress) {
+      this.chunks = chunks;
+      this.sink = sink;
+      this.progress = progress;
+      totalBytes = chunks.stream().mapToLong(Chunk::lengthBytes).sum();
+    }
+
+    void run(int threadCount) throws IOException {
+      splitRanges(Math.min(MAX_RANGE_BYTES, totalBytes / threadCount / MIN_RANGES_PER_THREAD));
+      try (ExecutorService threads =
+          Executors.newThreadPerTaskExecutor(
+              Thread.ofPlatform().daemon().name("checkpoint-read-", 0).factory())) {
+        for (int count = Math.min(threadCount, ranges.size()); count > 0; count--) {
+          threads.execute(this::readRanges);
+        }
+      }
+      switch (firstFailure.get()) {
+        case null -> checkComplete();
+        case IOException e -> throw e;
+        case RuntimeException e -> throw e;
+        case Error e -> throw e;
+        case Throwable e -> throw new IOException("Cannot read checkpoint " + source, e);
+      }
+    }
+
+    private void splitRanges(long rangeBytes) {
+      int firstIndex = 0;
+      for (int index = 0; index < chunks.size(); index++) {
+        long lengthBytes = chunks.get(index).getEndOffset() - chunks.get(firstIndex).offset();
+        if (lengthBytes >= rangeBytes || index == chunks.size() - 1) {
+          ranges.add(chunks.subList(firstIndex, index + 1));
+          firstIndex = index + 1;
+        }
+      }
+    }
+
+    private void readRanges() {
+      try {
+        ByteBuffer buffer = ByteBuffer.allocate(0);
+        for (List<Chunk> range = ranges.poll(); range != null; range = ranges.poll()) {
+          long offset = range.getFirst().offset();
+          try (var input = source.openRange(offset, range.getLast().getEndOffset() - offset)) {
+            for (Chunk chunk : range) {
+              int paddedBytes = CheckpointFormat.alignLength(chunk.lengthBytes());
+              if (buffer.capacity() < paddedBytes) {
+                buffer = ByteBuffer.allocate(paddedBytes + paddedBytes / 4);
+              }
+              input.readFully(buffer.clear().limit(paddedBytes));
+              deliverChunk(chunk, buffer.slice(0, chunk.lengthBytes()));
+            }
+          }
+        }
+      } catch (Throwable e) {
+        firstFailure.compareAndSet(null, e);
+        ranges.clear();
+      }
+    }
+
+    private void deliverChunk(Chunk chunk, ByteBuffer content) throws IOException {
+      if (Thread.currentThread().isInterrupted()) {
+        throw new InterruptedIOException("Interrupted while reading checkpoint " + source);
+      }
+      if (CheckpointFormat.computeChecksum(content) != chunk.checksum()) {
+        throw new DamagedCheckpointException(
+            source, "wrong checksum of the chunk at offset=" + chunk.offset());
+      }
+      sink.acceptChunk(chunk.type(), content);
+      synchronized (this) {
+        completedChunks++;
+        completedBytes += chunk.lengthBytes();
+        progress.reportProgress(completedBytes, totalBytes);
+      }
+    }
+
+    private synchronized void checkComplete() {
+      if (completedChunks != chunks.size()) {
+        throw new IllegalStateException(
+            "completedChunks=" + completedChunks + ", expected " + chunks.size());
+      }
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package io.qjfs.checkpoint;
+
+import static java.util.Objects.requireNonNull;
+
+import io.qjfs.common.PrivateFiles;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A directory of files named {@code checkpoint-TXID}, owned by one process. Thread-safe. */
+public final class CheckpointRepository {
+  /** Threads for copying and verifying: enough for several GB/s. */
+  static final int COPY_THREAD_COUNT = 4;
+
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointRepository.class);
+  private static final String PREFIX = "checkpoint-";
+  private static final Pattern FILE_NAME = Pattern.compile(PREFIX + "(0|[1-9][0-9]{0,17})");
+  private static final String DAMAGED_FILE_NAME = "damaged-checkpoint";
+
+  private final Path directory;
+  private final String clusterId;
+
+  private CheckpointRepository(Path directory, String clusterId) {
+    this.directory = directory;
+    this.clusterId = clusterId;
+  }
+
+  /** Creates the directory if it is missing, and deletes the files of unfinished writers. */
+  public static CheckpointRepository open(Path directory, String clusterId) throws IOException {
+    PrivateFiles.createDirectory(directory);
+    PrivateFiles.syncDirectory(requireNonNull(directory.toAbsolutePath().getParent()));
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(directory, PREFIX + "*" + CheckpointWriter.TEMPORARY_SUFFIX)) {
+      for (Path file : files) {
+        Files.delete(file);
+      }
+    }
+    return new CheckpointRepository(directory, clusterId);
+  }
+
+  public String getClusterId() {
+    return clusterId;
+  }
+
+  public Path getPath(long txid) {
+    return directory.resolve(PREFIX + txid);
+  }
+
+  /**
+   * Returns the checkpoints, newest first. Reads headers only, and discards files with a damaged
+   * one. A file of another cluster or format version is an error.
+   */
+  public List<CheckpointInfo> listCheckpoints() throws IOException {
+    List<CheckpointInfo> checkpoints = new ArrayList<>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
+      for (Path file : files) {
+        Matcher name = FILE_NAME.matcher(String.valueOf(file.getFileName()));
+        if (name.matches()) {
+          findCheckpoint(Long.parseLong(name.group(1))).ifPresent(checkpoints::add);
+        }
+      }
+    }
+    checkpoints.sort(Comparator.comparingLong(CheckpointInfo::txid).reversed());
+    return checkpoints;
+  }
+
+  public Optional<CheckpointInfo> findLatest() throws IOException {
+    return listCheckpoints().stream().findFirst();
+  }
+
+  /** Returns the header of the checkpoint at {@code txid}; discards the file if it is damaged. */
+  public Optional<CheckpointInfo> findCheckpoint(long txid) throws IOException {
+    try (CheckpointReader reader = openReader(txid)) {
+      return Optional.of(reader.getInfo());
+    } catch (NoSuchFileException e) {
+      return Optional.empty();
+    } catch (DamagedCheckpointException e) {
+      discardCheckpoint(txid, String.valueOf(e.getMessage()));
+      return Optional.empty();
+    }
+  }
+
+  public CheckpointWriter createWriter(long txid) throws IOException {
+    return new CheckpointWriter(getPath(txid), clusterId, txid);
+  }
+
+  public CheckpointReader openReader(long txid) throws IOException {
+    return checkIdentity(CheckpointReader.open(getPath(txid)), txid);
+  }
+
+  /** Returns {@code reader}, or closes it and throws if its cluster ID or txid differs. */
+  CheckpointReader checkIdentity(CheckpointReader reader, long txid) throws IOException {
+    CheckpointInfo info = reader.getInfo();
+    if (info.clusterId().equals(clusterId) && info.txid() == txid) {
+      return reader;
+    }
+    reader.close();
+    throw new IOException(
+        "Checkpoint %s has clusterId=%s and txid=%d, expected clusterId=%s and txid=%d"
+            .formatted(reader, info.clusterId(), info.txid(), clusterId, txid));
+  }
+
+  /**
+   * Checks every chunk and confirms that the file is durable.
+   *
+   * @throws DamagedCheckpointException after it has discarded the file
+   */
+  public CheckpointInfo verifyCheckpoint(long txid) throws IOException {
+    try (CheckpointReader reader = openReader(txid);
+        FileChannel channel = FileChannel.open(getPath(txid))) {
+      reader.verifyChunks(COPY_THREAD_COUNT, ProgressListener.NONE);
+      // An operator may have copied the file here, or a crash may have followed the rename.
+      channel.force(true);
+      PrivateFiles.syncDirectory(directory);
+      return reader.getInfo();
+    } catch (DamagedCheckpointException e) {
+      discardCheckpoint(txid, String.valueOf(e.getMessage()));
+      throw e;
+    }
+  }
+
+  /** Removes an unusable checkpoint. The last such file is kept, renamed, for diagnosis. */
+  public synchronized void discardCheckpoint(long txid, String reason) throws IOException {
+    if (Files.exists(getPath(txid))) {
+      LOG.error("Discarding the checkpoint at txid={}: {}", txid, reason);
+      Files.move(
+          getPath(txid), directory.resolve(DAMAGED_FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
+    }
+  }
+
+  /** Deletes all but the newest {@code count} checkpoints. Open readers are not affected. */
+  public synchronized void retainLatest(int count) throws IOException {
+    if (count < 1) {
+      throw new IllegalArgumentException("count=" + count + " would delete every checkpoint");
+    }
+    List<CheckpointInfo> checkpoints = listCheckpoints();
+    for (int index = count; index < checkpoints.size(); index++) {
+      Files.deleteIfExists(getPath(checkpoints.get(index).txid()));
+    }
+  }
+
+  /** Adds a hard link to a checkpoint of this cluster on the same file system. */
+  public void linkCheckpoint(CheckpointRepository source, long txid) throws IOException {
+    checkIdentity(source.openReader(txid), txid).close();
+    Files.createLink(getPath(txid), source.getPath(txid));
+    PrivateFiles.syncDirectory(directory);
+  }
+}

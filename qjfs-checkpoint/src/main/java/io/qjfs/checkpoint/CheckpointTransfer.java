@@ -1,0 +1,144 @@
+package io.qjfs.checkpoint;
+
+import io.qjfs.common.ChunkSink;
+import io.qjfs.common.admin.AdminClient;
+import io.qjfs.common.admin.AdminException;
+import io.qjfs.common.admin.AdminServer;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.List;
+
+/** Copies checkpoints between repositories. Addresses are admin ports. Methods block. */
+public final class CheckpointTransfer {
+  static final String READ_PATH = "/checkpoints/read";
+  private static final String LIST_PATH = "/checkpoints/list";
+  private static final String FETCH_PATH = "/checkpoints/fetch";
+  private static final Duration LIST_TIMEOUT = Duration.ofSeconds(5);
+  private static final int COPY_BUFFER_BYTES = 256 << 10;
+
+  /** A peer that copies or verifies more slowly than this counts as failed. */
+  private static final long MIN_FETCH_BYTES_PER_SECOND = 20 << 20;
+
+  record ListReply(List<CheckpointInfo> checkpoints) {}
+
+  record ReadRequest(long txid, long offset, long lengthBytes) {}
+
+  record FetchRequest(long txid, long digest, String sourceHost, int sourcePort) {}
+
+  private final CheckpointRepository repository;
+  private final AdminClient client;
+
+  public CheckpointTransfer(CheckpointRepository repository, AdminClient client) {
+    this.repository = repository;
+    this.client = client;
+  }
+
+  /**
+   * Lets peers list and download this repository's checkpoints, and ask it to store theirs.
+   *
+   * @param retainedCount how many checkpoints remain after a peer has added one
+   */
+  public void addHandlers(AdminServer server, int retainedCount) {
+    server.addHandler(LIST_PATH, () -> new ListReply(repository.listCheckpoints()));
+    server.addStreamHandler(READ_PATH, ReadRequest.class, this::handleRead);
+    server.addHandler(
+        FETCH_PATH, FetchRequest.class, request -> handleFetch(request, retainedCount));
+  }
+
+  /** Returns the peer's checkpoints, newest first. */
+  public List<CheckpointInfo> listCheckpoints(InetSocketAddress peer) throws IOException {
+    return client.call(peer, LIST_PATH, ListReply.class, LIST_TIMEOUT).checkpoints();
+  }
+
+  /** Copies the peer's checkpoint into this repository, checked and synced. */
+  public CheckpointInfo downloadCheckpoint(
+      InetSocketAddress peer, long txid, ProgressListener progress) throws IOException {
+    return downloadCheckpoint(
+        peer, txid, (_, _) -> {}, CheckpointRepository.COPY_THREAD_COUNT, progress);
+  }
+
+  /** Also passes each chunk to {@code sink}, so that a server loads while it downloads. */
+  public CheckpointInfo downloadCheckpoint(
+      InetSocketAddress peer, long txid, ChunkSink sink, int threadCount, ProgressListener progress)
+      throws IOException {
+    CheckpointInfo info =
+        listCheckpoints(peer).stream()
+            .filter(checkpoint -> checkpoint.txid() == txid)
+            .findFirst()
+            .orElseThrow(() -> createNotFound(txid));
+    try (CheckpointReader reader =
+        repository.checkIdentity(
+            new CheckpointReader(new RemoteSource(client, peer, info)), txid)) {
+      return CheckpointWriter.copyCheckpoint(
+          reader, repository.getPath(txid), repository.getClusterId(), sink, threadCount, progress);
+    }
+  }
+
+  /**
+   * Returns once {@code peer} holds a synced copy of {@code checkpoint} whose checksums it has
+   * checked during this call. The peer downloads it from {@code source} if it has no intact copy.
+   */
+  public void replicateCheckpoint(
+      CheckpointInfo checkpoint, InetSocketAddress source, InetSocketAddress peer)
+      throws IOException {
+    client.call(
+        peer,
+        FETCH_PATH,
+        new FetchRequest(
+            checkpoint.txid(), checkpoint.digest(), source.getHostString(), source.getPort()),
+        CheckpointInfo.class,
+        RemoteSource.READ_TIMEOUT.plusSeconds(checkpoint.sizeBytes() / MIN_FETCH_BYTES_PER_SECOND));
+  }
+
+  private void handleRead(ReadRequest request, AdminServer.Reply reply) throws IOException {
+    try (FileSource source = new FileSource(repository.getPath(request.txid()));
+        RangeSource.Range range = source.openRange(request.offset(), request.lengthBytes())) {
+      if (request.offset() < 0
+          || request.lengthBytes() < 0
+          || request.lengthBytes() > source.getSizeBytes() - request.offset()) {
+        throw new AdminException(AdminException.BAD_REQUEST, "Range outside the file: " + request);
+      }
+      OutputStream output = reply.openBody(request.lengthBytes());
+      ByteBuffer buffer = ByteBuffer.allocate(COPY_BUFFER_BYTES);
+      for (long remaining = request.lengthBytes(); remaining > 0; remaining -= buffer.limit()) {
+        range.readFully(buffer.clear().limit((int) Math.min(remaining, COPY_BUFFER_BYTES)));
+        output.write(buffer.array(), 0, buffer.limit());
+      }
+    } catch (NoSuchFileException e) {
+      throw createNotFound(request.txid());
+    }
+  }
+
+  private synchronized CheckpointInfo handleFetch(FetchRequest request, int retainedCount)
+      throws IOException {
+    CheckpointInfo info;
+    try {
+      info = repository.verifyCheckpoint(request.txid());
+    } catch (NoSuchFileException | DamagedCheckpointException e) {
+      InetSocketAddress source =
+          InetSocketAddress.createUnresolved(request.sourceHost(), request.sourcePort());
+      info = downloadCheckpoint(source, request.txid(), ProgressListener.NONE);
+    }
+    if (info.digest() != request.digest()) {
+      throw new AdminException(
+          AdminException.CONFLICT,
+          "The checkpoint at txid=%d has digest=%016x, expected %016x"
+              .formatted(info.txid(), info.digest(), request.digest()));
+    }
+    // The confirmed file must remain, because newer ones have not just been verified.
+    long newerCount =
+        repository.listCheckpoints().stream()
+            .filter(other -> other.txid() > request.txid())
+            .count();
+    repository.retainLatest(Math.max(retainedCount, (int) newerCount + 1));
+    return info;
+  }
+
+  private static AdminException createNotFound(long txid) {
+    return new AdminException(AdminException.NOT_FOUND, "No checkpoint at txid=" + txid);
+  }
+}

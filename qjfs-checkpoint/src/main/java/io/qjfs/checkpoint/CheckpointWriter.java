@@ -1,0 +1,122 @@
+package io.qjfs.checkpoint;
+
+import static java.util.Objects.requireNonNull;
+
+import io.qjfs.checkpoint.CheckpointFormat.Chunk;
+import io.qjfs.common.ChunkSink;
+import io.qjfs.common.PrivateFiles;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Writes a checkpoint from many threads. The file gets its name only in {@link #commit}; closing
+ * without a commit deletes it.
+ */
+public final class CheckpointWriter implements ChunkSink, Closeable {
+  static final String TEMPORARY_SUFFIX = ".tmp";
+
+  private final Path file;
+  private final Path directory;
+  private final Path temporaryFile;
+  private final String clusterId;
+  private final long txid;
+  private final PacedFile output;
+  private final List<Chunk> chunks = new ArrayList<>();
+  private long nextOffset = CheckpointFormat.HEADER_BYTES;
+  private int writtenChunks;
+  private boolean sealed;
+
+  /** Starts a checkpoint that will replace {@code file}. Only its owner can read it. */
+  public CheckpointWriter(Path file, String clusterId, long txid) throws IOException {
+    this.file = file;
+    this.clusterId = clusterId;
+    this.txid = txid;
+    directory = requireNonNull(file.toAbsolutePath().getParent());
+    temporaryFile = Files.createTempFile(directory, file.getFileName() + ".", TEMPORARY_SUFFIX);
+    output = new PacedFile(temporaryFile);
+  }
+
+  @Override
+  public void acceptChunk(int chunkType, ByteBuffer chunk) throws IOException {
+    long offset = addChunk(chunkType, chunk.remaining(), CheckpointFormat.computeChecksum(chunk));
+    output.writePadded(chunk, offset);
+    synchronized (this) {
+      writtenChunks++;
+    }
+  }
+
+  private synchronized long addChunk(int chunkType, int lengthBytes, int checksum) {
+    if (sealed
+        || lengthBytes > CheckpointFormat.MAX_CHUNK_BYTES
+        || chunks.size() >= CheckpointFormat.MAX_CHUNK_COUNT) {
+      throw new IllegalStateException(
+          "Cannot add a chunk to %s: lengthBytes=%d, chunkCount=%d, sealed=%b"
+              .formatted(file, lengthBytes, chunks.size(), sealed));
+    }
+    Chunk chunk = new Chunk(chunkType, nextOffset, lengthBytes, checksum);
+    chunks.add(chunk);
+    nextOffset = chunk.getEndOffset();
+    return chunk.offset();
+  }
+
+  /** Makes the checkpoint durable and visible. Call it after every acceptChunk has returned. */
+  public CheckpointInfo commit(long digest) throws IOException {
+    return commit(digest, System.currentTimeMillis());
+  }
+
+  synchronized CheckpointInfo commit(long digest, long createdMillis) throws IOException {
+    // A failed write or sync cannot be repeated: the kernel may have dropped the data.
+    if (sealed || writtenChunks != chunks.size()) {
+      throw new IllegalStateException(
+          "Cannot commit %s: writtenChunks=%d, chunkCount=%d, sealed=%b"
+              .formatted(file, writtenChunks, chunks.size(), sealed));
+    }
+    sealed = true;
+    ByteBuffer index = CheckpointFormat.encodeIndex(chunks);
+    long sizeBytes = nextOffset + CheckpointFormat.alignLength(index.remaining());
+    CheckpointInfo info =
+        new CheckpointInfo(clusterId, txid, digest, createdMillis, sizeBytes, chunks.size());
+    output.writePadded(
+        CheckpointFormat.encodeHeader(info, CheckpointFormat.computeChecksum(index)), 0);
+    output.writePadded(index, nextOffset);
+    output.sync();
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    PrivateFiles.syncDirectory(directory);
+    return info;
+  }
+
+  /** Writes a checked copy of {@code source} to {@code file}, and passes each chunk to a sink. */
+  static CheckpointInfo copyCheckpoint(
+      CheckpointReader source,
+      Path file,
+      String clusterId,
+      ChunkSink sink,
+      int threadCount,
+      ProgressListener progress)
+      throws IOException {
+    CheckpointInfo info = source.getInfo();
+    try (CheckpointWriter writer = new CheckpointWriter(file, clusterId, info.txid())) {
+      source.readChunks(
+          (chunkType, chunk) -> {
+            writer.acceptChunk(chunkType, chunk.duplicate());
+            sink.acceptChunk(chunkType, chunk);
+          },
+          threadCount,
+          progress);
+      return writer.commit(info.digest(), info.createdMillis());
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (output) {
+      Files.deleteIfExists(temporaryFile);
+    }
+  }
+}

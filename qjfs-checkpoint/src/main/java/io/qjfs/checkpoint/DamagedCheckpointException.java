@@ -1,0 +1,10 @@
+package io.qjfs.checkpoint;
+
+import java.io.IOException;
+
+/** A checkpoint is truncated or fails a checksum. */
+public final class DamagedCheckpointException extends IOException {
+  DamagedCheckpointException(Object source, String problem) {
+    super("Damaged checkpoint " + source + ": " + problem);
+  }
+}
