@@ -1,0 +1,85 @@
+package io.qjfs.blocks;
+
+import io.netty.buffer.ByteBuf;
+import io.qjfs.protocol.RemoteError;
+import java.net.InetAddress;
+import java.util.List;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DatanodeStorageReportProto;
+
+/**
+ * Block operations that client methods use. Thread-safe unless noted. Storage nodes are identified
+ * by {@link NodeKeys}. The index reflects committed edits only.
+ */
+public interface BlockService {
+  String getBlockPoolId();
+
+  /**
+   * Returns the next unused block ID, which is greater than {@code lastBlockId}. The result may be
+   * discarded. Sequencer only.
+   *
+   * @param lastBlockId highest ID assigned so far, including uncommitted edits, or 0
+   */
+  long allocateBlockId(long lastBlockId) throws RemoteError;
+
+  /**
+   * Returns {@code chosenKeys} followed by up to {@code additionalCount} new targets.
+   *
+   * @throws RemoteError if the result would be empty
+   */
+  long[] chooseTargets(
+      int additionalCount,
+      long blockSize,
+      InetAddress clientAddress,
+      long[] excludedKeys,
+      long[] chosenKeys)
+      throws RemoteError;
+
+  /**
+   * Appends a {@code LocatedBlockProto} field with the block's current locations, nearest first.
+   *
+   * @return false if the caller should retry shortly, because storage node reports are outstanding
+   *     or the block has changed since the caller's view. The field is written in either case.
+   */
+  boolean writeLocatedBlock(
+      ByteBuf output,
+      int fieldNumber,
+      long blockId,
+      long generationStamp,
+      long length,
+      long offset,
+      InetAddress clientAddress);
+
+  /** Appends a {@code LocatedBlockProto} field with the registered nodes among {@code nodeKeys}. */
+  void writeLocatedBlock(
+      ByteBuf output,
+      int fieldNumber,
+      long blockId,
+      long generationStamp,
+      long length,
+      long offset,
+      long[] nodeKeys);
+
+  /** Returns whether a live node has reported a finalized replica with this stamp and length. */
+  boolean hasFinalizedReplica(long blockId, long generationStamp, long length);
+
+  /**
+   * Returns the live holders of a complete block. For a block under construction, returns every
+   * node that may hold it, including dead nodes.
+   */
+  long[] getReplicaNodeKeys(long blockId);
+
+  /** Marks a replica as corrupt. Ignores unknown replicas and outdated generation stamps. */
+  void reportBadReplica(long blockId, long generationStamp, long nodeKey);
+
+  /** Returns whether a complete block has no valid replica on a live node. */
+  boolean isMissing(long blockId);
+
+  /** Returns whether the initial full reports have been applied, or have stopped arriving. */
+  boolean isWarm();
+
+  /** Takes time proportional to the number of storage nodes. */
+  BlockStatistics getStatistics();
+
+  /** Returns the node information and storage reports of the live or of the dead nodes. */
+  List<DatanodeStorageReportProto> getNodeReports(boolean isLive);
+}

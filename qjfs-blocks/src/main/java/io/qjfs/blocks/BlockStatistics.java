@@ -1,0 +1,33 @@
+package io.qjfs.blocks;
+
+/**
+ * Counters for status pages, metrics and {@code getFsStats}.
+ *
+ * @param replicaCount replicas on live nodes
+ * @param missingBlockCount complete blocks without a valid live replica, at the last index scan
+ * @param underReplicatedBlockCount complete blocks below their replication, at the last index scan
+ * @param corruptBlockCount complete blocks with an invalid replica, at the last index scan
+ * @param pendingDeletionCount replicas of deleted blocks that await a deletion command
+ * @param deferredReplicaCount reported replicas that await the edit of their block
+ * @param staleNodeCount live nodes without a recent heartbeat
+ * @param unreportedNodeCount live nodes that have sent no full report since they registered
+ * @param fullReportCount full reports applied since the start
+ * @param indexBytes off-heap memory of the block table
+ */
+public record BlockStatistics(
+    long blockCount,
+    long replicaCount,
+    long missingBlockCount,
+    long underReplicatedBlockCount,
+    long corruptBlockCount,
+    long pendingDeletionCount,
+    long deferredReplicaCount,
+    int liveNodeCount,
+    int staleNodeCount,
+    int deadNodeCount,
+    int unreportedNodeCount,
+    long fullReportCount,
+    long capacityBytes,
+    long usedBytes,
+    long remainingBytes,
+    long indexBytes) {}
