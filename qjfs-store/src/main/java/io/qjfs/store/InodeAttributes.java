@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class InodeAttributes {
   private static final int MAX_SHORT_FIELD = 0xffff;
+  private static final int OWNER_PERMISSIONS = 0700;
 
   private final String owner;
   private final String group;
@@ -28,7 +29,7 @@ public final class InodeAttributes {
   /**
    * Creates attributes.
    *
-   * @param permission 16 bits that the store does not interpret
+   * @param permission 16 bits, of which the lowest 9 are the POSIX mode
    * @param replication 0 for a directory
    * @param blockSize 0 for a directory
    */
@@ -72,7 +73,16 @@ public final class InodeAttributes {
     return attributes;
   }
 
-  boolean hasEncoding(byte[] bytes, int offset, int length) {
+  static long hashOwner(byte[] ownerBytes) {
+    return Hashing.mixLong(Hashing.mixBytes(0, ownerBytes), 0) | 1;
+  }
+
+  /** Returns a directory's term of the checksum behind {@link NamespaceView#isSubtreeOwnedBy}. */
+  long computeOwnerChecksum() {
+    return (permission & OWNER_PERMISSIONS) == OWNER_PERMISSIONS ? hashOwner(ownerBytes) : 0;
+  }
+
+  private boolean hasEncoding(byte[] bytes, int offset, int length) {
     return Arrays.equals(encoding, 0, encoding.length, bytes, offset, offset + length);
   }
 

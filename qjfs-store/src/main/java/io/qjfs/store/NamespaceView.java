@@ -54,6 +54,12 @@ public interface NamespaceView {
   Summary getSummary(int directory);
 
   /**
+   * Returns, without walking the subtree, whether {@code owner} owns each of its directories with
+   * permission bits 0700. It compares a 64-bit checksum that is kept with the summary.
+   */
+  boolean isSubtreeOwnedBy(int directory, String owner);
+
+  /**
    * Returns the nearest directory at or above {@code directory} that has an extension, or {@link
    * #NO_DIRECTORY} (also a valid argument). Takes constant time if no directory has one.
    */

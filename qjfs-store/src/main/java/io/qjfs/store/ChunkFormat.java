@@ -1,0 +1,43 @@
+package io.qjfs.store;
+
+/** Constants of the checkpoint chunk format, which docs/storage-format.md describes. */
+final class ChunkFormat {
+  /** The first byte of every chunk. */
+  static final int VERSION = 1;
+
+  static final int HEADER_CHUNK = 1;
+  static final int RECORDS_CHUNK = 2;
+
+  // Record tags. A first byte below these starts the value of a directory entry.
+  static final int BEGIN_DIRECTORY = 0x80;
+  static final int CONTINUE_DIRECTORY = 0x81;
+  static final int DEFINE_ATTRIBUTES = 0x82;
+  static final int OPEN_FILE = 0x83;
+
+  private ChunkFormat() {}
+
+  /** Contents of the header chunk. */
+  record Header(
+      long lastInodeId,
+      long lastBlockId,
+      long lastGenerationStamp,
+      long detachedDirectoryCount,
+      long digest) {
+    static Header readFrom(ByteReader input) {
+      return new Header(
+          input.readVarint(),
+          input.readVarint(),
+          input.readVarint(),
+          input.readVarint(),
+          input.readLong());
+    }
+
+    void writeTo(ByteWriter output) {
+      output.writeVarint(lastInodeId);
+      output.writeVarint(lastBlockId);
+      output.writeVarint(lastGenerationStamp);
+      output.writeVarint(detachedDirectoryCount);
+      output.writeLong(digest);
+    }
+  }
+}

@@ -1,0 +1,244 @@
+package io.qjfs.store;
+
+import io.qjfs.common.ChunkSink;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Writes checkpoint chunks without a store. Not thread-safe: use one per thread, then pass all
+ * their totals to {@link #writeHeader}.
+ *
+ * <p>Every directory is begun exactly once, by any writer and in any order, and is followed by its
+ * children in signed-byte order. Directory numbers should be dense, starting with {@link
+ * NamespaceView#ROOT_DIRECTORY}.
+ */
+public final class NamespaceChunkWriter {
+  private static final int DEFAULT_CHUNK_BYTES = 1 << 20;
+
+  /** What one writer contributes to the header chunk. */
+  public record Totals(long recordDigest, long lastInodeId, long lastBlockId) {}
+
+  private final ChunkSink sink;
+  private final int chunkBytes;
+  private final ByteWriter output = new ByteWriter();
+  private final ValueCodec codec = new ValueCodec();
+  private final Map<InodeAttributes, Integer> attributesIndexes = new HashMap<>();
+  private final Name previousName = new Name();
+  private final Inode scratch = new Inode();
+  private final Counters counters = new Counters();
+  private int currentDirectory;
+
+  public NamespaceChunkWriter(ChunkSink sink) {
+    this(sink, DEFAULT_CHUNK_BYTES);
+  }
+
+  NamespaceChunkWriter(ChunkSink sink, int chunkBytes) {
+    this.sink = sink;
+    this.chunkBytes = chunkBytes;
+    output.writeByte(ChunkFormat.VERSION);
+  }
+
+  /** Writes a directory that has {@code childCount} children in all, and makes it current. */
+  public void beginDirectory(
+      int directory,
+      long inodeId,
+      InodeAttributes attributes,
+      long modificationTime,
+      int childCount)
+      throws IOException {
+    scratch.directory = directory;
+    scratch.childCount = childCount;
+    setScratchFields(inodeId, attributes, modificationTime, 0);
+    writeDirectory(scratch);
+  }
+
+  /**
+   * Makes a directory current that is begun elsewhere, to split a large one among writers. The
+   * ranges of names must not overlap, and the range after {@link #beginDirectory} is the lowest.
+   */
+  public void continueDirectory(int directory) throws IOException {
+    flushIfFull();
+    startRun(ChunkFormat.CONTINUE_DIRECTORY, directory);
+  }
+
+  /** Adds {@code directory} as the next child of the current directory. */
+  public void addSubdirectory(byte[] name, int nameLength, int directory) throws IOException {
+    scratch.type = EntryType.DIRECTORY;
+    scratch.name.setBytes(name, 0, nameLength);
+    scratch.directory = directory;
+    writeEntry(scratch);
+  }
+
+  /**
+   * Adds a closed file as the next child of the current directory. Its blocks are the first {@code
+   * ceil(length / blockSize)} elements of {@code blockIds}, with the initial generation stamp.
+   */
+  public void addFile(
+      byte[] name,
+      int nameLength,
+      long inodeId,
+      InodeAttributes attributes,
+      long modificationTime,
+      long accessTime,
+      long length,
+      long[] blockIds)
+      throws IOException {
+    scratch.type = EntryType.FILE;
+    scratch.name.setBytes(name, 0, nameLength);
+    setScratchFields(inodeId, attributes, modificationTime, accessTime);
+    long blockSize = attributes.getBlockSize();
+    for (int i = 0; i * blockSize < length; i++) {
+      long blockLength = Math.min(blockSize, length - i * blockSize);
+      scratch.blocks.addBlock(blockIds[i], NamespaceView.INITIAL_GENERATION_STAMP, blockLength);
+      counters.raiseLastValues(0, blockIds[i], 0);
+    }
+    writeEntry(scratch);
+  }
+
+  /** Writes the last chunk of this writer. */
+  public Totals finishChunks() throws IOException {
+    if (output.getSize() > 1) {
+      flushChunk();
+    }
+    return new Totals(counters.recordDigest, counters.lastInodeId, counters.lastBlockId);
+  }
+
+  /** Writes the one header chunk of a checkpoint and returns the namespace digest. */
+  public static long writeHeader(ChunkSink sink, Collection<Totals> writerTotals)
+      throws IOException {
+    Counters sum = new Counters();
+    for (Totals totals : writerTotals) {
+      sum.recordDigest += totals.recordDigest();
+      sum.raiseLastValues(totals.lastInodeId(), totals.lastBlockId(), 0);
+    }
+    return writeHeader(sink, sum);
+  }
+
+  static long writeHeader(ChunkSink sink, Counters counters) throws IOException {
+    var header =
+        new ChunkFormat.Header(
+            counters.lastInodeId,
+            counters.lastBlockId,
+            counters.lastGenerationStamp,
+            counters.detachedDirectoryCount,
+            counters.computeDigest());
+    ByteWriter chunk = new ByteWriter();
+    chunk.writeByte(ChunkFormat.VERSION);
+    header.writeTo(chunk);
+    sink.acceptChunk(ChunkFormat.HEADER_CHUNK, chunk.asByteBuffer());
+    return header.digest();
+  }
+
+  void writeDirectory(Inode directory) throws IOException {
+    flushIfFull();
+    int attributesIndex = defineAttributes(directory.attributes);
+    startRun(ChunkFormat.BEGIN_DIRECTORY, directory.directory);
+    output.writeVarint(directory.childCount);
+    writeFileValue(directory, attributesIndex);
+    counters.recordDigest += Digests.hashDirectory(directory);
+  }
+
+  /** Writes the next entry of the current directory, and sets the entry's parent to it. */
+  void writeEntry(Inode entry) throws IOException {
+    if (entry.name.compareWith(previousName) <= 0) {
+      throw new IllegalArgumentException(
+          "Names are not in ascending order: directory=%d, previousName=%s, name=%s"
+              .formatted(currentDirectory, previousName, entry.name));
+    }
+    if (output.getSize() >= chunkBytes) {
+      continueDirectory(currentDirectory);
+    }
+    if (entry.type == EntryType.FILE) {
+      writeFileValue(entry, defineAttributes(entry.attributes));
+    } else {
+      codec.writeValue(entry, 0, output);
+    }
+    writeName(entry.name);
+    entry.parent = currentDirectory;
+    counters.recordDigest += Digests.hashEntry(entry);
+  }
+
+  /** Writes an open file. No entry may follow before a directory is made current again. */
+  void writeOpenFile(Inode file) throws IOException {
+    flushIfFull();
+    int attributesIndex = defineAttributes(file.attributes);
+    output.writeByte(ChunkFormat.OPEN_FILE);
+    output.writeVarint(file.parent);
+    output.writeByte(file.name.length);
+    output.writeBytes(file.name.bytes, 0, file.name.length);
+    writeFileValue(file, attributesIndex);
+    output.writeByteString(file.holder);
+    output.writeByteString(file.clientMachine);
+    BlockConstruction.writeOptional(file.construction, output);
+    counters.recordDigest +=
+        Digests.hashOpenFile(
+            Digests.hashOpenFileHeader(file), file.blocks.toChain(), file.construction);
+  }
+
+  private void setScratchFields(
+      long inodeId, InodeAttributes attributes, long modificationTime, long accessTime) {
+    scratch.id = inodeId;
+    scratch.attributes = attributes;
+    scratch.modificationTime = modificationTime;
+    scratch.accessTime = accessTime;
+    scratch.blocks.clear();
+    counters.raiseLastValues(inodeId, 0, 0);
+  }
+
+  private void startRun(int tag, int directory) {
+    output.writeByte(tag);
+    output.writeVarint(directory);
+    currentDirectory = directory;
+    previousName.setLength(0);
+  }
+
+  private void writeFileValue(Inode inode, int attributesIndex) {
+    codec.writeFile(inode, attributesIndex, output);
+    codec.advanceBase(inode, attributesIndex);
+  }
+
+  private int defineAttributes(InodeAttributes attributes) {
+    Integer index = attributesIndexes.get(attributes);
+    if (index == null) {
+      index = attributesIndexes.size() + 1;
+      attributesIndexes.put(attributes, index);
+      output.writeByte(ChunkFormat.DEFINE_ATTRIBUTES);
+      output.writeByteString(attributes.encoding);
+    }
+    return index;
+  }
+
+  /** Writes the lengths of the prefix and suffix shared with the previous name, then the rest. */
+  private void writeName(Name name) {
+    int prefixLength =
+        Arrays.mismatch(name.bytes, 0, name.length, previousName.bytes, 0, previousName.length);
+    int maxSuffixLength = Math.min(name.length, previousName.length) - prefixLength;
+    int suffixLength = 0;
+    while (suffixLength < maxSuffixLength
+        && name.bytes[name.length - 1 - suffixLength]
+            == previousName.bytes[previousName.length - 1 - suffixLength]) {
+      suffixLength++;
+    }
+    output.writeVarint(prefixLength);
+    output.writeVarint(suffixLength);
+    output.writeByteString(name.bytes, prefixLength, name.length - prefixLength - suffixLength);
+    previousName.copyFrom(name);
+  }
+
+  private void flushIfFull() throws IOException {
+    if (output.getSize() >= chunkBytes) {
+      flushChunk();
+    }
+  }
+
+  private void flushChunk() throws IOException {
+    sink.acceptChunk(ChunkFormat.RECORDS_CHUNK, output.asByteBuffer());
+    output.clear();
+    output.writeByte(ChunkFormat.VERSION);
+    attributesIndexes.clear();
+    codec.clearBase();
+  }
+}
