@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -39,7 +40,7 @@ public final class CheckpointReader implements Closeable {
 
   /** Opens a checkpoint file of any cluster and checks its header. */
   public static CheckpointReader open(Path file) throws IOException {
-    return new CheckpointReader(new FileSource(file));
+    return new CheckpointReader(new DirectFile(file, StandardOpenOption.READ));
   }
 
   public CheckpointInfo getInfo() {

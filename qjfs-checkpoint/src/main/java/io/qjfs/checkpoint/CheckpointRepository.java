@@ -44,7 +44,7 @@ public final class CheckpointRepository {
     try (DirectoryStream<Path> files =
         Files.newDirectoryStream(directory, PREFIX + "*" + CheckpointWriter.TEMPORARY_SUFFIX)) {
       for (Path file : files) {
-        Files.delete(file);
+        PacedDeletion.deleteFile(file);
       }
     }
     return new CheckpointRepository(directory, clusterId);
@@ -147,7 +147,7 @@ public final class CheckpointRepository {
     }
     List<CheckpointInfo> checkpoints = listCheckpoints();
     for (int index = count; index < checkpoints.size(); index++) {
-      Files.deleteIfExists(getPath(checkpoints.get(index).txid()));
+      PacedDeletion.deleteFile(getPath(checkpoints.get(index).txid()));
     }
   }
 

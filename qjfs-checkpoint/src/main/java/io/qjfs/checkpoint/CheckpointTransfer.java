@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 
@@ -95,7 +96,8 @@ public final class CheckpointTransfer {
   }
 
   private void handleRead(ReadRequest request, AdminServer.Reply reply) throws IOException {
-    try (FileSource source = new FileSource(repository.getPath(request.txid()));
+    try (DirectFile source =
+            new DirectFile(repository.getPath(request.txid()), StandardOpenOption.READ);
         RangeSource.Range range = source.openRange(request.offset(), request.lengthBytes())) {
       if (request.offset() < 0
           || request.lengthBytes() < 0

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -26,7 +27,7 @@ public final class CheckpointWriter implements ChunkSink, Closeable {
   private final Path temporaryFile;
   private final String clusterId;
   private final long txid;
-  private final PacedFile output;
+  private final DirectFile output;
   private final List<Chunk> chunks = new ArrayList<>();
   private long nextOffset = CheckpointFormat.HEADER_BYTES;
   private int writtenChunks;
@@ -39,7 +40,7 @@ public final class CheckpointWriter implements ChunkSink, Closeable {
     this.txid = txid;
     directory = requireNonNull(file.toAbsolutePath().getParent());
     temporaryFile = Files.createTempFile(directory, file.getFileName() + ".", TEMPORARY_SUFFIX);
-    output = new PacedFile(temporaryFile);
+    output = new DirectFile(temporaryFile, StandardOpenOption.WRITE);
   }
 
   @Override
@@ -116,7 +117,7 @@ public final class CheckpointWriter implements ChunkSink, Closeable {
   @Override
   public void close() throws IOException {
     try (output) {
-      Files.deleteIfExists(temporaryFile);
+      PacedDeletion.deleteFile(temporaryFile);
     }
   }
 }

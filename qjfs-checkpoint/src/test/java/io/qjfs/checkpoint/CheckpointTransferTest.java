@@ -1,0 +1,106 @@
+package io.qjfs.checkpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.qjfs.common.admin.AdminClient;
+import io.qjfs.common.admin.AdminServer;
+import io.qjfs.common.tls.CertificateAuthority;
+import io.qjfs.common.tls.TlsIdentity;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CheckpointTransferTest {
+  private static final TestChunks CHUNKS =
+      TestChunks.generateChunks(8192, 300_001, 0, 3_000_000, 70_000);
+
+  private record Peer(
+      CheckpointRepository repository, CheckpointTransfer transfer, AdminServer server) {}
+
+  @TempDir Path sourceDirectory;
+  @TempDir Path targetDirectory;
+  private Peer source;
+  private Peer target;
+
+  @BeforeEach
+  void startPeers() throws Exception {
+    TlsIdentity identity = CertificateAuthority.generate("cluster").issueIdentity("ns1");
+    source = startPeer(sourceDirectory, identity);
+    target = startPeer(targetDirectory, identity);
+  }
+
+  private static Peer startPeer(Path directory, TlsIdentity identity) throws IOException {
+    CheckpointRepository repository = CheckpointRepository.open(directory, "cluster");
+    CheckpointTransfer transfer = new CheckpointTransfer(repository, new AdminClient(identity));
+    AdminServer server =
+        AdminServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), identity);
+    transfer.addHandlers(server, 1);
+    return new Peer(repository, transfer, server);
+  }
+
+  @AfterEach
+  void stopPeers() {
+    source.server.close();
+    target.server.close();
+  }
+
+  private void replicateCheckpoint(CheckpointInfo info) throws IOException {
+    source.transfer.replicateCheckpoint(
+        info, source.server.getAddress(), target.server.getAddress());
+  }
+
+  @Test
+  void loadsWhileDownloading() throws IOException {
+    CheckpointInfo info = CHUNKS.writeCheckpoint(source.repository, 5);
+    TestChunks loaded = new TestChunks();
+    assertThat(
+            target.transfer.downloadCheckpoint(
+                source.server.getAddress(), 5, loaded, 3, ProgressListener.NONE))
+        .isEqualTo(info);
+    assertThat(loaded).isEqualTo(CHUNKS);
+    assertThat(TestChunks.readFile(target.repository.getPath(5))).isEqualTo(CHUNKS);
+  }
+
+  @Test
+  void replicationReplacesOlderAndDamagedCopies() throws IOException {
+    CHUNKS.writeCheckpoint(target.repository, 1);
+    CheckpointInfo info = CHUNKS.writeCheckpoint(source.repository, 5);
+    replicateCheckpoint(info);
+    TestChunks.invertByte(target.repository.getPath(5), 5000);
+    replicateCheckpoint(info);
+    assertThat(target.repository.listCheckpoints()).containsExactly(info);
+    assertThat(TestChunks.readFile(target.repository.getPath(5))).isEqualTo(CHUNKS);
+  }
+
+  @Test
+  void delayedReplicationKeepsNewerCheckpoint() throws IOException {
+    CHUNKS.writeCheckpoint(target.repository, 9);
+    replicateCheckpoint(CHUNKS.writeCheckpoint(source.repository, 5));
+    assertThat(target.repository.listCheckpoints())
+        .extracting(CheckpointInfo::txid)
+        .containsExactly(9L, 5L);
+  }
+
+  @Test
+  void damagedSourceIsNeverConfirmedOrStored() throws IOException {
+    CheckpointInfo info = CHUNKS.writeCheckpoint(source.repository, 5);
+    TestChunks.invertByte(source.repository.getPath(5), 5000);
+    assertThatThrownBy(() -> replicateCheckpoint(info)).hasMessageContaining("wrong checksum");
+    assertThat(targetDirectory).isEmptyDirectory();
+  }
+
+  @Test
+  void copyWithAnotherDigestIsNotConfirmed() throws IOException {
+    try (CheckpointWriter writer = target.repository.createWriter(5)) {
+      writer.commit(TestChunks.DIGEST + 1);
+    }
+    CheckpointInfo info = CHUNKS.writeCheckpoint(source.repository, 5);
+    assertThatThrownBy(() -> replicateCheckpoint(info)).hasMessageContaining("has digest=");
+  }
+}
