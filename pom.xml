@@ -60,6 +60,12 @@
         <type>pom</type>
         <scope>import</scope>
       </dependency>
+      <!-- Hadoop uses Jackson 2; Avro would select a core older than its databind. -->
+      <dependency>
+        <groupId>com.fasterxml.jackson.core</groupId>
+        <artifactId>jackson-core</artifactId>
+        <version>2.18.6</version>
+      </dependency>
       <dependency>
         <groupId>org.apache.hadoop</groupId>
         <artifactId>hadoop-common</artifactId>
@@ -165,6 +171,7 @@
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx2g</argLine>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
+            <environmentVariables><QJFS_SKIP_BUILD>1</QJFS_SKIP_BUILD></environmentVariables>
           </configuration>
         </plugin>
       </plugins>

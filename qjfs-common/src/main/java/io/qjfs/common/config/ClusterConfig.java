@@ -10,6 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.snakeyaml.engine.v2.api.DumpSettings;
+import org.snakeyaml.engine.v2.api.lowlevel.Present;
+import org.snakeyaml.engine.v2.api.lowlevel.Serialize;
 import org.snakeyaml.engine.v2.nodes.MappingNode;
 
 /**
@@ -26,6 +29,7 @@ public record ClusterConfig(
     List<JournalServerConfig> journalServers,
     TlsConfig tls,
     SecurityConfig security,
+    AuditConfig audit,
     JournalConfig journal,
     NamespaceConfig namespace) {
 
@@ -77,6 +81,16 @@ public record ClusterConfig(
             "");
   }
 
+  /** Returns {@code yaml} with {@code overrides} applied. Comments are not retained. */
+  public static String applyOverrides(String yaml, List<String> overrides) {
+    MappingNode root = ConfigDocument.parseMapping("configuration", yaml.getBytes(UTF_8));
+    overrides.forEach(override -> ConfigDocument.applyOverride(root, override));
+    new ConfigBinder(Path.of("")).bindRecord(ClusterConfig.class, root, "");
+    DumpSettings settings = DumpSettings.builder().build();
+    return new Present(settings)
+        .emitToString(new Serialize(settings).serializeOne(root).iterator());
+  }
+
   /** Returns a section in which every key has its default. */
   public static <T extends Record> T createDefaultSection(Class<T> sectionType) {
     return new ConfigBinder(Path.of(""))
@@ -86,6 +100,12 @@ public record ClusterConfig(
   /** Returns the namespace servers followed by the journal servers. */
   public List<ServerConfig> getServers() {
     return Stream.<ServerConfig>concat(namespaceServers.stream(), journalServers.stream()).toList();
+  }
+
+  /** Returns the names that need a certificate: every server ID and {@link #ADMIN_NAME}. */
+  public List<String> getIdentityNames() {
+    return Stream.concat(getServers().stream().map(ServerConfig::id), Stream.of(ADMIN_NAME))
+        .toList();
   }
 
   public ServerConfig getServer(String id) {

@@ -1,7 +1,9 @@
 package io.qjfs.common.tls;
 
+import io.qjfs.common.config.ClusterConfig;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -56,13 +58,34 @@ public final class CertificateAuthority {
             subject, keyPair.getPublic(), subject, keyPair.getPrivate(), AUTHORITY_VALIDITY));
   }
 
-  /** Returns whether {@code directory} holds the certificate of an authority. */
-  public static boolean existsIn(Path directory) {
-    return TlsIdentity.existsIn(directory, FILE_NAME);
+  /**
+   * Writes the missing identities to {@code tls.directory}, or all of them if {@code renew} is set,
+   * and returns their names. An existing authority is never replaced.
+   */
+  public static List<String> issueClusterIdentities(
+      ClusterConfig config, Duration validity, boolean renew) throws IOException {
+    Path directory = config.tls().directory();
+    List<String> names =
+        config.getIdentityNames().stream()
+            .filter(name -> renew || !TlsIdentity.existsIn(directory, name))
+            .toList();
+    if (!names.isEmpty()) {
+      CertificateAuthority authority = loadOrGenerate(directory, config.clusterId());
+      for (String name : names) {
+        authority.issueIdentity(name, validity).save(directory);
+      }
+    }
+    return names;
   }
 
-  /** Reads {@code ca.crt} and {@code ca.key}. */
-  public static CertificateAuthority load(Path directory, String clusterId) throws IOException {
+  private static CertificateAuthority loadOrGenerate(Path directory, String clusterId)
+      throws IOException {
+    if (!TlsIdentity.existsIn(directory, FILE_NAME)
+        && Files.notExists(PemFiles.getKeyFile(directory, FILE_NAME))) {
+      CertificateAuthority authority = generate(clusterId);
+      authority.save(directory);
+      return authority;
+    }
     X509Certificate certificate = PemFiles.readCertificates(directory, FILE_NAME).getFirst();
     return new CertificateAuthority(
         clusterId, PemFiles.readKey(directory, FILE_NAME, certificate), certificate);

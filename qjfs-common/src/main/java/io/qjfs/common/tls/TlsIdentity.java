@@ -13,6 +13,7 @@ import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -30,6 +31,7 @@ import javax.security.auth.x500.X500Principal;
  */
 public final class TlsIdentity {
   public static final String PROTOCOL = "TLSv1.3";
+  public static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(30);
 
   private final String name;
   private final PrivateKey key;

@@ -1,0 +1,93 @@
+package io.qjfs.cli;
+
+import io.qjfs.common.config.ClusterConfig;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FsShell;
+import org.apache.hadoop.hdfs.HdfsConfiguration;
+import org.apache.hadoop.hdfs.tools.DFSAdmin;
+import org.apache.hadoop.hdfs.tools.DFSHAAdmin;
+import org.apache.hadoop.security.UserGroupInformation;
+import org.apache.hadoop.util.Tool;
+import org.apache.hadoop.util.ToolRunner;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+
+/** Runs one of Hadoop's own tools with the cluster's client configuration. */
+abstract class HadoopToolCommand implements Callable<Integer> {
+  @Mixin private ConfigOptions configOptions = new ConfigOptions();
+
+  @Parameters(
+      paramLabel = "ARGUMENT",
+      description = "Arguments of the Hadoop tool; -help lists them.")
+  private List<String> arguments = new ArrayList<>();
+
+  abstract Tool createTool(Configuration configuration);
+
+  @Override
+  public Integer call() throws Exception {
+    ClusterConfig config = configOptions.loadConfig();
+    Configuration configuration = new HdfsConfiguration();
+    ClientConfigFiles.getCoreProperties(config).forEach(configuration::set);
+    ClientConfigFiles.getHdfsProperties(config).forEach(configuration::set);
+    UserGroupInformation.setConfiguration(configuration);
+    return ToolRunner.run(
+        configuration, createTool(configuration), arguments.toArray(String[]::new));
+  }
+
+  /** Passes everything from the first unknown argument on to the tool. */
+  static final class ArgumentPassThrough implements CommandLine.IModelTransformer {
+    @Override
+    public CommandSpec transform(CommandSpec command) {
+      command
+          .parser()
+          .unmatchedOptionsArePositionalParams(true)
+          .stopAtPositional(true)
+          .posixClusteredShortOptionsAllowed(false);
+      return command;
+    }
+  }
+
+  @Command(
+      name = "dfs",
+      modelTransformer = ArgumentPassThrough.class,
+      description = "Run Hadoop's file system shell.",
+      footer = "%nExample:%n  qjfs dfs --dir /tmp/cluster -ls -h /")
+  static final class Dfs extends HadoopToolCommand {
+    @Override
+    Tool createTool(Configuration configuration) {
+      return new FsShell(configuration);
+    }
+  }
+
+  @Command(
+      name = "dfsadmin",
+      modelTransformer = ArgumentPassThrough.class,
+      description = "Run Hadoop's dfsadmin.",
+      footer = "%nExample:%n  qjfs dfsadmin -report")
+  static final class DfsAdmin extends HadoopToolCommand {
+    @Override
+    Tool createTool(Configuration configuration) {
+      return new DFSAdmin(configuration);
+    }
+  }
+
+  @Command(
+      name = "haadmin",
+      modelTransformer = ArgumentPassThrough.class,
+      description = "Run Hadoop's haadmin.",
+      footer = "%nExample:%n  qjfs haadmin -getAllServiceState")
+  static final class HaAdmin extends HadoopToolCommand {
+    @Override
+    Tool createTool(Configuration configuration) {
+      // The tool requires a fencing method for -failover. Epochs do the fencing here.
+      configuration.set("dfs.ha.fencing.methods", "shell(true)");
+      return new DFSHAAdmin();
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package io.qjfs.cli.cluster;
+
+import io.qjfs.cli.ClientConfigFiles;
+import io.qjfs.cli.ConfigOptions;
+import io.qjfs.common.PrivateFiles;
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.ConfigException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The files of a local cluster. {@code path} is absolute. */
+record ClusterDirectory(Path path) {
+  private static final String LOCK_FILE = "launcher.lock";
+
+  Path getConfigFile() {
+    return path.resolve(ConfigOptions.FILE_NAME);
+  }
+
+  /** Returns the file that formatting writes last. */
+  Path getSettingsFile() {
+    return path.resolve("launcher.properties");
+  }
+
+  Path getClientDirectory() {
+    return path.resolve("client");
+  }
+
+  NodeProcess getProcess(String id) {
+    return new NodeProcess(path.resolve(id));
+  }
+
+  List<NodeProcess> listProcesses() throws IOException {
+    try (Stream<Path> entries = Files.list(path)) {
+      return entries.filter(Files::isDirectory).map(NodeProcess::new).toList();
+    }
+  }
+
+  boolean isFormatted() {
+    return Files.exists(getSettingsFile());
+  }
+
+  void checkFormatted() {
+    if (!isFormatted()) {
+      throw new ConfigException(path + " holds no local cluster; 'qjfs cluster start' creates one");
+    }
+  }
+
+  ClusterConfig loadConfig() {
+    return ClusterConfig.load(getConfigFile());
+  }
+
+  /** Writes the configuration of the servers and, derived from it, that of the clients. */
+  ClusterConfig writeConfig(String yaml, List<String> overrides) throws IOException {
+    PrivateFiles.writeFile(getConfigFile(), ClusterConfig.applyOverrides(yaml, overrides));
+    ClusterConfig config = loadConfig();
+    ClientConfigFiles.writeFiles(config, getClientDirectory());
+    return config;
+  }
+
+  /** Waits until no other launcher starts or stops nodes of this cluster. */
+  Closeable acquireLock() throws IOException {
+    FileChannel channel =
+        FileChannel.open(
+            path.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    channel.lock();
+    return channel;
+  }
+
+  static Path getMarkDirectory(String clusterId) {
+    return Path.of("/dev/shm/qjfs-" + clusterId);
+  }
+
+  /** Deletes the journal servers' marks, as a reboot would, so that nothing stays on tmpfs. */
+  void deleteMarks() throws IOException {
+    Path markDirectory = getMarkDirectory(loadConfig().clusterId());
+    if (Files.exists(markDirectory)) {
+      try (Stream<Path> files = Files.walk(markDirectory)) {
+        for (Path file : files.toList().reversed()) {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package io.qjfs.cli.cluster;
+
+import io.qjfs.common.config.ConfigException;
+import io.qjfs.storagesim.site.SiteParameters;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of {@code qjfs cluster start}. Only {@code --set} affects an existing cluster. */
+final class StartOptions {
+  @Option(
+      names = "--base-port",
+      paramLabel = "P",
+      description = "Use the ports P to P+99 (default: 9000).")
+  int basePort = 9000;
+
+  @Option(
+      names = "--journal-servers",
+      paramLabel = "N",
+      description = "Number of journal servers (default: 3).")
+  int journalServerCount = 3;
+
+  @Option(
+      names = "--namespace-servers",
+      paramLabel = "N",
+      description = "Number of namespace servers (default: 2).")
+  int namespaceServerCount = 2;
+
+  @Option(
+      names = "--storage-nodes",
+      paramLabel = "N",
+      description =
+          "Number of simulated storage nodes (default: 4,000 times the scale, at least 8).")
+  @Nullable Integer storageNodeCount;
+
+  @Option(
+      names = "--generate-scale",
+      paramLabel = "F",
+      description = "Start with a generated namespace; 1 is 400 million inodes.")
+  double scale;
+
+  @Option(
+      names = "--generate-seed",
+      paramLabel = "N",
+      description = "Seed of the generated namespace (default: 1).")
+  long seed = 1;
+
+  @Option(names = "--generate-empty-files", description = "Generate files without blocks.")
+  boolean emptyFiles;
+
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "Store a configuration key in DIR/qjfs.yaml. Repeatable.")
+  List<String> overrides = new ArrayList<>();
+
+  /** Validates the options and returns those that the configuration file does not hold. */
+  LauncherSettings createSettings() {
+    int nodeCount =
+        Objects.requireNonNullElse(storageNodeCount, SiteParameters.getDefaultNodeCount(scale));
+    checkRange("--base-port", basePort, 1, 65_436);
+    checkRange("--journal-servers", journalServerCount, 1, LocalPorts.MAX_JOURNAL_SERVERS);
+    checkRange("--namespace-servers", namespaceServerCount, 1, LocalPorts.MAX_NAMESPACE_SERVERS);
+    int nodesPerProcess = LocalTopology.MAX_SIMULATOR_CONNECTIONS / namespaceServerCount;
+    checkRange("--storage-nodes", nodeCount, 0, nodesPerProcess * LocalPorts.MAX_SIMULATORS);
+    if (journalServerCount % 2 == 0) {
+      throw new ConfigException("--journal-servers must be odd: " + journalServerCount);
+    }
+    return new LauncherSettings(
+        basePort,
+        nodeCount,
+        Math.ceilDiv(nodeCount, nodesPerProcess),
+        scale == 0 ? null : new SiteParameters(scale, seed, nodeCount, emptyFiles));
+  }
+
+  private static void checkRange(String option, int value, int minimum, int maximum) {
+    if (value < minimum || value > maximum) {
+      throw new ConfigException(
+          "%s must be between %d and %d: %d".formatted(option, minimum, maximum, value));
+    }
+  }
+}
