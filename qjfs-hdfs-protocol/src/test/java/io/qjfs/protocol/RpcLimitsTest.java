@@ -1,0 +1,115 @@
+package io.qjfs.protocol;
+
+import static io.qjfs.protocol.TestClient.encodeCall;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+class RpcLimitsTest {
+  private static final Duration LONG = Duration.ofHours(1);
+  private static final Duration SHORT = Duration.ofMillis(300);
+
+  @Test
+  void limitsOutstandingCallsPerUserAndResumesEveryConnection() throws Exception {
+    try (TestServer server = new TestServer(new RpcLimits(99, 1 << 20, 10, 1 << 30, LONG, LONG))) {
+      server.connectAs("alice").sendCalls(500, "hold");
+      assertThat(server.countHeldCalls()).isEqualTo(10);
+      server.connectAs("alice").sendCalls(500, "hold");
+      assertThat(server.countHeldCalls()).isEqualTo(12);
+      for (int index = 0; index < 1000; index++) {
+        server.completeCall(server.takeHeldCall());
+      }
+    }
+  }
+
+  @Test
+  void closingAConnectionReturnsItsQuota() throws Exception {
+    try (TestServer server = new TestServer(new RpcLimits(99, 1 << 20, 10, 1 << 30, LONG, LONG))) {
+      TestClient first = server.connectAs("alice").sendCalls(10, "hold");
+      assertThat(server.countHeldCalls()).isEqualTo(10);
+      server.connectAs("alice").sendCalls(50, "hold");
+      assertThat(server.countHeldCalls()).isEqualTo(12);
+      first.close();
+      assertThat(server.countHeldCalls()).isEqualTo(20);
+    }
+  }
+
+  @Test
+  void defersRepliesUntilASlowClientReads() throws Exception {
+    try (TestServer server = new TestServer(RpcLimits.DEFAULT)) {
+      TestClient client = server.connectAs("alice").sendCalls(200, "large");
+      server.runIterations();
+      assertThat(server.largeReplyCount).hasValueBetween(1, 80);
+      for (int index = 0; index < 200; index++) {
+        assertThat(client.readReply().body()).hasSize(TestServer.LARGE_REPLY_BYTES);
+      }
+    }
+  }
+
+  @Test
+  void closesTheLargestConsumerOfTheMemoryBudget() throws Exception {
+    try (TestServer server = new TestServer(new RpcLimits(99, 1 << 20, 999, 1 << 19, LONG, LONG))) {
+      TestClient small = server.connectAs("alice").sendBytes(encodeCall(1, "hold", new byte[999]));
+      RpcCall heldCall = server.takeHeldCall();
+      server.connectAs("alice").sendCalls(200, "large");
+      server.waitUntil(statistics -> statistics.limitedConnections() == 1);
+      server.completeCall(heldCall);
+      assertThat(small.readReply().body()).hasSize(999);
+    }
+  }
+
+  @Test
+  void largeFramesWaitForMemory() throws Exception {
+    byte[] frame = encodeCall(1, "hold", new byte[100_000]);
+    try (TestServer server = new TestServer(new RpcLimits(99, 1 << 20, 10, 190_000, LONG, LONG))) {
+      TestClient incomplete = server.connectAs("alice").sendBytes(Arrays.copyOf(frame, 10));
+      server.runIterations();
+      server.connectAs("alice").sendBytes(frame);
+      server.connectAs("alice").sendBytes(frame);
+      assertThat(server.countHeldCalls()).isZero();
+      incomplete.close();
+      RpcCall first = server.takeHeldCall();
+      assertThat(server.countHeldCalls()).isZero();
+      server.completeCall(first);
+      assertThat(server.takeHeldCall().getRequest()).hasSize(100_000);
+    }
+  }
+
+  @Test
+  void closesStalledConnections() throws Exception {
+    try (TestServer server =
+        new TestServer(new RpcLimits(99, 1 << 20, 999, 1 << 30, LONG, SHORT))) {
+      server.connect().assertClosed();
+      server.connectAs("alice").sendBytes(new byte[] {0, 0, 1, 0, 5}).assertClosed();
+      server.connectAs("alice").sendCalls(200, "large");
+      server.waitUntil(statistics -> statistics.limitedConnections() == 3);
+    }
+  }
+
+  @Test
+  void closesIdleConnectionsUnlessACallIsOutstanding() throws Exception {
+    Duration idleTimeout = Duration.ofSeconds(2);
+    try (TestServer server =
+        new TestServer(new RpcLimits(99, 1 << 20, 10, 1 << 30, idleTimeout, LONG))) {
+      TestClient waiting = server.connectAs("alice").sendCalls(1, "hold");
+      RpcCall call = server.takeHeldCall();
+      server.connectAs("alice").assertClosed();
+      server.completeCall(call);
+      assertThat(waiting.readReply().body()).isEmpty();
+    }
+  }
+
+  @Test
+  void limitsConnections() throws Exception {
+    try (TestServer server = new TestServer(new RpcLimits(1, 1 << 20, 10, 1 << 30, LONG, LONG))) {
+      TestClient first = server.connectAs("alice");
+      first.sendCalls(1, "echo").readReply();
+      server.connect().assertClosed();
+      first.close();
+      server.waitUntil(statistics -> statistics.openConnections() == 0);
+      assertThat(server.connectAs("alice").sendCalls(1, "echo").readReply().body()).isEmpty();
+    }
+  }
+}
