@@ -1,8 +1,10 @@
 package io.qjfs.journal;
 
+import io.qjfs.common.config.JournalConfig;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Timeouts and sizes of the journal. No value affects safety.
@@ -31,6 +33,8 @@ public record JournalOptions(
     int windowBytes,
     int readBytes) {
 
+  private static final int MIN_LEASE_MILLIS = 20;
+
   /** The production defaults. */
   public static final JournalOptions DEFAULTS =
       new JournalOptions(
@@ -45,35 +49,29 @@ public record JournalOptions(
           16 << 20,
           2 << 20);
 
-  /** Returns a copy with another lease timeout, and a confirm timeout of at least twice that. */
-  public JournalOptions withLeaseTimeout(Duration timeout) {
-    Duration newConfirmTimeout = Collections.max(List.of(confirmTimeout, timeout.multipliedBy(2)));
-    return new JournalOptions(
-        timeout,
-        newConfirmTimeout,
-        commitTimeout,
-        progressTimeout,
-        clientContactTimeout,
-        scrubInterval,
-        segmentBytes,
-        cacheBytes,
-        windowBytes,
-        readBytes);
+  public JournalOptions {
+    if (leaseTimeout.toMillis() < MIN_LEASE_MILLIS) {
+      throw new IllegalArgumentException(
+          "journal.leaseTimeout must be at least %d ms, but is %d ms"
+              .formatted(MIN_LEASE_MILLIS, leaseTimeout.toMillis()));
+    }
   }
 
-  /** Returns a copy with another segment size. */
-  public JournalOptions withSegmentBytes(int sizeBytes) {
+  /** Applies the configuration to the defaults. No timeout is shorter than twice the lease. */
+  public static JournalOptions fromConfig(JournalConfig config) {
+    Duration minimum = config.leaseTimeout().multipliedBy(2);
+    UnaryOperator<Duration> extend = timeout -> Collections.max(List.of(timeout, minimum));
     return new JournalOptions(
-        leaseTimeout,
-        confirmTimeout,
-        commitTimeout,
-        progressTimeout,
-        clientContactTimeout,
-        scrubInterval,
-        sizeBytes,
-        cacheBytes,
-        windowBytes,
-        readBytes);
+        config.leaseTimeout(),
+        extend.apply(DEFAULTS.confirmTimeout),
+        extend.apply(DEFAULTS.commitTimeout),
+        extend.apply(DEFAULTS.progressTimeout),
+        extend.apply(DEFAULTS.clientContactTimeout),
+        DEFAULTS.scrubInterval,
+        config.segmentBytes(),
+        DEFAULTS.cacheBytes,
+        DEFAULTS.windowBytes,
+        DEFAULTS.readBytes);
   }
 
   /** Returns the period at which timeouts are checked: 10 ms by default. */

@@ -1,0 +1,23 @@
+package io.qjfs.journal;
+
+import java.util.EnumMap;
+import java.util.Map;
+
+/** Counts {@link JournalEvent}s. Confined to the thread of the state machine that owns it. */
+public final class JournalCounters {
+  private final long[] counts = new long[JournalEvent.values().length];
+
+  /** Adds one occurrence of {@code event}. */
+  public void countEvent(JournalEvent event) {
+    counts[event.ordinal()]++;
+  }
+
+  /** Returns a copy of all counts, zeros included. */
+  public Map<JournalEvent, Long> getCounts() {
+    Map<JournalEvent, Long> copy = new EnumMap<>(JournalEvent.class);
+    for (JournalEvent event : JournalEvent.values()) {
+      copy.put(event, counts[event.ordinal()]);
+    }
+    return copy;
+  }
+}

@@ -1,0 +1,170 @@
+package io.qjfs.journal.client;
+
+import io.qjfs.journal.JournalEvent;
+import io.qjfs.journal.JournalServerStatus;
+import io.qjfs.journal.JournalStatus;
+import io.qjfs.journal.protocol.Batch;
+import io.qjfs.journal.protocol.Message;
+import java.nio.ByteBuffer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Appends and confirms for the namespace server, until it steps down. It never resumes an epoch.
+ */
+final class Active implements ClientRole {
+  private static final Logger LOG = LoggerFactory.getLogger(Active.class);
+
+  private final ClientContext context;
+  private final QuorumWriter writer;
+  private final JournalStatus.Takeover takeover;
+  private long reportedCommitTxid;
+  private long reportedTicket = ConfirmRounds.NO_TICKET;
+
+  /** Set while draining for a handover. */
+  private @Nullable String successorId;
+
+  /** Set while draining in order to claim a higher epoch. */
+  private boolean reclaiming;
+
+  Active(ClientContext context, QuorumWriter writer, JournalStatus.Takeover takeover) {
+    this.context = context;
+    this.writer = writer;
+    this.takeover = takeover;
+    this.reportedCommitTxid = writer.getCommitTxid();
+    context.tailer().stop();
+    context.contactMonitor().restartTimeout();
+    context.listener().onActive(writer.getEpoch(), reportedCommitTxid);
+  }
+
+  QuorumWriter getWriter() {
+    return writer;
+  }
+
+  JournalStatus.Takeover getTakeover() {
+    return takeover;
+  }
+
+  void append(long firstTxid, int editCount, ByteBuffer payload) {
+    if (!isDraining()) {
+      writer.appendBatch(Batch.encode(writer.getEpoch(), firstTxid, editCount, payload));
+    }
+  }
+
+  /** Starts to drain for the most caught-up standby that matches, if there is one. */
+  boolean startHandover(Predicate<JournalServerStatus.Standby> filter) {
+    JournalServerStatus.Standby best = null;
+    for (JournalServerStatus.Standby standby : context.claimPolicy().getOtherStandbys()) {
+      if (filter.test(standby) && (best == null || standby.appliedTxid() > best.appliedTxid())) {
+        best = standby;
+      }
+    }
+    if (best != null) {
+      successorId = best.id();
+    }
+    return best != null;
+  }
+
+  private boolean isDraining() {
+    return successorId != null || reclaiming;
+  }
+
+  @Override
+  public void handleMessage(ServerLink link, Message message) {
+    writer.handleMessage(link, message);
+    if (writer.getCommitTxid() > reportedCommitTxid) {
+      reportedCommitTxid = writer.getCommitTxid();
+      context.listener().onCommit(writer.getEpoch(), reportedCommitTxid);
+    }
+    if (writer.getConfirmedTicket() > reportedTicket) {
+      reportedTicket = writer.getConfirmedTicket();
+      context.listener().onConfirm(writer.getEpoch(), reportedTicket);
+    }
+  }
+
+  @Override
+  public void handleLinkClosed(ServerLink link) {
+    writer.handleLinkClosed(link);
+  }
+
+  @Override
+  public void handleTick() {
+    writer.handleTick();
+    if (isDraining()) {
+      return;
+    }
+    // Otherwise one failed claim would exclude the server that promised it for good.
+    reclaiming = writer.countHigherPromises() > 0 && context.claimPolicy().wouldClaimSucceed(0);
+    if (context.contactMonitor().isTimedOut()
+        && startHandover(JournalServerStatus.Standby::hasRetriedCalls)) {
+      LOG.warn("No client has reached this active, and a standby receives retried calls");
+      context.countEvent(JournalEvent.HANDOVER_FOR_CLIENT_CONTACT);
+      context.contactMonitor().backOff();
+    }
+  }
+
+  @Override
+  public ClientRole advance() {
+    JournalEvent failure = findFailure();
+    if (failure != null) {
+      return stepDownAfter(failure);
+    }
+    boolean drained = writer.getCommitTxid() == writer.getLastTxid();
+    if (successorId != null && drained) {
+      writer.releaseLease(successorId);
+      context.countEvent(JournalEvent.HANDOVER_COMPLETED);
+      stepDown();
+      return Standby.createAfterHandover(context);
+    }
+    if (reclaiming && (drained || !writer.hasVoterMajority())) {
+      context.countEvent(JournalEvent.HOLDER_RECLAIMED);
+      context.listener().onActiveSuspected(true);
+      stepDown();
+      return new Candidate(context, true);
+    }
+    return this;
+  }
+
+  private @Nullable JournalEvent findFailure() {
+    if (writer.isFenced()) {
+      return JournalEvent.STEP_DOWN_FENCED;
+    }
+    if (writer.isConfirmTimedOut()) {
+      return JournalEvent.STEP_DOWN_CONFIRM_TIMEOUT;
+    }
+    if (writer.isCommitTimedOut()) {
+      return JournalEvent.STEP_DOWN_COMMIT_TIMEOUT;
+    }
+    return context.claimPolicy().isRequestPathStuck()
+        ? JournalEvent.STEP_DOWN_REQUEST_PATH_STUCK
+        : null;
+  }
+
+  private Standby stepDownAfter(JournalEvent cause) {
+    stepDown();
+    LOG.warn(
+        "Stepped down: cause={}, epoch={}, commitTxid={}, lastSentTxid={}",
+        cause,
+        writer.getEpoch(),
+        writer.getCommitTxid(),
+        writer.getLastTxid());
+    return Standby.createAfterFailure(context, cause);
+  }
+
+  private void stepDown() {
+    context.tailer().startAfter(writer.getCommitTxid());
+    context.listener().onStepDown(writer.getEpoch(), writer.getCommitTxid(), writer.getLastTxid());
+  }
+
+  @Override
+  public Standby abandon() {
+    return stepDownAfter(JournalEvent.STEP_DOWN_SUSPENDED);
+  }
+
+  @Override
+  public boolean isTakeoverExpected() {
+    return false;
+  }
+}

@@ -1,0 +1,181 @@
+package io.qjfs.journal.client;
+
+import io.qjfs.journal.JournalEvent;
+import io.qjfs.journal.JournalServerStatus;
+import io.qjfs.journal.protocol.LogPosition;
+import io.qjfs.journal.protocol.Message;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Claims an epoch in three rounds: probe, promise and confirm. It changes no log. */
+final class Candidate implements ClientRole {
+  private static final Logger LOG = LoggerFactory.getLogger(Candidate.class);
+
+  /** A forced claim cannot know the absent servers' promises, so it skips far beyond them. */
+  private static final long FORCED_EPOCH_INCREMENT = 1_000;
+
+  /** Writers number their confirm rounds from 1. */
+  private static final long CLAIM_ROUND = 0;
+
+  private enum Phase {
+    PROBING,
+    PROMISING,
+    CONFIRMING
+  }
+
+  private final ClientContext context;
+  private final boolean holdsLease;
+  private final TakeoverTimer timer;
+  private final long probeId;
+  private final Map<ServerLink, Message.Promise> promises = new LinkedHashMap<>();
+
+  /** Links whose reply in the current phase is outstanding. */
+  private final Set<ServerLink> awaited = new LinkedHashSet<>();
+
+  private Phase phase = Phase.PROBING;
+  private long deadlineNanos;
+  private long epoch;
+  private boolean memberLost;
+
+  /** Sends the probe; {@code holdsLease} is true for an active that claims a higher epoch. */
+  Candidate(ClientContext context, boolean holdsLease) {
+    this.context = context;
+    this.holdsLease = holdsLease;
+    this.timer = new TakeoverTimer(context);
+    this.probeId = context.links().sendProbes();
+    this.deadlineNanos =
+        context.clock().getNanos() + context.getOptions().confirmTimeout().toNanos();
+    awaited.addAll(context.links().getOpenLinks());
+  }
+
+  @Override
+  public void handleMessage(ServerLink link, Message message) {
+    if (phase == Phase.PROBING) {
+      if (link.getAnsweredProbeId() >= probeId) {
+        awaited.remove(link);
+      }
+    } else if (message instanceof Message.WriterReply reply && reply.epoch() == epoch) {
+      handleReply(link, reply);
+    }
+  }
+
+  private void handleReply(ServerLink link, Message.WriterReply reply) {
+    if (phase == Phase.CONFIRMING) {
+      if (reply instanceof Message.Confirmed) {
+        awaited.remove(link);
+      }
+    } else if (reply instanceof Message.Promise promise && awaited.remove(link)) {
+      promises.put(link, promise);
+    } else if (reply instanceof Message.Rejected && awaited.remove(link)) {
+      // Probably a split vote: do not hold the lease for long while waiting for a silent server.
+      long timeoutNanos = context.getOptions().leaseTimeout().toNanos();
+      deadlineNanos = Math.min(deadlineNanos, context.clock().getNanos() + timeoutNanos);
+    }
+  }
+
+  @Override
+  public void handleLinkClosed(ServerLink link) {
+    awaited.remove(link);
+    memberLost |= promises.remove(link) != null && phase == Phase.CONFIRMING;
+  }
+
+  @Override
+  public ClientRole advance() {
+    if (memberLost
+        || !context.claimPolicy().isEligible()
+        || context.clock().getNanos() >= deadlineNanos) {
+      return abandon();
+    }
+    return switch (phase) {
+      case PROBING -> advanceProbe();
+      case PROMISING -> advancePromises();
+      case CONFIRMING -> awaited.isEmpty() ? adoptBestLog() : this;
+    };
+  }
+
+  private ClientRole advanceProbe() {
+    ClaimPolicy policy = context.claimPolicy();
+    if (!policy.wouldClaimSucceed(probeId)) {
+      boolean majorityAnswered = awaited.size() < context.quorums().getMajority();
+      return majorityAnswered && !policy.wouldClaimSucceed(0) ? abandon() : this;
+    }
+    List<JournalServerStatus> servers = new ArrayList<>();
+    for (ServerLink link : context.links().getOpenLinks()) {
+      servers.add(link.getStatus());
+      epoch = Math.max(epoch, link.getStatus().promisedEpoch());
+    }
+    epoch += policy.isSafe(servers) ? 1 : FORCED_EPOCH_INCREMENT;
+    startPhase(Phase.PROMISING, context.links().getOpenLinks(), new Message.NewEpoch(epoch));
+    return this;
+  }
+
+  private ClientRole advancePromises() {
+    if (context.claimPolicy().isSufficient(getMembers())) {
+      // Shows that all promises existed at one instant: a server may have lost its disk since.
+      startPhase(Phase.CONFIRMING, promises.keySet(), new Message.Confirm(epoch, CLAIM_ROUND, 0));
+      return this;
+    }
+    boolean possible = promises.size() + awaited.size() >= context.quorums().getMajority();
+    return possible && !awaited.isEmpty() ? this : abandon();
+  }
+
+  private void startPhase(Phase next, Collection<ServerLink> recipients, Message request) {
+    phase = next;
+    awaited.clear();
+    for (ServerLink link : recipients) {
+      awaited.add(link);
+      link.connection.send(request);
+    }
+  }
+
+  private List<JournalServerStatus> getMembers() {
+    List<JournalServerStatus> members = new ArrayList<>();
+    for (Message.Promise promise : promises.values()) {
+      members.add(promise.server());
+    }
+    return members;
+  }
+
+  private ClientRole adoptBestLog() {
+    List<JournalServerStatus> members = getMembers();
+    // The tailer may meanwhile have received edits of a later epoch.
+    if (!context.claimPolicy().isSufficient(members)) {
+      return abandon();
+    }
+    AdoptedLog log = AdoptedLog.chooseBest(promises.values());
+    if (!context.claimPolicy().isSafe(members)) {
+      LOG.warn(
+          "Forced claim; acknowledged edits may be lost: epoch={}, members={}", epoch, members);
+      context.countEvent(JournalEvent.CLAIM_FORCED);
+      log = log.extendThrough(new LogPosition(epoch, context.tailer().getReceivedTxid()));
+    } else if (context.quorums().hasVoterMajority(members)) {
+      context.countEvent(JournalEvent.CLAIM_WON_ON_MAJORITY);
+    } else {
+      context.countEvent(JournalEvent.CLAIM_WON_ON_ALL_SERVERS);
+    }
+    timer.finishClaim();
+    return new Recovering(context, new QuorumWriter(context, epoch, log, promises.keySet()), timer);
+  }
+
+  @Override
+  public Standby abandon() {
+    if (holdsLease || phase != Phase.PROBING) {
+      return Standby.createAfterFailure(context, JournalEvent.CLAIM_FAILED);
+    }
+    context.countEvent(JournalEvent.PROBE_FAILED);
+    context.claimPolicy().backOff();
+    return new Standby(context);
+  }
+
+  @Override
+  public boolean isTakeoverExpected() {
+    return true;
+  }
+}

@@ -1,0 +1,249 @@
+package io.qjfs.journal.client;
+
+import io.qjfs.journal.JournalClient;
+import io.qjfs.journal.JournalListener;
+import io.qjfs.journal.JournalOptions;
+import io.qjfs.journal.JournalStatus;
+import io.qjfs.journal.io.TickClock;
+import io.qjfs.journal.protocol.Message;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Dispatches events to the current {@link ClientRole}, and makes the transitions that are due. */
+public final class QuorumJournalClient implements JournalClient {
+  private final JournalListener listener;
+  private final ClientContext context;
+  private final ServerLinks links;
+  private final Tailer tailer;
+  private final ClaimPolicy policy;
+
+  private ClientRole role;
+  private boolean connected;
+  private boolean advancing;
+  private boolean reportedTakeoverExpected;
+  private boolean advertisedEligible;
+  private long purgeTxid;
+  private JournalStatus.@Nullable Takeover lastTakeover;
+
+  public QuorumJournalClient(
+      String clusterId,
+      String clientId,
+      List<String> serverIds,
+      ClientEnvironment environment,
+      JournalListener listener) {
+    JournalOptions options = environment.options();
+    TickClock clock = new TickClock(environment.scheduler(), options.getTickNanos());
+    Quorums quorums = new Quorums(serverIds.size());
+    var contactMonitor = new ClientContactMonitor(clock, options.clientContactTimeout());
+    this.listener = listener;
+    links = new ServerLinks(clusterId, clientId, serverIds, environment, clock, new LinkListener());
+    tailer = new Tailer(links, quorums, clock, environment, listener);
+    policy = new ClaimPolicy(clientId, links, tailer, quorums, clock, environment);
+    context =
+        new ClientContext(
+            environment, listener, clock, quorums, links, tailer, policy, contactMonitor);
+    role = new Standby(context);
+  }
+
+  /** Opens the connections, so that status is available before {@link #start}. */
+  public void connectServers() {
+    if (!connected) {
+      connected = true;
+      context.clock().startTicks(this::handleTick);
+      links.handleTick();
+    }
+  }
+
+  @Override
+  public void start(long appliedTxid) {
+    role = role.abandon();
+    tailer.startAfter(appliedTxid);
+    policy.reportProgress();
+    connectServers();
+    advanceRole();
+  }
+
+  @Override
+  public void suspend() {
+    role = role.abandon();
+    tailer.stop();
+    advanceRole();
+  }
+
+  @Override
+  public void append(long epoch, long firstTxid, int editCount, ByteBuffer payload) {
+    if (role instanceof Active active && active.getWriter().getEpoch() == epoch) {
+      active.append(firstTxid, editCount, payload);
+    }
+  }
+
+  @Override
+  public void confirm(long epoch, long ticket) {
+    if (role instanceof Active active && active.getWriter().getEpoch() == epoch) {
+      active.getWriter().requestConfirmation(ticket);
+    }
+  }
+
+  @Override
+  public void reportApplied(long txid) {
+    policy.reportProgress();
+    tailer.reportApplied(txid);
+    advanceRole();
+  }
+
+  @Override
+  public void reportProgress() {
+    policy.reportProgress();
+  }
+
+  @Override
+  public void setEligible(boolean eligible) {
+    policy.setEligible(eligible);
+    advanceRole();
+  }
+
+  @Override
+  public boolean handOver(@Nullable String successorId) {
+    boolean started =
+        role instanceof Active active
+            && active.startHandover(
+                standby -> successorId == null || successorId.equals(standby.id()));
+    advanceRole();
+    return started;
+  }
+
+  @Override
+  public void reportClientContact() {
+    context.contactMonitor().reportClientContact();
+  }
+
+  @Override
+  public void reportRetriedCalls() {
+    context.contactMonitor().reportRetriedCalls();
+  }
+
+  @Override
+  public void purge(long txid) {
+    purgeTxid = Math.max(purgeTxid, txid);
+    links.sendProbes();
+  }
+
+  @Override
+  public boolean forceClaim() {
+    return role instanceof Standby && findLeaseHolder() == null && policy.forceClaim();
+  }
+
+  private void handleTick() {
+    links.handleTick();
+    role.handleTick();
+    policy.expireOverride();
+    advanceRole();
+  }
+
+  private void advanceRole() {
+    // A transition that closes links is notified of that, and must not start another transition.
+    if (advancing) {
+      return;
+    }
+    advancing = true;
+    for (ClientRole next = role.advance(); !next.equals(role); next = role.advance()) {
+      role = next;
+      if (next instanceof Active active) {
+        lastTakeover = active.getTakeover();
+      }
+    }
+    advancing = false;
+    if (role.isTakeoverExpected() != reportedTakeoverExpected) {
+      reportedTakeoverExpected = !reportedTakeoverExpected;
+      tailer.setUrgent(reportedTakeoverExpected);
+      listener.onActiveSuspected(reportedTakeoverExpected);
+    }
+    if (isEligibleStandby() != advertisedEligible) {
+      advertisedEligible = !advertisedEligible;
+      links.sendProbes();
+    }
+    tailer.requestEdits();
+  }
+
+  private boolean isEligibleStandby() {
+    return !(role instanceof Active) && policy.isEligible();
+  }
+
+  @Override
+  public JournalStatus getStatus() {
+    long epoch = 0;
+    for (ServerLink link : links.getOpenLinks()) {
+      epoch = Math.max(epoch, link.getStatus().promisedEpoch());
+    }
+    long commitTxid = tailer.getKnownCommitTxid();
+    long appliedTxid = tailer.getAppliedTxid();
+    if (role instanceof Active active) {
+      epoch = active.getWriter().getEpoch();
+      commitTxid = active.getWriter().getCommitTxid();
+      appliedTxid = commitTxid;
+    }
+    JournalStatus.Role roleName =
+        switch (role) {
+          case Standby _ -> JournalStatus.Role.STANDBY;
+          case Candidate _ -> JournalStatus.Role.CANDIDATE;
+          case Recovering _ -> JournalStatus.Role.RECOVERING;
+          case Active _ -> JournalStatus.Role.ACTIVE;
+        };
+    String holderId = findLeaseHolder();
+    return new JournalStatus(
+        roleName,
+        epoch,
+        commitTxid,
+        appliedTxid,
+        holderId,
+        policy.describeObstacle(holderId != null),
+        links.getServerStatuses(),
+        policy.getOtherStandbys(),
+        lastTakeover,
+        context.environment().counters().getCounts());
+  }
+
+  private @Nullable String findLeaseHolder() {
+    Map<String, Integer> serverCounts = new HashMap<>();
+    for (ServerLink link : links.getOpenLinks()) {
+      String holderId = link.getStatus().leaseHolderId();
+      if (holderId != null
+          && serverCounts.merge(holderId, 1, Integer::sum) >= context.quorums().getMajority()) {
+        return holderId;
+      }
+    }
+    return null;
+  }
+
+  private final class LinkListener implements ServerLinks.Listener {
+    @Override
+    public void handleMessage(ServerLink link, Message message) {
+      if (message instanceof Message.Edits edits) {
+        tailer.handleEdits(link, edits);
+      } else {
+        role.handleMessage(link, message);
+      }
+      advanceRole();
+    }
+
+    @Override
+    public void handleLinkClosed(ServerLink link) {
+      tailer.handleLinkClosed(link);
+      role.handleLinkClosed(link);
+      advanceRole();
+    }
+
+    @Override
+    public Message.Probe createProbe(long probeId) {
+      return new Message.Probe(
+          probeId,
+          isEligibleStandby(),
+          tailer.getAppliedTxid(),
+          context.contactMonitor().hasRetriedCalls(),
+          purgeTxid);
+    }
+  }
+}

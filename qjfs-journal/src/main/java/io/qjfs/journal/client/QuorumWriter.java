@@ -1,0 +1,241 @@
+package io.qjfs.journal.client;
+
+import io.qjfs.journal.io.TickClock;
+import io.qjfs.journal.protocol.Batch;
+import io.qjfs.journal.protocol.Message;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Replicates one epoch's log on independent streams, and decides commits and confirm rounds. */
+final class QuorumWriter {
+  private final ClientContext context;
+  private final TickClock clock;
+  private final WriterLog log;
+  private final ConfirmRounds rounds = new ConfirmRounds();
+  private final List<ServerStream> streams = new ArrayList<>();
+  private final long[] serverValues;
+
+  private long announcedCommitTxid;
+  private long roundStartNanos;
+  private long confirmNanos;
+  private long commitNanos;
+  private long streamProgressNanos;
+
+  /** Opens the streams. The claim has already confirmed the epoch for {@code claimMembers}. */
+  QuorumWriter(
+      ClientContext context, long epoch, AdoptedLog adopted, Set<ServerLink> claimMembers) {
+    this.context = context;
+    clock = context.clock();
+    log = new WriterLog(epoch, adopted);
+    serverValues = new long[context.quorums().serverCount()];
+    streamProgressNanos = clock.getNanos();
+    for (ServerLink link : context.links().getOpenLinks()) {
+      ServerStream stream = openStream(link);
+      if (claimMembers.contains(link)) {
+        stream.scheduleAdmission(rounds.getConfirmedRound());
+      }
+    }
+  }
+
+  private ServerStream openStream(ServerLink link) {
+    ServerStream stream = new ServerStream(context, link, log, streams);
+    streams.add(stream);
+    return stream;
+  }
+
+  void appendBatch(Batch batch) {
+    if (log.getCommitTxid() == log.getLastTxid()) {
+      commitNanos = clock.getNanos();
+    }
+    log.appendBatch(batch);
+    for (ServerStream stream : streams) {
+      stream.sendBatches();
+    }
+    announcedCommitTxid = log.getCommitTxid();
+  }
+
+  void requestConfirmation(long ticket) {
+    rounds.requestTicket(ticket);
+    startRoundIfDue();
+  }
+
+  /** Sends the epoch's first commit txid at once, and starts the confirm timeout. */
+  void announceCommit() {
+    confirmNanos = clock.getNanos();
+    startRound();
+  }
+
+  void releaseLease(String successorId) {
+    for (ServerStream stream : streams) {
+      // A server whose stream is not yet open closes the connection, which also ends its lease.
+      stream.link.connection.send(
+          new Message.Release(log.getEpoch(), log.getCommitTxid(), successorId));
+    }
+  }
+
+  void handleMessage(ServerLink link, Message message) {
+    ServerStream stream = findStream(link);
+    if (stream == null) {
+      openStream(link);
+    } else if (message instanceof Message.WriterReply reply && reply.epoch() == log.getEpoch()) {
+      handleReply(stream, reply);
+      startRoundIfDue();
+    }
+  }
+
+  private void handleReply(ServerStream stream, Message.WriterReply reply) {
+    switch (reply) {
+      case Message.Confirmed confirmed -> {
+        stream.handleConfirmed(confirmed);
+        stream.sendConfirm(rounds.getLastRound());
+        advanceConfirmedRound();
+      }
+      case Message.Synced synced -> handleSynced(stream, synced);
+      case Message.Fetched fetched -> {
+        for (ServerStream target : streams) {
+          target.handleFetched(stream, fetched);
+        }
+      }
+      case Message.RepairNeeded needed -> stream.handleRepairNeeded(needed.afterTxid());
+      // Late replies to the claim. A higher promise is learned from the server's status.
+      case Message.Promise _, Message.Rejected _ -> {}
+    }
+  }
+
+  private void handleSynced(ServerStream stream, Message.Synced synced) {
+    streamProgressNanos = clock.getNanos();
+    log.advancePurgePoint(synced.purgedTxid());
+    stream.handleSynced(synced);
+    if (stream.needsAdmission()) {
+      // The server may have forgotten a higher promise, so a later round must confirm the epoch.
+      stream.scheduleAdmission(rounds.requestRound());
+    }
+    stream.sendAdmission(rounds.getConfirmedRound());
+    if (log.advanceCommit(findMajorityValue(ServerStream::getVotedTxid))) {
+      commitNanos = clock.getNanos();
+    }
+    stream.sendConfirm(rounds.getLastRound());
+    stream.sendBatches();
+    evictBatches();
+  }
+
+  private void advanceConfirmedRound() {
+    long round = findMajorityValue(ServerStream::getVotedRound);
+    if (round > rounds.getConfirmedRound()) {
+      confirmNanos = clock.getNanos();
+      rounds.completeThrough(round);
+      for (ServerStream stream : streams) {
+        stream.sendAdmission(round);
+      }
+    }
+  }
+
+  private long findMajorityValue(ToLongFunction<ServerStream> getValue) {
+    Arrays.fill(serverValues, 0);
+    for (int index = 0; index < streams.size(); index++) {
+      serverValues[index] = getValue.applyAsLong(streams.get(index));
+    }
+    return context.quorums().findMajorityValue(serverValues);
+  }
+
+  /** Keeps committed batches only for lagging streams, and at most one window of them. */
+  private void evictBatches() {
+    long sentTxid = log.getCommitTxid();
+    for (ServerStream stream : streams) {
+      sentTxid = Math.min(sentTxid, stream.getSentTxid());
+    }
+    log.getCache().evictThrough(sentTxid, 0);
+    log.getCache().evictThrough(log.getCommitTxid(), context.getOptions().windowBytes());
+  }
+
+  private void startRoundIfDue() {
+    if (rounds.isRoundDue(context.environment().scheduler())) {
+      startRound();
+    }
+  }
+
+  private void startRound() {
+    rounds.startRound(context.environment().scheduler().getTimeNanos());
+    roundStartNanos = clock.getNanos();
+    announcedCommitTxid = log.getCommitTxid();
+    for (ServerStream stream : streams) {
+      stream.sendConfirm(rounds.getLastRound());
+    }
+  }
+
+  void handleLinkClosed(ServerLink link) {
+    streams.remove(findStream(link));
+  }
+
+  /** Commit txids travel with appends and rounds; only an idle writer sends a round for them. */
+  void handleTick() {
+    if (log.getCommitTxid() > announcedCommitTxid
+        || clock.hasElapsed(roundStartNanos, context.getOptions().getHeartbeatNanos())) {
+      rounds.requestRound();
+    }
+    startRoundIfDue();
+    for (ServerStream stream : streams) {
+      stream.sendBatches();
+    }
+  }
+
+  private @Nullable ServerStream findStream(ServerLink link) {
+    for (ServerStream stream : streams) {
+      if (stream.link.equals(link)) {
+        return stream;
+      }
+    }
+    return null;
+  }
+
+  int countHigherPromises() {
+    int count = 0;
+    for (ServerStream stream : streams) {
+      count += stream.link.getStatus().promisedEpoch() > log.getEpoch() ? 1 : 0;
+    }
+    return count;
+  }
+
+  boolean isFenced() {
+    return countHigherPromises() >= context.quorums().getMajority();
+  }
+
+  boolean hasVoterMajority() {
+    return streams.stream().filter(ServerStream::isVoter).count()
+        >= context.quorums().getMajority();
+  }
+
+  boolean isConfirmTimedOut() {
+    return clock.hasElapsed(confirmNanos, context.getOptions().confirmTimeout());
+  }
+
+  boolean isCommitTimedOut() {
+    return log.getCommitTxid() < log.getLastTxid()
+        && clock.hasElapsed(commitNanos, context.getOptions().commitTimeout());
+  }
+
+  /** Returns whether no server has acknowledged anything for a confirm timeout. */
+  boolean isStalled() {
+    return clock.hasElapsed(streamProgressNanos, context.getOptions().confirmTimeout());
+  }
+
+  long getEpoch() {
+    return log.getEpoch();
+  }
+
+  long getLastTxid() {
+    return log.getLastTxid();
+  }
+
+  long getCommitTxid() {
+    return log.getCommitTxid();
+  }
+
+  long getConfirmedTicket() {
+    return rounds.getConfirmedTicket();
+  }
+}

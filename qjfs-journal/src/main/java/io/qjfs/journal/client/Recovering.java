@@ -1,0 +1,68 @@
+package io.qjfs.journal.client;
+
+import io.qjfs.journal.JournalEvent;
+import io.qjfs.journal.protocol.Message;
+
+/**
+ * Has won an epoch. Waits until the epoch-start record is synced on a majority, which commits the
+ * adopted log, and until the tailer has delivered that log.
+ */
+final class Recovering implements ClientRole {
+  private final ClientContext context;
+  private final QuorumWriter writer;
+  private final TakeoverTimer timer;
+  private boolean committed;
+
+  Recovering(ClientContext context, QuorumWriter writer, TakeoverTimer timer) {
+    this.context = context;
+    this.writer = writer;
+    this.timer = timer;
+  }
+
+  @Override
+  public void handleMessage(ServerLink link, Message message) {
+    writer.handleMessage(link, message);
+  }
+
+  @Override
+  public void handleLinkClosed(ServerLink link) {
+    writer.handleLinkClosed(link);
+  }
+
+  @Override
+  public void handleTick() {
+    writer.handleTick();
+  }
+
+  @Override
+  public ClientRole advance() {
+    long epochStartTxid = writer.getLastTxid();
+    Tailer tailer = context.tailer();
+    if (!committed && writer.getCommitTxid() == epochStartTxid) {
+      committed = true;
+      timer.finishRecovery();
+      writer.announceCommit();
+      tailer.requestFromAllSources();
+    }
+    // Recovering servers confirm nothing while they catch up, so until then only a stall counts.
+    boolean timedOut = committed ? writer.isConfirmTimedOut() : writer.isStalled();
+    boolean superseded = writer.isFenced() || tailer.getReceivedTxid() > epochStartTxid;
+    if (timedOut || superseded || !context.claimPolicy().isEligible()) {
+      return abandon();
+    }
+    if (!committed || tailer.getReceivedTxid() < epochStartTxid) {
+      return this;
+    }
+    return new Active(context, writer, timer.finishReplay(writer.getEpoch(), epochStartTxid));
+  }
+
+  @Override
+  public Standby abandon() {
+    return Standby.createAfterFailure(context, JournalEvent.RECOVERY_FAILED);
+  }
+
+  @Override
+  public boolean isTakeoverExpected() {
+    return true;
+  }
+}

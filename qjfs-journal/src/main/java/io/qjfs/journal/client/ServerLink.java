@@ -1,0 +1,52 @@
+package io.qjfs.journal.client;
+
+import io.qjfs.journal.JournalServerStatus;
+import io.qjfs.journal.io.Connection;
+import io.qjfs.journal.protocol.Message;
+
+/**
+ * One connection to a journal server. A reconnect creates a new link, so state that is keyed by
+ * link never outlives the connection on which it was established.
+ */
+final class ServerLink {
+  final String serverId;
+  final Connection connection;
+  private Message.Status status;
+  private long statusNanos;
+  private long commitTxid;
+
+  ServerLink(String serverId, Connection connection, Message.Status status, long nowNanos) {
+    this.serverId = serverId;
+    this.connection = connection;
+    this.status = status;
+    updateStatus(status, nowNanos);
+  }
+
+  void updateStatus(Message.Status newStatus, long nowNanos) {
+    status = newStatus;
+    statusNanos = nowNanos;
+    advanceCommit(newStatus.server().commitTxid());
+  }
+
+  /** Records that the server can send committed batches through {@code txid}. */
+  void advanceCommit(long txid) {
+    commitTxid = Math.max(commitTxid, txid);
+  }
+
+  long getCommitTxid() {
+    return commitTxid;
+  }
+
+  JournalServerStatus getStatus() {
+    return status.server();
+  }
+
+  long getAnsweredProbeId() {
+    return status.probeId();
+  }
+
+  /** Returns when the server last heard from a lease holder, on the client's tick clock. */
+  long getHolderContactNanos() {
+    return statusNanos - status.holderSilenceNanos();
+  }
+}

@@ -1,0 +1,371 @@
+package io.qjfs.journal.log;
+
+import io.qjfs.journal.JournalCounters;
+import io.qjfs.journal.JournalEvent;
+import io.qjfs.journal.JournalOptions;
+import io.qjfs.journal.protocol.Batch;
+import io.qjfs.journal.protocol.BatchCache;
+import io.qjfs.journal.protocol.EpochHistory;
+import io.qjfs.journal.protocol.LogPosition;
+import io.qjfs.journal.storage.LogFiles;
+import io.qjfs.journal.storage.PersistentState;
+import io.qjfs.journal.storage.SegmentRange;
+import io.qjfs.journal.storage.SegmentReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The promise and the log of one journal server. Changes take effect in memory at once and become
+ * durable in order. Confined to the state machine's thread.
+ *
+ * <p>{@code purgedTxid <= finalTxid <= commitTxid <= lastTxid}. Every batch that is uncommitted or
+ * unsynced stays in memory, so a batch that is unreadable here is committed and has other copies.
+ */
+public final class JournalLog {
+  private static final Logger LOG = LoggerFactory.getLogger(JournalLog.class);
+
+  private final JournalOptions options;
+  private final JournalCounters counters;
+  private final DiskTasks tasks;
+  private final WriteQueue queue;
+  private final SegmentRoller roller;
+  private final SegmentReader reader;
+  private final SegmentRepairer repairer;
+  private final BatchCache cache = new BatchCache();
+  private final NavigableSet<Long> segments;
+
+  private long promisedEpoch;
+  private long syncedPromisedEpoch;
+  private boolean dataLost;
+  private EpochHistory history;
+  private long purgedTxid;
+  private long finalTxid;
+  private long commitTxid;
+  private long lastTxid;
+  private LogPosition syncedPosition;
+
+  /** Incremented when segments are truncated, deleted or replaced; invalidates reads in flight. */
+  private long generation;
+
+  public JournalLog(
+      LogEnvironment environment,
+      LogFiles files,
+      LogFiles.Recovered recovered,
+      LogListener listener) {
+    options = environment.options();
+    counters = environment.counters();
+    tasks = new DiskTasks(environment.scheduler(), environment.executors(), environment.disk());
+    queue =
+        new WriteQueue(files, environment.executors().writer(), environment.scheduler(), listener);
+    roller = new SegmentRoller(tasks, queue, options.segmentBytes());
+    reader = new SegmentReader(environment.disk());
+    segments = recovered.segments();
+
+    PersistentState state = recovered.state();
+    dataLost = state.dataLost();
+    history = state.history();
+    purgedTxid = state.purgedTxid();
+    finalTxid = state.finalTxid();
+    commitTxid = finalTxid;
+    lastTxid = finalTxid;
+    for (Batch batch : recovered.batches()) {
+      addToMemory(batch);
+    }
+    syncedPosition = history.getPositionAt(lastTxid);
+    // The log is ahead of the promise if the newer state file was damaged.
+    promisedEpoch = Math.max(state.promisedEpoch(), syncedPosition.epoch());
+    syncedPromisedEpoch = promisedEpoch;
+    repairer = new SegmentRepairer(this, tasks, options, counters);
+  }
+
+  /** Raises the promise; {@code onDurable} runs once it and all accepted batches are synced. */
+  public void promiseEpoch(long epoch, Runnable onDurable) {
+    if (epoch == promisedEpoch) {
+      queue.submitWrite(_ -> {}, onDurable);
+    } else {
+      promisedEpoch = epoch;
+      persistState(onDurable);
+    }
+  }
+
+  /** Persists the {@code dataLost} flag. */
+  public void setDataLost(boolean lost, Runnable onDurable) {
+    dataLost = lost;
+    persistState(onDurable);
+  }
+
+  /** Appends the batch that starts after {@link #getLastTxid}. */
+  public void appendBatch(Batch batch) {
+    if (roller.reserveSpace(batch)) {
+      segments.add(batch.getFirstTxid());
+    }
+    addToMemory(batch);
+    queue.submitWrite(files -> files.appendBatch(batch), () -> handleBatchSynced(batch));
+  }
+
+  private void addToMemory(Batch batch) {
+    if (batch.getFirstTxid() != lastTxid + 1) {
+      throw new IllegalStateException("Non-contiguous %s: lastTxid=%d".formatted(batch, lastTxid));
+    }
+    history = history.withBatch(batch);
+    lastTxid = batch.getLastTxid();
+    cache.addBatch(batch);
+  }
+
+  private void handleBatchSynced(Batch batch) {
+    syncedPosition = new LogPosition(batch.getEpoch(), batch.getLastTxid());
+    finalizeSegments();
+  }
+
+  /** Removes the uncommitted batches after {@code txid}. All batches must be synced. */
+  public void truncateAfter(long txid) {
+    if (txid < commitTxid || syncedPosition.txid() != lastTxid) {
+      throw new IllegalStateException(
+          "Invalid truncation: txid=%d, commitTxid=%d, syncedPosition=%s, lastTxid=%d"
+              .formatted(txid, commitTxid, syncedPosition, lastTxid));
+    }
+    counters.countEvent(JournalEvent.SUFFIX_TRUNCATED);
+    generation++;
+    lastTxid = txid;
+    history = history.selectRange(purgedTxid, txid);
+    syncedPosition = history.getPositionAt(txid);
+    cache.truncateAfter(txid);
+    roller.sealSegment();
+    List<Long> removed = List.copyOf(segments.tailSet(txid, false));
+    if (!removed.isEmpty()) {
+      removed.forEach(segments::remove);
+      queue.submitWrite(files -> files.deleteSegments(removed), () -> {});
+    }
+    if (txid > finalTxid && !removed.contains(txid + 1)) {
+      long segmentTxid = segments.last();
+      queue.submitWrite(files -> files.truncateSegment(segmentTxid, txid), () -> {});
+    }
+  }
+
+  /** Records the commit txid of a writer whose log contains this one. */
+  public void advanceCommit(long announcedTxid) {
+    long txid = Math.min(announcedTxid, lastTxid);
+    if (txid > commitTxid) {
+      commitTxid = txid;
+      finalizeSegments();
+    }
+  }
+
+  /** Marks the sealed segments that are committed and synced as final, and trims the cache. */
+  private void finalizeSegments() {
+    long stableTxid = Math.min(commitTxid, syncedPosition.txid());
+    cache.evictThrough(stableTxid, options.cacheBytes());
+    long boundaryTxid = findSegmentBoundary(stableTxid);
+    if (boundaryTxid > finalTxid) {
+      finalTxid = boundaryTxid;
+      persistState(() -> {});
+    }
+  }
+
+  /** Returns the highest txid at or below {@code txid} at which a sealed segment ends. */
+  private long findSegmentBoundary(long txid) {
+    if (txid == lastTxid && !roller.isSegmentOpen()) {
+      return txid;
+    }
+    Long nextSegmentTxid = segments.floor(txid + 1);
+    return nextSegmentTxid == null ? 0 : nextSegmentTxid - 1;
+  }
+
+  /** Deletes the final segments that end at or before {@code txid}. */
+  public void purgeSegments(long txid) {
+    long boundaryTxid = findSegmentBoundary(Math.min(txid, finalTxid));
+    if (boundaryTxid > purgedTxid) {
+      counters.countEvent(JournalEvent.SEGMENTS_PURGED);
+      movePurgePoint(boundaryTxid, () -> {});
+    }
+  }
+
+  /** Adopts a peer's purge point. A log that ends before it continues from there, empty. */
+  public void skipTo(LogPosition purgePoint) {
+    long txid = purgePoint.txid();
+    if (txid > lastTxid) {
+      counters.countEvent(JournalEvent.RESUMED_FROM_PURGE_POINT);
+      history = EpochHistory.startAt(purgePoint);
+      finalTxid = txid;
+      commitTxid = txid;
+      lastTxid = txid;
+      roller.sealSegment();
+      movePurgePoint(txid, () -> syncedPosition = purgePoint);
+    } else if (Math.min(txid, finalTxid) > purgedTxid) {
+      movePurgePoint(Math.min(txid, finalTxid), () -> {});
+    }
+  }
+
+  private void movePurgePoint(long txid, Runnable onDurable) {
+    List<Long> removed = new ArrayList<>();
+    while (!segments.isEmpty() && getSegmentRange(segments.first()).lastTxid() <= txid) {
+      removed.add(segments.removeFirst());
+    }
+    generation++;
+    purgedTxid = txid;
+    history = history.selectRange(txid, lastTxid);
+    cache.evictThrough(txid, 0);
+    repairer.handlePurge(removed);
+    persistState(
+        () -> {
+          onDurable.run();
+          removed.forEach(this::deleteSegmentFile);
+        });
+  }
+
+  private void deleteSegmentFile(long segmentTxid) {
+    tasks.submitMaintenance(
+        maintenance -> maintenance.deleteSegment(segmentTxid),
+        () -> {},
+        cause -> LOG.warn("Cannot delete a purged journal segment: {}", cause.toString()));
+  }
+
+  private void persistState(Runnable onDurable) {
+    EpochHistory finalHistory = history.selectRange(purgedTxid, finalTxid);
+    var state = new PersistentState(promisedEpoch, dataLost, purgedTxid, finalTxid, finalHistory);
+    queue.submitWrite(
+        files -> files.writeState(state),
+        () -> {
+          syncedPromisedEpoch = state.promisedEpoch();
+          onDurable.run();
+        });
+  }
+
+  /**
+   * Passes about {@code maxBytes} of the batches after {@code afterTxid} through {@code limitTxid}
+   * to {@code onRead}: at once from memory, or later from disk. The list is empty if the first
+   * batch is absent, purged or damaged.
+   */
+  public void readBatches(
+      long afterTxid, long limitTxid, int maxBytes, Consumer<List<Batch>> onRead) {
+    if (afterTxid < purgedTxid || afterTxid >= Math.min(limitTxid, lastTxid)) {
+      onRead.accept(List.of());
+      return;
+    }
+    List<Batch> batches = new ArrayList<>();
+    long sizeBytes = 0;
+    Batch batch = cache.findBatch(afterTxid + 1);
+    while (batch != null && batch.getLastTxid() <= limitTxid && sizeBytes < maxBytes) {
+      batches.add(batch);
+      sizeBytes += batch.getSizeBytes();
+      batch = cache.findBatch(batch.getLastTxid() + 1);
+    }
+    if (batches.isEmpty()) {
+      readFromDisk(afterTxid, limitTxid, maxBytes, onRead);
+    } else {
+      onRead.accept(batches);
+    }
+  }
+
+  private void readFromDisk(
+      long afterTxid, long limitTxid, int maxBytes, Consumer<List<Batch>> onRead) {
+    SegmentRange segment = getSegmentRange(afterTxid + 1);
+    long stableTxid = Math.min(commitTxid, syncedPosition.txid());
+    long rangeEndTxid = Math.min(Math.min(limitTxid, stableTxid), segment.lastTxid());
+    var range = new SegmentRange(segment.segmentTxid(), afterTxid, rangeEndTxid);
+    long readGeneration = generation;
+    tasks.submitRead(
+        () -> reader.readBatches(range, maxBytes, readGeneration),
+        onRead,
+        cause -> {
+          if (readGeneration == generation) {
+            repairer.reportDamage(range, cause);
+            onRead.accept(List.of());
+          } else {
+            readBatches(afterTxid, limitTxid, maxBytes, onRead);
+          }
+        });
+  }
+
+  /** Returns the unpurged range of the segment that is responsible for {@code txid}. */
+  SegmentRange getSegmentRange(long txid) {
+    long segmentTxid = Objects.requireNonNull(segments.floor(txid), "No segment for txid");
+    Long nextSegmentTxid = segments.higher(segmentTxid);
+    long endTxid = nextSegmentTxid == null ? lastTxid : nextSegmentTxid - 1;
+    return new SegmentRange(segmentTxid, Math.max(segmentTxid - 1, purgedTxid), endTxid);
+  }
+
+  /** Stops appending to a damaged segment, so that it becomes final and can be replaced. */
+  void sealSegment(long segmentTxid) {
+    if (segmentTxid == segments.last()) {
+      roller.sealSegment();
+      finalizeSegments();
+    }
+  }
+
+  /** Records that a segment file was replaced; if it is shorter, its remainder is a new segment. */
+  void handleSegmentReplaced(SegmentRange segment, long replacedThroughTxid) {
+    generation++;
+    if (replacedThroughTxid < segment.lastTxid()) {
+      segments.add(replacedThroughTxid + 1);
+    }
+  }
+
+  /** Abandons this log after a disk failure. */
+  public void cancelTasks() {
+    tasks.cancelCompletions();
+  }
+
+  /** Returns whether the log holds the record at {@code position}, or is purged beyond it. */
+  public boolean containsPosition(LogPosition position) {
+    long txid = position.txid();
+    return txid < purgedTxid || (txid <= lastTxid && history.getPositionAt(txid).equals(position));
+  }
+
+  long getGeneration() {
+    return generation;
+  }
+
+  long getFinalTxid() {
+    return finalTxid;
+  }
+
+  public SegmentRepairer getRepairer() {
+    return repairer;
+  }
+
+  public long getPromisedEpoch() {
+    return promisedEpoch;
+  }
+
+  public long getSyncedPromisedEpoch() {
+    return syncedPromisedEpoch;
+  }
+
+  public boolean isDataLost() {
+    return dataLost;
+  }
+
+  public EpochHistory getHistory() {
+    return history;
+  }
+
+  public long getPurgedTxid() {
+    return purgedTxid;
+  }
+
+  public long getCommitTxid() {
+    return commitTxid;
+  }
+
+  public long getLastTxid() {
+    return lastTxid;
+  }
+
+  public LogPosition getSyncedPosition() {
+    return syncedPosition;
+  }
+
+  public int getSegmentCount() {
+    return segments.size();
+  }
+
+  public long getSyncLatencyNanos() {
+    return queue.getSyncLatencyNanos();
+  }
+}

@@ -1,0 +1,81 @@
+package io.qjfs.journal.log;
+
+import io.qjfs.journal.protocol.Batch;
+import io.qjfs.journal.storage.SegmentFormat;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides when a new segment starts, and keeps a preallocated spare file ready for it. */
+final class SegmentRoller {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentRoller.class);
+
+  private enum SpareState {
+    ABSENT,
+    BUSY,
+    READY
+  }
+
+  private final DiskTasks tasks;
+  private final WriteQueue queue;
+  private final int segmentBytes;
+  private SpareState spareState = SpareState.ABSENT;
+  private boolean segmentOpen;
+  private boolean segmentPreallocated;
+  private long usedBytes;
+
+  SegmentRoller(DiskTasks tasks, WriteQueue queue, int segmentBytes) {
+    this.tasks = tasks;
+    this.queue = queue;
+    this.segmentBytes = segmentBytes;
+    prepareSpare();
+  }
+
+  /** Accounts for {@code batch}, and returns whether a new segment was started for it. */
+  boolean reserveSpace(Batch batch) {
+    // Appends never wait for the spare. They use a growing file, and leave it once one is ready.
+    boolean roll =
+        !segmentOpen
+            || usedBytes + batch.getSizeBytes() > segmentBytes
+            || (!segmentPreallocated && spareState == SpareState.READY);
+    if (roll) {
+      startSegment(batch.getFirstTxid());
+    }
+    usedBytes += batch.getSizeBytes();
+    return roll;
+  }
+
+  /** Makes the next batch start a new segment. */
+  void sealSegment() {
+    segmentOpen = false;
+  }
+
+  boolean isSegmentOpen() {
+    return segmentOpen;
+  }
+
+  private void startSegment(long firstTxid) {
+    segmentOpen = true;
+    segmentPreallocated = spareState == SpareState.READY;
+    usedBytes = SegmentFormat.HEADER_BYTES;
+    if (segmentPreallocated) {
+      spareState = SpareState.BUSY;
+      queue.submitWrite(files -> files.startSegment(firstTxid, true), this::prepareSpare);
+    } else {
+      queue.submitWrite(files -> files.startSegment(firstTxid, false), () -> {});
+      if (spareState == SpareState.ABSENT) {
+        prepareSpare();
+      }
+    }
+  }
+
+  private void prepareSpare() {
+    spareState = SpareState.BUSY;
+    tasks.submitMaintenance(
+        maintenance -> maintenance.prepareSpare(segmentBytes),
+        () -> spareState = SpareState.READY,
+        cause -> {
+          LOG.warn("Cannot preallocate a journal segment: {}", cause.toString());
+          spareState = SpareState.ABSENT;
+        });
+  }
+}

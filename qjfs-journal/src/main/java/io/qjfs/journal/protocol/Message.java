@@ -1,0 +1,88 @@
+package io.qjfs.journal.protocol;
+
+import io.qjfs.journal.JournalServerStatus;
+import java.util.List;
+
+/** The journal protocol. docs/journal-protocol.md describes the exchanges. */
+public sealed interface Message {
+
+  /** A request that is valid only on the connection that holds {@code epoch}. */
+  sealed interface WriterRequest extends Message {
+    long epoch();
+  }
+
+  /** A server's message to the candidate or writer of {@code epoch}. */
+  sealed interface WriterReply extends Message {
+    long epoch();
+  }
+
+  /** First message of a client; {@code serverId} is the server that it expects to reach. */
+  record Hello(String clusterId, String serverId, String clientId) implements Message {}
+
+  /** A client's heartbeat, and its question whether a claim would succeed. */
+  record Probe(
+      long probeId, boolean eligible, long appliedTxid, boolean hasRetriedCalls, long purgeTxid)
+      implements Message {}
+
+  /**
+   * Answers a {@link Probe}; also pushed when the lease ends or the eligible standbys change.
+   *
+   * @param probeId the latest probe received on this connection
+   * @param holderSilenceNanos time since the last message of the current or last lease holder
+   */
+  record Status(long probeId, long holderSilenceNanos, JournalServerStatus server)
+      implements Message {}
+
+  /** Asks for a promise. */
+  record NewEpoch(long epoch) implements Message {}
+
+  /** The promise and the whole log described by {@code server} are synced. */
+  record Promise(long epoch, JournalServerStatus server, EpochHistory history)
+      implements WriterReply {}
+
+  /** Refuses a {@link NewEpoch} or an {@link OpenStream}. */
+  record Rejected(long epoch) implements WriterReply {}
+
+  /** Asks whether this connection still holds the epoch, and announces the commit txid. */
+  record Confirm(long epoch, long round, long commitTxid) implements WriterRequest {}
+
+  /** Answers a {@link Confirm} from memory. */
+  record Confirmed(long epoch, long round, boolean voter) implements WriterReply {}
+
+  /** Opens the stream of a writer that has won {@code epoch}. Answered by {@link Synced}. */
+  record OpenStream(long epoch, EpochHistory history) implements Message {}
+
+  /** Appends the next batch, and announces the commit txid. */
+  record Append(long epoch, long commitTxid, Batch batch) implements WriterRequest {}
+
+  /** The server's log equals the writer's through {@code syncedTxid} and is durable. */
+  record Synced(long epoch, long syncedTxid, long purgedTxid, boolean voter)
+      implements WriterReply {}
+
+  /** Lets a recovering server vote once it has synced the writer's log through {@code txid}. */
+  record Admit(long epoch, long txid) implements WriterRequest {}
+
+  /** Moves the server's purge point, because the batches that it needs are purged on a peer. */
+  record SkipTo(long epoch, LogPosition purgePoint) implements WriterRequest {}
+
+  /** Reads batches, committed or not, that the writer forwards to another server. */
+  record Fetch(long epoch, long afterTxid) implements WriterRequest {}
+
+  /** Answers a {@link Fetch}; empty if the batches are purged or damaged. */
+  record Fetched(long epoch, long afterTxid, List<Batch> batches) implements WriterReply {}
+
+  /** The server needs the batches after {@code afterTxid} to replace a damaged segment. */
+  record RepairNeeded(long epoch, long afterTxid) implements WriterReply {}
+
+  /** Answers {@link RepairNeeded}. */
+  record Repair(long epoch, List<Batch> batches) implements WriterRequest {}
+
+  /** Ends the stream and reserves the lease for {@code successorId}. */
+  record Release(long epoch, long commitTxid, String successorId) implements WriterRequest {}
+
+  /** Lets the server push one {@link Edits} message, once it has committed batches to send. */
+  record Tail(long afterTxid) implements Message {}
+
+  /** Committed batches after {@code afterTxid}; empty if they are purged or damaged. */
+  record Edits(long afterTxid, long commitTxid, List<Batch> batches) implements Message {}
+}

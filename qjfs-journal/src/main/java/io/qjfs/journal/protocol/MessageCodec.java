@@ -1,0 +1,278 @@
+package io.qjfs.journal.protocol;
+
+import io.netty.buffer.ByteBuf;
+import io.qjfs.journal.JournalClient;
+import io.qjfs.journal.JournalServerStatus;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes a {@link Message} as a type byte followed by its fields in declaration order, big-endian.
+ * {@link Message.Hello} starts with the protocol version.
+ */
+public final class MessageCodec {
+  /** Largest encoded message: a full read plus the largest batch fit with room to spare. */
+  public static final int MAX_MESSAGE_BYTES = 2 * JournalClient.MAX_PAYLOAD_BYTES;
+
+  private static final int VERSION = 1;
+  private static final int MAX_STRING_BYTES = 0xFFFF;
+
+  private static final int HELLO = 1;
+  private static final int PROBE = 2;
+  private static final int STATUS = 3;
+  private static final int NEW_EPOCH = 4;
+  private static final int PROMISE = 5;
+  private static final int REJECTED = 6;
+  private static final int CONFIRM = 7;
+  private static final int CONFIRMED = 8;
+  private static final int OPEN_STREAM = 9;
+  private static final int APPEND = 10;
+  private static final int SYNCED = 11;
+  private static final int ADMIT = 12;
+  private static final int SKIP_TO = 13;
+  private static final int FETCH = 14;
+  private static final int FETCHED = 15;
+  private static final int REPAIR_NEEDED = 16;
+  private static final int REPAIR = 17;
+  private static final int RELEASE = 18;
+  private static final int TAIL = 19;
+  private static final int EDITS = 20;
+
+  private MessageCodec() {}
+
+  /** Appends the encoding of {@code message} to {@code output}. */
+  public static void encodeMessage(Message message, ByteBuf output) {
+    switch (message) {
+      case Message.Hello hello -> {
+        output.writeByte(HELLO).writeInt(VERSION);
+        writeString(output, hello.clusterId());
+        writeString(output, hello.serverId());
+        writeString(output, hello.clientId());
+      }
+      case Message.Probe probe -> {
+        output.writeByte(PROBE).writeLong(probe.probeId()).writeBoolean(probe.eligible());
+        output.writeLong(probe.appliedTxid()).writeBoolean(probe.hasRetriedCalls());
+        output.writeLong(probe.purgeTxid());
+      }
+      case Message.Status status -> {
+        output.writeByte(STATUS).writeLong(status.probeId()).writeLong(status.holderSilenceNanos());
+        writeServerStatus(output, status.server());
+      }
+      case Message.NewEpoch request -> output.writeByte(NEW_EPOCH).writeLong(request.epoch());
+      case Message.Promise promise -> {
+        writeServerStatus(output.writeByte(PROMISE).writeLong(promise.epoch()), promise.server());
+        promise.history().encode(output);
+      }
+      case Message.Rejected rejected -> output.writeByte(REJECTED).writeLong(rejected.epoch());
+      case Message.Confirm confirm -> {
+        output.writeByte(CONFIRM).writeLong(confirm.epoch());
+        output.writeLong(confirm.round()).writeLong(confirm.commitTxid());
+      }
+      case Message.Confirmed confirmed -> {
+        output.writeByte(CONFIRMED).writeLong(confirmed.epoch());
+        output.writeLong(confirmed.round()).writeBoolean(confirmed.voter());
+      }
+      case Message.OpenStream open ->
+          open.history().encode(output.writeByte(OPEN_STREAM).writeLong(open.epoch()));
+      case Message.Append append -> {
+        output.writeByte(APPEND).writeLong(append.epoch()).writeLong(append.commitTxid());
+        output.writeBytes(append.batch().getEncoding());
+      }
+      case Message.Synced synced -> {
+        output.writeByte(SYNCED).writeLong(synced.epoch()).writeLong(synced.syncedTxid());
+        output.writeLong(synced.purgedTxid()).writeBoolean(synced.voter());
+      }
+      case Message.Admit admit ->
+          output.writeByte(ADMIT).writeLong(admit.epoch()).writeLong(admit.txid());
+      case Message.SkipTo skip -> {
+        output.writeByte(SKIP_TO).writeLong(skip.epoch());
+        output.writeLong(skip.purgePoint().epoch()).writeLong(skip.purgePoint().txid());
+      }
+      case Message.Fetch fetch ->
+          output.writeByte(FETCH).writeLong(fetch.epoch()).writeLong(fetch.afterTxid());
+      case Message.Fetched fetched -> {
+        output.writeByte(FETCHED).writeLong(fetched.epoch()).writeLong(fetched.afterTxid());
+        writeBatches(output, fetched.batches());
+      }
+      case Message.RepairNeeded needed ->
+          output.writeByte(REPAIR_NEEDED).writeLong(needed.epoch()).writeLong(needed.afterTxid());
+      case Message.Repair repair ->
+          writeBatches(output.writeByte(REPAIR).writeLong(repair.epoch()), repair.batches());
+      case Message.Release release -> {
+        output.writeByte(RELEASE).writeLong(release.epoch()).writeLong(release.commitTxid());
+        writeString(output, release.successorId());
+      }
+      case Message.Tail tail -> output.writeByte(TAIL).writeLong(tail.afterTxid());
+      case Message.Edits edits -> {
+        output.writeByte(EDITS).writeLong(edits.afterTxid()).writeLong(edits.commitTxid());
+        writeBatches(output, edits.batches());
+      }
+    }
+  }
+
+  /**
+   * Decodes all readable bytes of {@code input} as one message.
+   *
+   * @throws JournalFormatException if they are not exactly one valid message
+   */
+  public static Message decodeMessage(ByteBuf input) {
+    try {
+      Message message = readMessage(input);
+      if (input.isReadable()) {
+        throw new JournalFormatException(
+            "Journal message has trailingBytes=" + input.readableBytes());
+      }
+      return message;
+    } catch (IndexOutOfBoundsException e) {
+      throw new JournalFormatException("Truncated journal message", e);
+    }
+  }
+
+  private static Message readMessage(ByteBuf input) {
+    int type = input.readUnsignedByte();
+    return switch (type) {
+      case HELLO -> readHello(input);
+      case PROBE ->
+          new Message.Probe(
+              input.readLong(),
+              input.readBoolean(),
+              input.readLong(),
+              input.readBoolean(),
+              input.readLong());
+      case STATUS ->
+          new Message.Status(input.readLong(), input.readLong(), readServerStatus(input));
+      case NEW_EPOCH -> new Message.NewEpoch(input.readLong());
+      case PROMISE ->
+          new Message.Promise(
+              input.readLong(), readServerStatus(input), EpochHistory.decode(input));
+      case REJECTED -> new Message.Rejected(input.readLong());
+      case CONFIRM -> new Message.Confirm(input.readLong(), input.readLong(), input.readLong());
+      case CONFIRMED ->
+          new Message.Confirmed(input.readLong(), input.readLong(), input.readBoolean());
+      case OPEN_STREAM -> new Message.OpenStream(input.readLong(), EpochHistory.decode(input));
+      case APPEND -> new Message.Append(input.readLong(), input.readLong(), readBatch(input));
+      case SYNCED ->
+          new Message.Synced(
+              input.readLong(), input.readLong(), input.readLong(), input.readBoolean());
+      case ADMIT -> new Message.Admit(input.readLong(), input.readLong());
+      case SKIP_TO ->
+          new Message.SkipTo(input.readLong(), new LogPosition(input.readLong(), input.readLong()));
+      case FETCH -> new Message.Fetch(input.readLong(), input.readLong());
+      case FETCHED -> new Message.Fetched(input.readLong(), input.readLong(), readBatches(input));
+      case REPAIR_NEEDED -> new Message.RepairNeeded(input.readLong(), input.readLong());
+      case REPAIR -> new Message.Repair(input.readLong(), readBatches(input));
+      case RELEASE -> new Message.Release(input.readLong(), input.readLong(), readString(input));
+      case TAIL -> new Message.Tail(input.readLong());
+      case EDITS -> new Message.Edits(input.readLong(), input.readLong(), readBatches(input));
+      default -> throw new JournalFormatException("Unknown journal message: type=" + type);
+    };
+  }
+
+  private static Message readHello(ByteBuf input) {
+    int version = input.readInt();
+    if (version != VERSION) {
+      throw new JournalFormatException(
+          "Unsupported journal protocol: version=%d, expectedVersion=%d"
+              .formatted(version, VERSION));
+    }
+    return new Message.Hello(readString(input), readString(input), readString(input));
+  }
+
+  private static void writeServerStatus(ByteBuf output, JournalServerStatus status) {
+    output.writeBoolean(status.voter()).writeBoolean(status.dataLost());
+    output.writeLong(status.promisedEpoch()).writeLong(status.lastLogEpoch());
+    output.writeLong(status.syncedTxid()).writeLong(status.commitTxid());
+    output.writeLong(status.purgedTxid()).writeInt(status.segmentCount());
+    output.writeInt(status.damagedSegmentCount()).writeLong(status.syncLatencyMicros());
+    writeString(output, Objects.requireNonNullElse(status.leaseHolderId(), ""));
+    output.writeShort(status.standbys().size());
+    for (JournalServerStatus.Standby standby : status.standbys()) {
+      writeString(output, standby.id());
+      output.writeLong(standby.appliedTxid()).writeBoolean(standby.hasRetriedCalls());
+    }
+  }
+
+  private static JournalServerStatus readServerStatus(ByteBuf input) {
+    return new JournalServerStatus(
+        input.readBoolean(),
+        input.readBoolean(),
+        input.readLong(),
+        input.readLong(),
+        input.readLong(),
+        input.readLong(),
+        input.readLong(),
+        input.readInt(),
+        input.readInt(),
+        input.readLong(),
+        readOptionalString(input),
+        readStandbys(input));
+  }
+
+  private static List<JournalServerStatus.Standby> readStandbys(ByteBuf input) {
+    List<JournalServerStatus.Standby> standbys = new ArrayList<>();
+    for (int remaining = input.readUnsignedShort(); remaining > 0; remaining--) {
+      standbys.add(
+          new JournalServerStatus.Standby(
+              readString(input), input.readLong(), input.readBoolean()));
+    }
+    return List.copyOf(standbys);
+  }
+
+  private static void writeBatches(ByteBuf output, List<Batch> batches) {
+    int sizeBytes = 0;
+    for (Batch batch : batches) {
+      sizeBytes += batch.getSizeBytes();
+    }
+    output.ensureWritable(sizeBytes);
+    for (Batch batch : batches) {
+      output.writeBytes(batch.getEncoding());
+    }
+  }
+
+  /** Reads batches up to the end of the message. */
+  private static List<Batch> readBatches(ByteBuf input) {
+    ByteBuffer bytes = input.nioBuffer();
+    input.skipBytes(bytes.remaining());
+    List<Batch> batches = new ArrayList<>();
+    while (bytes.hasRemaining()) {
+      Batch batch = Batch.tryDecode(bytes);
+      if (batch == null) {
+        throw new JournalFormatException(
+            "Damaged batch in journal message: index=" + batches.size());
+      }
+      batches.add(batch);
+    }
+    return batches;
+  }
+
+  private static Batch readBatch(ByteBuf input) {
+    List<Batch> batches = readBatches(input);
+    if (batches.size() != 1) {
+      throw new JournalFormatException("Append message has batchCount=" + batches.size());
+    }
+    return batches.getFirst();
+  }
+
+  /** Writes an unsigned 16-bit length and UTF-8 bytes. */
+  public static void writeString(ByteBuf output, String value) {
+    byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+    if (bytes.length > MAX_STRING_BYTES) {
+      throw new IllegalArgumentException("Identifier is too long: lengthBytes=" + bytes.length);
+    }
+    output.writeShort(bytes.length).writeBytes(bytes);
+  }
+
+  /** Reads what {@link #writeString} wrote. */
+  public static String readString(ByteBuf input) {
+    return input.readSlice(input.readUnsignedShort()).toString(StandardCharsets.UTF_8);
+  }
+
+  private static @Nullable String readOptionalString(ByteBuf input) {
+    String value = readString(input);
+    return value.isEmpty() ? null : value;
+  }
+}

@@ -1,0 +1,60 @@
+package io.qjfs.journal.runtime;
+
+import io.netty.handler.ssl.SslContext;
+import io.qjfs.journal.JournalClient;
+import io.qjfs.journal.JournalCounters;
+import io.qjfs.journal.JournalListener;
+import io.qjfs.journal.JournalOptions;
+import io.qjfs.journal.client.ClientEnvironment;
+import io.qjfs.journal.client.QuorumJournalClient;
+import io.qjfs.journal.io.Connector;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** Runs a {@link JournalClient} and its sockets on one thread. */
+public final class JournalClientRuntime implements AutoCloseable {
+  private final EventLoopScheduler scheduler;
+  private final QuorumJournalClient client;
+
+  /**
+   * Starts to connect. The listener is not called before {@link JournalClient#start}.
+   *
+   * @param fatalErrorHandler receives a violated invariant, after which the client does nothing
+   */
+  public JournalClientRuntime(
+      String clusterId,
+      String clientId,
+      List<JournalEndpoint> servers,
+      SslContext sslContext,
+      JournalOptions options,
+      JournalListener listener,
+      Consumer<Throwable> fatalErrorHandler) {
+    scheduler = new EventLoopScheduler("journal-client", fatalErrorHandler);
+    Connector connector =
+        new NettyConnector(scheduler, servers, sslContext, options.confirmTimeout());
+    var environment =
+        new ClientEnvironment(
+            scheduler, connector, new SplittableRandom(), options, new JournalCounters());
+    List<String> serverIds = servers.stream().map(JournalEndpoint::id).toList();
+    client = new QuorumJournalClient(clusterId, clientId, serverIds, environment, listener);
+    scheduler.execute(client::connectServers);
+  }
+
+  /** Returns the client, which may be called only on {@link #getExecutor}. */
+  public JournalClient getClient() {
+    return client;
+  }
+
+  /** Returns the client's thread. Tasks submitted after {@link #close} are dropped. */
+  public Executor getExecutor() {
+    return scheduler;
+  }
+
+  /** Closes the connections, which ends the lease. Not callable from the client's thread. */
+  @Override
+  public void close() {
+    scheduler.shutDown();
+  }
+}

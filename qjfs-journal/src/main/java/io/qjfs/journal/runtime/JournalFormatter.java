@@ -1,0 +1,20 @@
+package io.qjfs.journal.runtime;
+
+import io.qjfs.journal.storage.StateFile;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** Creates the journal of a new cluster. */
+public final class JournalFormatter {
+  private JournalFormatter() {}
+
+  /** Creates an empty log that starts after txid 0. Refuses to overwrite a journal. */
+  public static void format(Path directory, String clusterId) throws IOException {
+    format(directory, clusterId, 0);
+  }
+
+  /** Creates an empty log that continues a restored checkpoint at {@code lastTxid}. */
+  public static void format(Path directory, String clusterId, long lastTxid) throws IOException {
+    StateFile.formatDisk(DirectoryDisk.create(directory), clusterId, lastTxid);
+  }
+}

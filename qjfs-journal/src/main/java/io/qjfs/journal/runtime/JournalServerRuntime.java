@@ -1,0 +1,129 @@
+package io.qjfs.journal.runtime;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.handler.ssl.SslContext;
+import io.qjfs.common.net.Transport;
+import io.qjfs.journal.JournalCounters;
+import io.qjfs.journal.JournalEvent;
+import io.qjfs.journal.JournalOptions;
+import io.qjfs.journal.JournalServerStatus;
+import io.qjfs.journal.io.Disk;
+import io.qjfs.journal.io.DiskExecutors;
+import io.qjfs.journal.io.MarkStore;
+import io.qjfs.journal.log.LogEnvironment;
+import io.qjfs.journal.server.JournalServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a {@link JournalServer}: one event loop, three disk threads and a TLS port. Thread-safe. */
+public final class JournalServerRuntime implements AutoCloseable {
+  private record Snapshot(
+      @Nullable JournalServerStatus status,
+      @Nullable String diskError,
+      Map<JournalEvent, Long> eventCounts) {}
+
+  private final EventLoopScheduler scheduler;
+  private final JournalServer server;
+  private final LogEnvironment environment;
+  private volatile Snapshot snapshot;
+
+  private JournalServerRuntime(
+      EventLoopScheduler scheduler, JournalServer server, LogEnvironment environment) {
+    this.scheduler = scheduler;
+    this.server = server;
+    this.environment = environment;
+    this.snapshot = new Snapshot(null, null, environment.counters().getCounts());
+  }
+
+  /**
+   * Binds the port and starts to recover the log. A missing or empty directory is a replaced disk.
+   *
+   * @param markDirectory a directory on tmpfs, outside the data directory
+   * @param fatalErrorHandler receives a violated invariant, or the refusal of a foreign journal,
+   *     after which the server does nothing
+   */
+  public static JournalServerRuntime start(
+      String clusterId,
+      String serverId,
+      InetSocketAddress bindAddress,
+      Path directory,
+      Path markDirectory,
+      SslContext sslContext,
+      JournalOptions options,
+      Consumer<Throwable> fatalErrorHandler)
+      throws IOException {
+    Disk disk = DirectoryDisk.create(directory);
+    MarkStore markStore =
+        MappedMarkStore.open(
+            markDirectory.resolve("qjfs-%s-%s.mark".formatted(clusterId, serverId)));
+    EventLoopScheduler scheduler = new EventLoopScheduler("journal-server", fatalErrorHandler);
+    var executors =
+        new DiskExecutors(
+            scheduler.createWorker("journal-writer"),
+            scheduler.createWorker("journal-reader"),
+            scheduler.createWorker("journal-background"));
+    var environment =
+        new LogEnvironment(scheduler, disk, executors, options, new JournalCounters());
+    JournalServer server = new JournalServer(clusterId, serverId, environment, markStore);
+    JournalServerRuntime runtime = new JournalServerRuntime(scheduler, server, environment);
+    runtime.bindPort(bindAddress, sslContext);
+    scheduler.execute(server::start);
+    scheduler.execute(runtime::publishSnapshot);
+    return runtime;
+  }
+
+  private void bindPort(InetSocketAddress bindAddress, SslContext sslContext) throws IOException {
+    ChannelFuture binding =
+        Transport.newServerBootstrap(scheduler.getEventLoop(), scheduler.getEventLoop())
+            .childHandler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    new NettyConnection(scheduler, server).initializeChannel(channel, sslContext);
+                  }
+                })
+            .bind(bindAddress)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      scheduler.shutDown();
+      throw new IOException(
+          "Cannot bind the journal port %s: %s"
+              .formatted(bindAddress, binding.cause().getMessage()),
+          binding.cause());
+    }
+  }
+
+  private void publishSnapshot() {
+    snapshot =
+        new Snapshot(server.getStatus(), server.getDiskError(), environment.counters().getCounts());
+    scheduler.schedule(environment.options().getHeartbeatNanos(), this::publishSnapshot);
+  }
+
+  /** Returns the status, at most one heartbeat old, or null while the log is being recovered. */
+  public @Nullable JournalServerStatus getStatus() {
+    return snapshot.status();
+  }
+
+  /** Returns the disk error that keeps the log closed, or null. */
+  public @Nullable String getDiskError() {
+    return snapshot.diskError();
+  }
+
+  /** Returns the occurrences of each event since the start. */
+  public Map<JournalEvent, Long> getEventCounts() {
+    return snapshot.eventCounts();
+  }
+
+  /** Closes the port and the log, and waits for the disk threads. */
+  @Override
+  public void close() {
+    scheduler.execute(server::stop);
+    scheduler.shutDown();
+  }
+}

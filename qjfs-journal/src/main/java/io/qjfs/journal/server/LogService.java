@@ -1,0 +1,247 @@
+package io.qjfs.journal.server;
+
+import io.qjfs.journal.JournalCounters;
+import io.qjfs.journal.JournalEvent;
+import io.qjfs.journal.JournalOptions;
+import io.qjfs.journal.JournalServerStatus;
+import io.qjfs.journal.io.Connection;
+import io.qjfs.journal.io.TickClock;
+import io.qjfs.journal.log.JournalLog;
+import io.qjfs.journal.log.LogEnvironment;
+import io.qjfs.journal.protocol.Message;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves an open log to connected namespace servers: status, lease, epochs and tailing. */
+final class LogService {
+  private static final Logger LOG = LoggerFactory.getLogger(LogService.class);
+
+  /** A connection is closed after this many confirm timeouts of silence. */
+  private static final int IDLE_TIMEOUT_FACTOR = 60;
+
+  private final Map<Connection, Peer> peers = new LinkedHashMap<>();
+  private final JournalLog log;
+  private final VoterState voterState;
+  private final TickClock clock;
+  private final JournalOptions options;
+  private final JournalCounters counters;
+  private final Lease lease;
+
+  /** The only connection that may confirm the promised epoch or change the log. */
+  private @Nullable WriterSession session;
+
+  LogService(JournalLog log, VoterState voterState, TickClock clock, LogEnvironment environment) {
+    this.log = log;
+    this.voterState = voterState;
+    this.clock = clock;
+    this.options = environment.options();
+    this.counters = environment.counters();
+    this.lease = new Lease(clock, options.leaseTimeout());
+  }
+
+  void addPeer(Connection connection, String clientId) {
+    peers.putIfAbsent(connection, new Peer(connection, clientId, clock.getNanos()));
+  }
+
+  void handleMessage(Connection connection, Message message) {
+    Peer peer = peers.get(connection);
+    if (peer == null) {
+      connection.close();
+      return;
+    }
+    peer.lastMessageNanos = clock.getNanos();
+    if (isWriter(peer)) {
+      lease.grantTo(peer.clientId);
+    }
+    switch (message) {
+      case Message.WriterRequest request -> handleWriterRequest(peer, request);
+      case Message.Tail tail -> peer.pendingTail = tail;
+      case Message.Probe probe -> handleProbe(peer, probe);
+      case Message.NewEpoch request -> handleNewEpoch(peer, request.epoch());
+      case Message.OpenStream request -> handleOpenStream(peer, request);
+      default -> rejectMessage(peer, message);
+    }
+    pushEdits();
+  }
+
+  private void handleProbe(Peer peer, Message.Probe probe) {
+    boolean eligibilityChanged = probe.eligible() != peer.lastProbe.eligible();
+    peer.lastProbe = probe;
+    log.purgeSegments(probe.purgeTxid());
+    sendStatus(eligibilityChanged ? peers.values() : List.of(peer));
+  }
+
+  private void handleNewEpoch(Peer peer, long epoch) {
+    if (epoch <= log.getPromisedEpoch() || !lease.isAvailableTo(peer.clientId)) {
+      rejectEpoch(peer, epoch);
+      return;
+    }
+    startSession(
+        peer,
+        epoch,
+        _ -> {
+          voterState.recordMark(log.getSyncedPosition());
+          peer.connection.send(new Message.Promise(epoch, getStatus(), log.getHistory()));
+        });
+  }
+
+  /** The sender has won its epoch, so it displaces a failed candidate that holds the lease here. */
+  private void handleOpenStream(Peer peer, Message.OpenStream request) {
+    if (request.epoch() < log.getPromisedEpoch()) {
+      rejectEpoch(peer, request.epoch());
+      return;
+    }
+    startSession(peer, request.epoch(), started -> started.openStream(request.history()));
+  }
+
+  private void rejectEpoch(Peer peer, long epoch) {
+    counters.countEvent(JournalEvent.EPOCH_REJECTED);
+    peer.connection.send(new Message.Rejected(epoch));
+  }
+
+  /**
+   * Fences the previous writer, and runs {@code onPromised} once the promise and log are synced.
+   */
+  private void startSession(Peer peer, long epoch, Consumer<WriterSession> onPromised) {
+    WriterSession previous = session;
+    WriterSession started = new WriterSession(peer, epoch, log, voterState, clock, options);
+    session = started;
+    lease.grantTo(peer.clientId);
+    log.promiseEpoch(
+        epoch,
+        () -> {
+          if (started.equals(session)) {
+            onPromised.accept(started);
+          }
+        });
+    if (previous != null && !previous.peer.equals(peer)) {
+      counters.countEvent(JournalEvent.WRITER_REPLACED);
+      closePeer(previous.peer);
+    }
+  }
+
+  private void handleWriterRequest(Peer peer, Message.WriterRequest request) {
+    if (session == null || !isWriter(peer) || !session.handleRequest(request)) {
+      rejectMessage(peer, request);
+    } else if (request instanceof Message.Release release) {
+      session = null;
+      lease.grantTo(release.successorId());
+      sendStatus(peers.values());
+    }
+  }
+
+  private void rejectMessage(Peer peer, Message message) {
+    LOG.warn("Closing the connection of clientId={}: unexpected {}", peer.clientId, message);
+    counters.countEvent(JournalEvent.PROTOCOL_VIOLATION);
+    closePeer(peer);
+  }
+
+  /** Answers the tail requests for which committed batches exist. */
+  private void pushEdits() {
+    long commitTxid = log.getCommitTxid();
+    for (Peer peer : peers.values()) {
+      if (peer.pendingTail != null && peer.pendingTail.afterTxid() < commitTxid) {
+        long afterTxid = peer.pendingTail.afterTxid();
+        peer.pendingTail = null;
+        log.readBatches(
+            afterTxid,
+            commitTxid,
+            options.readBytes(),
+            batches -> peer.connection.send(new Message.Edits(afterTxid, commitTxid, batches)));
+      }
+    }
+  }
+
+  void handleSync() {
+    if (session != null) {
+      session.reportProgress();
+    }
+  }
+
+  void handleTick() {
+    if (lease.isExpired()) {
+      LOG.warn("The lease has expired: holderId={}", lease.getHolderId());
+      counters.countEvent(JournalEvent.LEASE_EXPIRED);
+      endLease();
+    }
+    long idleTimeoutNanos = IDLE_TIMEOUT_FACTOR * options.confirmTimeout().toNanos();
+    for (Peer peer : List.copyOf(peers.values())) {
+      if (clock.hasElapsed(peer.lastMessageNanos, idleTimeoutNanos)) {
+        closePeer(peer);
+      }
+    }
+    log.getRepairer().scrubSegments(clock.getNanos());
+    if (session != null) {
+      session.requestRepair();
+    }
+  }
+
+  private void closePeer(Peer peer) {
+    peer.connection.close();
+    handleClose(peer.connection);
+  }
+
+  void handleClose(Connection connection) {
+    Peer peer = peers.remove(connection);
+    if (peer != null && isWriter(peer)) {
+      session = null;
+      endLease();
+    }
+  }
+
+  void closeConnections() {
+    session = null;
+    peers.keySet().forEach(Connection::close);
+    peers.clear();
+  }
+
+  private boolean isWriter(Peer peer) {
+    return session != null && session.peer.equals(peer);
+  }
+
+  private void endLease() {
+    lease.release();
+    sendStatus(peers.values());
+  }
+
+  private void sendStatus(Collection<Peer> recipients) {
+    JournalServerStatus status = getStatus();
+    for (Peer peer : recipients) {
+      peer.connection.send(
+          new Message.Status(peer.lastProbe.probeId(), lease.getSilenceNanos(), status));
+    }
+  }
+
+  JournalServerStatus getStatus() {
+    List<JournalServerStatus.Standby> standbys = new ArrayList<>();
+    for (Peer peer : peers.values()) {
+      Message.Probe probe = peer.lastProbe;
+      if (probe.eligible() && !clock.hasElapsed(peer.lastMessageNanos, options.leaseTimeout())) {
+        standbys.add(
+            new JournalServerStatus.Standby(
+                peer.clientId, probe.appliedTxid(), probe.hasRetriedCalls()));
+      }
+    }
+    return new JournalServerStatus(
+        voterState.isVoter(),
+        log.isDataLost(),
+        log.getPromisedEpoch(),
+        log.getSyncedPosition().epoch(),
+        log.getSyncedPosition().txid(),
+        log.getCommitTxid(),
+        log.getPurgedTxid(),
+        log.getSegmentCount(),
+        log.getRepairer().getDamagedSegmentCount(),
+        TimeUnit.NANOSECONDS.toMicros(log.getSyncLatencyNanos()),
+        lease.getHolderId(),
+        List.copyOf(standbys));
+  }
+}

@@ -1,0 +1,22 @@
+package io.qjfs.journal.server;
+
+import io.qjfs.journal.io.Connection;
+import io.qjfs.journal.protocol.Message;
+import org.jspecify.annotations.Nullable;
+
+/** A journal server's state for one connected namespace server. */
+final class Peer {
+  final Connection connection;
+  final String clientId;
+  long lastMessageNanos;
+  Message.Probe lastProbe = new Message.Probe(0, false, 0, false, 0);
+
+  /** The request that waits for committed batches. */
+  Message.@Nullable Tail pendingTail;
+
+  Peer(Connection connection, String clientId, long nowNanos) {
+    this.connection = connection;
+    this.clientId = clientId;
+    this.lastMessageNanos = nowNanos;
+  }
+}

@@ -1,0 +1,141 @@
+package io.qjfs.journal.server;
+
+import io.qjfs.journal.JournalOptions;
+import io.qjfs.journal.io.TickClock;
+import io.qjfs.journal.log.JournalLog;
+import io.qjfs.journal.protocol.Batch;
+import io.qjfs.journal.protocol.EpochHistory;
+import io.qjfs.journal.protocol.LogPosition;
+import io.qjfs.journal.protocol.Message;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** The connection that holds the promised epoch: first a candidate's, then a writer's stream. */
+final class WriterSession {
+  private static final long NOT_ADMITTED = Long.MAX_VALUE;
+
+  /** Fetched batches pass through the writer's thread, so they are kept smaller than tail reads. */
+  private static final int FETCH_SIZE_DIVISOR = 4;
+
+  final Peer peer;
+  private final long epoch;
+  private final JournalLog log;
+  private final VoterState voterState;
+  private final TickClock clock;
+  private final JournalOptions options;
+
+  /** Whether the log is known to be a prefix of the writer's. */
+  private boolean streaming;
+
+  private long admissionTxid = NOT_ADMITTED;
+  private Message.@Nullable Synced lastReport;
+  private long requestedRepairTxid = -1;
+  private long repairRequestNanos;
+
+  WriterSession(
+      Peer peer,
+      long epoch,
+      JournalLog log,
+      VoterState voterState,
+      TickClock clock,
+      JournalOptions options) {
+    this.peer = peer;
+    this.epoch = epoch;
+    this.log = log;
+    this.voterState = voterState;
+    this.clock = clock;
+    this.options = options;
+  }
+
+  /** Truncates the records that contradict the writer's history. The log must be synced. */
+  void openStream(EpochHistory writerHistory) {
+    long matchTxid = log.getHistory().findMatchTxid(log.getLastTxid(), writerHistory);
+    if (matchTxid < 0 && log.getCommitTxid() < writerHistory.getFirstTxid()) {
+      // The writer's history starts at a purge point beyond everything known to be committed here.
+      matchTxid = log.getCommitTxid();
+    }
+    if (matchTxid < log.getCommitTxid()) {
+      throw new IllegalStateException(
+          ("The writer's log contradicts committed edits; after a forced claim, empty this server's"
+                  + " data directory: epoch=%d, matchTxid=%d, commitTxid=%d")
+              .formatted(epoch, matchTxid, log.getCommitTxid()));
+    }
+    if (matchTxid < log.getLastTxid()) {
+      voterState.recordMark(log.getHistory().getPositionAt(matchTxid));
+      log.truncateAfter(matchTxid);
+    }
+    streaming = true;
+  }
+
+  /** Executes {@code request}, or returns false if it is invalid in the current state. */
+  boolean handleRequest(Message.WriterRequest request) {
+    if (request.epoch() != epoch || !(streaming || request instanceof Message.Confirm)) {
+      return false;
+    }
+    switch (request) {
+      case Message.Confirm confirm -> {
+        peer.connection.send(new Message.Confirmed(epoch, confirm.round(), voterState.isVoter()));
+        if (streaming) {
+          log.advanceCommit(confirm.commitTxid());
+        }
+      }
+      case Message.Append append -> {
+        Batch batch = append.batch();
+        if (batch.getFirstTxid() != log.getLastTxid() + 1 || batch.getEpoch() > epoch) {
+          return false;
+        }
+        log.appendBatch(batch);
+        log.advanceCommit(append.commitTxid());
+      }
+      case Message.Admit admit -> {
+        admissionTxid = admit.txid();
+        reportProgress();
+      }
+      case Message.Fetch fetch ->
+          log.readBatches(
+              fetch.afterTxid(),
+              log.getLastTxid(),
+              options.readBytes() / FETCH_SIZE_DIVISOR,
+              batches ->
+                  peer.connection.send(new Message.Fetched(epoch, fetch.afterTxid(), batches)));
+      case Message.Repair repair -> {
+        log.getRepairer().addBatches(repair.batches());
+        requestRepair();
+      }
+      case Message.SkipTo skip -> log.skipTo(skip.purgePoint());
+      case Message.Release release -> log.advanceCommit(release.commitTxid());
+    }
+    return true;
+  }
+
+  /** Acknowledges what has become durable, and completes an admission that has been reached. */
+  void reportProgress() {
+    if (!streaming) {
+      return;
+    }
+    LogPosition position = log.getSyncedPosition();
+    if (!voterState.isVoter() && position.txid() >= admissionTxid) {
+      voterState.acceptAdmission();
+    }
+    var report =
+        new Message.Synced(epoch, position.txid(), log.getPurgedTxid(), voterState.isVoter());
+    if (!report.equals(lastReport)) {
+      lastReport = report;
+      voterState.recordMark(position);
+      peer.connection.send(report);
+    }
+  }
+
+  /** Asks for the next batches of a damaged segment, and again after a timeout. */
+  void requestRepair() {
+    OptionalLong repairTxid = log.getRepairer().findRepairTxid();
+    if (streaming
+        && repairTxid.isPresent()
+        && (repairTxid.getAsLong() != requestedRepairTxid
+            || clock.hasElapsed(repairRequestNanos, options.leaseTimeout()))) {
+      requestedRepairTxid = repairTxid.getAsLong();
+      repairRequestNanos = clock.getNanos();
+      peer.connection.send(new Message.RepairNeeded(epoch, requestedRepairTxid));
+    }
+  }
+}

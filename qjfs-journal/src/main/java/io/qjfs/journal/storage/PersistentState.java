@@ -1,0 +1,24 @@
+package io.qjfs.journal.storage;
+
+import io.qjfs.journal.protocol.EpochHistory;
+import io.qjfs.journal.protocol.LogPosition;
+
+/**
+ * What a journal server stores besides its segments.
+ *
+ * @param promisedEpoch older epochs are rejected
+ * @param dataLost set from the discovery of an empty or outdated disk until admission
+ * @param purgedTxid the log starts after this txid
+ * @param finalTxid end of the final segments, which are committed and not read at startup
+ * @param history epochs from {@code purgedTxid} through {@code finalTxid}; later epochs are read
+ *     from the batches, so that starting an epoch costs no write of this state
+ */
+public record PersistentState(
+    long promisedEpoch, boolean dataLost, long purgedTxid, long finalTxid, EpochHistory history) {
+
+  /** Returns the state of an empty log that starts after {@code lastTxid}. */
+  public static PersistentState createEmpty(long lastTxid, boolean dataLost) {
+    return new PersistentState(
+        0, dataLost, lastTxid, lastTxid, EpochHistory.startAt(new LogPosition(0, lastTxid)));
+  }
+}

@@ -1,0 +1,122 @@
+package io.qjfs.journal.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.qjfs.common.tls.CertificateAuthority;
+import io.qjfs.journal.JournalOptions;
+import io.qjfs.journal.JournalServerStatus;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Three journal servers in this process, on real sockets, mutual TLS and real files. */
+final class RuntimeCluster implements AutoCloseable {
+  static final int SERVER_COUNT = 3;
+
+  final String clusterId = UUID.randomUUID().toString();
+  final CertificateAuthority authority = CertificateAuthority.generate(clusterId);
+  final List<JournalEndpoint> endpoints = new ArrayList<>();
+  final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+  final JournalOptions options;
+  private final Path directory;
+  private final Path markDirectory = Files.createTempDirectory(Path.of("/dev/shm"), "qjfs-test");
+  private final JournalServerRuntime[] servers = new JournalServerRuntime[SERVER_COUNT];
+  private final List<RecordingClient> clients = new ArrayList<>();
+
+  RuntimeCluster(Path directory, JournalOptions options) throws IOException {
+    this.directory = directory;
+    this.options = options;
+    for (int index = 0; index < SERVER_COUNT; index++) {
+      // Outgoing connections use 127.0.0.1, so they cannot take the port of a stopped server.
+      String host = "127.0.0." + (index + 2);
+      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getByName(host))) {
+        endpoints.add(new JournalEndpoint("jn" + index, host, socket.getLocalPort()));
+      }
+      JournalFormatter.format(getDirectory(index), clusterId);
+      startServer(index);
+    }
+  }
+
+  Path getDirectory(int index) {
+    return directory.resolve("jn" + index);
+  }
+
+  JournalServerRuntime getServer(int index) {
+    return servers[index];
+  }
+
+  void startServer(int index) throws IOException {
+    JournalEndpoint endpoint = endpoints.get(index);
+    servers[index] =
+        JournalServerRuntime.start(
+            clusterId,
+            endpoint.id(),
+            new InetSocketAddress(endpoint.host(), endpoint.port()),
+            getDirectory(index),
+            markDirectory,
+            authority.issueIdentity(endpoint.id()).newNettyServerContext(),
+            options,
+            fatalErrors::add);
+  }
+
+  void stopServer(int index) {
+    servers[index].close();
+  }
+
+  RecordingClient addClient(String clientId) throws IOException {
+    return addClient(clientId, authority, endpoints);
+  }
+
+  RecordingClient addClient(
+      String clientId, CertificateAuthority issuer, List<JournalEndpoint> targets)
+      throws IOException {
+    clients.add(
+        new RecordingClient(
+            this, clientId, issuer.issueIdentity(clientId).newNettyClientContext(), targets));
+    return clients.getLast();
+  }
+
+  void waitUntil(BooleanSupplier condition) {
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+    while (!condition.getAsBoolean()) {
+      assertThat(fatalErrors).isEmpty();
+      assertThat(System.nanoTime()).as("timeout").isLessThan(deadlineNanos);
+      LockSupport.parkNanos(1_000_000);
+    }
+  }
+
+  void waitForStatus(int index, Predicate<JournalServerStatus> condition) {
+    waitUntil(() -> Optional.ofNullable(servers[index].getStatus()).filter(condition).isPresent());
+  }
+
+  @Override
+  public void close() throws IOException {
+    clients.forEach(RecordingClient::close);
+    Arrays.stream(servers).forEach(JournalServerRuntime::close);
+    deleteDirectory(markDirectory);
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  static void deleteDirectory(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      for (Path file : files.toList()) {
+        Files.delete(file);
+      }
+    }
+    Files.delete(directory);
+  }
+}
