@@ -63,23 +63,16 @@ public final class ReplicaWriter {
       int nodeCount) {
     for (Destination destination : destinations) {
       encodeReplicas(
-          destination.backlog, blockId, generationStamp, length, state, nodeIndexes, nodeCount);
+          destination.backlog,
+          new Replica(blockId, generationStamp, length, state),
+          nodeIndexes,
+          nodeCount);
       destination.scheduleBatch();
     }
   }
 
-  static void encodeReplicas(
-      ByteBuf output,
-      long blockId,
-      long generationStamp,
-      long length,
-      ReplicaState state,
-      int[] nodeIndexes,
-      int nodeCount) {
-    ProtoWriter.writeVarint(output, blockId);
-    ProtoWriter.writeVarint(output, generationStamp);
-    ProtoWriter.writeVarint(output, length);
-    ProtoWriter.writeVarint(output, state.ordinal());
+  static void encodeReplicas(ByteBuf output, Replica replica, int[] nodeIndexes, int nodeCount) {
+    replica.writeReplica(output);
     ProtoWriter.writeVarint(output, nodeCount);
     for (int index = 0; index < nodeCount; index++) {
       ProtoWriter.writeVarint(output, nodeIndexes[index]);

@@ -47,7 +47,10 @@ public final class SimulatorControl implements AutoCloseable {
       throws IOException {
     ByteBuf request = Unpooled.buffer();
     ReplicaWriter.encodeReplicas(
-        request, blockId, generationStamp, length, state, nodeIndexes, nodeIndexes.length);
+        request,
+        new Replica(blockId, generationStamp, length, state),
+        nodeIndexes,
+        nodeIndexes.length);
     sendRequest(ControlProtocol.STORE_REPLICAS, request);
   }
 

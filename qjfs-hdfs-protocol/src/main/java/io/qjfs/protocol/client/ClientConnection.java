@@ -65,6 +65,7 @@ public final class ClientConnection {
   private @Nullable ByteBuf output;
   private ClientId lastClientId = new ClientId(0, 0);
   private int lastCallId;
+  private int headersLength;
   private boolean connected;
   private boolean timerRunning;
   private long lastActivityNanos;
@@ -102,6 +103,7 @@ public final class ClientConnection {
     ByteBuf request = client.getRequestBuffer().clear();
     writeRequestHeader(request, callId, retryCount);
     method.writeHeader(request);
+    headersLength = request.writerIndex();
     return request;
   }
 
@@ -150,12 +152,17 @@ public final class ClientConnection {
     }
     Channel current = channel == null ? openChannel() : channel;
     ByteBuf request = client.getRequestBuffer();
+    int bodyLength = request.writerIndex() - headersLength;
+    int copiedLength =
+        request.writerIndex() + ProtoWriter.getVarintSize(bodyLength + trailingLength);
     if (output == null) {
-      output = current.alloc().directBuffer(Integer.BYTES + request.readableBytes());
+      output = current.alloc().directBuffer(Integer.BYTES + copiedLength);
       client.scheduleFlush(this);
     }
-    output.writeInt(request.readableBytes() + trailingLength);
-    output.writeBytes(request.array(), request.arrayOffset(), request.readableBytes());
+    output.writeInt(copiedLength + trailingLength);
+    output.writeBytes(request.array(), 0, headersLength);
+    ProtoWriter.writeVarint(output, bodyLength + trailingLength);
+    output.writeBytes(request.array(), headersLength, bodyLength);
     return current;
   }
 

@@ -14,6 +14,9 @@ final class DirectoryTree {
   static final int DEPARTMENT_COUNT = 40;
 
   private static final int FIRST_PROJECT_DIRECTORY = 1 + DEPARTMENT_COUNT;
+  private static final int PROJECT_DEPTH = 2;
+  private static final int MEAN_INODE_DEPTH = 8;
+  private static final int TEMPLATE_ATTEMPT_COUNT = 30;
   private static final int MAXIMUM_PROJECT_SIZE = 1 << 14;
   private static final int MAXIMUM_DIRECTORY_SIZE = 1_000_000;
 
@@ -34,7 +37,6 @@ final class DirectoryTree {
         (int) Math.ceilDiv(projectDirectoryCount, DEPARTMENT_COUNT * MAXIMUM_PROJECT_SIZE);
     int projectCount = projectsPerDepartment * DEPARTMENT_COUNT;
     projectSize = (int) Math.ceilDiv(projectDirectoryCount, projectCount);
-    template = new ProjectTemplate(projectSize, random);
 
     double largestSize =
         MAXIMUM_DIRECTORY_SIZE * StrictMath.pow(Math.min(1, scale), -RANK_EXPONENT);
@@ -55,6 +57,7 @@ final class DirectoryTree {
           firstFilesByProject[project] + templateFileCount + lastDirectorySizes[project];
     }
     fileOffsetsInProject = distributeFiles(templateFileCount, projectSize - 1, random);
+    template = chooseTemplate(random);
   }
 
   long getDirectoryCount() {
@@ -153,6 +156,31 @@ final class DirectoryTree {
 
   private int getOffsetInProject(long directory) {
     return (int) (directory - FIRST_PROJECT_DIRECTORY) % projectSize;
+  }
+
+  /** Samples templates, correcting their depth, until the mean inode depth is close to 8. */
+  private ProjectTemplate chooseTemplate(SplittableRandom random) {
+    double leafDepth = MEAN_INODE_DEPTH - PROJECT_DEPTH - 1;
+    for (int attempt = 1; ; attempt++) {
+      var candidate = new ProjectTemplate(projectSize, leafDepth, random);
+      double depthError = computeMeanDepth(candidate) - MEAN_INODE_DEPTH;
+      if (Math.abs(depthError) < 0.05 || attempt == TEMPLATE_ATTEMPT_COUNT) {
+        return candidate;
+      }
+      leafDepth -= depthError / 2;
+    }
+  }
+
+  private double computeMeanDepth(ProjectTemplate candidate) {
+    int projectCount = firstFilesByProject.length - 1;
+    long projectFileCount = firstFilesByProject[projectCount] / projectCount;
+    double depthSum = 0;
+    for (int offset = 0; offset < projectSize; offset++) {
+      long endFile = offset + 1 < projectSize ? fileOffsetsInProject[offset + 1] : projectFileCount;
+      double depth = PROJECT_DEPTH + candidate.getDepth(offset);
+      depthSum += depth + (depth + 1) * (endFile - fileOffsetsInProject[offset]);
+    }
+    return depthSum / (projectSize + projectFileCount);
   }
 
   /** Returns the cumulative file counts of {@code directoryCount} directories. */

@@ -17,7 +17,7 @@ final class FileTable {
   private static final double EMPTY_FILE_FRACTION = 0.03;
 
   /** Pareto exponent that gives 2.99 blocks per file. */
-  private static final double BLOCK_COUNT_EXPONENT = 1.391;
+  private static final double BLOCK_COUNT_EXPONENT = 1.3916;
 
   private static final int MINIMUM_FILE_LENGTH = 64;
   private static final int PERIOD_TICKS = 1 << 30;

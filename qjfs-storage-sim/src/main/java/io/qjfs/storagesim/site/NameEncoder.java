@@ -17,8 +17,8 @@ final class NameEncoder {
           "");
   static final NameEncoder FILES =
       new NameEncoder(
-          "haplotypes isoforms junctions library manifest metrics normalized part peaks quality"
-              + " reads recalibrated sample sorted transcripts unmapped variants",
+          "hits insertions kmers library manifest metrics normal part peaks quality"
+              + " reads region sample sorted tumor unmapped variants",
           ".bam .bam.bai .bed .cram .crai .csv .fasta .fastq.gz .g.vcf.gz .h5 .json .log .md5"
               + " .parquet .tsv .vcf.gz");
 

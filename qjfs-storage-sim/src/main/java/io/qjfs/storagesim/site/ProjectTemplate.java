@@ -5,20 +5,18 @@ import java.util.SplittableRandom;
 
 /** Shape of a project's directory tree, numbered in preorder from 0. Immutable. */
 final class ProjectTemplate {
-  /** Depth at which a subtree of average width ends. It gives a mean inode depth of 8. */
-  private static final double LEAF_DEPTH = 6.0;
-
   private final int[] parents;
   private final int[] positions;
   private final int[] subtreeSizes;
   private final int[][] children;
 
-  ProjectTemplate(int directoryCount, SplittableRandom random) {
+  /** Builds a random tree whose typical leaf is at {@code leafDepth}. */
+  ProjectTemplate(int directoryCount, double leafDepth, SplittableRandom random) {
     parents = new int[directoryCount];
     positions = new int[directoryCount];
     subtreeSizes = new int[directoryCount];
     children = new int[directoryCount][];
-    buildSubtree(0, directoryCount, LEAF_DEPTH, random);
+    buildSubtree(0, directoryCount, leafDepth, random);
   }
 
   int getParent(int directory) {
@@ -28,6 +26,10 @@ final class ProjectTemplate {
   /** Returns the index of {@code directory} among its parent's subdirectories. */
   int getPosition(int directory) {
     return positions[directory];
+  }
+
+  int getDepth(int directory) {
+    return directory == 0 ? 0 : 1 + getDepth(parents[directory]);
   }
 
   int getSubtreeSize(int directory) {
@@ -61,7 +63,7 @@ final class ProjectTemplate {
       children[directory][position] = child;
       parents[child] = directory;
       positions[child] = position;
-      // Varying the depth of small subtrees only keeps the mean depth independent of the seed.
+      // Only small subtrees vary in depth, so that leafDepth determines the mean.
       double levelStep = childSize * 20L < parents.length ? random.nextDouble(-0.5, 2.5) : 1;
       buildSubtree(child, childSize, levels - levelStep, random);
     }

@@ -1,0 +1,127 @@
+package io.qjfs.storagesim;
+
+import io.qjfs.storagesim.site.ReplicaCursor;
+import io.qjfs.storagesim.site.SiteModel;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's replicas: those that the site model generates, less a bitmap of removed ones, plus a
+ * sorted list of those written since. Not thread-safe.
+ */
+final class NodeReplicas {
+  /** Tag of a removed list entry. Other tags are {@link ReplicaState} ordinals. */
+  private static final int TOMBSTONE = 3;
+
+  /**
+   * A copy for another thread.
+   *
+   * @param removedGenerated positions in {@code generated} of replicas that no longer exist
+   * @param written sorted by block ID and tagged with the {@link ReplicaState} ordinal
+   */
+  record Snapshot(
+      long replicaCount,
+      @Nullable ReplicaCursor generated,
+      BitSet removedGenerated,
+      ReplicaList written) {}
+
+  private final int nodeIndex;
+  private final @Nullable SiteModel site;
+  private final BitSet removedGenerated = new BitSet(0);
+  private final long meanGeneratedLength;
+  private ReplicaList written = new ReplicaList();
+  private int tombstoneCount;
+  private long generatedCount;
+  private long writtenBytes;
+
+  NodeReplicas(int nodeIndex, @Nullable SiteModel site) {
+    this.nodeIndex = nodeIndex;
+    this.site = site;
+    generatedCount = site == null ? 0 : site.getReplicaCount(nodeIndex);
+    meanGeneratedLength =
+        site == null
+            ? 0
+            : site.newInode().getSummary().length() / Math.max(1, site.getBlockCount());
+  }
+
+  long getReplicaCount() {
+    return generatedCount + written.getSize() - tombstoneCount;
+  }
+
+  /** Returns the space in use, counting generated replicas at their mean length. */
+  long estimateUsedBytes() {
+    return generatedCount * meanGeneratedLength + writtenBytes;
+  }
+
+  @Nullable Replica findReplica(long blockId) {
+    if (site != null && findGeneratedPosition(blockId) >= 0) {
+      return new Replica(
+          blockId,
+          SiteModel.GENERATION_STAMP,
+          site.getBlockLength(blockId),
+          ReplicaState.FINALIZED);
+    }
+    int index = written.findLowerBound(blockId);
+    return hasEntry(index, blockId) && written.getTag(index) != TOMBSTONE
+        ? written.getReplica(index)
+        : null;
+  }
+
+  /** Adds a replica or replaces the one with the same block ID. */
+  void putReplica(Replica replica) {
+    long blockId = replica.blockId();
+    removeReplica(blockId);
+    int index = written.findLowerBound(blockId);
+    int tag = replica.state().ordinal();
+    if (hasEntry(index, blockId)) {
+      tombstoneCount--;
+      written.setEntry(index, blockId, replica.generationStamp(), replica.length(), tag);
+    } else {
+      written.insertEntry(index, blockId, replica.generationStamp(), replica.length(), tag);
+    }
+    writtenBytes += replica.length();
+  }
+
+  void removeReplica(long blockId) {
+    int position = findGeneratedPosition(blockId);
+    if (position >= 0) {
+      removedGenerated.set(position);
+      generatedCount--;
+      return;
+    }
+    int index = written.findLowerBound(blockId);
+    if (hasEntry(index, blockId) && written.getTag(index) != TOMBSTONE) {
+      writtenBytes -= written.getLength(index);
+      written.setEntry(index, blockId, 0, 0, TOMBSTONE);
+      if (++tombstoneCount > written.getSize() / 2) {
+        written = written.copyWithoutTag(TOMBSTONE);
+        tombstoneCount = 0;
+      }
+    }
+  }
+
+  /** Removes the generated replicas at {@code positions}, as saved from a {@link Snapshot}. */
+  void removeGeneratedReplicas(BitSet positions) {
+    generatedCount += removedGenerated.cardinality();
+    removedGenerated.or(positions);
+    generatedCount -= removedGenerated.cardinality();
+  }
+
+  Snapshot createSnapshot() {
+    return new Snapshot(
+        getReplicaCount(),
+        site == null ? null : site.newReplicaCursor(nodeIndex),
+        (BitSet) removedGenerated.clone(),
+        written.copyWithoutTag(TOMBSTONE));
+  }
+
+  private boolean hasEntry(int index, long blockId) {
+    return index < written.getSize() && written.getBlockId(index) == blockId;
+  }
+
+  private int findGeneratedPosition(long blockId) {
+    int position =
+        site == null ? -1 : Math.toIntExact(site.findReplicaPosition(nodeIndex, blockId));
+    return position < 0 || removedGenerated.get(position) ? -1 : position;
+  }
+}

@@ -1,0 +1,397 @@
+package io.qjfs.storagesim;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoop;
+import io.qjfs.protocol.ProtoMessages;
+import io.qjfs.protocol.ProtoReader;
+import io.qjfs.protocol.Protocols;
+import io.qjfs.protocol.RemoteError;
+import io.qjfs.protocol.client.ClientConnection;
+import io.qjfs.protocol.client.ClientId;
+import io.qjfs.protocol.client.ReplyHandler;
+import io.qjfs.protocol.client.RpcMethod;
+import java.io.IOException;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockReportResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.CommitBlockSynchronizationRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ReceivedDeletedBlockInfoProto.BlockStatus;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.RegisterDatanodeResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.NamespaceInfoProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.VersionResponseProto;
+import org.apache.hadoop.thirdparty.protobuf.InvalidProtocolBufferException;
+import org.apache.hadoop.thirdparty.protobuf.Parser;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One running node's registration, heartbeats and reports to one namespace server. Like a stock
+ * DataNode, it makes these calls one at a time and waits a second after a failure. Confined to the
+ * node's event loop.
+ */
+final class ServerSession implements ReplyHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerSession.class);
+  private static final RpcMethod VERSION = new RpcMethod(Protocols.DATANODE, "versionRequest");
+  private static final RpcMethod REGISTER = new RpcMethod(Protocols.DATANODE, "registerDatanode");
+  private static final RpcMethod HEARTBEAT = new RpcMethod(Protocols.DATANODE, "sendHeartbeat");
+  private static final RpcMethod FULL_REPORT = new RpcMethod(Protocols.DATANODE, "blockReport");
+  private static final RpcMethod INCREMENTAL_REPORT =
+      new RpcMethod(Protocols.DATANODE, "blockReceivedAndDeleted");
+  private static final RpcMethod COMMIT_RECOVERY =
+      new RpcMethod(Protocols.DATANODE, "commitBlockSynchronization");
+
+  /** A stock DataNode stops calling a server that answers with one of these. */
+  private static final Set<String> TERMINAL_ERRORS =
+      Set.of(
+          "org.apache.hadoop.hdfs.protocol.UnregisteredNodeException",
+          "org.apache.hadoop.hdfs.server.protocol.DisallowedDatanodeException",
+          "org.apache.hadoop.hdfs.server.common.IncorrectVersionException");
+
+  private static final String INVALID_LEASE_ERROR =
+      "org.apache.hadoop.hdfs.server.protocol.InvalidBlockReportLeaseException";
+  private static final long RETRY_DELAY_MILLIS = 1000;
+  private static final int MAXIMUM_CHANGES_PER_CALL = 20_000;
+
+  private enum State {
+    IDLE,
+    AWAITING_REPLY,
+    ENCODING_REPORT,
+    RETRY_DELAY,
+    CLOSED
+  }
+
+  private final SimulatorContext context;
+  private final SimulatedNode node;
+  private final EventLoop eventLoop;
+  private final ClientConnection connection;
+  private final ReportBufferPool bufferPool;
+  private final ClientId clientId = ClientId.createRandom();
+  private final ReplicaList pendingChanges = new ReplicaList();
+  private final Future<?> heartbeatTimer;
+  private final Future<?> fullReportTimer;
+
+  private State state = State.IDLE;
+  private Consumer<ProtoReader> replyAction = _ -> {};
+  private int nextCallId;
+  private boolean lastCallFailed;
+
+  /** Null until the node is registered. */
+  private @Nullable NodeMessages messages;
+
+  private boolean heartbeatDue;
+  private boolean incrementalReportDue;
+  private boolean incrementalTimerRunning;
+  private long lastIncrementalReportNanos = System.nanoTime();
+
+  /** Whether changes were dropped, so that the server needs a full report. */
+  private boolean changesOverflowed;
+
+  private boolean fullReportDue;
+  private long leaseId;
+  private boolean bufferRequested;
+  private @Nullable ByteBuf reportBuffer;
+
+  ServerSession(
+      SimulatorContext context,
+      SimulatedNode node,
+      EventLoop eventLoop,
+      ClientConnection connection,
+      ReportBufferPool bufferPool) {
+    this.context = context;
+    this.node = node;
+    this.eventLoop = eventLoop;
+    this.connection = connection;
+    this.bufferPool = bufferPool;
+    heartbeatTimer =
+        startTimer(context.options.heartbeatInterval().toNanos(), () -> heartbeatDue = true);
+    fullReportTimer =
+        startTimer(context.options.fullReportInterval().toNanos(), () -> fullReportDue = true);
+  }
+
+  boolean isReported() {
+    return messages != null && !fullReportDue && !changesOverflowed && !lastCallFailed;
+  }
+
+  int getPendingChangeCount() {
+    return pendingChanges.getSize();
+  }
+
+  /** Makes the next call a registration, which a full report follows. */
+  void resetRegistration() {
+    messages = null;
+  }
+
+  /** Queues a replica change for {@link #sendNextCall}. A deletion waits for another report. */
+  void addChange(Replica replica, BlockStatus status) {
+    changesOverflowed |= pendingChanges.getSize() >= context.maximumPendingChangesPerSession;
+    if (changesOverflowed) {
+      return;
+    }
+    pendingChanges.appendEntry(
+        replica.blockId(), replica.generationStamp(), replica.length(), status.getNumber());
+    if (status == BlockStatus.DELETED || incrementalReportDue || incrementalTimerRunning) {
+      return;
+    }
+    long intervalNanos = TimeUnit.MILLISECONDS.toNanos(context.incrementalReportIntervalMillis);
+    long delayNanos = lastIncrementalReportNanos + intervalNanos - System.nanoTime();
+    if (delayNanos <= 0) {
+      incrementalReportDue = true;
+    } else {
+      incrementalTimerRunning = true;
+      eventLoop.schedule(this::handleIncrementalTimer, delayNanos, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  /** Starts the most urgent call that is due, unless one is in progress. */
+  void sendNextCall() {
+    if (state != State.IDLE) {
+      return;
+    }
+    if (changesOverflowed) {
+      changesOverflowed = false;
+      pendingChanges.removePrefix(pendingChanges.getSize());
+      fullReportDue = true;
+    }
+    if (messages == null) {
+      releaseReportBuffer();
+      beginCall(VERSION);
+      sendCall(this::sendRegistration);
+    } else if (heartbeatDue) {
+      sendHeartbeat(messages);
+    } else if (reportBuffer != null && leaseId != 0) {
+      encodeFullReport(messages, reportBuffer);
+    } else if (incrementalReportDue && pendingChanges.getSize() > 0) {
+      sendIncrementalReport(messages);
+    }
+  }
+
+  /** Calls commitBlockSynchronization once, concurrently with the other calls. */
+  CompletableFuture<byte[]> commitRecovery(CommitBlockSynchronizationRequestProto request) {
+    return connection.submitCall(
+        COMMIT_RECOVERY, clientId, allocateCallId(), 0, request.toByteArray());
+  }
+
+  void close() {
+    boolean encoderOwnsBuffer = state == State.ENCODING_REPORT;
+    state = State.CLOSED;
+    connection.disconnect();
+    if (!encoderOwnsBuffer) {
+      releaseReportBuffer();
+    }
+    heartbeatTimer.cancel(false);
+    fullReportTimer.cancel(false);
+  }
+
+  /** Starts a timer with a random phase, which spreads the nodes' calls over the period. */
+  private Future<?> startTimer(long periodNanos, Runnable action) {
+    return eventLoop.scheduleAtFixedRate(
+        () -> {
+          action.run();
+          sendNextCall();
+        },
+        ThreadLocalRandom.current().nextLong(periodNanos),
+        periodNanos,
+        TimeUnit.NANOSECONDS);
+  }
+
+  private void handleIncrementalTimer() {
+    incrementalTimerRunning = false;
+    incrementalReportDue = pendingChanges.getSize() > 0;
+    sendNextCall();
+  }
+
+  private void sendRegistration(ProtoReader versionReply) {
+    NamespaceInfoProto namespace =
+        parseReply(VersionResponseProto.parser(), versionReply).getInfo();
+    node.handleHandshake(this, namespace.getState());
+    ProtoMessages.writeMessage(
+        beginCall(REGISTER), NodeMessages.createRegistration(node.getNodeId(), namespace));
+    sendCall(
+        reply -> {
+          var response = parseReply(RegisterDatanodeResponseProto.parser(), reply);
+          messages = new NodeMessages(node.getIndex(), response.getRegistration(), namespace);
+          leaseId = 0;
+          fullReportDue = true;
+          heartbeatDue = true;
+          if (!node.isActiveSession(this)) {
+            pendingChanges.removePrefix(pendingChanges.getSize());
+          }
+        });
+  }
+
+  private void sendHeartbeat(NodeMessages registered) {
+    heartbeatDue = false;
+    registered.writeHeartbeat(
+        beginCall(HEARTBEAT),
+        node.getReplicas().estimateUsedBytes(),
+        fullReportDue && leaseId == 0);
+    sendCall(
+        reply -> {
+          HeartbeatResponseProto response = parseReply(HeartbeatResponseProto.parser(), reply);
+          if (response.getFullBlockReportLeaseId() != 0) {
+            leaseId = response.getFullBlockReportLeaseId();
+          }
+          node.handleHaStatus(this, response.getHaStatus());
+          response.getCmdsList().forEach(command -> node.executeCommand(this, command));
+          incrementalReportDue = pendingChanges.getSize() > 0;
+          requestReportBuffer();
+        });
+  }
+
+  private void sendIncrementalReport(NodeMessages registered) {
+    int count = Math.min(pendingChanges.getSize(), MAXIMUM_CHANGES_PER_CALL);
+    incrementalReportDue = count < pendingChanges.getSize();
+    lastIncrementalReportNanos = System.nanoTime();
+    registered.writeIncrementalReport(beginCall(INCREMENTAL_REPORT), pendingChanges, count);
+    sendCall(
+        _ -> {
+          pendingChanges.removePrefix(count);
+          context.incrementalReportCount.increment();
+        });
+  }
+
+  private void requestReportBuffer() {
+    if (leaseId == 0) {
+      releaseReportBuffer();
+    } else if (!bufferRequested) {
+      bufferRequested = true;
+      bufferPool.acquireBuffer().thenAcceptAsync(this::handleReportBuffer, eventLoop);
+    }
+  }
+
+  private void handleReportBuffer(ByteBuf buffer) {
+    reportBuffer = buffer;
+    if (state == State.CLOSED) {
+      releaseReportBuffer();
+    }
+    sendNextCall();
+  }
+
+  private void releaseReportBuffer() {
+    if (reportBuffer != null) {
+      bufferPool.releaseBuffer(reportBuffer);
+      reportBuffer = null;
+      bufferRequested = false;
+    }
+  }
+
+  private void encodeFullReport(NodeMessages registered, ByteBuf buffer) {
+    state = State.ENCODING_REPORT;
+    NodeReplicas.Snapshot snapshot = node.getReplicas().createSnapshot();
+    CompletableFuture.runAsync(
+            () -> FullReportEncoder.encodeReplicas(snapshot, buffer), context.reportExecutor)
+        .whenCompleteAsync(
+            (_, failure) -> {
+              if (state == State.CLOSED) {
+                releaseReportBuffer();
+              } else if (failure != null) {
+                LOG.error("Cannot encode a full report: nodeIndex={}", node.getIndex(), failure);
+                scheduleRetry();
+              } else {
+                sendFullReport(registered, snapshot.replicaCount());
+              }
+            },
+            eventLoop);
+  }
+
+  private void sendFullReport(NodeMessages registered, long replicaCount) {
+    ByteBuf buffer = requireNonNull(reportBuffer);
+    long reportId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+    registered.writeFullReport(beginCall(FULL_REPORT), buffer, reportId, leaseId);
+    replyAction =
+        reply -> {
+          releaseReportBuffer();
+          leaseId = 0;
+          fullReportDue = false;
+          context.fullReportCount.increment();
+          context.reportedReplicaCount.add(replicaCount);
+          BlockReportResponseProto response = parseReply(BlockReportResponseProto.parser(), reply);
+          if (response.hasCmd()) {
+            node.executeCommand(this, response.getCmd());
+          }
+        };
+    connection.sendCall(this, buffer.retainedDuplicate());
+  }
+
+  private int allocateCallId() {
+    return nextCallId++ & Integer.MAX_VALUE;
+  }
+
+  private ByteBuf beginCall(RpcMethod method) {
+    state = State.AWAITING_REPLY;
+    return connection.beginCall(method, clientId, allocateCallId(), 0);
+  }
+
+  private void sendCall(Consumer<ProtoReader> action) {
+    replyAction = action;
+    connection.sendCall(this);
+  }
+
+  @Override
+  public void handleReply(ProtoReader reply) {
+    state = State.IDLE;
+    lastCallFailed = false;
+    replyAction.accept(reply);
+    sendNextCall();
+  }
+
+  @Override
+  public void handleError(RemoteError error) {
+    if (!lastCallFailed) {
+      LOG.warn(
+          "Call failed: nodeIndex={}, server={}, error={}: {}",
+          node.getIndex(),
+          connection.getAddress(),
+          error.getClassName(),
+          error.getMessage());
+    }
+    if (error.getClassName().equals(INVALID_LEASE_ERROR)) {
+      leaseId = 0;
+    }
+    scheduleRetry();
+    if (TERMINAL_ERRORS.contains(error.getClassName())) {
+      close();
+    }
+  }
+
+  @Override
+  public void handleConnectionFailure(IOException failure) {
+    if (state != State.CLOSED) {
+      LOG.debug("Connection failed: nodeIndex={}, cause={}", node.getIndex(), failure.toString());
+      scheduleRetry();
+    }
+  }
+
+  private void scheduleRetry() {
+    state = State.RETRY_DELAY;
+    lastCallFailed = true;
+    incrementalReportDue = pendingChanges.getSize() > 0;
+    releaseReportBuffer();
+    eventLoop.schedule(
+        () -> {
+          if (state == State.RETRY_DELAY) {
+            state = State.IDLE;
+            sendNextCall();
+          }
+        },
+        Math.min(RETRY_DELAY_MILLIS, context.options.heartbeatInterval().toMillis()),
+        TimeUnit.MILLISECONDS);
+  }
+
+  private static <T> T parseReply(Parser<T> parser, ProtoReader reply) {
+    try {
+      int length = reply.getLimit() - reply.getPosition();
+      return parser.parseFrom(reply.getArray(), reply.getPosition(), length);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("Invalid DatanodeProtocol reply", e);
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package io.qjfs.storagesim;
+
+import io.qjfs.storagesim.site.SiteParameters;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The {@code qjfs storage-sim} command. */
+@Command(
+    name = "storage-sim",
+    description =
+        "Run simulated storage nodes, which send heartbeats and block reports but hold no data.",
+    footer =
+        "%nExample:%n  qjfs storage-sim --dir sim --nodes 40 --control-address localhost:8030 \\%n "
+            + "   --namespace-server localhost:8021 --namespace-server localhost:8121")
+@SuppressWarnings("NullAway.Init") // picocli assigns the required options.
+public final class StorageSimCommand implements Callable<Integer> {
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "Directory for the replica lists.")
+  Path dataDirectory;
+
+  @Option(
+      names = "--namespace-server",
+      required = true,
+      paramLabel = "HOST:PORT",
+      converter = AddressConverter.class,
+      description = "Storage port of a namespace server. Repeat for each server.")
+  List<InetSocketAddress> namespaceServers;
+
+  @Option(
+      names = "--nodes",
+      required = true,
+      paramLabel = "N",
+      description = "Number of simulated nodes in the cluster.")
+  int nodeCount;
+
+  @Option(
+      names = "--control-address",
+      required = true,
+      paramLabel = "HOST:PORT",
+      converter = AddressConverter.class,
+      description = "Address for control calls from load tools. It has no authentication.")
+  InetSocketAddress controlAddress;
+
+  @Option(
+      names = "--data-port",
+      paramLabel = "PORT",
+      description = "Port that refuses data streams (default: a free port).")
+  int dataPort;
+
+  @Option(
+      names = "--scale",
+      paramLabel = "F",
+      description = "Scale of the generated namespace whose replicas the nodes start with.")
+  @Nullable Double scale;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Seed of the generated namespace (default: 1).")
+  long seed = 1;
+
+  @Option(names = "--empty-files", description = "The generated namespace has no blocks.")
+  boolean emptyFiles;
+
+  @Option(
+      names = "--first-node",
+      paramLabel = "INDEX",
+      description = "First node of this process (default: 0).")
+  int firstNodeIndex;
+
+  @Option(
+      names = "--hosted-nodes",
+      paramLabel = "N",
+      description = "Number of nodes in this process (default: all from --first-node).")
+  @Nullable Integer hostedNodeCount;
+
+  @Option(
+      names = "--peer",
+      paramLabel = "HOST:PORT",
+      converter = AddressConverter.class,
+      description =
+          "Control address of another simulator process, for transfers and block recovery."
+              + " Repeat for each.")
+  List<InetSocketAddress> peers = new ArrayList<>();
+
+  @Option(
+      names = "--distinct-addresses",
+      description =
+          "Connect each node from its own loopback address. Apache HDFS needs this, because it"
+              + " accepts only one node per address.")
+  boolean distinctAddresses;
+
+  @Option(
+      names = "--heartbeat-millis",
+      paramLabel = "N",
+      description = "Heartbeat interval (default: 3000).")
+  long heartbeatMillis = 3000;
+
+  @Option(
+      names = "--full-report-seconds",
+      paramLabel = "N",
+      description = "Interval between periodic full reports (default: 21600).")
+  long fullReportSeconds = 21_600;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    var options =
+        new SimulatorOptions(
+            dataDirectory,
+            new SimulatorOptions.Addresses(
+                namespaceServers, controlAddress, dataPort, peers, distinctAddresses),
+            new SimulatorOptions.NodeRange(
+                nodeCount,
+                firstNodeIndex,
+                Objects.requireNonNullElse(hostedNodeCount, nodeCount - firstNodeIndex)),
+            scale == null ? null : new SiteParameters(scale, seed, nodeCount, emptyFiles),
+            Duration.ofMillis(heartbeatMillis),
+            Duration.ofSeconds(fullReportSeconds));
+    try (var simulator = new StorageSimulator(options)) {
+      LoggerFactory.getLogger(StorageSimCommand.class)
+          .info(
+              "Storage simulator started: controlAddress={}, {}",
+              simulator.getControlAddress(),
+              options.describeReplicaLayout());
+      Thread.currentThread().join();
+    }
+    return 0;
+  }
+}

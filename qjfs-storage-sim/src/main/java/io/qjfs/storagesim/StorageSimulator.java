@@ -1,0 +1,103 @@
+package io.qjfs.storagesim;
+
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoopGroup;
+import io.qjfs.common.DataDirectory;
+import io.qjfs.common.net.Transport;
+import io.qjfs.protocol.Authentication;
+import io.qjfs.protocol.GroupResolver;
+import io.qjfs.protocol.RpcLimits;
+import io.qjfs.protocol.RpcServer;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.agrona.CloseHelper;
+
+/** Hosts simulated storage nodes, their control port and the data port that they share. */
+public final class StorageSimulator implements AutoCloseable {
+  private static final int NODES_PER_THREAD = 32;
+  private static final int MAXIMUM_THREAD_COUNT = 8;
+
+  /** In closing order. */
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+
+  private final InetSocketAddress controlAddress;
+
+  /** Loads the replica lists, binds the ports and starts every hosted node. */
+  public StorageSimulator(SimulatorOptions options) throws IOException {
+    try {
+      controlAddress = startComponents(options);
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  public InetSocketAddress getControlAddress() {
+    return controlAddress;
+  }
+
+  @Override
+  public void close() {
+    CloseHelper.closeAll(resources);
+    resources.clear();
+  }
+
+  private InetSocketAddress startComponents(SimulatorOptions options) throws IOException {
+    int threadLimit = Math.min(MAXIMUM_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
+    int threadCount =
+        Integer.highestOneBit(
+            Math.clamp(options.nodes().hostedCount() / NODES_PER_THREAD, 1, threadLimit));
+    resources.push(DataDirectory.open(options.dataDirectory(), "simulated", "storage"));
+    EventLoopGroup eventLoops = Transport.newEventLoopGroup("storage-node", threadCount);
+    resources.push(() -> Transport.shutdownGroup(eventLoops));
+
+    int dataPort = bindDataPort(options.addresses(), eventLoops);
+    var context = new SimulatorContext(options, dataPort, threadLimit);
+    resources.addLast(context);
+    var peers = new CompletableFuture<PeerOperations>();
+    List<NodeShard> shards = new ArrayList<>();
+    for (int shardIndex = 0; shardIndex < NodeShard.SHARD_COUNT; shardIndex++) {
+      shards.add(new NodeShard(context, shardIndex, eventLoops.next(), peers::join));
+      resources.addLast(shards.getLast());
+    }
+
+    RpcServer controlServer =
+        RpcServer.start(
+            options.addresses().control(),
+            eventLoops,
+            eventLoop -> new ControlHandler(context, shards, eventLoop),
+            Authentication.createSimple(new GroupResolver(Map.of())),
+            RpcLimits.DEFAULT);
+    resources.push(controlServer);
+    List<InetSocketAddress> controlAddresses = new ArrayList<>(options.addresses().peerControls());
+    controlAddresses.add(controlServer.getAddress());
+    peers.complete(new PeerOperations(eventLoops.next(), controlAddresses));
+    resources.push(peers.join());
+
+    shards.forEach(shard -> shard.visitNodes(SimulatedNode::startNode).join());
+    resources.push(() -> shards.forEach(shard -> shard.visitNodes(SimulatedNode::stopNode).join()));
+    return controlServer.getAddress();
+  }
+
+  private static int bindDataPort(SimulatorOptions.Addresses addresses, EventLoopGroup eventLoops)
+      throws BindException {
+    var address = new InetSocketAddress(addresses.control().getAddress(), addresses.dataPort());
+    ChannelFuture result =
+        Transport.newServerBootstrap(eventLoops, eventLoops)
+            .childHandler(new DataStreamRejector())
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!result.isSuccess()) {
+      throw new BindException(
+          "Cannot bind the data port: address=%s, cause=%s".formatted(address, result.cause()));
+    }
+    return ((InetSocketAddress) result.channel().localAddress()).getPort();
+  }
+}

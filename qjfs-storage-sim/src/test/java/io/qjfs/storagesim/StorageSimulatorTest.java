@@ -1,0 +1,263 @@
+package io.qjfs.storagesim;
+
+import static io.qjfs.storagesim.ReplicaState.BEING_WRITTEN;
+import static io.qjfs.storagesim.ReplicaState.FINALIZED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.netty.buffer.ByteBufInputStream;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.qjfs.storagesim.site.NodeTopology;
+import io.qjfs.storagesim.site.SiteModel;
+import io.qjfs.storagesim.site.SiteParameters;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import org.agrona.CloseHelper;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockCommandProto.Action;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeCommandProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.NNHAStatusHeartbeatProto.State;
+import org.apache.hadoop.thirdparty.protobuf.ByteString;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class StorageSimulatorTest {
+  private static final int NODE_COUNT = 4;
+  private static final SiteParameters SITE = new SiteParameters(0.00001, 1, NODE_COUNT, false);
+  private static final long NEW_BLOCK_ID = 2L << 34;
+
+  @TempDir Path directory;
+  private FakeNamespaceServer active;
+  private FakeNamespaceServer standby;
+  private StorageSimulator simulator;
+  private SimulatorControl control;
+
+  @BeforeEach
+  void startServers() throws IOException {
+    active = new FakeNamespaceServer(State.ACTIVE);
+    standby = new FakeNamespaceServer(State.STANDBY);
+  }
+
+  @AfterEach
+  void stopServers() {
+    CloseHelper.closeAll(control, simulator, active, standby);
+  }
+
+  @Test
+  void reportsGeneratedReplicasToEveryServerAndAgainOnRequest() throws Exception {
+    startSimulator();
+    var model = new SiteModel(SITE);
+    Map<Long, Replica> expected = new TreeMap<>();
+    for (long id = SiteModel.FIRST_BLOCK_ID; model.containsBlock(id); id++) {
+      if (model.findReplicaPosition(2, id) >= 0) {
+        expected.put(id, new Replica(id, 1001, model.getBlockLength(id), FINALIZED));
+      }
+    }
+    assertThat(active.getReplicas(2)).isEqualTo(expected).isEqualTo(standby.getReplicas(2));
+
+    control.reregisterAllNodes();
+    waitForReports();
+    assertThat(control.getStatistics().reportedReplicaCount())
+        .isEqualTo(model.getBlockCount() * 3 * 4);
+
+    standby.clearRegistrations();
+    waitUntil(() -> standby.getReplicas(2).equals(expected));
+  }
+
+  @Test
+  void reportsOnlyWithALeaseAndRepeatsARejectedReport() throws Exception {
+    startSimulator();
+    standby.grantLeases = false;
+    standby.clearRegistrations();
+    standby.heartbeatCount.set(0);
+    waitUntil(() -> standby.heartbeatCount.get() > 5 * NODE_COUNT);
+    assertThat(standby.getReplicas(0)).isEmpty();
+
+    standby.remainingLeaseRejections.set(2 * NODE_COUNT);
+    standby.grantLeases = true;
+    waitForReports();
+    assertThat(standby.getReplicas(0)).isEqualTo(active.getReplicas(0));
+  }
+
+  @Test
+  void resendsIncrementalReportsAfterAConnectionFailure() throws Exception {
+    startSimulator();
+    standby.remainingDroppedReports.set(3);
+    control.storeReplicas(NEW_BLOCK_ID, 1001, 77, FINALIZED, 1);
+    waitUntil(() -> control.getStatistics().pendingIncrementalCount() == 0);
+    assertThat(standby.getReplicas(1).get(NEW_BLOCK_ID))
+        .isEqualTo(new Replica(NEW_BLOCK_ID, 1001, 77, FINALIZED));
+  }
+
+  @Test
+  void obeysOnlyTheServerWithTheHighestActiveClaim() throws Exception {
+    startSimulator();
+    control.storeReplicas(NEW_BLOCK_ID, 1001, 77, FINALIZED, 0);
+    DatanodeCommandProto deletion = createBlockCommand(Action.INVALIDATE, NEW_BLOCK_ID, 1001, 0);
+    standby.setHaStatus(State.ACTIVE, 10);
+    standby.addCommand(0, deletion);
+    waitUntil(() -> control.getStatistics().ignoredCommandCount() == 1);
+
+    standby.setHaStatus(State.ACTIVE, 11);
+    standby.addCommand(0, createBlockCommand(Action.INVALIDATE, NEW_BLOCK_ID, 1000, 0));
+    standby.addCommand(0, createBlockCommand(Action.TRANSFER, NEW_BLOCK_ID, 1001, 3));
+    waitUntil(() -> active.getReplicas(3).containsKey(NEW_BLOCK_ID));
+    active.addCommand(0, deletion);
+    waitUntil(() -> control.getStatistics().ignoredCommandCount() == 2);
+    assertThat(control.findReplicas(NEW_BLOCK_ID)).hasSize(2);
+
+    standby.addCommand(0, deletion);
+    waitUntil(() -> !active.getReplicas(0).containsKey(NEW_BLOCK_ID));
+  }
+
+  @Test
+  void keepsReplicaListsAcrossRestarts() throws Exception {
+    startSimulator();
+    List<Long> generatedIds = List.copyOf(active.getReplicas(0).keySet());
+    control.storeReplicas(NEW_BLOCK_ID, 1001, 77, BEING_WRITTEN, 0);
+    control.storeReplicas(generatedIds.get(5000), 1002, 5, FINALIZED, 0);
+    active.addCommand(0, createBlockCommand(Action.INVALIDATE, generatedIds.get(767), 1001, 0));
+    waitUntil(() -> !active.getReplicas(0).containsKey(generatedIds.get(767)));
+    Map<Long, Replica> expected = active.getReplicas(0);
+
+    // The second restart reads the compacted log.
+    for (int restart = 0; restart < 2; restart++) {
+      CloseHelper.closeAll(control, simulator);
+      active.clearRegistrations();
+      startSimulator();
+      assertThat(active.getReplicas(0)).isEqualTo(expected);
+    }
+    simulator.close();
+    assertThatIOException()
+        .isThrownBy(() -> new StorageSimulator(createOptions(0, 2, List.of())))
+        .withMessageContaining("hosted-nodes=2");
+  }
+
+  @Test
+  void recoversABlockAcrossProcessesWithoutStoppedNodes() throws Exception {
+    try (var peer = new StorageSimulator(createOptions(2, 2, List.of()))) {
+      simulator = new StorageSimulator(createOptions(0, 2, List.of(peer.getControlAddress())));
+      control =
+          new SimulatorControl(List.of(simulator.getControlAddress(), peer.getControlAddress()));
+      waitForReports();
+      control.storeReplicas(NEW_BLOCK_ID, 1001, 300, BEING_WRITTEN, 0);
+      control.storeReplicas(NEW_BLOCK_ID, 1001, 200, BEING_WRITTEN, 2);
+      control.storeReplicas(NEW_BLOCK_ID, 1001, 100, BEING_WRITTEN, 3);
+      control.stopNodes(3, 1);
+      active.addCommand(0, createRecoveryCommand(1005, 0, 2, 3));
+      waitUntil(() -> control.getStatistics().recoveredBlockCount() == 1);
+
+      assertThat(active.recoveries.getFirst().getNewLength()).isEqualTo(200);
+      assertThat(active.recoveries.getFirst().getNewTaragetsCount()).isEqualTo(2);
+      var recovered = new Replica(NEW_BLOCK_ID, 1005, 200, FINALIZED);
+      waitUntil(() -> recovered.equals(standby.getReplicas(0).get(NEW_BLOCK_ID)));
+      control.startNodes(3, 1);
+      waitForReports();
+      assertThat(active.getReplicas(3).get(NEW_BLOCK_ID).generationStamp()).isEqualTo(1001);
+    }
+  }
+
+  @Test
+  void refusesDataStreams() throws IOException {
+    var channel = new EmbeddedChannel(new DataStreamRejector());
+    channel.writeInbound(Unpooled.copyShort(28));
+    try (var reply = new ByteBufInputStream(channel.readOutbound(), true)) {
+      assertThat(BlockOpResponseProto.parseDelimitedFrom(reply).getMessage())
+          .contains("--data-nodes");
+    }
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  private void startSimulator() throws Exception {
+    simulator = new StorageSimulator(createOptions(0, NODE_COUNT, List.of()));
+    control = new SimulatorControl(List.of(simulator.getControlAddress()));
+    waitForReports();
+  }
+
+  private SimulatorOptions createOptions(
+      int firstNode, int nodeCount, List<InetSocketAddress> peers) {
+    return new SimulatorOptions(
+        directory.resolve("from-" + firstNode),
+        new SimulatorOptions.Addresses(
+            List.of(active.getAddress(), standby.getAddress()),
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            0,
+            peers,
+            false),
+        new SimulatorOptions.NodeRange(NODE_COUNT, firstNode, nodeCount),
+        SITE,
+        Duration.ofMillis(20),
+        Duration.ofDays(10_000));
+  }
+
+  private void waitForReports() throws Exception {
+    waitUntil(() -> control.getStatistics().unreportedSessionCount() == 0);
+  }
+
+  private static void waitUntil(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(10);
+    }
+  }
+
+  private static DatanodeCommandProto createBlockCommand(
+      Action action, long blockId, long stamp, int targetNode) {
+    var command =
+        DatanodeCommandProto.newBuilder().setCmdType(DatanodeCommandProto.Type.BlockCommand);
+    var blockCommand = command.getBlkCmdBuilder().setAction(action).setBlockPoolId("pool");
+    blockCommand.addBlocksBuilder().setBlockId(blockId).setGenStamp(stamp);
+    blockCommand.addTargetsBuilder().addDatanodes(createNodeInfo(targetNode));
+    return command.build();
+  }
+
+  private static DatanodeCommandProto createRecoveryCommand(long recoveryId, int... nodeIndexes) {
+    var command =
+        DatanodeCommandProto.newBuilder()
+            .setCmdType(DatanodeCommandProto.Type.BlockRecoveryCommand);
+    var block =
+        command
+            .getRecoveryCmdBuilder()
+            .addBlocksBuilder()
+            .setNewGenStamp(recoveryId)
+            .getBlockBuilder();
+    block.setOffset(0).setCorrupt(false);
+    block.getBBuilder().setPoolId("pool").setBlockId(NEW_BLOCK_ID).setGenerationStamp(1001);
+    block
+        .getBlockTokenBuilder()
+        .setIdentifier(ByteString.EMPTY)
+        .setPassword(ByteString.EMPTY)
+        .setKind("")
+        .setService("");
+    for (int nodeIndex : nodeIndexes) {
+      block.addLocs(createNodeInfo(nodeIndex));
+    }
+    return command.build();
+  }
+
+  private static DatanodeInfoProto createNodeInfo(int nodeIndex) {
+    return DatanodeInfoProto.newBuilder()
+        .setId(
+            DatanodeIDProto.newBuilder()
+                .setIpAddr("127.0.0.1")
+                .setHostName("localhost")
+                .setDatanodeUuid(NodeTopology.getUuid(nodeIndex))
+                .setXferPort(0)
+                .setInfoPort(0)
+                .setIpcPort(0))
+        .build();
+  }
+}
