@@ -19,6 +19,17 @@ public enum ErrorType {
   PARENT_NOT_DIRECTORY("org.apache.hadoop.fs.ParentNotDirectoryException"),
   PATH_IS_NOT_EMPTY_DIRECTORY("org.apache.hadoop.fs.PathIsNotEmptyDirectoryException"),
   INVALID_PATH("org.apache.hadoop.fs.InvalidPathException"),
+  PATH_IS_NOT_DIRECTORY("org.apache.hadoop.fs.PathIsNotDirectoryException"),
+  ACL("org.apache.hadoop.hdfs.protocol.AclException"),
+  XATTR_NOT_FOUND("org.apache.hadoop.hdfs.protocol.XAttrNotFoundException"),
+  NAME_QUOTA_EXCEEDED("org.apache.hadoop.hdfs.protocol.NSQuotaExceededException"),
+  SPACE_QUOTA_EXCEEDED("org.apache.hadoop.hdfs.protocol.DSQuotaExceededException"),
+  NAME_TOO_LONG("org.apache.hadoop.hdfs.protocol.FSLimitException$PathComponentTooLongException"),
+  DIRECTORY_FULL(
+      "org.apache.hadoop.hdfs.protocol.FSLimitException$MaxDirectoryItemsExceededException"),
+  ALREADY_BEING_CREATED("org.apache.hadoop.hdfs.protocol.AlreadyBeingCreatedException"),
+  RECOVERY_IN_PROGRESS("org.apache.hadoop.hdfs.protocol.RecoveryInProgressException"),
+  LEASE_EXPIRED("org.apache.hadoop.hdfs.server.namenode.LeaseExpiredException"),
   SAFE_MODE("org.apache.hadoop.hdfs.server.namenode.SafeModeException");
 
   private final String className;

@@ -1,0 +1,115 @@
+package io.qjfs.namespace;
+
+import static io.qjfs.protocol.ProtoMessages.parseMessage;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.qjfs.protocol.Caller;
+import io.qjfs.protocol.ErrorType;
+import io.qjfs.protocol.RemoteError;
+import io.qjfs.store.BlockConstruction;
+import io.qjfs.store.EditBuilder;
+import io.qjfs.store.Inode;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AppendRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AppendResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CreateFlagProto;
+
+/** {@code append}. */
+final class AppendChange extends PathChange {
+  private final LeaseHolder holder;
+  private final boolean startsNewBlock;
+
+  private AppendChange(Caller caller, AppendRequestProto request) throws RemoteError {
+    super(caller, PathName.parse(request.getSrcBytes()));
+    holder = LeaseHolder.fromRequest(caller, request.getClientNameBytes().toByteArray());
+    startsNewBlock = (request.getFlag() & CreateFlagProto.NEW_BLOCK_VALUE) != 0;
+  }
+
+  static Change parse(Caller caller, byte[] request) throws RemoteError {
+    return new AppendChange(caller, parseMessage(AppendRequestProto.parser(), request));
+  }
+
+  @Override
+  public void prepare(CallContext context) throws NotReadyException {
+    context.leaseTimers.renewLease(holder.name());
+    Inode file = lookup.prepare(context);
+    if (file != null && !file.isOpen() && file.getBlockCount() > 0) {
+      waitForReplicas(context, file, file.getBlockCount() - 1);
+    }
+  }
+
+  /** Waits until the holders of a block that is about to be reopened are known. */
+  static void waitForReplicas(CallContext context, Inode file, int index) throws NotReadyException {
+    context.waitUntil(context.blocks.isWarm() && !context.blocks.isMissing(file.getBlockId(index)));
+  }
+
+  /** Returns the holders of a complete block that is about to be reopened. */
+  static long[] getReplicaKeys(CallContext context, PathName path, long blockId)
+      throws RemoteError {
+    long[] nodeKeys = context.blocks.getReplicaNodeKeys(blockId);
+    if (nodeKeys.length == 0) {
+      throw new RemoteError(
+          ErrorType.IO, "blockId=" + blockId + " of " + path + " has no live replica");
+    }
+    return nodeKeys;
+  }
+
+  @Override
+  byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
+    PathName path = lookup.getPath();
+    Inode file = lookup.getInode(context, 0);
+    if (file.isDirectory()) {
+      throw new RemoteError(ErrorType.FILE_ALREADY_EXISTS, "Cannot append to directory " + path);
+    }
+    lookup.checkAccess(file, Permissions.WRITE);
+    if (file.isOpen()
+        && !LeaseRecovery.recoverExpiredLease(context, path, file, holder, timeMillis, edit)) {
+      return LeaseRecovery.encodeRecoveryStarted(path);
+    }
+    context.checkCapacity();
+    edit.openFile(file, holder.name(), holder.host());
+    ByteBuf response = Unpooled.buffer();
+    if (file.getBlockCount() > 0) {
+      reopenLastBlock(context, file, edit, response);
+    }
+    StatusWriter.writeStatus(
+        context,
+        lookup.getCaller(),
+        response,
+        AppendResponseProto.STAT_FIELD_NUMBER,
+        file,
+        false,
+        false);
+    return ByteBufUtil.getBytes(response);
+  }
+
+  private void reopenLastBlock(CallContext context, Inode file, EditBuilder edit, ByteBuf response)
+      throws RemoteError {
+    int index = file.getBlockCount() - 1;
+    long blockId = file.getBlockId(index);
+    long generationStamp = file.getBlockGenerationStamp(index);
+    long length = file.getBlockLength(index);
+    long[] nodeKeys = getReplicaKeys(context, lookup.getPath(), blockId);
+    long freeBytes = file.getAttributes().getBlockSize() - length;
+    Quotas.checkGrowth(context, lookup, 0, freeBytes * file.getAttributes().getReplication());
+    if (startsNewBlock) {
+      // The client only passes this block back to addBlock or complete.
+      nodeKeys = new long[0];
+    } else if (freeBytes > 0) {
+      edit.updateLastBlock(
+          file.getId(), generationStamp, length, BlockConstruction.ofTargets(nodeKeys));
+      context.openBlockIndex.putHint(blockId, file.getId());
+    } else {
+      return;
+    }
+    context.blocks.writeLocatedBlock(
+        response,
+        AppendResponseProto.BLOCK_FIELD_NUMBER,
+        blockId,
+        generationStamp,
+        length,
+        file.getLength() - length,
+        nodeKeys);
+  }
+}

@@ -1,0 +1,13 @@
+package io.qjfs.namespace;
+
+import io.qjfs.protocol.Caller;
+import io.qjfs.protocol.RemoteError;
+import java.util.concurrent.CompletableFuture;
+
+/** A method that changes no replicated state and replies when a background task finishes. */
+@FunctionalInterface
+public non-sealed interface AsyncMethod extends ClientMethod {
+  /** Runs like a {@link ReadMethod}. The future yields the response message, on any thread. */
+  CompletableFuture<byte[]> start(CallContext context, Caller caller, byte[] request)
+      throws RemoteError;
+}

@@ -1,0 +1,108 @@
+package io.qjfs.namespace;
+
+import static io.qjfs.protocol.ProtoMessages.parseMessage;
+
+import io.qjfs.protocol.Caller;
+import io.qjfs.protocol.RemoteError;
+import io.qjfs.store.Inode;
+import io.qjfs.store.InodeAttributes;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SetOwnerRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SetPermissionRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SetReplicationRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SetTimesRequestProto;
+
+/** The changes to an inode's mode, ownership, times and replication. */
+final class AttributeMethods {
+  private AttributeMethods() {}
+
+  static void registerMethods(ClientMethods methods) {
+    methods.registerChange("setPermission", AttributeMethods::parseSetPermission);
+    methods.registerChange("setOwner", AttributeMethods::parseSetOwner);
+    methods.registerChange("setTimes", AttributeMethods::parseSetTimes);
+    methods.registerChange("setReplication", AttributeMethods::parseSetReplication);
+  }
+
+  private static Change parseSetPermission(Caller caller, byte[] bytes) throws RemoteError {
+    var request = parseMessage(SetPermissionRequestProto.parser(), bytes);
+    int mode = request.getPermission().getPerm() & Permissions.MODE_MASK;
+    return PathChange.fromPlanner(
+        caller,
+        request.getSrcBytes(),
+        "permission=" + Integer.toOctalString(mode),
+        (context, lookup, edit) -> {
+          Inode inode = lookup.getOwnedInode(context);
+          edit.setAttributes(inode, inode.getAttributes().withPermission(mode));
+          return Outcomes.EMPTY;
+        });
+  }
+
+  private static Change parseSetOwner(Caller caller, byte[] bytes) throws RemoteError {
+    var request = parseMessage(SetOwnerRequestProto.parser(), bytes);
+    Limits.checkIdentifier("username", request.getUsernameBytes().size());
+    Limits.checkIdentifier("groupname", request.getGroupnameBytes().size());
+    String owner = request.getUsername();
+    String group = request.getGroupname();
+    return PathChange.fromPlanner(
+        caller,
+        request.getSrcBytes(),
+        "owner=" + owner + ":" + group,
+        (context, lookup, edit) -> {
+          Inode inode = lookup.getOwnedInode(context);
+          if (request.hasUsername() && !owner.equals(caller.user())) {
+            Permissions.checkSuperuser(context, caller);
+          }
+          if (request.hasGroupname()
+              && !caller.groups().contains(group)
+              && !context.isSuperuser(caller)) {
+            throw Permissions.createError(caller, "does not belong to group=" + group);
+          }
+          InodeAttributes current = inode.getAttributes();
+          edit.setAttributes(
+              inode,
+              current.withOwnership(
+                  request.hasUsername() ? owner : current.getOwner(),
+                  request.hasGroupname() ? group : current.getGroup()));
+          return Outcomes.EMPTY;
+        });
+  }
+
+  private static Change parseSetTimes(Caller caller, byte[] bytes) throws RemoteError {
+    var request = parseMessage(SetTimesRequestProto.parser(), bytes);
+    return PathChange.fromPlanner(
+        caller,
+        request.getSrcBytes(),
+        null,
+        (context, lookup, edit) -> {
+          Inode inode = lookup.getInode(context, Permissions.WRITE);
+          edit.setTimes(
+              inode,
+              request.getMtime() < 0 ? inode.getModificationTime() : request.getMtime(),
+              request.getAtime() < 0 ? inode.getAccessTime() : request.getAtime());
+          return Outcomes.EMPTY;
+        });
+  }
+
+  private static Change parseSetReplication(Caller caller, byte[] bytes) throws RemoteError {
+    var request = parseMessage(SetReplicationRequestProto.parser(), bytes);
+    int replication = request.getReplication();
+    Limits.checkReplication(replication);
+    return PathChange.fromPlanner(
+        caller,
+        request.getSrcBytes(),
+        "replication=" + replication,
+        (context, lookup, edit) -> {
+          Inode inode = lookup.findInode(context);
+          if (inode != null) {
+            lookup.checkAccess(inode, Permissions.WRITE);
+          }
+          if (inode == null || inode.isDirectory()) {
+            return Outcomes.FALSE;
+          }
+          int oldReplication = inode.getAttributes().getReplication();
+          long replicaBytes = inode.getSpaceConsumed() / oldReplication;
+          Quotas.checkGrowth(context, lookup, 0, replicaBytes * (replication - oldReplication));
+          edit.setAttributes(inode, inode.getAttributes().withReplication(replication));
+          return Outcomes.TRUE;
+        });
+  }
+}

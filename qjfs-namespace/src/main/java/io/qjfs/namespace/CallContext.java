@@ -1,0 +1,82 @@
+package io.qjfs.namespace;
+
+import static java.util.Objects.requireNonNull;
+
+import io.qjfs.blocks.BlockService;
+import io.qjfs.protocol.Caller;
+import io.qjfs.protocol.ErrorType;
+import io.qjfs.protocol.RemoteError;
+import io.qjfs.store.Inode;
+import io.qjfs.store.NamespaceView;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The view that a call uses, the shared services, and one thread's flyweights. Not thread-safe. */
+public final class CallContext {
+  final NamespaceOptions options;
+  final BlockService blocks;
+  final LeaseTimers leaseTimers;
+  final OpenBlockIndex openBlockIndex;
+
+  /** The inode that the call addresses. */
+  final Inode inode = new Inode();
+
+  /** The destination of a rename. */
+  final Inode destinationInode = new Inode();
+
+  /** For scans and quota checks, which must not overwrite {@link #inode}. */
+  final Inode scratchInode = new Inode();
+
+  private final BooleanSupplier hasCapacity;
+  private @Nullable NamespaceView view;
+  private boolean waitingAllowed;
+
+  CallContext(
+      NamespaceOptions options,
+      BlockService blocks,
+      LeaseTimers leaseTimers,
+      OpenBlockIndex openBlockIndex,
+      BooleanSupplier hasCapacity) {
+    this.options = options;
+    this.blocks = blocks;
+    this.leaseTimers = leaseTimers;
+    this.openBlockIndex = openBlockIndex;
+    this.hasCapacity = hasCapacity;
+  }
+
+  /** Starts a call. With {@code waitingAllowed}, it may throw {@link NotReadyException}. */
+  public CallContext reset(NamespaceView view, boolean waitingAllowed) {
+    this.view = view;
+    this.waitingAllowed = waitingAllowed;
+    return this;
+  }
+
+  public NamespaceView getView() {
+    return requireNonNull(view, "reset must precede the call");
+  }
+
+  public boolean isWaitingAllowed() {
+    return waitingAllowed;
+  }
+
+  public boolean isSuperuser(Caller caller) {
+    return caller.user().equals(options.superuser())
+        || caller.groups().contains(options.supergroup());
+  }
+
+  /** Requests a retry unless {@code condition} holds or the call has already timed out. */
+  void waitUntil(boolean condition) throws NotReadyException {
+    if (!condition && waitingAllowed) {
+      throw new NotReadyException();
+    }
+  }
+
+  /** Rejects a change that adds data to a full store. Sequencer only. */
+  void checkCapacity() throws RemoteError {
+    if (!hasCapacity.getAsBoolean()) {
+      throw new RemoteError(
+          ErrorType.IO,
+          "The namespace server has reached its memory limit. Delete files or raise the limit.");
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package io.qjfs.namespace;
+
+import io.qjfs.protocol.RemoteError;
+import io.qjfs.store.EditBuilder;
+
+/** One parsed mutation. It passes from an event loop to the sequencer. */
+public interface Change {
+  /**
+   * Does the work that need not run on the sequencer, with the committed view. It reports no
+   * errors: {@link #plan} does, so that they are journaled. Background changes need no such call.
+   */
+  default void prepare(CallContext context) throws NotReadyException {}
+
+  /**
+   * Adds the primitives of this change to {@code edit}. Runs on the sequencer with the latest view.
+   *
+   * @return the outcome for {@link ChangeMethod#writeReply}; the array may be shared
+   * @throws RemoteError if the call fails; the content of {@code edit} must then be discarded
+   */
+  byte[] plan(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError;
+
+  /** Returns the audit log fields. Any thread may call it at any time. */
+  ChangeDescription getDescription();
+}

@@ -1,0 +1,41 @@
+package io.qjfs.namespace;
+
+import io.netty.buffer.ByteBuf;
+import io.qjfs.protocol.Caller;
+import io.qjfs.protocol.RemoteError;
+
+/** A method whose outcome is journaled and kept in the retry table. */
+public record ChangeMethod(RequestParser requestParser, ReplyWriter replyWriter)
+    implements ClientMethod {
+  /** Decodes a request message. */
+  @FunctionalInterface
+  public interface RequestParser {
+    Change parse(Caller caller, byte[] request) throws RemoteError;
+  }
+
+  /** Expands an outcome to a response message. */
+  @FunctionalInterface
+  public interface ReplyWriter {
+    void writeReply(byte[] outcome, ByteBuf reply) throws RemoteError;
+  }
+
+  /** Creates a method whose outcome is the response message itself. */
+  public ChangeMethod(RequestParser requestParser) {
+    this(requestParser, Outcomes::copyResponse);
+  }
+
+  /** Runs on an event loop. An error depends only on the arguments, so it needs no journaling. */
+  public Change parse(Caller caller, byte[] request) throws RemoteError {
+    return requestParser.parse(caller, request);
+  }
+
+  /**
+   * Appends the response message for a result of {@link Change#plan}, on any thread of any server.
+   *
+   * @throws RemoteError if the outcome is an error that accompanies an edit, as when an append
+   *     starts a lease recovery
+   */
+  public void writeReply(byte[] outcome, ByteBuf reply) throws RemoteError {
+    replyWriter.writeReply(outcome, reply);
+  }
+}

@@ -1,0 +1,153 @@
+package io.qjfs.namespace;
+
+import io.qjfs.blocks.BlockService;
+import io.qjfs.protocol.Protocols;
+import io.qjfs.store.EditBuilder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The method table of a namespace server, and the soft state that the methods share. */
+public final class ClientMethods {
+  /** Inodes and blocks that one background edit frees. It bounds the delay of client changes. */
+  private static final int FREE_WORK_LIMIT = 2000;
+
+  private final NamespaceOptions options;
+  private final BlockService blocks;
+  private final BooleanSupplier hasCapacity;
+  private final LeaseTimers leaseTimers = new LeaseTimers();
+  private final LeaseMonitor leaseMonitor = new LeaseMonitor();
+  private final OpenBlockIndex openBlockIndex = new OpenBlockIndex();
+  private final Map<String, Map<String, ClientMethod>> methodsByProtocol = new HashMap<>();
+
+  /**
+   * Creates the table.
+   *
+   * @param hasCapacity whether the store accepts more data; called on the sequencer
+   * @param saveCheckpoint starts a checkpoint for {@code saveNamespace}; must not block
+   */
+  public ClientMethods(
+      NamespaceOptions options,
+      BlockService blocks,
+      BooleanSupplier hasCapacity,
+      Supplier<CompletableFuture<?>> saveCheckpoint) {
+    this.options = options;
+    this.blocks = blocks;
+    this.hasCapacity = hasCapacity;
+    registerDirectoryMethods();
+    registerWriteMethods();
+    StatusMethods.registerMethods(this);
+    AttributeMethods.registerMethods(this);
+    QuotaMethods.registerMethods(this);
+    AclMethods.registerMethods(this);
+    XattrMethods.registerMethods(this);
+    ClusterMethods.registerMethods(this);
+    FeatureQueries.registerMethods(this);
+    SafeMode.registerMethods(this, saveCheckpoint);
+  }
+
+  private void registerDirectoryMethods() {
+    registerChange("mkdirs", MkdirsChange::parse);
+    registerChange("delete", DeleteChange::parse);
+    registerChange("rename", RenameChange::parseRename);
+    registerChange("rename2", RenameChange::parseRename2);
+  }
+
+  private void registerWriteMethods() {
+    register(
+        Protocols.CLIENT,
+        "create",
+        new ChangeMethod(CreateChange::parse, CreateChange::writeReply));
+    register(
+        Protocols.CLIENT,
+        "addBlock",
+        new ChangeMethod(
+            AddBlockChange::parse,
+            (outcome, reply) -> AddBlockChange.writeReply(blocks, outcome, reply)));
+    registerChange("complete", CompleteChange::parse);
+    registerChange("append", AppendChange::parse);
+    registerChange("truncate", TruncateChange::parse);
+    registerChange("concat", ConcatChange::parse);
+    PipelineMethods.registerMethods(this);
+    LeaseMethods.registerMethods(this);
+  }
+
+  /** Adds or replaces a method. Call it before other threads use this table. */
+  public void register(String protocol, String name, ClientMethod method) {
+    methodsByProtocol.computeIfAbsent(protocol, _ -> new HashMap<>()).put(name, method);
+  }
+
+  void registerRead(String name, ReadMethod method) {
+    register(Protocols.CLIENT, name, method);
+  }
+
+  void registerChange(String name, ChangeMethod.RequestParser parser) {
+    register(Protocols.CLIENT, name, new ChangeMethod(parser));
+  }
+
+  /** Returns the method, or null if it is not supported. */
+  public @Nullable ClientMethod find(String protocol, String name) {
+    Map<String, ClientMethod> methods = methodsByProtocol.get(protocol);
+    return methods == null ? null : methods.get(name);
+  }
+
+  /**
+   * Returns the method with which a standby answers the request from its own view, or null if only
+   * the active may. It is never a {@link ChangeMethod}. {@code dfsadmin} sends these calls to every
+   * namespace server and fails if one rejects them.
+   */
+  public @Nullable ClientMethod findOnStandby(String protocol, String name, byte[] request) {
+    if (!protocol.equals(Protocols.CLIENT)) {
+      return null;
+    }
+    return switch (name) {
+      case "saveNamespace" -> find(protocol, name);
+      case "setSafeMode" -> SafeMode.findStandbyMethod(request);
+      default -> null;
+    };
+  }
+
+  /** Returns a context for the calls of one thread. */
+  public CallContext newContext() {
+    return new CallContext(options, blocks, leaseTimers, openBlockIndex, hasCapacity);
+  }
+
+  /** Restarts the lease timers. Call it at takeover, before the first client call. */
+  public void becomeActive() {
+    leaseTimers.restartTimers();
+  }
+
+  /**
+   * Advances the lease clock and returns the changes that are due. The active calls it every few
+   * milliseconds, from one thread at a time, with the committed view: each call frees one slice of
+   * the deleted subtrees, and an occasional call scans the open files.
+   *
+   * @param elapsedMillis the nominal period, so that a pause of the server expires no lease
+   */
+  public List<Change> collectBackgroundChanges(CallContext context, long elapsedMillis) {
+    leaseTimers.advanceTime(elapsedMillis);
+    List<Change> changes = new ArrayList<>(leaseMonitor.collectRecoveries(context));
+    if (context.getView().hasDetachedDirectories()) {
+      changes.add(new FreeDetachedChange());
+    }
+    return changes;
+  }
+
+  private static final class FreeDetachedChange implements Change {
+    @Override
+    public byte[] plan(CallContext context, long timeMillis, EditBuilder edit) {
+      edit.freeDetached(FREE_WORK_LIMIT);
+      return Outcomes.EMPTY;
+    }
+
+    @Override
+    public ChangeDescription getDescription() {
+      return new ChangeDescription("deleted subtrees");
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package io.qjfs.namespace;
+
+import static io.qjfs.protocol.ProtoMessages.parseMessage;
+import static io.qjfs.protocol.ProtoMessages.writeMessage;
+
+import io.qjfs.blocks.BlockService;
+import io.qjfs.blocks.BlockStatistics;
+import io.qjfs.protocol.Caller;
+import io.qjfs.protocol.RemoteError;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DatanodeReportTypeProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DatanodeStorageReportProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetDatanodeReportRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetDatanodeReportResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetDatanodeStorageReportRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetDatanodeStorageReportResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFsReplicatedBlockStatsResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFsStatsResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetServerDefaultsResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.ReportBadBlocksRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ChecksumTypeProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.FsServerDefaultsProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
+
+/** The methods about the cluster's settings, storage nodes and replicas. */
+final class ClusterMethods {
+  private static final int BYTES_PER_CHECKSUM = 512;
+  private static final int WRITE_PACKET_BYTES = 65_536;
+  private static final int FILE_BUFFER_BYTES = 4096;
+
+  private ClusterMethods() {}
+
+  static void registerMethods(ClientMethods methods) {
+    // The confirm round that precedes every read is all that msync requires.
+    methods.registerRead("msync", (_, _, _, _) -> {});
+    methods.registerRead(
+        "getServerDefaults",
+        (context, _, _, reply) -> writeMessage(reply, getServerDefaults(context.options)));
+    methods.registerRead(
+        "getFsStats",
+        (context, _, _, reply) ->
+            writeMessage(reply, getFileSystemStatistics(context.blocks.getStatistics())));
+    methods.registerRead(
+        "getFsReplicatedBlockStats",
+        (context, _, _, reply) ->
+            writeMessage(reply, getBlockStatistics(context.blocks.getStatistics())));
+    methods.registerRead(
+        "getDatanodeReport",
+        (context, caller, bytes, reply) -> {
+          var request = parseMessage(GetDatanodeReportRequestProto.parser(), bytes);
+          var response = GetDatanodeReportResponseProto.newBuilder();
+          getNodeReports(context, caller, request.getType())
+              .forEach(report -> response.addDi(report.getDatanodeInfo()));
+          writeMessage(reply, response.build());
+        });
+    methods.registerRead(
+        "getDatanodeStorageReport",
+        (context, caller, bytes, reply) -> {
+          var request = parseMessage(GetDatanodeStorageReportRequestProto.parser(), bytes);
+          var reports = getNodeReports(context, caller, request.getType());
+          writeMessage(
+              reply,
+              GetDatanodeStorageReportResponseProto.newBuilder()
+                  .addAllDatanodeStorageReports(reports)
+                  .build());
+        });
+    methods.registerRead(
+        "reportBadBlocks", (context, _, bytes, _) -> reportBadBlocks(context.blocks, bytes));
+    methods.registerRead("listCorruptFileBlocks", CorruptFileListing::listCorruptFileBlocks);
+  }
+
+  private static GetServerDefaultsResponseProto getServerDefaults(NamespaceOptions options) {
+    var defaults =
+        FsServerDefaultsProto.newBuilder()
+            .setBlockSize(options.defaultBlockSize())
+            .setReplication(options.defaultReplication())
+            .setTrashInterval(options.trashInterval().toMinutes())
+            .setBytesPerChecksum(BYTES_PER_CHECKSUM)
+            .setWritePacketSize(WRITE_PACKET_BYTES)
+            .setFileBufferSize(FILE_BUFFER_BYTES)
+            .setChecksumType(ChecksumTypeProto.CHECKSUM_CRC32C)
+            .setKeyProviderUri("")
+            .setPolicyId(FeatureQueries.HOT_POLICY.getPolicyId());
+    return GetServerDefaultsResponseProto.newBuilder().setServerDefaults(defaults).build();
+  }
+
+  private static GetFsStatsResponseProto getFileSystemStatistics(BlockStatistics statistics) {
+    return GetFsStatsResponseProto.newBuilder()
+        .setCapacity(statistics.capacityBytes())
+        .setUsed(statistics.usedBytes())
+        .setRemaining(statistics.remainingBytes())
+        .setUnderReplicated(statistics.underReplicatedBlockCount())
+        .setCorruptBlocks(statistics.corruptBlockCount())
+        .setMissingBlocks(statistics.missingBlockCount())
+        .setPendingDeletionBlocks(statistics.pendingDeletionCount())
+        .build();
+  }
+
+  private static GetFsReplicatedBlockStatsResponseProto getBlockStatistics(
+      BlockStatistics statistics) {
+    return GetFsReplicatedBlockStatsResponseProto.newBuilder()
+        .setLowRedundancy(statistics.underReplicatedBlockCount())
+        .setCorruptBlocks(statistics.corruptBlockCount())
+        .setMissingBlocks(statistics.missingBlockCount())
+        .setPendingDeletionBlocks(statistics.pendingDeletionCount())
+        // Required fields that qjfs does not track.
+        .setMissingReplOneBlocks(0)
+        .setBlocksInFuture(0)
+        .build();
+  }
+
+  private static List<DatanodeStorageReportProto> getNodeReports(
+      CallContext context, Caller caller, DatanodeReportTypeProto type) throws RemoteError {
+    Permissions.checkSuperuser(context, caller);
+    List<DatanodeStorageReportProto> reports = new ArrayList<>();
+    if (type == DatanodeReportTypeProto.ALL || type == DatanodeReportTypeProto.LIVE) {
+      reports.addAll(context.blocks.getNodeReports(true));
+    }
+    if (type == DatanodeReportTypeProto.ALL || type == DatanodeReportTypeProto.DEAD) {
+      reports.addAll(context.blocks.getNodeReports(false));
+    }
+    return reports;
+  }
+
+  private static void reportBadBlocks(BlockService blocks, byte[] request) throws RemoteError {
+    for (LocatedBlockProto block :
+        parseMessage(ReportBadBlocksRequestProto.parser(), request).getBlocksList()) {
+      for (long nodeKey : PipelineMethods.computeNodeKeys(block.getLocsList())) {
+        blocks.reportBadReplica(
+            block.getB().getBlockId(), block.getB().getGenerationStamp(), nodeKey);
+      }
+    }
+  }
+}

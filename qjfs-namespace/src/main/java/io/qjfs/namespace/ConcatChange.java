@@ -1,0 +1,102 @@
+package io.qjfs.namespace;
+
+import static io.qjfs.protocol.ProtoMessages.parseMessage;
+
+import io.qjfs.protocol.Caller;
+import io.qjfs.protocol.ErrorType;
+import io.qjfs.protocol.RemoteError;
+import io.qjfs.store.EditBuilder;
+import io.qjfs.store.Inode;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.ConcatRequestProto;
+import org.apache.hadoop.thirdparty.protobuf.ByteString;
+
+/** {@code concat}: moves the blocks of the sources to the end of the target. */
+final class ConcatChange extends PathChange {
+  private final List<PathLookup> sources = new ArrayList<>();
+
+  private ConcatChange(Caller caller, ConcatRequestProto request) throws RemoteError {
+    super(caller, PathName.parse(request.getTrgBytes()));
+    if (request.getSrcsCount() == 0) {
+      throw new RemoteError(ErrorType.ILLEGAL_ARGUMENT, "concat requires at least one source");
+    }
+    Limits.checkRange("sourceCount", request.getSrcsCount(), 1, Limits.MAX_BLOCKS_PER_FILE);
+    for (ByteString source : request.getSrcsList().asByteStringList()) {
+      sources.add(new PathLookup(caller, source));
+    }
+  }
+
+  static Change parse(Caller caller, byte[] request) throws RemoteError {
+    return new ConcatChange(caller, parseMessage(ConcatRequestProto.parser(), request));
+  }
+
+  @Override
+  public void prepare(CallContext context) {
+    lookup.prepare(context);
+    sources.forEach(source -> source.prepare(context));
+  }
+
+  @Override
+  byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
+    Inode target = lookup.requireFile(lookup.getInode(context, Permissions.WRITE));
+    if (target.isOpen()) {
+      throw createError(lookup, "is open for writing");
+    }
+    List<Inode> files = new ArrayList<>(List.of(target));
+    long blockCount = target.getBlockCount();
+    long spaceDelta = 0;
+    for (PathLookup source : sources) {
+      Inode file = getSource(context, source, target);
+      files.add(file);
+      blockCount += file.getBlockCount();
+      Limits.checkRange("blockCount", blockCount, 0, Limits.MAX_BLOCKS_PER_FILE);
+      spaceDelta +=
+          file.getLength() * target.getAttributes().getReplication() - file.getSpaceConsumed();
+    }
+    if (files.stream().mapToLong(Inode::getId).distinct().count() < files.size()) {
+      throw createError(lookup, "has the same source twice");
+    }
+    Quotas.checkGrowth(context, lookup, 0, spaceDelta);
+    // Each primitive rewrites its target's block list, so merge pairwise: O(n log n), not O(n^2).
+    for (int stride = 1; stride < files.size(); stride *= 2) {
+      for (int index = 0; index + stride < files.size(); index += 2 * stride) {
+        edit.concat(files.get(index), files.get(index + stride), timeMillis);
+      }
+    }
+    return Outcomes.EMPTY;
+  }
+
+  private static Inode getSource(CallContext context, PathLookup source, Inode target)
+      throws RemoteError {
+    Inode found = source.resolvePath(context, new Inode());
+    source.checkTraversal();
+    if (found != null) {
+      source.checkAccess(found, Permissions.READ);
+    }
+    source.checkRemoval(null);
+    Inode file = source.requireFile(found);
+    if (file.getParent() != target.getParent() || file.getId() == target.getId()) {
+      throw createError(source, "is not another file in the target's directory");
+    }
+    if (file.isOpen() || file.getBlockCount() == 0) {
+      throw createError(source, "is empty or open for writing");
+    }
+    if (file.getAttributes().getBlockSize() > target.getAttributes().getBlockSize()) {
+      throw createError(source, "has a larger block size than the target");
+    }
+    // HDFS omits the sticky bit here, which lets concat delete another user's file.
+    source.checkRemoval(file);
+    return file;
+  }
+
+  private static RemoteError createError(PathLookup file, String reason) {
+    return new RemoteError(
+        ErrorType.HADOOP_ILLEGAL_ARGUMENT, "concat: " + file.getPath() + " " + reason);
+  }
+
+  @Override
+  public ChangeDescription getDescription() {
+    return describeChange("sources=" + sources.stream().map(PathLookup::getPath).toList());
+  }
+}

@@ -1,0 +1,57 @@
+package io.qjfs.namespace;
+
+import static io.qjfs.protocol.ProtoMessages.parseMessage;
+
+import io.qjfs.protocol.Caller;
+import io.qjfs.protocol.ErrorType;
+import io.qjfs.protocol.RemoteError;
+import io.qjfs.store.EditBuilder;
+import io.qjfs.store.Inode;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DeleteRequestProto;
+
+/** {@code delete}. */
+final class DeleteChange extends PathChange {
+  private final boolean isRecursive;
+  private final RemovalCheck removalCheck;
+
+  private DeleteChange(Caller caller, DeleteRequestProto request) throws RemoteError {
+    super(caller, PathName.parse(request.getSrcBytes()));
+    isRecursive = request.getRecursive();
+    removalCheck = new RemovalCheck(lookup);
+  }
+
+  static Change parse(Caller caller, byte[] request) throws RemoteError {
+    return new DeleteChange(caller, parseMessage(DeleteRequestProto.parser(), request));
+  }
+
+  @Override
+  public void prepare(CallContext context) throws NotReadyException {
+    removalCheck.prepare(context, lookup.prepare(context));
+  }
+
+  @Override
+  byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
+    Inode inode = lookup.findInode(context);
+    lookup.checkRemoval(inode);
+    if (inode == null) {
+      return Outcomes.FALSE;
+    }
+    if (inode.getChildCount() > 0) {
+      removalCheck.checkSubtree(context, inode);
+      if (!isRecursive) {
+        throw new RemoteError(
+            ErrorType.PATH_IS_NOT_EMPTY_DIRECTORY, lookup.getPath() + " is non empty");
+      }
+    }
+    if (lookup.getPath().getDepth() == 0) {
+      return Outcomes.FALSE;
+    }
+    edit.remove(inode, timeMillis);
+    return Outcomes.TRUE;
+  }
+
+  @Override
+  public ChangeDescription getDescription() {
+    return describeChange(isRecursive ? "recursive" : null);
+  }
+}

@@ -1,0 +1,52 @@
+package io.qjfs.namespace;
+
+import io.qjfs.protocol.ErrorType;
+import io.qjfs.protocol.RemoteError;
+import io.qjfs.store.EditBuilder;
+import io.qjfs.store.Inode;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
+import org.apache.hadoop.thirdparty.protobuf.ByteString;
+
+/** A change that identifies an open file by its incomplete last block. */
+abstract class LastBlockChange extends GuardedChange {
+  final ClientBlock block;
+  private long inodeId;
+
+  LastBlockChange(ExtendedBlockProto block) {
+    this.block = ClientBlock.fromMessage(block);
+  }
+
+  /** The caller learned of the block from a committed edit, so the committed view suffices. */
+  @Override
+  public final void prepare(CallContext context) {
+    inodeId = context.openBlockIndex.findInodeId(context, block.blockId());
+  }
+
+  @Override
+  final byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
+    block.checkPool(context);
+    Inode file = context.inode;
+    if (!context.getView().readOpenFile(inodeId, file)
+        || !OpenBlockIndex.endsWithBlock(file, block.blockId())
+        || file.getConstruction() == null) {
+      throw new RemoteError(ErrorType.IO, block + " is not the incomplete block of an open file");
+    }
+    return planBlockEdit(context, file, timeMillis, edit);
+  }
+
+  abstract byte[] planBlockEdit(CallContext context, Inode file, long timeMillis, EditBuilder edit)
+      throws RemoteError;
+
+  /** Requires that {@code clientName} is still writing the block. */
+  final void checkWriter(Inode file, ByteString clientName) throws RemoteError {
+    if (LeaseRecovery.isUnderRecovery(file)) {
+      throw new RemoteError(ErrorType.IO, block + " is under recovery");
+    }
+    LeasedFile.checkHolder(file, clientName.toByteArray(), block);
+  }
+
+  @Override
+  public final ChangeDescription getDescription() {
+    return new ChangeDescription(block.toString());
+  }
+}

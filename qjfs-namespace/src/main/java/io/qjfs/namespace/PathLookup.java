@@ -1,0 +1,259 @@
+package io.qjfs.namespace;
+
+import static java.util.Objects.requireNonNull;
+
+import io.qjfs.namespace.attribute.InodeExtension;
+import io.qjfs.protocol.Caller;
+import io.qjfs.protocol.ErrorType;
+import io.qjfs.protocol.RemoteError;
+import io.qjfs.store.EditBuilder;
+import io.qjfs.store.Inode;
+import io.qjfs.store.InodeAttributes;
+import io.qjfs.store.NamespaceView;
+import org.apache.hadoop.thirdparty.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Resolves one path for one caller, and checks permissions on the result. Not thread-safe.
+ *
+ * <p>The <em>ancestor</em> is the deepest existing directory above the last name. After {@link
+ * #prepare} on an event loop, the sequencer continues from that directory unless the path changed.
+ */
+final class PathLookup {
+  private final Caller caller;
+  private final PathName path;
+
+  /** Directory numbers by depth, valid through {@link #ancestorDepth}. */
+  private final int[] directories;
+
+  private int ancestorDepth;
+  private @Nullable InodeAttributes ancestorAttributes;
+  private byte[] ancestorExtension = EditBuilder.NO_EXTENSION;
+  private boolean hasQuota;
+  private boolean isSuperuser;
+  private boolean hasFileAsAncestor;
+  private @Nullable RemoteError traversalError;
+  private long preparedVersion;
+
+  PathLookup(Caller caller, PathName path) {
+    this.caller = caller;
+    this.path = path;
+    directories = new int[Math.max(1, path.getDepth())];
+  }
+
+  PathLookup(Caller caller, ByteString path) throws RemoteError {
+    this(caller, PathName.parse(path));
+  }
+
+  /** Resolves the path in the committed view. Returns the inode, or null. */
+  @Nullable Inode prepare(CallContext context) {
+    preparedVersion = 0;
+    Inode inode = resolvePath(context, context.inode);
+    preparedVersion = context.getView().getVersion();
+    return traversalError == null ? inode : null;
+  }
+
+  /** Loads the inode into {@code result}, or returns null. Defers {@link #checkTraversal}. */
+  @Nullable Inode resolvePath(CallContext context, Inode result) {
+    NamespaceView view = context.getView();
+    hasFileAsAncestor = false;
+    if (path.getDepth() == 0 || !isPreparedPrefixValid(view)) {
+      isSuperuser = context.isSuperuser(caller);
+      traversalError = null;
+      hasQuota = false;
+      preparedVersion = 0;
+      view.readDirectory(NamespaceView.ROOT_DIRECTORY, result);
+      if (path.getDepth() == 0) {
+        return result;
+      }
+      enterDirectory(0, result);
+    }
+    for (int depth = ancestorDepth + 1; ; depth++) {
+      int nameLength = path.getNameLength(depth);
+      if (nameLength > PathName.MAX_NAME_BYTES
+          || !view.lookup(
+              getAncestor(), path.getBytes(), path.getNameOffset(depth), nameLength, result)) {
+        return null;
+      }
+      if (depth == path.getDepth()) {
+        return result;
+      }
+      if (!result.isDirectory()) {
+        hasFileAsAncestor = true;
+        return null;
+      }
+      enterDirectory(depth, result);
+    }
+  }
+
+  private boolean isPreparedPrefixValid(NamespaceView view) {
+    boolean valid = preparedVersion != 0;
+    for (int depth = 0; valid && depth <= ancestorDepth; depth++) {
+      valid = view.isDirectoryUnchanged(directories[depth], preparedVersion);
+    }
+    return valid;
+  }
+
+  private void enterDirectory(int depth, Inode directory) {
+    InodeAttributes attributes = directory.getAttributes();
+    directories[depth] = directory.getDirectory();
+    ancestorDepth = depth;
+    ancestorAttributes = attributes;
+    ancestorExtension = directory.getExtension();
+    hasQuota |= InodeExtension.hasFlag(ancestorExtension, InodeExtension.HAS_QUOTA);
+    if (traversalError == null && !hasAccess(attributes, ancestorExtension, Permissions.EXECUTE)) {
+      traversalError = createAncestorError(Permissions.EXECUTE);
+    }
+  }
+
+  /** Requires every existing inode above the last name to be a directory with execute access. */
+  void checkTraversal() throws RemoteError {
+    checkTraversal(ErrorType.ACCESS_CONTROL);
+  }
+
+  private void checkTraversal(ErrorType notDirectoryType) throws RemoteError {
+    if (traversalError != null) {
+      throw traversalError;
+    }
+    if (hasFileAsAncestor) {
+      throw new RemoteError(
+          notDirectoryType, path.formatPrefix(ancestorDepth + 1) + " (is not a directory)");
+    }
+  }
+
+  /** Returns the inode, in {@link CallContext#inode}, or null if it does not exist. */
+  @Nullable Inode findInode(CallContext context) throws RemoteError {
+    Inode inode = resolvePath(context, context.inode);
+    checkTraversal();
+    return inode;
+  }
+
+  /** Like {@link #findInode}, with the errors of a path that is about to be created. */
+  @Nullable Inode findDestination(CallContext context, Inode result) throws RemoteError {
+    path.checkSyntax();
+    Inode inode = resolvePath(context, result);
+    checkTraversal(ErrorType.PARENT_NOT_DIRECTORY);
+    return inode;
+  }
+
+  /** Returns an existing inode on which the caller has {@code access}, which may be 0. */
+  Inode getInode(CallContext context, int access) throws RemoteError {
+    Inode inode = requireInode(findInode(context));
+    checkAccess(inode, access);
+    return inode;
+  }
+
+  Inode getOwnedInode(CallContext context) throws RemoteError {
+    Inode inode = requireInode(findInode(context));
+    checkOwner(inode);
+    return inode;
+  }
+
+  Inode requireInode(@Nullable Inode inode) throws RemoteError {
+    if (inode == null) {
+      throw new RemoteError(ErrorType.FILE_NOT_FOUND, "File does not exist: " + path);
+    }
+    return inode;
+  }
+
+  Inode requireFile(@Nullable Inode inode) throws RemoteError {
+    Inode file = requireInode(inode);
+    if (file.isDirectory()) {
+      throw new RemoteError(ErrorType.FILE_NOT_FOUND, "Path is not a file: " + path);
+    }
+    return file;
+  }
+
+  void requireParent() throws RemoteError {
+    if (!hasParent()) {
+      throw new RemoteError(
+          ErrorType.FILE_NOT_FOUND,
+          "Parent directory does not exist: " + path.formatPrefix(path.getDepth() - 1));
+    }
+  }
+
+  void checkAccess(Inode inode, int access) throws RemoteError {
+    if (!hasAccess(inode.getAttributes(), inode.getExtension(), access)) {
+      throw Permissions.createAccessError(
+          caller, access, path.toString(), inode.getAttributes(), inode.isDirectory());
+    }
+  }
+
+  void checkOwner(Inode inode) throws RemoteError {
+    if (!isSuperuser && !Permissions.isOwner(caller, inode.getAttributes())) {
+      throw Permissions.createError(caller, "is not the owner of inode=" + path);
+    }
+  }
+
+  /** Checks the permission to add a name below the ancestor. */
+  void checkInsertion() throws RemoteError {
+    if (path.getDepth() > 0
+        && !hasAccess(getAncestorAttributes(), ancestorExtension, Permissions.WRITE)) {
+      throw createAncestorError(Permissions.WRITE);
+    }
+  }
+
+  /** Checks the permission to remove the last name, whose inode is null if it does not exist. */
+  void checkRemoval(@Nullable Inode inode) throws RemoteError {
+    if (isSuperuser || !hasParent()) {
+      return;
+    }
+    if (inode != null
+        && Permissions.restrictsRemoval(caller, getAncestorAttributes())
+        && !Permissions.isOwner(caller, inode.getAttributes())) {
+      throw Permissions.createStickyBitError(caller, path.toString());
+    }
+    checkInsertion();
+  }
+
+  private boolean hasAccess(InodeAttributes attributes, byte[] extension, int access) {
+    return isSuperuser || Permissions.grantsAccess(caller, attributes, extension, access);
+  }
+
+  private RemoteError createAncestorError(int access) {
+    return Permissions.createAccessError(
+        caller, access, path.formatPrefix(ancestorDepth), getAncestorAttributes(), true);
+  }
+
+  Caller getCaller() {
+    return caller;
+  }
+
+  PathName getPath() {
+    return path;
+  }
+
+  /** Returns whether the ancestor is the parent. False for the root. */
+  boolean hasParent() {
+    return ancestorDepth == path.getDepth() - 1;
+  }
+
+  boolean hasFileAsAncestor() {
+    return hasFileAsAncestor;
+  }
+
+  /** Returns whether the ancestor or a directory above it has a quota. */
+  boolean hasQuota() {
+    return hasQuota;
+  }
+
+  int getAncestor() {
+    return directories[ancestorDepth];
+  }
+
+  int getAncestorDepth() {
+    return ancestorDepth;
+  }
+
+  int getDirectory(int depth) {
+    return directories[depth];
+  }
+
+  InodeAttributes getAncestorAttributes() {
+    return requireNonNull(ancestorAttributes);
+  }
+
+  byte[] getAncestorExtension() {
+    return ancestorExtension;
+  }
+}

@@ -1,0 +1,180 @@
+package io.qjfs.namespace;
+
+import static io.qjfs.protocol.ProtoMessages.parseMessage;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.qjfs.blocks.NodeKeys;
+import io.qjfs.protocol.Caller;
+import io.qjfs.protocol.RemoteError;
+import io.qjfs.store.BlockConstruction;
+import io.qjfs.store.EditBuilder;
+import io.qjfs.store.Inode;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AbandonBlockRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.FsyncRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetAdditionalDatanodeRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetAdditionalDatanodeResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.UpdateBlockForPipelineRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.UpdateBlockForPipelineResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.UpdatePipelineRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
+
+/** The methods with which a writer flushes its last block or repairs that block's pipeline. */
+final class PipelineMethods {
+  /** Above the largest planned cluster, since a client may exclude every node. */
+  private static final int MAX_NODE_COUNT = 16_384;
+
+  private PipelineMethods() {}
+
+  static void registerMethods(ClientMethods methods) {
+    methods.registerChange("fsync", PipelineMethods::parseFsync);
+    methods.registerChange("abandonBlock", PipelineMethods::parseAbandonBlock);
+    methods.registerRead("getAdditionalDatanode", PipelineMethods::getAdditionalDatanode);
+    methods.registerChange(
+        "updateBlockForPipeline", (_, request) -> parseUpdateBlockForPipeline(request));
+    methods.registerChange("updatePipeline", (_, request) -> parseUpdatePipeline(request));
+  }
+
+  static long[] computeNodeKeys(List<DatanodeInfoProto> nodes) throws RemoteError {
+    Limits.checkRange("nodeCount", nodes.size(), 0, MAX_NODE_COUNT);
+    return computeDistinctKeys(nodes.stream().map(DatanodeInfoProto::getId));
+  }
+
+  static long[] computeTargetKeys(List<DatanodeIDProto> targets) throws RemoteError {
+    Limits.checkRange("targetCount", targets.size(), 0, Limits.MAX_REPLICATION);
+    return computeDistinctKeys(targets.stream());
+  }
+
+  private static long[] computeDistinctKeys(Stream<DatanodeIDProto> nodes) {
+    return nodes
+        .mapToLong(node -> NodeKeys.computeKey(node.getDatanodeUuid()))
+        .distinct()
+        .toArray();
+  }
+
+  private static Change parseFsync(Caller caller, byte[] bytes) throws RemoteError {
+    var request = parseMessage(FsyncRequestProto.parser(), bytes);
+    return new LeasedFileChange(
+        caller,
+        PathName.parse(request.getSrcBytes()),
+        request.getFileId(),
+        request.getClientBytes().toByteArray()) {
+      @Override
+      byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
+        Inode file = leasedFile.getFile(context);
+        int index = file.getBlockCount() - 1;
+        long length = request.getLastBlockLength();
+        // Concurrent flushes of one stream can arrive out of order, so the length only grows.
+        if (file.getConstruction() != null && length > file.getBlockLength(index)) {
+          LeasedFile.checkLastBlockLength(file, length);
+          edit.updateLastBlock(
+              file.getId(), file.getBlockGenerationStamp(index), length, file.getConstruction());
+        }
+        return Outcomes.EMPTY;
+      }
+    };
+  }
+
+  private static Change parseAbandonBlock(Caller caller, byte[] bytes) throws RemoteError {
+    var request = parseMessage(AbandonBlockRequestProto.parser(), bytes);
+    return new LeasedFileChange(
+        caller,
+        PathName.parse(request.getSrcBytes()),
+        request.getFileId(),
+        request.getHolderBytes().toByteArray()) {
+      @Override
+      byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
+        Inode file = leasedFile.getFile(context);
+        if (file.getConstruction() != null
+            && OpenBlockIndex.endsWithBlock(file, request.getB().getBlockId())) {
+          edit.truncateBlocks(file.getId(), file.getBlockCount() - 1);
+        }
+        return Outcomes.EMPTY;
+      }
+    };
+  }
+
+  private static void getAdditionalDatanode(
+      CallContext context, Caller caller, byte[] bytes, ByteBuf reply) throws RemoteError {
+    var request = parseMessage(GetAdditionalDatanodeRequestProto.parser(), bytes);
+    SafeMode.checkDisabled(context.getView());
+    Limits.checkRange(
+        "numAdditionalNodes", request.getNumAdditionalNodes(), 0, Limits.MAX_REPLICATION);
+    Inode file =
+        new LeasedFile(
+                caller,
+                PathName.parse(request.getSrcBytes()),
+                request.getFileId(),
+                request.getClientNameBytes().toByteArray())
+            .getFile(context);
+    long[] nodeKeys =
+        context.blocks.chooseTargets(
+            request.getNumAdditionalNodes(),
+            file.getAttributes().getBlockSize(),
+            caller.remoteAddress(),
+            computeNodeKeys(request.getExcludesList()),
+            computeNodeKeys(request.getExistingsList()));
+    ClientBlock block = ClientBlock.fromMessage(request.getBlk());
+    context.blocks.writeLocatedBlock(
+        reply,
+        GetAdditionalDatanodeResponseProto.BLOCK_FIELD_NUMBER,
+        block.blockId(),
+        block.generationStamp(),
+        block.length(),
+        -1,
+        nodeKeys);
+  }
+
+  private static Change parseUpdateBlockForPipeline(byte[] bytes) throws RemoteError {
+    var request = parseMessage(UpdateBlockForPipelineRequestProto.parser(), bytes);
+    return new LastBlockChange(request.getBlock()) {
+      @Override
+      byte[] planBlockEdit(CallContext context, Inode file, long timeMillis, EditBuilder edit)
+          throws RemoteError {
+        checkWriter(file, request.getClientNameBytes());
+        long generationStamp = context.getView().getLastGenerationStamp() + 1;
+        edit.raiseCounters(0, 0, generationStamp);
+        ByteBuf response = Unpooled.buffer();
+        context.blocks.writeLocatedBlock(
+            response,
+            UpdateBlockForPipelineResponseProto.BLOCK_FIELD_NUMBER,
+            block.blockId(),
+            generationStamp,
+            block.length(),
+            -1,
+            new long[0]);
+        return ByteBufUtil.getBytes(response);
+      }
+    };
+  }
+
+  private static Change parseUpdatePipeline(byte[] bytes) throws RemoteError {
+    var request = parseMessage(UpdatePipelineRequestProto.parser(), bytes);
+    ClientBlock newBlock = ClientBlock.fromMessage(request.getNewBlock());
+    long[] targetKeys = computeTargetKeys(request.getNewNodesList());
+    Limits.checkRange("targetCount", targetKeys.length, 1, Limits.MAX_REPLICATION);
+    return new LastBlockChange(request.getOldBlock()) {
+      @Override
+      byte[] planBlockEdit(CallContext context, Inode file, long timeMillis, EditBuilder edit)
+          throws RemoteError {
+        checkWriter(file, request.getClientNameBytes());
+        Limits.checkRange(
+            "generationStamp",
+            newBlock.generationStamp(),
+            file.getBlockGenerationStamp(file.getBlockCount() - 1) + 1,
+            context.getView().getLastGenerationStamp());
+        LeasedFile.checkLastBlockLength(file, newBlock.length());
+        edit.updateLastBlock(
+            file.getId(),
+            newBlock.generationStamp(),
+            newBlock.length(),
+            BlockConstruction.ofTargets(targetKeys));
+        return Outcomes.EMPTY;
+      }
+    };
+  }
+}

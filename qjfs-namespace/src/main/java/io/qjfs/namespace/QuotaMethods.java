@@ -1,0 +1,125 @@
+package io.qjfs.namespace;
+
+import static io.qjfs.protocol.ProtoMessages.parseMessage;
+import static io.qjfs.protocol.ProtoMessages.writeMessage;
+
+import io.netty.buffer.ByteBuf;
+import io.qjfs.namespace.attribute.InodeExtension;
+import io.qjfs.namespace.attribute.Quota;
+import io.qjfs.protocol.Caller;
+import io.qjfs.protocol.ErrorType;
+import io.qjfs.protocol.RemoteError;
+import io.qjfs.store.Inode;
+import io.qjfs.store.NamespaceView;
+import io.qjfs.store.Summary;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetContentSummaryRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetContentSummaryResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetQuotaUsageRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetQuotaUsageResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SetQuotaRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ContentSummaryProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.QuotaUsageProto;
+
+/** The methods that set quotas and report the usage of a subtree. */
+final class QuotaMethods {
+  /** The argument of {@code setQuota} that keeps a limit. */
+  private static final long UNCHANGED = Long.MAX_VALUE;
+
+  /** HDFS reports this name quota for a root without one. */
+  private static final long ROOT_NAME_LIMIT = Long.MAX_VALUE;
+
+  /** Bounds the time of a summary. Directories beyond it count without a permission check. */
+  private static final int CHECKED_ENTRY_LIMIT = 1000;
+
+  private QuotaMethods() {}
+
+  static void registerMethods(ClientMethods methods) {
+    methods.registerChange("setQuota", QuotaMethods::parseSetQuota);
+    methods.registerRead("getContentSummary", QuotaMethods::getContentSummary);
+    methods.registerRead("getQuotaUsage", QuotaMethods::getQuotaUsage);
+  }
+
+  private static Change parseSetQuota(Caller caller, byte[] bytes) throws RemoteError {
+    var request = parseMessage(SetQuotaRequestProto.parser(), bytes);
+    if (request.hasStorageType()) {
+      throw FeatureQueries.createUnsupportedError("quotas by storage type");
+    }
+    long nameLimit = request.getNamespaceQuota();
+    long spaceLimit = request.getStoragespaceQuota();
+    String arguments = "nameQuota=" + nameLimit + ", spaceQuota=" + spaceLimit;
+    return PathChange.fromPlanner(
+        caller,
+        request.getPathBytes(),
+        arguments,
+        (context, lookup, edit) -> {
+          Permissions.checkSuperuser(context, caller);
+          Inode found = lookup.findInode(context);
+          if (nameLimit < Quota.UNLIMITED || spaceLimit < Quota.UNLIMITED) {
+            throw new RemoteError(ErrorType.ILLEGAL_ARGUMENT, "Negative quota: " + arguments);
+          }
+          Inode directory = lookup.requireInode(found);
+          if (!directory.isDirectory()) {
+            throw new RemoteError(
+                ErrorType.PATH_IS_NOT_DIRECTORY, lookup.getPath() + " is not a directory");
+          }
+          InodeExtension extension = InodeExtension.fromBytes(directory.getExtension());
+          Quota quota =
+              new Quota(
+                  nameLimit == UNCHANGED ? extension.quota().nameLimit() : nameLimit,
+                  spaceLimit == UNCHANGED ? extension.quota().spaceLimit() : spaceLimit);
+          edit.setExtension(directory, extension.withQuota(quota).toBytes());
+          return Outcomes.EMPTY;
+        });
+  }
+
+  private static void getContentSummary(
+      CallContext context, Caller caller, byte[] bytes, ByteBuf reply) throws RemoteError {
+    var request = parseMessage(GetContentSummaryRequestProto.parser(), bytes);
+    Inode inode = getReadableSubtree(context, new PathLookup(caller, request.getPathBytes()));
+    Summary usage = Quotas.summarizeInode(context.getView(), inode);
+    Quota quota = getReportedQuota(inode);
+    var summary =
+        ContentSummaryProto.newBuilder()
+            .setLength(usage.length())
+            .setFileCount(usage.fileCount())
+            .setDirectoryCount(usage.directoryCount())
+            .setSpaceConsumed(usage.spaceConsumed())
+            .setQuota(quota.nameLimit())
+            .setSpaceQuota(quota.spaceLimit())
+            .setErasureCodingPolicy(inode.isDirectory() ? "" : "Replicated");
+    writeMessage(reply, GetContentSummaryResponseProto.newBuilder().setSummary(summary).build());
+  }
+
+  private static void getQuotaUsage(CallContext context, Caller caller, byte[] bytes, ByteBuf reply)
+      throws RemoteError {
+    var request = parseMessage(GetQuotaUsageRequestProto.parser(), bytes);
+    Inode inode = getReadableSubtree(context, new PathLookup(caller, request.getPathBytes()));
+    Summary summary = Quotas.summarizeInode(context.getView(), inode);
+    Quota quota = getReportedQuota(inode);
+    var usage =
+        QuotaUsageProto.newBuilder()
+            .setFileAndDirectoryCount(Quotas.countNames(summary))
+            .setSpaceConsumed(summary.spaceConsumed())
+            .setQuota(quota.nameLimit())
+            .setSpaceQuota(quota.spaceLimit());
+    writeMessage(reply, GetQuotaUsageResponseProto.newBuilder().setUsage(usage).build());
+  }
+
+  private static Inode getReadableSubtree(CallContext context, PathLookup lookup)
+      throws RemoteError {
+    Inode inode = lookup.getInode(context, 0);
+    if (SubtreeAccessCheck.isRequired(context, lookup.getCaller(), inode)) {
+      SubtreeAccessCheck check = new SubtreeAccessCheck(context, lookup, inode, false);
+      check.checkEntries(context, CHECKED_ENTRY_LIMIT);
+      check.throwIfDenied();
+    }
+    return inode;
+  }
+
+  private static Quota getReportedQuota(Inode inode) {
+    Quota quota = InodeExtension.decodeQuota(inode.getExtension());
+    return inode.getId() == NamespaceView.ROOT_INODE_ID && quota.nameLimit() == Quota.UNLIMITED
+        ? new Quota(ROOT_NAME_LIMIT, quota.spaceLimit())
+        : quota;
+  }
+}

@@ -1,0 +1,111 @@
+package io.qjfs.namespace;
+
+import io.qjfs.namespace.attribute.InodeExtension;
+import io.qjfs.namespace.attribute.Quota;
+import io.qjfs.protocol.ErrorType;
+import io.qjfs.protocol.RemoteError;
+import io.qjfs.store.Inode;
+import io.qjfs.store.NamespaceView;
+import io.qjfs.store.Summary;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that growth stays within the quota of each directory above an inode. */
+final class Quotas {
+  private Quotas() {}
+
+  /** Checks growth at a resolved path. */
+  static void checkGrowth(CallContext context, PathLookup lookup, long nameDelta, long spaceDelta)
+      throws RemoteError {
+    checkAncestors(context, lookup, 0, nameDelta, spaceDelta);
+  }
+
+  /** Checks a rename. It changes the usage only of directories below the common ancestor. */
+  static void checkMove(
+      CallContext context,
+      PathLookup source,
+      Inode moved,
+      PathLookup destination,
+      @Nullable Inode replaced)
+      throws RemoteError {
+    if (!destination.hasQuota()) {
+      return;
+    }
+    int firstDepth = 1;
+    int sharedDepth = Math.min(source.getAncestorDepth(), destination.getAncestorDepth());
+    while (firstDepth <= sharedDepth
+        && source.getDirectory(firstDepth) == destination.getDirectory(firstDepth)) {
+      firstDepth++;
+    }
+    Summary usage = summarizeInode(context.getView(), moved);
+    long nameDelta = countNames(usage) - (replaced == null ? 0 : 1);
+    long spaceDelta = usage.spaceConsumed() - (replaced == null ? 0 : replaced.getSpaceConsumed());
+    checkAncestors(context, destination, firstDepth, nameDelta, spaceDelta);
+  }
+
+  /** Checks growth of a file that was found by inode ID. {@code path} serves only the message. */
+  static void checkFileGrowth(CallContext context, Inode file, PathName path, long spaceDelta)
+      throws RemoteError {
+    NamespaceView view = context.getView();
+    for (int directory = view.findAncestorWithExtension(file.getParent());
+        directory != NamespaceView.NO_DIRECTORY;
+        directory = view.findAncestorWithExtension(view.getParent(directory))) {
+      checkDirectory(context, directory, 0, spaceDelta, () -> "a directory above " + path);
+    }
+  }
+
+  private static void checkAncestors(
+      CallContext context, PathLookup lookup, int firstDepth, long nameDelta, long spaceDelta)
+      throws RemoteError {
+    if (!lookup.hasQuota()) {
+      return;
+    }
+    for (int depth = lookup.getAncestorDepth(); depth >= firstDepth; depth--) {
+      int prefixDepth = depth;
+      checkDirectory(
+          context,
+          lookup.getDirectory(depth),
+          nameDelta,
+          spaceDelta,
+          () -> lookup.getPath().formatPrefix(prefixDepth));
+    }
+  }
+
+  private static void checkDirectory(
+      CallContext context, int directory, long nameDelta, long spaceDelta, Supplier<String> name)
+      throws RemoteError {
+    context.getView().readDirectory(directory, context.scratchInode);
+    byte[] extension = context.scratchInode.getExtension();
+    if (!InodeExtension.hasFlag(extension, InodeExtension.HAS_QUOTA)) {
+      return;
+    }
+    Quota quota = InodeExtension.decodeQuota(extension);
+    Summary usage = context.getView().getSummary(directory);
+    if (exceedsLimit(quota.nameLimit(), countNames(usage), nameDelta)) {
+      throw new RemoteError(
+          ErrorType.NAME_QUOTA_EXCEEDED,
+          "The name quota of %s is exceeded: quota=%d, nameCount=%d"
+              .formatted(name.get(), quota.nameLimit(), countNames(usage) + nameDelta));
+    }
+    if (exceedsLimit(quota.spaceLimit(), usage.spaceConsumed(), spaceDelta)) {
+      throw new RemoteError(
+          ErrorType.SPACE_QUOTA_EXCEEDED,
+          "The space quota of %s is exceeded: quota=%d, spaceConsumed=%d"
+              .formatted(name.get(), quota.spaceLimit(), usage.spaceConsumed() + spaceDelta));
+    }
+  }
+
+  private static boolean exceedsLimit(long limit, long usage, long delta) {
+    return limit != Quota.UNLIMITED && delta > 0 && usage > limit - delta;
+  }
+
+  static Summary summarizeInode(NamespaceView view, Inode inode) {
+    return inode.isDirectory()
+        ? view.getSummary(inode.getDirectory())
+        : new Summary(1, 0, inode.getLength(), inode.getSpaceConsumed());
+  }
+
+  static long countNames(Summary summary) {
+    return summary.fileCount() + summary.directoryCount();
+  }
+}

@@ -1,0 +1,99 @@
+package io.qjfs.namespace;
+
+import static io.qjfs.protocol.ProtoMessages.parseMessage;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.qjfs.protocol.Caller;
+import io.qjfs.protocol.ErrorType;
+import io.qjfs.protocol.Protocols;
+import io.qjfs.protocol.RemoteError;
+import io.qjfs.store.EditBuilder;
+import io.qjfs.store.NamespaceView;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SafeModeActionProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SetSafeModeRequestProto;
+import org.apache.hadoop.thirdparty.protobuf.InvalidProtocolBufferException;
+import org.jspecify.annotations.Nullable;
+
+/** Safe mode: a replicated flag with which an administrator makes the namespace read-only. */
+final class SafeMode {
+  private static final int RECORD_TYPE = 0;
+  private static final byte[] RECORD_KEY = "safeMode".getBytes(UTF_8);
+  private static final byte[] RECORD_VALUE = {1};
+
+  private SafeMode() {}
+
+  static void registerMethods(
+      ClientMethods methods, Supplier<CompletableFuture<?>> saveCheckpoint) {
+    methods.registerChange(
+        "setSafeMode",
+        (caller, request) ->
+            new SetSafeModeChange(
+                caller, parseMessage(SetSafeModeRequestProto.parser(), request).getAction()));
+    // A checkpoint does not stop changes, so unlike in HDFS it does not require safe mode.
+    AsyncMethod saveNamespace =
+        (context, caller, _) -> {
+          Permissions.checkSuperuser(context, caller);
+          return saveCheckpoint.get().thenApply(_ -> Outcomes.TRUE);
+        };
+    methods.register(Protocols.CLIENT, "saveNamespace", saveNamespace);
+  }
+
+  static boolean isEnabled(NamespaceView view) {
+    return view.getRecord(RECORD_TYPE, RECORD_KEY) != null;
+  }
+
+  static void checkDisabled(NamespaceView view) throws RemoteError {
+    if (isEnabled(view)) {
+      throw new RemoteError(
+          ErrorType.SAFE_MODE,
+          "Name node is in safe mode. An administrator can end it with: hdfs dfsadmin -safemode"
+              + " leave");
+    }
+  }
+
+  /** Returns a method that reports the standby's own state, unless the request needs the active. */
+  static @Nullable ReadMethod findStandbyMethod(byte[] bytes) {
+    SetSafeModeRequestProto request;
+    try {
+      request = SetSafeModeRequestProto.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException _) {
+      return null;
+    }
+    if (request.getChecked()) {
+      return null;
+    }
+    return (context, caller, _, reply) -> {
+      if (request.getAction() != SafeModeActionProto.SAFEMODE_GET) {
+        Permissions.checkSuperuser(context, caller);
+      }
+      reply.writeBytes(encodeState(context));
+    };
+  }
+
+  private static byte[] encodeState(CallContext context) {
+    return isEnabled(context.getView()) ? Outcomes.TRUE : Outcomes.FALSE;
+  }
+
+  private record SetSafeModeChange(Caller caller, SafeModeActionProto action) implements Change {
+    @Override
+    public byte[] plan(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
+      if (action == SafeModeActionProto.SAFEMODE_GET) {
+        return encodeState(context);
+      }
+      Permissions.checkSuperuser(context, caller);
+      if (action == SafeModeActionProto.SAFEMODE_ENTER) {
+        edit.putRecord(RECORD_TYPE, RECORD_KEY, RECORD_VALUE);
+        return Outcomes.TRUE;
+      }
+      edit.removeRecord(RECORD_TYPE, RECORD_KEY);
+      return Outcomes.FALSE;
+    }
+
+    @Override
+    public ChangeDescription getDescription() {
+      return new ChangeDescription("/", null, action.name());
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package io.qjfs.namespace;
+
+import static io.qjfs.protocol.ProtoWriter.beginMessage;
+import static io.qjfs.protocol.ProtoWriter.endMessage;
+import static io.qjfs.protocol.ProtoWriter.writeBooleanField;
+import static io.qjfs.protocol.ProtoWriter.writeBytesField;
+import static io.qjfs.protocol.ProtoWriter.writeVarintField;
+
+import io.netty.buffer.ByteBuf;
+import io.qjfs.namespace.attribute.InodeExtension;
+import io.qjfs.protocol.Caller;
+import io.qjfs.store.Inode;
+import io.qjfs.store.InodeAttributes;
+import org.apache.hadoop.hdfs.protocol.proto.AclProtos.FsPermissionProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.HdfsFileStatusProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlocksProto;
+
+/** Writes {@code HdfsFileStatusProto} and {@code LocatedBlocksProto} without building messages. */
+final class StatusWriter {
+  /** Marks an inode with an ACL in the permission field, where Hadoop 2 clients expect it. */
+  private static final int ACL_BIT = 1 << 12;
+
+  private StatusWriter() {}
+
+  static int getWirePermission(InodeAttributes attributes, byte[] extension) {
+    boolean hasAcl =
+        InodeExtension.hasFlag(
+            extension, InodeExtension.HAS_ACCESS_ACL | InodeExtension.HAS_DEFAULT_ACL);
+    return attributes.getPermission() | (hasAcl ? ACL_BIT : 0);
+  }
+
+  /**
+   * Appends the status of an inode.
+   *
+   * @return false if some locations are not known yet
+   */
+  static boolean writeStatus(
+      CallContext context,
+      Caller caller,
+      ByteBuf output,
+      int fieldNumber,
+      Inode inode,
+      boolean includesName,
+      boolean includesLocations) {
+    InodeAttributes attributes = inode.getAttributes();
+    int permission = getWirePermission(attributes, inode.getExtension());
+    int start = beginMessage(output, fieldNumber);
+    writeEntry(
+        output,
+        inode.isDirectory(),
+        inode.getNameBuffer(),
+        includesName ? inode.getNameLength() : 0,
+        inode.getLength());
+    writeOwnership(output, permission, attributes.getOwnerBytes(), attributes.getGroupBytes());
+    writeTimesAndLayout(
+        output,
+        inode.getModificationTime(),
+        inode.getAccessTime(),
+        attributes.getReplication(),
+        attributes.getBlockSize());
+    boolean isReady =
+        !includesLocations
+            || inode.isDirectory()
+            || writeLocations(
+                context,
+                caller,
+                output,
+                HdfsFileStatusProto.LOCATIONS_FIELD_NUMBER,
+                inode,
+                0,
+                inode.getLength());
+    writeIdentity(output, inode.getId(), inode.getChildCount(), permission);
+    endMessage(output, start);
+    return isReady;
+  }
+
+  static void writeEntry(
+      ByteBuf output, boolean isDirectory, byte[] name, int nameLength, long length) {
+    writeVarintField(
+        output,
+        HdfsFileStatusProto.FILETYPE_FIELD_NUMBER,
+        isDirectory
+            ? HdfsFileStatusProto.FileType.IS_DIR_VALUE
+            : HdfsFileStatusProto.FileType.IS_FILE_VALUE);
+    writeBytesField(output, HdfsFileStatusProto.PATH_FIELD_NUMBER, name, 0, nameLength);
+    writeVarintField(output, HdfsFileStatusProto.LENGTH_FIELD_NUMBER, length);
+  }
+
+  static void writeOwnership(ByteBuf output, int wirePermission, byte[] owner, byte[] group) {
+    int start = beginMessage(output, HdfsFileStatusProto.PERMISSION_FIELD_NUMBER);
+    writeVarintField(output, FsPermissionProto.PERM_FIELD_NUMBER, wirePermission);
+    endMessage(output, start);
+    writeBytesField(output, HdfsFileStatusProto.OWNER_FIELD_NUMBER, owner);
+    writeBytesField(output, HdfsFileStatusProto.GROUP_FIELD_NUMBER, group);
+  }
+
+  static void writeTimesAndLayout(
+      ByteBuf output, long modificationTime, long accessTime, int replication, long blockSize) {
+    writeVarintField(output, HdfsFileStatusProto.MODIFICATION_TIME_FIELD_NUMBER, modificationTime);
+    writeVarintField(output, HdfsFileStatusProto.ACCESS_TIME_FIELD_NUMBER, accessTime);
+    writeVarintField(output, HdfsFileStatusProto.BLOCK_REPLICATION_FIELD_NUMBER, replication);
+    writeVarintField(output, HdfsFileStatusProto.BLOCKSIZE_FIELD_NUMBER, blockSize);
+  }
+
+  static void writeIdentity(ByteBuf output, long inodeId, int childCount, int wirePermission) {
+    writeVarintField(output, HdfsFileStatusProto.FILEID_FIELD_NUMBER, inodeId);
+    writeVarintField(output, HdfsFileStatusProto.CHILDRENNUM_FIELD_NUMBER, childCount);
+    if ((wirePermission & ACL_BIT) != 0) {
+      writeVarintField(
+          output, HdfsFileStatusProto.FLAGS_FIELD_NUMBER, HdfsFileStatusProto.Flags.HAS_ACL_VALUE);
+    }
+  }
+
+  /**
+   * Appends the block that contains {@code offset}, the later blocks that overlap the range, and
+   * the file's last block.
+   *
+   * @return false if some locations are not known yet
+   */
+  static boolean writeLocations(
+      CallContext context,
+      Caller caller,
+      ByteBuf output,
+      int fieldNumber,
+      Inode file,
+      long offset,
+      long length) {
+    int lastIndex = file.getBlockCount() - 1;
+    long lastOffset = lastIndex < 0 ? 0 : file.getLength() - file.getBlockLength(lastIndex);
+    boolean isLastComplete = lastIndex >= 0 && file.getConstruction() == null;
+    boolean isReady = true;
+    int start = beginMessage(output, fieldNumber);
+    // Clients ask a storage node for the length of an incomplete block.
+    writeVarintField(
+        output,
+        LocatedBlocksProto.FILELENGTH_FIELD_NUMBER,
+        isLastComplete ? file.getLength() : lastOffset);
+    long blockOffset = 0;
+    for (int index = 0;
+        index <= lastIndex && (blockOffset <= offset || blockOffset - offset < length);
+        index++) {
+      long blockEnd = blockOffset + file.getBlockLength(index);
+      if (blockEnd > offset || blockEnd == 0) {
+        isReady &=
+            writeBlock(
+                context,
+                caller,
+                output,
+                LocatedBlocksProto.BLOCKS_FIELD_NUMBER,
+                file,
+                index,
+                blockOffset);
+      }
+      blockOffset = blockEnd;
+    }
+    writeBooleanField(output, LocatedBlocksProto.UNDERCONSTRUCTION_FIELD_NUMBER, file.isOpen());
+    if (lastIndex >= 0) {
+      isReady &=
+          writeBlock(
+              context,
+              caller,
+              output,
+              LocatedBlocksProto.LASTBLOCK_FIELD_NUMBER,
+              file,
+              lastIndex,
+              lastOffset);
+    }
+    writeBooleanField(output, LocatedBlocksProto.ISLASTBLOCKCOMPLETE_FIELD_NUMBER, isLastComplete);
+    endMessage(output, start);
+    return isReady;
+  }
+
+  private static boolean writeBlock(
+      CallContext context,
+      Caller caller,
+      ByteBuf output,
+      int fieldNumber,
+      Inode file,
+      int index,
+      long offset) {
+    return context.blocks.writeLocatedBlock(
+        output,
+        fieldNumber,
+        file.getBlockId(index),
+        file.getBlockGenerationStamp(index),
+        file.getBlockLength(index),
+        offset,
+        caller.remoteAddress());
+  }
+}

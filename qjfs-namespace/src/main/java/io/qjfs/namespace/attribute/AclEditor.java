@@ -1,0 +1,143 @@
+package io.qjfs.namespace.attribute;
+
+import static java.util.Objects.requireNonNull;
+
+import io.qjfs.namespace.attribute.AclEntry.Type;
+import io.qjfs.protocol.ErrorType;
+import io.qjfs.protocol.RemoteError;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** A mutable ACL in which the entries of the mode are explicit. */
+final class AclEditor {
+  private static final List<Type> REQUIRED_TYPES = List.of(Type.USER, Type.GROUP, Type.OTHER);
+
+  private final TreeMap<AclEntry, AclEntry> entries = new TreeMap<>(AclEntry.KEY_ORDER);
+  private final int specialModeBits;
+
+  AclEditor(Acl acl) {
+    int mode = acl.mode();
+    specialModeBits = mode & ~0777;
+    acl.entries().forEach(this::putEntry);
+    putEntry(new AclEntry(false, Type.USER, "", (mode >> 6) & 7));
+    putEntry(
+        new AclEntry(false, acl.hasAccessEntries() ? Type.MASK : Type.GROUP, "", (mode >> 3) & 7));
+    putEntry(new AclEntry(false, Type.OTHER, "", mode & 7));
+  }
+
+  void putEntry(AclEntry entry) {
+    entries.put(entry, entry);
+  }
+
+  void putEntries(List<AclEntry> specification) throws RemoteError {
+    Set<AclEntry> keys = new TreeSet<>(AclEntry.KEY_ORDER);
+    for (AclEntry entry : specification) {
+      if (!keys.add(entry)) {
+        throw createError("duplicate entry for type=" + entry.type() + ", name=" + entry.name());
+      }
+      if (entry.isNamed() && (entry.type() == Type.MASK || entry.type() == Type.OTHER)) {
+        throw createError("an entry of type=" + entry.type() + " must not have a name");
+      }
+      putEntry(entry);
+    }
+  }
+
+  /** Returns the entries that were present. */
+  List<AclEntry> removeEntries(List<AclEntry> specification) {
+    List<AclEntry> present = specification.stream().filter(entries::containsKey).toList();
+    present.forEach(entries::remove);
+    return present;
+  }
+
+  void clearScope(boolean isDefault) {
+    entries.values().removeIf(entry -> entry.isDefault() == isDefault);
+  }
+
+  /** Adds the implied entries to each scope that has a changed entry, and validates the result. */
+  Acl completeAcl(List<AclEntry> changedEntries) throws RemoteError {
+    for (boolean isDefault : new boolean[] {false, true}) {
+      List<Type> changedTypes =
+          changedEntries.stream()
+              .filter(entry -> entry.isDefault() == isDefault)
+              .map(AclEntry::type)
+              .toList();
+      if (changedTypes.isEmpty() || (isDefault && getScope(true).isEmpty())) {
+        continue;
+      }
+      completeRequiredEntries(isDefault);
+      updateMask(isDefault, changedTypes.contains(Type.MASK));
+      int entryCount = getScope(isDefault).size();
+      if (entryCount > Acl.MAX_ENTRIES_PER_SCOPE) {
+        throw createError(
+            "entryCount=" + entryCount + " exceeds the maximum of " + Acl.MAX_ENTRIES_PER_SCOPE);
+      }
+    }
+    return toAcl();
+  }
+
+  private void completeRequiredEntries(boolean isDefault) throws RemoteError {
+    for (Type type : REQUIRED_TYPES) {
+      if (findUnnamedEntry(isDefault, type) == null) {
+        if (!isDefault) {
+          throw createError("the user, group and other entries are required");
+        }
+        putEntry(new AclEntry(true, type, "", getAccess(type)));
+      }
+    }
+  }
+
+  /** Sets the mask to the union of the entries that it limits, unless the caller specified it. */
+  private void updateMask(boolean isDefault, boolean maskSpecified) throws RemoteError {
+    boolean hasMask = findUnnamedEntry(isDefault, Type.MASK) != null;
+    boolean hasNamedEntry = false;
+    int union = 0;
+    for (AclEntry entry : getScope(isDefault)) {
+      hasNamedEntry |= entry.isNamed();
+      if (entry.isNamed() || entry.type() == Type.GROUP) {
+        union |= entry.access();
+      }
+    }
+    if (maskSpecified && hasNamedEntry && !hasMask) {
+      throw createError("named entries require a mask");
+    }
+    if (!maskSpecified && (hasNamedEntry || hasMask)) {
+      putEntry(new AclEntry(isDefault, Type.MASK, "", union));
+    }
+  }
+
+  Acl toAcl() {
+    Type groupClass = findUnnamedEntry(false, Type.MASK) != null ? Type.MASK : Type.GROUP;
+    int mode =
+        specialModeBits
+            | (getAccess(Type.USER) << 6)
+            | (getAccess(groupClass) << 3)
+            | getAccess(Type.OTHER);
+    List<Type> modeTypes = List.of(Type.USER, groupClass, Type.OTHER);
+    return new Acl(
+        mode,
+        entries.values().stream()
+            .filter(
+                entry -> entry.isDefault() || entry.isNamed() || !modeTypes.contains(entry.type()))
+            .toList());
+  }
+
+  /** Returns the bits of an unnamed entry of the access scope. */
+  int getAccess(Type type) {
+    return requireNonNull(findUnnamedEntry(false, type)).access();
+  }
+
+  private @Nullable AclEntry findUnnamedEntry(boolean isDefault, Type type) {
+    return entries.get(new AclEntry(isDefault, type, "", 0));
+  }
+
+  private List<AclEntry> getScope(boolean isDefault) {
+    return entries.values().stream().filter(entry -> entry.isDefault() == isDefault).toList();
+  }
+
+  private static RemoteError createError(String reason) {
+    return new RemoteError(ErrorType.ACL, "Invalid ACL: " + reason);
+  }
+}
