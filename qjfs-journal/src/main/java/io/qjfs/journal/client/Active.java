@@ -34,6 +34,7 @@ final class Active implements ClientRole {
     this.writer = writer;
     this.takeover = takeover;
     this.reportedCommitTxid = writer.getCommitTxid();
+    context.countEvent(JournalEvent.TAKEOVER_COMPLETED);
     context.tailer().stop();
     context.contactMonitor().restartTimeout();
     context.listener().onActive(writer.getEpoch(), reportedCommitTxid);

@@ -22,6 +22,9 @@ import org.slf4j.LoggerFactory;
 public final class SegmentRepairer {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentRepairer.class);
 
+  /** Paces a pass: by default one 32 MiB segment per second. */
+  private static final int SEGMENTS_PER_INTERVAL = 600;
+
   private final JournalLog log;
   private final DiskTasks tasks;
   private final JournalOptions options;
@@ -48,7 +51,7 @@ public final class SegmentRepairer {
     this.counters = counters;
   }
 
-  /** Verifies the next final segment if it is due: one per lease timeout during a pass. */
+  /** Verifies the next final segment if it is due. */
   public void scrubSegments(long nowNanos) {
     if (verifying || nowNanos < nextVerificationNanos) {
       return;
@@ -63,7 +66,7 @@ public final class SegmentRepairer {
       nextVerificationNanos = nowNanos + options.scrubInterval().toNanos();
       return;
     }
-    nextVerificationNanos = nowNanos + options.leaseTimeout().toNanos();
+    nextVerificationNanos = nowNanos + options.scrubInterval().toNanos() / SEGMENTS_PER_INTERVAL;
     SegmentRange range = log.getSegmentRange(verifiedTxid + 1);
     long generation = log.getGeneration();
     verifying = true;

@@ -1,0 +1,61 @@
+package io.qjfs.simulation;
+
+import io.qjfs.simulation.cluster.SimulatedCluster;
+import io.qjfs.simulation.environment.World;
+import io.qjfs.simulation.fault.FaultSchedule;
+import io.qjfs.simulation.invariant.Invariants;
+import io.qjfs.simulation.invariant.Progress;
+import io.qjfs.simulation.journal.JournalWorkload;
+import java.io.PrintStream;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One run: a seed determines the topology, the workload, the faults and every delay. */
+public final class Simulation {
+  private Simulation() {}
+
+  /**
+   * Runs one seed, and returns how often each rare path was reached.
+   *
+   * @param traceOutput receives every message and fault, unless it is null
+   * @throws AssertionError naming the seed, if an invariant is violated or production code throws
+   */
+  public static Map<String, Long> runSeed(long seed, @Nullable PrintStream traceOutput) {
+    World world = new World(seed, traceOutput);
+    int journalServerCount = world.drawBoolean(0.65) ? 3 : 5;
+    int namespaceServerCount = world.drawBoolean(0.5) ? 2 : 3;
+    world.countPath("run.journal_servers_" + journalServerCount);
+    world.countPath("run.namespace_servers_" + namespaceServerCount);
+    try (var cluster = new SimulatedCluster(world, journalServerCount, namespaceServerCount)) {
+      Invariants invariants = Invariants.install(cluster);
+      cluster.startNodes(new JournalWorkload(cluster, invariants));
+      FaultSchedule.runWithFaults(
+          cluster, world.getRandom().nextLong(3 * World.SECOND, 20 * World.SECOND));
+      Progress.checkRecovery(cluster);
+      return collectCounts(cluster);
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError(
+          "Seed %d failed at %d ms: %s"
+              .formatted(seed, world.getTimeNanos() / World.MILLISECOND, e.getMessage()),
+          e);
+    }
+  }
+
+  private static Map<String, Long> collectCounts(SimulatedCluster cluster) {
+    World world = cluster.getWorld();
+    Map<String, Long> counts = new HashMap<>(world.getPathCounts());
+    cluster
+        .getCounters()
+        .getCounts()
+        .forEach(
+            (event, count) ->
+                counts.put("journal." + event.name().toLowerCase(Locale.ROOT), count));
+    counts.put("run.seeds", 1L);
+    counts.put("run.events", world.getEventCount());
+    counts.put("run.simulated_milliseconds", world.getTimeNanos() / World.MILLISECOND);
+    counts.put("run.acknowledged_changes", cluster.getWorkload().getAcknowledgedCount());
+    return counts;
+  }
+}

@@ -1,0 +1,157 @@
+package io.qjfs.simulation.cluster;
+
+import io.qjfs.journal.JournalServerStatus;
+import io.qjfs.journal.io.DiskExecutors;
+import io.qjfs.journal.io.MarkStore;
+import io.qjfs.journal.log.LogEnvironment;
+import io.qjfs.journal.runtime.SegmentInspector;
+import io.qjfs.journal.server.JournalServer;
+import io.qjfs.journal.storage.StateFile;
+import io.qjfs.simulation.environment.SimulatedDisk;
+import io.qjfs.simulation.environment.SimulatedProcess;
+import io.qjfs.simulation.environment.SimulatedThread;
+import io.qjfs.simulation.environment.World;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A machine with a disk and a tmpfs that runs the production {@link JournalServer}. */
+public final class JournalNode extends Node implements MarkStore {
+  /** A running server and its event loop. */
+  record Instance(JournalServer server, SimulatedThread thread) {}
+
+  private final World world;
+  private final long maxDiskLatencyNanos;
+  private SimulatedDisk disk;
+  private @Nullable Mark mark;
+  private @Nullable Instance instance;
+  private long diskStalledUntilNanos;
+  private boolean dataLost;
+
+  JournalNode(String id, SimulatedCluster cluster) {
+    super(id, cluster);
+    world = cluster.getWorld();
+    maxDiskLatencyNanos = world.drawLogUniform(200 * World.MICROSECOND, 20 * World.MILLISECOND);
+    disk = new SimulatedDisk(world);
+    try {
+      StateFile.formatDisk(disk, SimulatedCluster.CLUSTER_ID, 0);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  void startServer(SimulatedProcess process) {
+    SimulatedThread thread = process.createThread();
+    var executors =
+        new DiskExecutors(
+            process.createThread(this::drawDiskLatency),
+            process.createThread(this::drawDiskLatency),
+            process.createThread(this::drawDiskLatency));
+    var environment =
+        new LogEnvironment(thread, disk, executors, cluster.getOptions(), cluster.getCounters());
+    JournalServer server =
+        new JournalServer(SimulatedCluster.CLUSTER_ID, getId(), environment, this);
+    instance = new Instance(server, thread);
+    process.addExitHandler(_ -> instance = null);
+    thread.execute(server::start);
+  }
+
+  private long drawDiskLatency() {
+    return Math.max(0, diskStalledUntilNanos - world.getTimeNanos())
+        + world.getRandom().nextLong(maxDiskLatencyNanos);
+  }
+
+  @Override
+  public void cutPower() {
+    super.cutPower();
+    mark = null;
+    disk = disk.losePower();
+  }
+
+  /** Delays the disk operations that start before {@code worldNanos}. */
+  public void stallDiskUntil(long worldNanos) {
+    diskStalledUntilNanos = worldNanos;
+  }
+
+  /** Kills the server and gives it an empty or outdated disk. The mark survives. */
+  public void replaceDisk(SimulatedDisk replacement) {
+    kill();
+    disk = replacement;
+    dataLost = true;
+  }
+
+  /** Flips a bit on the disk, whether or not the server is running. */
+  public void damageDisk() {
+    disk.damageFile();
+    dataLost = true;
+  }
+
+  /** Kills the server and deletes one of its segment files. */
+  public void deleteSegmentFile() {
+    SimulatedDisk copy = disk.copyDurable();
+    List<String> names =
+        copy.listFiles().stream().filter(name -> name.startsWith("segment")).toList();
+    if (!names.isEmpty()) {
+      copy.loseFile(world.drawElement(names));
+      replaceDisk(copy);
+    }
+  }
+
+  /** Returns whether this server has lost data and has not yet caught up. */
+  public boolean hasLostData() {
+    if (dataLost && isVoter() && !disk.isCorrupt() && !hasDamagedSegment()) {
+      dataLost = false;
+    }
+    return dataLost;
+  }
+
+  /** Returns whether a final segment is unreadable, judging by the durable bytes. */
+  public boolean hasDamagedSegment() {
+    try {
+      SegmentInspector.Report report = SegmentInspector.inspect(disk.viewDurable(), _ -> {});
+      return report.segments().stream()
+          .anyMatch(
+              segment ->
+                  segment.condition() == SegmentInspector.Condition.DAMAGED
+                      && segment.firstTxid() <= report.state().finalTxid());
+    } catch (IOException _) {
+      return true;
+    }
+  }
+
+  /** Returns whether the server is running and votes. */
+  public boolean isVoter() {
+    JournalServerStatus status = getStatus();
+    return status != null && status.voter();
+  }
+
+  /** Returns the status, or null if the server is not serving. */
+  public @Nullable JournalServerStatus getStatus() {
+    return instance == null ? null : instance.server().getStatus();
+  }
+
+  public SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  @Nullable Instance getInstance() {
+    return instance;
+  }
+
+  @Override
+  public @Nullable Mark readMark() {
+    return mark;
+  }
+
+  @Override
+  public void writeMark(Mark newMark) {
+    mark = newMark;
+  }
+
+  @Override
+  public void deleteMark() {
+    mark = null;
+  }
+}

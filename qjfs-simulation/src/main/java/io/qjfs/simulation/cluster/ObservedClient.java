@@ -1,0 +1,78 @@
+package io.qjfs.simulation.cluster;
+
+import io.qjfs.journal.JournalClient;
+import io.qjfs.journal.JournalStatus;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Shows a namespace server's appends and confirm requests to the invariants. */
+record ObservedClient(SimulatedCluster cluster, JournalClient client) implements JournalClient {
+  @Override
+  public void append(long epoch, long firstTxid, int editCount, ByteBuffer payload) {
+    cluster.notifyObservers(
+        observer ->
+            observer.onAppend(epoch, firstTxid, firstTxid + editCount - 1, payload.slice()));
+    client.append(epoch, firstTxid, editCount, payload);
+  }
+
+  @Override
+  public void confirm(long epoch, long ticket) {
+    cluster.notifyObservers(observer -> observer.onConfirmRequest(epoch, ticket));
+    client.confirm(epoch, ticket);
+  }
+
+  @Override
+  public void start(long appliedTxid) {
+    client.start(appliedTxid);
+  }
+
+  @Override
+  public void suspend() {
+    client.suspend();
+  }
+
+  @Override
+  public void reportApplied(long txid) {
+    client.reportApplied(txid);
+  }
+
+  @Override
+  public void reportProgress() {
+    client.reportProgress();
+  }
+
+  @Override
+  public void setEligible(boolean eligible) {
+    client.setEligible(eligible);
+  }
+
+  @Override
+  public boolean handOver(@Nullable String successorId) {
+    return client.handOver(successorId);
+  }
+
+  @Override
+  public void reportClientContact() {
+    client.reportClientContact();
+  }
+
+  @Override
+  public void reportRetriedCalls() {
+    client.reportRetriedCalls();
+  }
+
+  @Override
+  public void purge(long txid) {
+    client.purge(txid);
+  }
+
+  @Override
+  public boolean forceClaim() {
+    return client.forceClaim();
+  }
+
+  @Override
+  public JournalStatus getStatus() {
+    return client.getStatus();
+  }
+}

@@ -1,0 +1,55 @@
+package io.qjfs.simulation.cluster;
+
+import io.qjfs.journal.JournalListener;
+import io.qjfs.journal.protocol.LogPosition;
+import java.nio.ByteBuffer;
+
+/** Shows a journal client's events to the invariants. */
+record ObservedListener(NamespaceNode node, JournalListener listener) implements JournalListener {
+  @Override
+  public void onEdits(long firstTxid, long lastTxid, ByteBuffer payload) {
+    node.cluster.notifyObservers(
+        observer -> observer.onEdits(node, firstTxid, lastTxid, payload.slice()));
+    listener.onEdits(firstTxid, lastTxid, payload);
+  }
+
+  @Override
+  public void onActive(long epoch, long lastTxid) {
+    reportCommit(new LogPosition(epoch, lastTxid));
+    listener.onActive(epoch, lastTxid);
+  }
+
+  @Override
+  public void onCommit(long epoch, long txid) {
+    reportCommit(new LogPosition(epoch, txid));
+    listener.onCommit(epoch, txid);
+  }
+
+  private void reportCommit(LogPosition position) {
+    node.cluster.getWorld().trace(() -> node + " commits " + position);
+    node.cluster.notifyObservers(observer -> observer.onCommit(node, position));
+  }
+
+  @Override
+  public void onConfirm(long epoch, long ticket) {
+    node.cluster.notifyObservers(observer -> observer.onConfirm(epoch, ticket));
+    listener.onConfirm(epoch, ticket);
+  }
+
+  @Override
+  public void onStepDown(long epoch, long commitTxid, long lastSentTxid) {
+    node.cluster.getWorld().trace(() -> node + " steps down from epoch " + epoch);
+    node.cluster.notifyObservers(observer -> observer.onStepDown(epoch, lastSentTxid));
+    listener.onStepDown(epoch, commitTxid, lastSentTxid);
+  }
+
+  @Override
+  public void onActiveSuspected(boolean suspected) {
+    listener.onActiveSuspected(suspected);
+  }
+
+  @Override
+  public void onEditsPurged(long purgedTxid) {
+    listener.onEditsPurged(purgedTxid);
+  }
+}

@@ -1,0 +1,5 @@
+/** Simulated machines that run the production journal servers and journal clients. */
+@NullMarked
+package io.qjfs.simulation.cluster;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,79 @@
+package io.qjfs.simulation.environment;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+
+/** Latency and one-way partitions between named hosts. */
+public final class SimulatedNetwork {
+  /** The state of one direction between two hosts. */
+  private static final class Route {
+    long blockedUntilNanos;
+  }
+
+  private final World world;
+  private final long maxLatencyNanos;
+  private final Map<List<String>, Route> routes = new HashMap<>();
+
+  public SimulatedNetwork(World world) {
+    this.world = world;
+    this.maxLatencyNanos = world.drawLogUniform(100 * World.MICROSECOND, 10 * World.MILLISECOND);
+  }
+
+  /** Holds back what {@code source} sends to {@code target}, as TCP does while it retransmits. */
+  public void blockRoute(String source, String target, long untilNanos) {
+    Route route = getRoute(source, target);
+    route.blockedUntilNanos = Math.max(route.blockedUntilNanos, untilNanos);
+  }
+
+  /** Creates one direction of a connection, which delivers on {@code receiver}. */
+  public Executor createPipe(String source, String target, SimulatedThread receiver) {
+    return new Pipe(getRoute(source, target), receiver);
+  }
+
+  private Route getRoute(String source, String target) {
+    return routes.computeIfAbsent(List.of(source, target), _ -> new Route());
+  }
+
+  private record Packet(long arrivalNanos, Runnable delivery) {}
+
+  /** Ordered within itself, but not relative to other pipes on the same route. */
+  private final class Pipe implements Executor {
+    private final Route route;
+    private final SimulatedThread receiver;
+    private final Deque<Packet> packets = new ArrayDeque<>();
+
+    Pipe(Route route, SimulatedThread receiver) {
+      this.route = route;
+      this.receiver = receiver;
+    }
+
+    @Override
+    public void execute(Runnable delivery) {
+      long latencyNanos = world.getRandom().nextLong(maxLatencyNanos / 4, maxLatencyNanos);
+      packets.add(new Packet(world.getTimeNanos() + latencyNanos, delivery));
+      if (packets.size() == 1) {
+        world.schedule(latencyNanos, this::deliverPacket);
+      }
+    }
+
+    private void deliverPacket() {
+      long blockedNanos = route.blockedUntilNanos - world.getTimeNanos();
+      if (blockedNanos > 0) {
+        world.schedule(
+            blockedNanos + world.getRandom().nextLong(10 * maxLatencyNanos), this::deliverPacket);
+        return;
+      }
+      Packet packet = packets.remove();
+      if (!packets.isEmpty()) {
+        world.schedule(
+            Math.max(0, packets.element().arrivalNanos() - world.getTimeNanos()),
+            this::deliverPacket);
+      }
+      receiver.dispatchEvent(packet.delivery());
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package io.qjfs.simulation.environment;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/** One run of a server, with a clock of its own. It can be paused and killed. */
+public final class SimulatedProcess {
+  private final World world;
+  private final List<Consumer<Boolean>> exitHandlers = new ArrayList<>();
+  private boolean alive = true;
+  private long pausedUntilNanos;
+  private double clockRate = 1;
+  private long clockBaseNanos;
+  private long worldBaseNanos;
+
+  public SimulatedProcess(World world) {
+    this.world = world;
+    // Like System.nanoTime, the clock has an arbitrary origin, which may be negative.
+    this.clockBaseNanos = world.getRandom().nextLong(-(1L << 50), 1L << 50);
+  }
+
+  /** Creates a thread whose tasks start after a latency that {@code latencyNanos} draws. */
+  public SimulatedThread createThread(LongSupplier latencyNanos) {
+    return new SimulatedThread(world, this, latencyNanos);
+  }
+
+  /** Creates a thread that takes up to 20 microseconds to start a task. */
+  public SimulatedThread createThread() {
+    return createThread(() -> world.getRandom().nextLong(20 * World.MICROSECOND));
+  }
+
+  public boolean isAlive() {
+    return alive;
+  }
+
+  /** Stops all threads. Peers notice only if {@code closeSockets}, which a power loss does not. */
+  public void kill(boolean closeSockets) {
+    alive = false;
+    exitHandlers.forEach(handler -> handler.accept(closeSockets));
+    exitHandlers.clear();
+  }
+
+  /** Registers a handler for {@link #kill}, which passes {@code closeSockets}. */
+  public void addExitHandler(Consumer<Boolean> handler) {
+    exitHandlers.add(handler);
+  }
+
+  /** Suspends all threads until {@code worldNanos}. */
+  public void pauseUntil(long worldNanos) {
+    pausedUntilNanos = Math.max(pausedUntilNanos, worldNanos);
+  }
+
+  long getPausedUntilNanos() {
+    return pausedUntilNanos;
+  }
+
+  /** Makes the clock run at {@code rate} times the true rate; 0 stops it. */
+  public void setClockRate(double rate) {
+    clockBaseNanos = getClockNanos();
+    worldBaseNanos = world.getTimeNanos();
+    clockRate = rate;
+  }
+
+  /** Returns this process's monotonic time. */
+  public long getClockNanos() {
+    return clockBaseNanos + (long) ((world.getTimeNanos() - worldBaseNanos) * clockRate);
+  }
+
+  /** Converts a timer's delay. Timers fire early on a fast clock, and on time on a stopped one. */
+  long toWorldNanos(long delayNanos) {
+    return (long) (delayNanos / Math.max(1, clockRate));
+  }
+}

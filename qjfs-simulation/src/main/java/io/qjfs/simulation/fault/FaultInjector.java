@@ -1,0 +1,199 @@
+package io.qjfs.simulation.fault;
+
+import io.qjfs.simulation.cluster.JournalNode;
+import io.qjfs.simulation.cluster.NamespaceNode;
+import io.qjfs.simulation.cluster.Node;
+import io.qjfs.simulation.cluster.SimulatedCluster;
+import io.qjfs.simulation.environment.SimulatedDisk;
+import io.qjfs.simulation.environment.SimulatedProcess;
+import io.qjfs.simulation.environment.World;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+
+/** Applies single faults, and keeps the number of journal servers with lost data at most f. */
+public final class FaultInjector {
+  /** The host name of all file system clients. */
+  public static final String CLIENT_HOST = "clients";
+
+  /** The host names of storage nodes. */
+  public static final List<String> STORAGE_HOSTS = List.of("dn1", "dn2", "dn3", "dn4");
+
+  private final SimulatedCluster cluster;
+  private final World world;
+  private final Map<JournalNode, SimulatedDisk> diskCopies = new HashMap<>();
+
+  FaultInjector(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    this.world = cluster.getWorld();
+    for (JournalNode node : cluster.getJournalNodes()) {
+      diskCopies.put(node, node.getDisk().copyDurable());
+    }
+  }
+
+  void injectFault(FaultType type, Node node, long durationNanos) {
+    world.trace(
+        () -> "fault %s on %s for %d us".formatted(type, node, durationNanos / World.MICROSECOND));
+    boolean injected =
+        injectCommonFault(type, node, durationNanos)
+            || (node instanceof JournalNode journalNode
+                && injectDiskFault(type, journalNode, durationNanos))
+            || (node instanceof NamespaceNode namespaceNode
+                && injectNamespaceFault(type, namespaceNode, durationNanos));
+    if (injected) {
+      world.countPath("fault." + type.name().toLowerCase(Locale.ROOT));
+    }
+    JournalNode copied = world.drawElement(cluster.getJournalNodes());
+    diskCopies.put(copied, copied.getDisk().copyDurable());
+  }
+
+  /** Cancels pending crashes and starts every node. */
+  void endFaults() {
+    cluster.getJournalNodes().forEach(node -> node.getDisk().scheduleCrash(0, () -> {}));
+    cluster.getNodes().forEach(Node::start);
+  }
+
+  private boolean injectCommonFault(FaultType type, Node node, long durationNanos) {
+    switch (type) {
+      case KILL, POWER_LOSS -> restartNode(node, type == FaultType.POWER_LOSS, durationNanos);
+      case KILL_ALL, POWER_LOSS_ALL -> {
+        for (Node each : world.drawBoolean(0.5) ? cluster.getNodes() : cluster.getJournalNodes()) {
+          restartNode(
+              each,
+              type == FaultType.POWER_LOSS_ALL,
+              world.getRandom().nextLong(durationNanos / 2 + 1));
+        }
+      }
+      case PAUSE -> pauseNode(node, durationNanos);
+      case SUSPEND -> {
+        pauseNode(node, durationNanos);
+        changeClockRate(node, 0, durationNanos);
+      }
+      case STOPPED_CLOCK -> changeClockRate(node, 0, durationNanos);
+      case FAST_CLOCK -> changeClockRate(node, 20, durationNanos / 4);
+      case ISOLATION -> partitionNodes(List.of(node), false, durationNanos);
+      case PARTITION, ONE_WAY_PARTITION -> {
+        List<Node> side = cluster.getNodes().stream().filter(_ -> world.drawBoolean(0.5)).toList();
+        partitionNodes(side, type == FaultType.ONE_WAY_PARTITION, durationNanos);
+      }
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean injectDiskFault(FaultType type, JournalNode node, long durationNanos) {
+    long untilNanos = world.getTimeNanos() + durationNanos;
+    switch (type) {
+      case FULL_DISK -> node.getDisk().setFullUntil(untilNanos);
+      case FAILING_SYNC -> node.getDisk().setFailingUntil(untilNanos);
+      case STALLED_DISK -> node.stallDiskUntil(untilNanos);
+      case CRASH_AT_DISK_OPERATION -> scheduleCrash(node, durationNanos);
+      default -> {
+        return mayLoseData(node) && injectDataLoss(type, node, durationNanos);
+      }
+    }
+    return true;
+  }
+
+  private void scheduleCrash(JournalNode node, long downtimeNanos) {
+    node.getDisk()
+        .scheduleCrash(
+            (int) world.drawLogUniform(1, 30),
+            () -> {
+              restartNode(node, world.drawBoolean(0.5), downtimeNanos);
+              if (world.drawBoolean(0.3)) {
+                // The next operations are those of the recovery.
+                scheduleCrash(node, downtimeNanos);
+              }
+            });
+  }
+
+  private boolean mayLoseData(JournalNode node) {
+    long otherCount =
+        cluster.getJournalNodes().stream()
+            .filter(other -> !other.equals(node) && other.hasLostData())
+            .count();
+    return otherCount + 1 < cluster.getMajority();
+  }
+
+  private boolean injectDataLoss(FaultType type, JournalNode node, long durationNanos) {
+    switch (type) {
+      case EMPTY_DISK -> node.replaceDisk(new SimulatedDisk(world));
+      case OLD_DISK -> node.replaceDisk(Objects.requireNonNull(diskCopies.get(node)).copyDurable());
+      case FLIPPED_BIT -> node.damageDisk();
+      case DELETED_SEGMENT -> node.deleteSegmentFile();
+      default -> {
+        return false;
+      }
+    }
+    if (node.getProcess() == null || world.drawBoolean(0.5)) {
+      restartNode(node, world.drawBoolean(0.5), durationNanos);
+    }
+    return true;
+  }
+
+  private boolean injectNamespaceFault(FaultType type, NamespaceNode node, long durationNanos) {
+    long untilNanos = world.getTimeNanos() + durationNanos;
+    switch (type) {
+      case STALLED_SEQUENCER -> node.stallSequencerUntil(untilNanos);
+      case HANDOVER -> node.callClient(client -> client.handOver(null));
+      case CLIENT_PARTITION -> {
+        String host = world.drawBoolean(0.5) ? CLIENT_HOST : world.drawElement(STORAGE_HOSTS);
+        cluster.getNetwork().blockRoute(node.getId(), host, untilNanos);
+        if (world.drawBoolean(0.5)) {
+          cluster.getNetwork().blockRoute(host, node.getId(), untilNanos);
+        }
+      }
+      case EMPTY_DISK -> {
+        restartNode(node, true, durationNanos);
+        cluster.getWorkload().wipeServer(node);
+      }
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void restartNode(Node node, boolean powerLoss, long downtimeNanos) {
+    if (powerLoss) {
+      node.cutPower();
+    } else {
+      node.kill();
+    }
+    world.schedule(downtimeNanos, node::start);
+  }
+
+  private void pauseNode(Node node, long durationNanos) {
+    SimulatedProcess process = node.getProcess();
+    if (process != null) {
+      process.pauseUntil(world.getTimeNanos() + durationNanos);
+    }
+  }
+
+  private void changeClockRate(Node node, double rate, long durationNanos) {
+    SimulatedProcess process = node.getProcess();
+    if (process != null) {
+      process.setClockRate(rate);
+      world.schedule(durationNanos, () -> process.setClockRate(1));
+    }
+  }
+
+  private void partitionNodes(List<Node> side, boolean oneWay, long durationNanos) {
+    long untilNanos = world.getTimeNanos() + durationNanos;
+    List<Node> otherSide = cluster.getNodes();
+    otherSide.removeAll(side);
+    for (Node source : side) {
+      for (Node target : otherSide) {
+        cluster.getNetwork().blockRoute(source.getId(), target.getId(), untilNanos);
+        if (!oneWay) {
+          cluster.getNetwork().blockRoute(target.getId(), source.getId(), untilNanos);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package io.qjfs.simulation.fault;
+
+/**
+ * What can go wrong on one machine. Types that do not apply to the drawn machine have no effect.
+ */
+enum FaultType {
+  KILL,
+  POWER_LOSS,
+  KILL_ALL,
+  POWER_LOSS_ALL,
+  PAUSE,
+  SUSPEND,
+  STOPPED_CLOCK,
+  FAST_CLOCK,
+  ISOLATION,
+  PARTITION,
+  ONE_WAY_PARTITION,
+  EMPTY_DISK,
+
+  // Journal servers only.
+  OLD_DISK,
+  FLIPPED_BIT,
+  DELETED_SEGMENT,
+  FULL_DISK,
+  FAILING_SYNC,
+  STALLED_DISK,
+  CRASH_AT_DISK_OPERATION,
+
+  // Namespace servers only.
+  STALLED_SEQUENCER,
+  CLIENT_PARTITION,
+  HANDOVER
+}

@@ -1,0 +1,38 @@
+package io.qjfs.simulation.invariant;
+
+import io.qjfs.journal.protocol.Message;
+import io.qjfs.simulation.cluster.ClusterObserver;
+import io.qjfs.simulation.cluster.JournalConnection;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * P3: a read reflects every change acknowledged before it began. In the journal, no confirm round
+ * succeeds that was requested after a higher epoch was won.
+ */
+public final class FreshReads implements ClusterObserver {
+  private final Map<Long, Long> firstStaleTickets = new HashMap<>();
+  private long highestWonEpoch;
+
+  @Override
+  public void onMessage(JournalConnection connection, Message message) {
+    if (message instanceof Message.OpenStream open) {
+      highestWonEpoch = Math.max(highestWonEpoch, open.epoch());
+    }
+  }
+
+  @Override
+  public void onConfirmRequest(long epoch, long ticket) {
+    if (epoch < highestWonEpoch) {
+      firstStaleTickets.putIfAbsent(epoch, ticket);
+    }
+  }
+
+  @Override
+  public void onConfirm(long epoch, long ticket) {
+    if (ticket >= firstStaleTickets.getOrDefault(epoch, Long.MAX_VALUE)) {
+      throw new AssertionError(
+          "P3: the deposed writer of epoch=%d confirmed ticket=%d".formatted(epoch, ticket));
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package io.qjfs.simulation.invariant;
+
+import io.qjfs.journal.protocol.LogPosition;
+import io.qjfs.journal.protocol.Message;
+import io.qjfs.simulation.cluster.ClusterObserver;
+import io.qjfs.simulation.cluster.JournalConnection;
+import io.qjfs.simulation.cluster.NamespaceNode;
+import io.qjfs.simulation.cluster.Node;
+import java.util.HashMap;
+import java.util.Map;
+
+/** P5: nothing is committed until a majority of voters has acknowledged it to that writer. */
+final class NoQuorumNoWrites implements ClusterObserver {
+  private final Map<Long, Map<Node, Long>> acknowledgedTxidsByEpoch = new HashMap<>();
+  private final int majority;
+
+  NoQuorumNoWrites(int majority) {
+    this.majority = majority;
+  }
+
+  @Override
+  public void onMessage(JournalConnection connection, Message message) {
+    if (message instanceof Message.Synced synced && synced.voter()) {
+      getAcknowledgedTxids(synced.epoch())
+          .merge(connection.getSender(), synced.syncedTxid(), Math::max);
+    }
+  }
+
+  @Override
+  public void onCommit(NamespaceNode writer, LogPosition position) {
+    Map<Node, Long> acknowledgedTxids = getAcknowledgedTxids(position.epoch());
+    if (acknowledgedTxids.values().stream().filter(txid -> txid >= position.txid()).count()
+        < majority) {
+      throw new AssertionError(
+          "P5: %s committed %s without a majority of voters".formatted(writer, position));
+    }
+  }
+
+  private Map<Node, Long> getAcknowledgedTxids(long epoch) {
+    return acknowledgedTxidsByEpoch.computeIfAbsent(epoch, _ -> new HashMap<>());
+  }
+}

@@ -1,0 +1,84 @@
+package io.qjfs.simulation.invariant;
+
+import io.qjfs.journal.protocol.LogPosition;
+import io.qjfs.simulation.cluster.ClusterObserver;
+import io.qjfs.simulation.cluster.NamespaceNode;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * P6: at equal txid every namespace server has the same state. Each applies the same batches,
+ * whether it wrote or tailed them, and only batches that some writer sent.
+ */
+public final class SameNamespace implements ClusterObserver {
+  private record Entry(long firstTxid, long lastTxid, ByteBuffer payload) {}
+
+  private final NavigableMap<Long, Entry> appliedByLastTxid = new TreeMap<>();
+  private final Map<Long, Deque<Entry>> uncommittedByEpoch = new HashMap<>();
+  private final Map<Entry, Integer> sendCounts = new HashMap<>();
+  private final Map<Long, Long> digestsByTxid = new HashMap<>();
+
+  @Override
+  public void onAppend(long epoch, long firstTxid, long lastTxid, ByteBuffer payload) {
+    Entry entry =
+        new Entry(
+            firstTxid, lastTxid, ByteBuffer.allocate(payload.remaining()).put(payload).flip());
+    getUncommitted(epoch).add(entry);
+    sendCounts.merge(entry, 1, Integer::sum);
+  }
+
+  @Override
+  public void onStepDown(long epoch, long lastSentTxid) {
+    for (Entry entry : getUncommitted(epoch)) {
+      if (entry.lastTxid() > lastSentTxid) {
+        sendCounts.merge(entry, -1, Integer::sum);
+      }
+    }
+  }
+
+  @Override
+  public void onCommit(NamespaceNode writer, LogPosition position) {
+    Deque<Entry> uncommitted = getUncommitted(position.epoch());
+    while (!uncommitted.isEmpty() && uncommitted.element().lastTxid() <= position.txid()) {
+      checkEntry(writer, uncommitted.remove());
+    }
+  }
+
+  @Override
+  public void onEdits(NamespaceNode reader, long firstTxid, long lastTxid, ByteBuffer payload) {
+    Entry entry = new Entry(firstTxid, lastTxid, payload);
+    if (payload.hasRemaining() && sendCounts.getOrDefault(entry, 0) == 0) {
+      throw new AssertionError("P6: %s received %s, which no writer sent".formatted(reader, entry));
+    }
+    checkEntry(reader, entry);
+  }
+
+  private void checkEntry(NamespaceNode server, Entry entry) {
+    Map.Entry<Long, Entry> applied = appliedByLastTxid.ceilingEntry(entry.firstTxid());
+    if (applied == null) {
+      appliedByLastTxid.put(entry.lastTxid(), entry);
+    } else if (!applied.getValue().equals(entry)) {
+      throw new AssertionError(
+          "P6: %s applies %s, but another batch was applied there: %s"
+              .formatted(server, entry, applied.getValue()));
+    }
+  }
+
+  /** Compares the digest of a server's committed state at {@code txid} with all other servers'. */
+  public void checkDigest(NamespaceNode server, long txid, long digest) {
+    long expected = digestsByTxid.computeIfAbsent(txid, _ -> digest);
+    if (digest != expected) {
+      throw new AssertionError(
+          "P6: %s has digest=%x at txid=%d, expected=%x".formatted(server, digest, txid, expected));
+    }
+  }
+
+  private Deque<Entry> getUncommitted(long epoch) {
+    return uncommittedByEpoch.computeIfAbsent(epoch, _ -> new ArrayDeque<>());
+  }
+}
