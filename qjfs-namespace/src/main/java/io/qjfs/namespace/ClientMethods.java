@@ -120,6 +120,7 @@ public final class ClientMethods {
   /** Restarts the lease timers. Call it at takeover, before the first client call. */
   public void becomeActive() {
     leaseTimers.restartTimers();
+    leaseMonitor.becomeActive();
   }
 
   /**

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 
 /** Scans the open files for expired leases and stalled block recoveries. Not thread-safe. */
@@ -22,13 +23,26 @@ final class LeaseMonitor {
   private static final int SCANS_PER_SOFT_LIMIT = 10;
   private static final int MAX_RECOVERIES_PER_SCAN = 1000;
 
+  private final AtomicBoolean isNewlyActive = new AtomicBoolean();
   private long lastScanMillis;
+
+  /** The block manager issues no command for a recovery ID that an earlier active assigned. */
+  private long lastInheritedRecoveryId;
 
   /** By recovery ID. */
   private Map<Long, Long> recoveryStartTimes = Map.of();
 
+  /** Any thread may call this. */
+  void becomeActive() {
+    isNewlyActive.set(true);
+  }
+
   List<Change> collectRecoveries(CallContext context) {
     long nowMillis = context.leaseTimers.getTimeMillis();
+    if (isNewlyActive.getAndSet(false)) {
+      lastScanMillis = nowMillis;
+      lastInheritedRecoveryId = context.getView().getLastGenerationStamp();
+    }
     if (nowMillis - lastScanMillis
             < context.options.leaseSoftLimit().toMillis() / SCANS_PER_SOFT_LIMIT
         || SafeMode.isEnabled(context.getView())) {
@@ -51,7 +65,9 @@ final class LeaseMonitor {
               } else {
                 long startMillis = recoveryStartTimes.getOrDefault(recoveryId, nowMillis);
                 startTimes.put(recoveryId, startMillis);
-                isDue = nowMillis - startMillis >= RECOVERY_TIMEOUT_MILLIS;
+                isDue =
+                    recoveryId <= lastInheritedRecoveryId
+                        || nowMillis - startMillis >= RECOVERY_TIMEOUT_MILLIS;
               }
               if (isDue && recoveries.size() < MAX_RECOVERIES_PER_SCAN) {
                 recoveries.add(new RecoveryChange(file.getId(), recoveryId));
