@@ -93,6 +93,12 @@ final class ByteReader {
     return readBoundedInt("length", limit - position);
   }
 
+  /** Points {@code slice} at the next byte string, without copying it. */
+  void readSlice(ByteReader slice) {
+    int start = skipBytes(readLength());
+    slice.wrapArray(bytes, start, position);
+  }
+
   byte[] readByteString() {
     int length = readLength();
     int start = skipBytes(length);

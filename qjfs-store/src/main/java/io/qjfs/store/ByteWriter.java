@@ -31,9 +31,13 @@ final class ByteWriter {
   }
 
   void writeLong(long value) {
+    writeLowBytes(value, Long.BYTES);
+  }
+
+  void writeLowBytes(long value, int byteCount) {
     ensureSpace(Long.BYTES);
     Bytes.putLong(bytes, size, value);
-    size += Long.BYTES;
+    size += byteCount;
   }
 
   void writeVarint(long value) {

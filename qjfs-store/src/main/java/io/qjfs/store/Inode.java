@@ -144,4 +144,12 @@ public final class Inode {
   public @Nullable BlockConstruction getConstruction() {
     return isOpen() ? construction : null;
   }
+
+  /** Turns a directory into the {@link DirectoryRow metadata entry} that holds its fields. */
+  void convertToMetadataEntry() {
+    type = EntryType.FILE;
+    parent = directory;
+    name.setLength(0);
+    blocks.clear();
+  }
 }

@@ -16,7 +16,7 @@ import java.util.Map;
  * NamespaceView#ROOT_DIRECTORY}.
  */
 public final class NamespaceChunkWriter {
-  private static final int DEFAULT_CHUNK_BYTES = 1 << 20;
+  static final int DEFAULT_CHUNK_BYTES = 1 << 20;
 
   /** What one writer contributes to the header chunk. */
   public record Totals(long recordDigest, long lastInodeId, long lastBlockId) {}

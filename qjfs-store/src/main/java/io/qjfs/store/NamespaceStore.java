@@ -17,12 +17,14 @@ public interface NamespaceStore extends AutoCloseable {
    */
   static NamespaceStore createEmpty(
       long memoryLimitBytes, BlockListener listener, InodeAttributes rootAttributes) {
-    throw new UnsupportedOperationException("NamespaceStore.createEmpty is not implemented yet");
+    return CheckpointLoader.loadEmptyNamespace(
+        newLoader(memoryLimitBytes, listener), rootAttributes);
   }
 
   /** Starts loading a checkpoint. The parameters are those of {@link #createEmpty}. */
   static NamespaceLoader newLoader(long memoryLimitBytes, BlockListener listener) {
-    throw new UnsupportedOperationException("NamespaceStore.newLoader is not implemented yet");
+    return new CheckpointLoader(
+        new Tables(memoryLimitBytes, Tables.MAX_ATTRIBUTES_INDEX), listener);
   }
 
   /** Returns the view that includes every applied edit. It is always the same object. */

@@ -1,0 +1,232 @@
+package io.qjfs.store;
+
+import static io.qjfs.store.NamespaceView.NO_DIRECTORY;
+import static io.qjfs.store.NamespaceView.ROOT_DIRECTORY;
+
+import io.qjfs.store.TableBuilder.PartialRun;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes chunks in parallel, then joins and verifies what the decoding threads built. */
+final class CheckpointLoader implements NamespaceLoader {
+  private final Tables tables;
+  private final DirectoryTable directories;
+  private final BlockListener listener;
+  private final ConcurrentLinkedDeque<ChunkDecoder> idleDecoders = new ConcurrentLinkedDeque<>();
+
+  /** Shared while a chunk is decoded, so that the memory cannot be unmapped under a thread. */
+  private final ReadWriteLock lock = new ReentrantReadWriteLock();
+
+  private volatile ChunkFormat.@Nullable Header header;
+  private volatile boolean isAcceptingChunks = true;
+  private boolean ownsTables = true;
+
+  CheckpointLoader(Tables tables, BlockListener listener) {
+    this.tables = tables;
+    this.listener = listener;
+    directories = tables.directories;
+  }
+
+  static NamespaceStore loadEmptyNamespace(NamespaceLoader loader, InodeAttributes rootAttributes) {
+    try (loader) {
+      var writer = new NamespaceChunkWriter(loader);
+      writer.beginDirectory(ROOT_DIRECTORY, NamespaceView.ROOT_INODE_ID, rootAttributes, 0, 0);
+      NamespaceChunkWriter.writeHeader(loader, List.of(writer.finishChunks()));
+      return loader.finishLoad(0, 1);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void acceptChunk(int chunkType, ByteBuffer chunk) throws IOException {
+    lock.readLock().lock();
+    try {
+      checkCondition(isAcceptingChunks, "The load has already ended or failed");
+      ChunkDecoder decoder = idleDecoders.pollFirst();
+      if (decoder == null) {
+        decoder = new ChunkDecoder(tables, listener);
+      }
+      switch (chunkType) {
+        case ChunkFormat.HEADER_CHUNK -> header = decoder.decodeHeader(chunk);
+        case ChunkFormat.RECORDS_CHUNK -> decoder.decodeRecords(chunk);
+        default -> throw new StoreFormatException("Unknown chunk type: chunkType=" + chunkType);
+      }
+      idleDecoders.addFirst(decoder);
+    } catch (StoreFormatException e) {
+      isAcceptingChunks = false;
+      throw new IOException("Invalid namespace chunk: " + e.getMessage(), e);
+    } finally {
+      lock.readLock().unlock();
+    }
+  }
+
+  @Override
+  public NamespaceStore finishLoad(long txid, int threadCount) throws IOException {
+    lock.writeLock().lock();
+    try {
+      checkCondition(isAcceptingChunks, "The load has already ended or failed");
+      isAcceptingChunks = false;
+      var store = new MultiVersionStore(buildLatestVersion(threadCount), txid);
+      ownsTables = false;
+      return store;
+    } catch (StoreFormatException e) {
+      throw new IOException("Invalid namespace checkpoint: " + e.getMessage(), e);
+    } finally {
+      idleDecoders.clear();
+      lock.writeLock().unlock();
+    }
+  }
+
+  @Override
+  public void close() {
+    lock.writeLock().lock();
+    try {
+      isAcceptingChunks = false;
+      if (ownsTables) {
+        tables.close();
+      }
+    } finally {
+      lock.writeLock().unlock();
+    }
+  }
+
+  private LatestVersion buildLatestVersion(int threadCount) throws IOException {
+    ChunkFormat.Header expected = header;
+    if (expected == null) {
+      throw new StoreFormatException("The header chunk is missing");
+    }
+    List<TableBuilder> builders = idleDecoders.stream().map(decoder -> decoder.builder).toList();
+    Counters counters = sumCounters(builders, expected);
+    joinPartialRuns(builders);
+    int directoryLimit = builders.stream().mapToInt(b -> b.directoryLimit).max().orElseThrow();
+    ParallelRanges.Worker summaryWorker = this::propagateSummary;
+    ParallelRanges.runWorkers(Collections.nCopies(threadCount, summaryWorker), directoryLimit);
+    DirectoryNumbers numbers = indexDirectories(directoryLimit);
+    checkCondition(directories.isInUse(ROOT_DIRECTORY), "The root directory is missing");
+    checkCondition(
+        numbers.getUsedCount() == builders.stream().mapToInt(b -> b.directoryCount).sum(),
+        "A directory is defined twice");
+    checkCondition(
+        numbers.getDetachedCount() == expected.detachedDirectoryCount(),
+        "A directory has no entry in a parent");
+    counters.detachedDirectoryCount = numbers.getDetachedCount();
+    addOpenFiles(builders, counters.openFileCount);
+    return new LatestVersion(tables, counters, numbers, listener);
+  }
+
+  private static Counters sumCounters(List<TableBuilder> builders, ChunkFormat.Header expected) {
+    Counters sum = new Counters();
+    sum.raiseLastValues(
+        expected.lastInodeId(), expected.lastBlockId(), expected.lastGenerationStamp());
+    for (TableBuilder builder : builders) {
+      sum.recordDigest += builder.counters.recordDigest;
+      sum.blockCount += builder.counters.blockCount;
+      sum.openFileCount += builder.counters.openFileCount;
+      sum.extendedDirectoryCount += builder.counters.extendedDirectoryCount;
+    }
+    if (sum.computeDigest() != expected.digest()) {
+      throw new StoreFormatException(
+          "Digest mismatch: recomputedDigest=%016x, expectedDigest=%016x"
+              .formatted(sum.computeDigest(), expected.digest()));
+    }
+    return sum;
+  }
+
+  private void joinPartialRuns(List<TableBuilder> builders) {
+    Map<Integer, List<PartialRun>> runsByDirectory = new TreeMap<>();
+    for (TableBuilder builder : builders) {
+      for (PartialRun run : builder.partialRuns) {
+        runsByDirectory.computeIfAbsent(run.directory(), _ -> new ArrayList<>()).add(run);
+      }
+    }
+    NodeAllocator allocator = builders.getFirst().allocator;
+    runsByDirectory.forEach((directory, runs) -> joinDirectoryRuns(directory, runs, allocator));
+    builders.forEach(builder -> builder.allocator.releaseRemainder());
+  }
+
+  private void joinDirectoryRuns(int directory, List<PartialRun> runs, NodeAllocator allocator) {
+    checkCondition(
+        directories.getRoot(directory) == NodeHeap.NULL
+            && (directories.isInUse(directory) || directory == DirectoryRow.RECORDS_DIRECTORY),
+        "Entries belong to no declared child count: directory=" + directory);
+    runs.sort(Comparator.comparing(run -> run.leaves().getFirst().separator(), Arrays::compare));
+    TreeCursor cursor = new TreeCursor(tables);
+    Name lastName = new Name();
+    List<Subtree> leaves = new ArrayList<>();
+    for (PartialRun run : runs) {
+      byte[] firstName = run.leaves().getFirst().separator();
+      checkCondition(
+          leaves.isEmpty() || Arrays.compare(lastName.toArray(), firstName) < 0,
+          "Ranges of names overlap: directory=" + directory);
+      leaves.addAll(run.leaves());
+      cursor.seekLast(leaves.getLast().node());
+      cursor.readName(lastName);
+    }
+    directories.setRoot(directory, InteriorNode.buildRoot(leaves, tables.heap, allocator));
+  }
+
+  /** The thread that makes the last contribution to a summary adds it to the parent's. */
+  private void propagateSummary(int start) {
+    int directory = start;
+    while (directories.isInUse(directory)
+        && directories.addToFieldAtomically(directory, TableBuilder.PENDING_COUNT, -1) == 1
+        && directories.getParent(directory) != NO_DIRECTORY) {
+      int parent = directories.getParent(directory);
+      for (int field = DirectoryRow.COUNTS; field < DirectoryRow.FIELD_COUNT; field++) {
+        directories.addToFieldAtomically(parent, field, directories.getField(directory, field));
+      }
+      directory = parent;
+    }
+  }
+
+  private DirectoryNumbers indexDirectories(int directoryLimit) {
+    DirectoryNumbers numbers = new DirectoryNumbers(directories);
+    for (int directory = 0; directory < directoryLimit; directory++) {
+      if (directories.getField(directory, TableBuilder.PENDING_COUNT) != 0) {
+        throw new StoreFormatException(
+            "A subdirectory is missing, linked twice or in a cycle: directory=" + directory);
+      }
+      numbers.refreshDirectory(directory);
+    }
+    return numbers;
+  }
+
+  private void addOpenFiles(List<TableBuilder> builders, int openEntryCount) {
+    TreeCursor cursor = new TreeCursor(tables);
+    Inode entry = new Inode();
+    for (TableBuilder builder : builders) {
+      for (OpenFile file : builder.openFiles) {
+        long inodeId = file.header().inodeId();
+        entry.name.setBytes(file.header().name());
+        checkCondition(
+            cursor.seekName(directories.getRoot(file.header().parent()), entry.name),
+            "An open file has no directory entry");
+        cursor.readValue(entry);
+        checkCondition(entry.isOpen() && entry.id == inodeId, "An open file has the wrong entry");
+        tables.openFiles.putFile(inodeId, file);
+      }
+    }
+    checkCondition(
+        tables.openFiles.getCandidateIds().size() == openEntryCount, "An open file is missing");
+    tables.openFiles.reclaimRevisions(0);
+  }
+
+  private static void checkCondition(boolean condition, String message) {
+    if (!condition) {
+      throw new StoreFormatException(message);
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package io.qjfs.store;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/** Parses the record chunks that {@link NamespaceChunkWriter} writes. Not thread-safe. */
+final class ChunkDecoder {
+  private static final int NO_RUN = -1;
+
+  private record Definition(InodeAttributes attributes, int dictionaryIndex) {}
+
+  final TableBuilder builder;
+
+  private final Tables tables;
+  private final ByteWriter chunkCopy = new ByteWriter();
+  private final ByteReader input = new ByteReader();
+  private final ValueCodec codec = new ValueCodec();
+  private final List<Definition> definitions = new ArrayList<>();
+  private final IntFunction<InodeAttributes> chunkDictionary = i -> getDefinition(i).attributes;
+  private final Inode inode = new Inode();
+  private final Name previousName = new Name();
+  private int currentDirectory = NO_RUN;
+
+  ChunkDecoder(Tables tables, BlockListener listener) {
+    this.tables = tables;
+    builder = new TableBuilder(tables, listener);
+  }
+
+  ChunkFormat.Header decodeHeader(ByteBuffer chunk) {
+    beginChunk(chunk);
+    return ChunkFormat.Header.readFrom(input);
+  }
+
+  void decodeRecords(ByteBuffer chunk) {
+    beginChunk(chunk);
+    while (input.getRemainingBytes() > 0) {
+      int tag = input.readByte();
+      switch (tag) {
+        case ChunkFormat.BEGIN_DIRECTORY -> decodeDirectory();
+        case ChunkFormat.CONTINUE_DIRECTORY -> {
+          beginRun();
+          builder.continueDirectory(currentDirectory);
+        }
+        case ChunkFormat.DEFINE_ATTRIBUTES -> {
+          tables.readAttributes(input, inode);
+          definitions.add(new Definition(inode.attributes, inode.attributesIndex));
+        }
+        case ChunkFormat.OPEN_FILE -> decodeOpenFile();
+        default -> decodeEntry(tag);
+      }
+    }
+    endRun();
+    builder.flushBlockEvents();
+  }
+
+  private void beginChunk(ByteBuffer chunk) {
+    chunkCopy.clear();
+    chunkCopy.writeBytes(chunk, chunk.position(), chunk.remaining());
+    input.wrapArray(chunkCopy.getArray(), 0, chunkCopy.getSize());
+    definitions.clear();
+    codec.clearBase();
+    int version = input.readByte();
+    if (version != ChunkFormat.VERSION) {
+      throw new StoreFormatException(
+          "Unsupported chunk format: version=%d, supportedVersion=%d"
+              .formatted(version, ChunkFormat.VERSION));
+    }
+  }
+
+  private void beginRun() {
+    endRun();
+    currentDirectory = readDirectoryNumber();
+    previousName.setLength(0);
+  }
+
+  private void endRun() {
+    if (currentDirectory != NO_RUN) {
+      builder.endRun();
+      currentDirectory = NO_RUN;
+    }
+  }
+
+  private void decodeDirectory() {
+    beginRun();
+    inode.childCount = input.readBoundedInt("childCount", Integer.MAX_VALUE);
+    readFileValue();
+    inode.directory = currentDirectory;
+    builder.beginDirectory(inode);
+  }
+
+  private void decodeEntry(int flags) {
+    boolean isRecord = (flags & EntryType.MASK) == EntryType.RECORD;
+    if (flags >= ChunkFormat.BEGIN_DIRECTORY
+        || currentDirectory == NO_RUN
+        || isRecord != (currentDirectory == DirectoryRow.RECORDS_DIRECTORY)) {
+      throw new StoreFormatException(
+          "Unexpected record: tag=%d, directory=%d".formatted(flags, currentDirectory));
+    }
+    readValue(flags);
+    readEntryName(inode.name);
+    inode.parent = currentDirectory;
+    builder.addEntry(inode);
+  }
+
+  private void decodeOpenFile() {
+    endRun();
+    inode.parent = readDirectoryNumber();
+    inode.name.readFrom(input);
+    readFileValue();
+    inode.type = EntryType.OPEN_FILE;
+    inode.holder = input.readByteString();
+    inode.clientMachine = input.readByteString();
+    inode.construction = BlockConstruction.readOptional(input);
+    builder.addOpenFile(inode);
+  }
+
+  private void readFileValue() {
+    int flags = input.readByte();
+    if ((flags & EntryType.MASK) != EntryType.FILE) {
+      throw new StoreFormatException("Expected a file value: flags=" + flags);
+    }
+    readValue(flags);
+  }
+
+  private void readValue(int flags) {
+    codec.readValue(flags, input, chunkDictionary, inode);
+    if (inode.type == EntryType.FILE) {
+      codec.advanceBase(inode, inode.attributesIndex);
+      inode.attributesIndex = getDefinition(inode.attributesIndex).dictionaryIndex;
+    }
+  }
+
+  private void readEntryName(Name name) {
+    int prefixLength = input.readBoundedInt("prefixLength", previousName.length);
+    int suffixLength = input.readBoundedInt("suffixLength", previousName.length - prefixLength);
+    int middleLength =
+        input.readBoundedInt("middleLength", Name.MAX_LENGTH - prefixLength - suffixLength);
+    int suffixOffset = prefixLength + middleLength;
+    System.arraycopy(previousName.bytes, 0, name.bytes, 0, prefixLength);
+    System.arraycopy(
+        input.getArray(), input.skipBytes(middleLength), name.bytes, prefixLength, middleLength);
+    System.arraycopy(
+        previousName.bytes,
+        previousName.length - suffixLength,
+        name.bytes,
+        suffixOffset,
+        suffixLength);
+    name.setLength(suffixOffset + suffixLength);
+    if (name.compareWith(previousName) <= 0) {
+      throw new StoreFormatException(
+          "Names are not in ascending order: directory=" + currentDirectory);
+    }
+    previousName.copyFrom(name);
+  }
+
+  private int readDirectoryNumber() {
+    return input.readBoundedInt("directory", tables.directories.getMaxDirectory());
+  }
+
+  private Definition getDefinition(int index) {
+    if (index < 1 || index > definitions.size()) {
+      throw new StoreFormatException("Attributes are not defined: index=" + index);
+    }
+    return definitions.get(index - 1);
+  }
+}

@@ -1,0 +1,44 @@
+package io.qjfs.store;
+
+/** Loads a directory's own fields, from its row or its metadata entry. Not thread-safe. */
+final class DirectoryReader {
+  /** The name of a metadata entry. Never modified. */
+  static final Name EMPTY_NAME = new Name();
+
+  private final Tables tables;
+  private final TreeCursor cursor;
+
+  DirectoryReader(Tables tables) {
+    this.tables = tables;
+    cursor = new TreeCursor(tables);
+  }
+
+  /** Sets every field of {@code result} but its name, given the fields of the directory's row. */
+  void readDirectory(
+      int directory, long links, long identity, long modificationTime, Inode result) {
+    if (identity == 0) {
+      throw new StoreFormatException("Directory does not exist: directory=" + directory);
+    }
+    int root = DirectoryRow.getRoot(links);
+    result.childCount =
+        root == NodeHeap.NULL ? 0 : InteriorNode.getTotalEntryCount(tables.heap.getAddress(root));
+    if (DirectoryRow.hasMetadataEntry(identity)) {
+      if (!cursor.seekName(root, EMPTY_NAME)) {
+        throw new IllegalStateException("Metadata entry is missing: directory=" + directory);
+      }
+      cursor.readValue(result);
+      result.childCount--;
+    } else {
+      result.id = DirectoryRow.getInodeId(identity);
+      result.attributesIndex = DirectoryRow.getAttributesIndex(identity);
+      result.attributes = tables.attributes.apply(result.attributesIndex);
+      result.accessTime = 0;
+      result.extension = Bytes.EMPTY;
+      result.blocks.clear();
+    }
+    result.type = EntryType.DIRECTORY;
+    result.directory = directory;
+    result.parent = DirectoryRow.getParent(links);
+    result.modificationTime = modificationTime;
+  }
+}

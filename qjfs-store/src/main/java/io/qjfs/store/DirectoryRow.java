@@ -1,0 +1,78 @@
+package io.qjfs.store;
+
+/**
+ * Layout of a directory's row: eight words in one cache line.
+ *
+ * <p>A directory with an extension, an access time or attributes outside the dictionary keeps its
+ * fields in a <em>metadata entry</em> instead: a file entry with an empty name in its own tree.
+ */
+final class DirectoryRow {
+  /** Position of the row's previous image in the undo log. */
+  static final int UNDO_POSITION = 0;
+
+  /** Parent directory (high half) and root node of the tree of children (low half). */
+  static final int LINKS = 1;
+
+  /** Inode ID, extension flag and attributes index. Zero in an unused row. */
+  static final int IDENTITY = 2;
+
+  static final int MODIFICATION_TIME = 3;
+
+  // The summary of the subtree. COUNTS holds directories (high half) and files (low half).
+  static final int COUNTS = 4;
+  static final int LENGTH = 5;
+  static final int SPACE_CONSUMED = 6;
+  static final int OWNER_CHECKSUM = 7;
+
+  static final int FIELD_COUNT = 8;
+  static final int SUMMARY_FIELD_COUNT = FIELD_COUNT - COUNTS;
+  static final int SIZE_BYTES = FIELD_COUNT * Long.BYTES;
+  static final long ONE_FILE = 1;
+  static final long ONE_DIRECTORY = 1L << Integer.SIZE;
+
+  /** The otherwise unused row whose tree holds the generic records. */
+  static final int RECORDS_DIRECTORY = NamespaceView.NO_DIRECTORY;
+
+  private static final long EXTENSION_FLAG = 1L << Tables.ATTRIBUTES_INDEX_BITS;
+  private static final int ID_SHIFT = Tables.ATTRIBUTES_INDEX_BITS + 1;
+
+  private DirectoryRow() {}
+
+  static long packLinks(int parent, int root) {
+    return ((long) parent << Integer.SIZE) | Integer.toUnsignedLong(root);
+  }
+
+  static int getParent(long links) {
+    return (int) (links >>> Integer.SIZE);
+  }
+
+  static int getRoot(long links) {
+    return (int) links;
+  }
+
+  static long packIdentity(Inode directory) {
+    if (directory.attributesIndex == Dictionary.ABSENT
+        || directory.hasExtension()
+        || directory.accessTime != 0
+        || directory.id >>> (Long.SIZE - ID_SHIFT) != 0) {
+      return (1L << ID_SHIFT) | (directory.hasExtension() ? EXTENSION_FLAG : 0);
+    }
+    return (directory.id << ID_SHIFT) | directory.attributesIndex;
+  }
+
+  static boolean hasMetadataEntry(long identity) {
+    return getAttributesIndex(identity) == Dictionary.ABSENT;
+  }
+
+  static boolean hasExtension(long identity) {
+    return (identity & EXTENSION_FLAG) != 0;
+  }
+
+  static int getAttributesIndex(long identity) {
+    return (int) identity & Tables.MAX_ATTRIBUTES_INDEX;
+  }
+
+  static long getInodeId(long identity) {
+    return identity >>> ID_SHIFT;
+  }
+}

@@ -1,0 +1,165 @@
+package io.qjfs.store;
+
+import static io.qjfs.store.DirectoryRow.FIELD_COUNT;
+import static io.qjfs.store.DirectoryRow.IDENTITY;
+import static io.qjfs.store.DirectoryRow.LINKS;
+import static io.qjfs.store.DirectoryRow.UNDO_POSITION;
+
+import io.qjfs.common.memory.NativeMemory;
+import io.qjfs.common.memory.NativeRegion;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
+
+/**
+ * The {@link DirectoryRow rows} of all directories, indexed by directory number.
+ *
+ * <p>The sequencer updates rows in place. Before the first update of a row in a version it copies
+ * the row to the undo log and stores that position in the row. A version is a log position: a
+ * reader whose version precedes a row's position follows the chain of images back. Positions only
+ * increase, even on rollback, so a reader never has to retry.
+ */
+final class DirectoryTable implements AutoCloseable {
+  private static final VarHandle LONG = ValueLayout.JAVA_LONG.varHandle();
+
+  final UndoLog undoLog = new UndoLog();
+
+  private final NativeRegion region;
+  private final long baseAddress;
+  private final int maxDirectory;
+  private final List<PinnedRows> pinnedRows = new ArrayList<>();
+  private long latestVersionStart = undoLog.getTailPosition();
+
+  DirectoryTable(long capacityBytes) {
+    maxDirectory = (int) Math.min(capacityBytes / DirectoryRow.SIZE_BYTES, Integer.MAX_VALUE - 1);
+    region = NativeRegion.reserve((maxDirectory + 1L) * DirectoryRow.SIZE_BYTES);
+    baseAddress = region.getAddress();
+  }
+
+  int getMaxDirectory() {
+    return maxDirectory;
+  }
+
+  /** Returns a field of the latest version. */
+  long getField(int directory, int field) {
+    return NativeMemory.getLong(baseAddress + getOffset(directory, field));
+  }
+
+  /** Returns a field as it was when the undo log ended at {@code undoLimit}. Any thread. */
+  long getFieldBefore(long undoLimit, int directory, int field) {
+    long value = getField(directory, field);
+    long position = acquireUndoPosition(directory);
+    return position < undoLimit ? value : undoLog.findField(position, undoLimit, field);
+  }
+
+  /** Reads a row's undo position after all earlier loads and before all later ones. */
+  long acquireUndoPosition(int directory) {
+    VarHandle.loadLoadFence();
+    long position = getField(directory, UNDO_POSITION);
+    VarHandle.loadLoadFence();
+    return position;
+  }
+
+  boolean isInUse(int directory) {
+    return getField(directory, IDENTITY) != 0;
+  }
+
+  int getParent(int directory) {
+    return DirectoryRow.getParent(getField(directory, LINKS));
+  }
+
+  int getRoot(int directory) {
+    return DirectoryRow.getRoot(getField(directory, LINKS));
+  }
+
+  /** Makes a row writable in the latest version. Not needed while a checkpoint loads. */
+  void beginUpdate(int directory) {
+    long position = getField(directory, UNDO_POSITION);
+    if (position >= latestVersionStart) {
+      return;
+    }
+    long rowAddress = baseAddress + getOffset(directory, 0);
+    for (int i = 0; i < pinnedRows.size(); i++) {
+      pinnedRows.get(i).saveIfVisible(directory, position, rowAddress);
+    }
+    long newPosition = undoLog.appendRow(directory, rowAddress);
+    VarHandle.releaseFence();
+    setField(directory, UNDO_POSITION, newPosition);
+    VarHandle.releaseFence();
+  }
+
+  void setField(int directory, int field, long value) {
+    NativeMemory.putLong(baseAddress + getOffset(directory, field), value);
+  }
+
+  void addToField(int directory, int field, long delta) {
+    setField(directory, field, getField(directory, field) + delta);
+  }
+
+  /** Returns the previous value. For the threads that load a checkpoint. */
+  long addToFieldAtomically(int directory, int field, long delta) {
+    return (long) LONG.getAndAdd(region.getSegment(), getOffset(directory, field), delta);
+  }
+
+  // Each writes only its half of the word, because different loading threads may own the halves.
+  void setRoot(int directory, int root) {
+    NativeMemory.putInt(baseAddress + getOffset(directory, LINKS), root);
+  }
+
+  void setParent(int directory, int parent) {
+    NativeMemory.putInt(baseAddress + getOffset(directory, LINKS) + Integer.BYTES, parent);
+  }
+
+  void pretouchAfter(int directory) {
+    region.pretouchAfter(getOffset(directory, 0));
+  }
+
+  /** Ends the latest version and returns its undo limit. */
+  long sealVersion() {
+    latestVersionStart = undoLog.getTailPosition();
+    return latestVersionStart;
+  }
+
+  /** Restores every row updated since {@code undoLimit}, except for its undo position. */
+  void rollBackTo(long undoLimit, IntConsumer restoredRowConsumer) {
+    for (long position = undoLimit; position < undoLog.getTailPosition(); position++) {
+      if (undoLog.getField(position, UNDO_POSITION) < undoLimit) {
+        int directory = undoLog.getDirectory(position);
+        for (int field = LINKS; field < FIELD_COUNT; field++) {
+          setField(directory, field, undoLog.getField(position, field));
+        }
+        restoredRowConsumer.accept(directory);
+      }
+    }
+  }
+
+  /** Preserves the rows of a version independently of the undo log, until {@link #unpinRows}. */
+  PinnedRows pinRows(long undoLimit, int directoryLimit) {
+    PinnedRows rows = new PinnedRows(this, undoLimit, directoryLimit);
+    for (long position = undoLimit; position < undoLog.getTailPosition(); position++) {
+      rows.saveIfVisible(undoLog, position);
+    }
+    pinnedRows.add(rows);
+    return rows;
+  }
+
+  void unpinRows(PinnedRows rows) {
+    pinnedRows.remove(rows);
+    rows.close();
+  }
+
+  private long getOffset(int directory, int field) {
+    if (directory < 0 || directory > maxDirectory) {
+      throw new IllegalArgumentException("Directory number is out of range: " + directory);
+    }
+    return (long) directory * DirectoryRow.SIZE_BYTES + (long) field * Long.BYTES;
+  }
+
+  @Override
+  public void close() {
+    pinnedRows.forEach(PinnedRows::close);
+    region.close();
+  }
+}

@@ -1,0 +1,213 @@
+package io.qjfs.store;
+
+/**
+ * Decodes the primitives that {@link EditBuilder} encodes and applies them to the latest version.
+ * This is the only code that changes a loaded namespace, on the active and on a standby alike.
+ */
+final class EditApplier {
+  private final Tables tables;
+  private final Counters counters;
+  private final EntryEditor entries;
+  private final FileEditor files;
+  private final DirectoryEditor directories;
+  private final ByteReader primitives = new ByteReader();
+  private final ByteReader operands = new ByteReader();
+  private final Inode inode = new Inode();
+  private final Inode operandInode = new Inode();
+
+  EditApplier(LatestVersion latest) {
+    tables = latest.tables;
+    counters = latest.counters;
+    entries = new EntryEditor(latest);
+    files = new FileEditor(latest, entries);
+    directories = new DirectoryEditor(latest, entries, files);
+  }
+
+  void applyPrimitives(byte[] bytes, int length) {
+    primitives.wrapArray(bytes, 0, length);
+    while (primitives.getRemainingBytes() > 0) {
+      int opcode = primitives.readByte();
+      primitives.readSlice(operands);
+      applyPrimitive(opcode);
+      if (operands.getRemainingBytes() != 0) {
+        throw new StoreFormatException(
+            "Primitive has trailing bytes: opcode=%d, trailingBytes=%d"
+                .formatted(opcode, operands.getRemainingBytes()));
+      }
+    }
+  }
+
+  private void applyPrimitive(int opcode) {
+    switch (opcode) {
+      case Opcode.ADD_DIRECTORY -> addDirectory();
+      case Opcode.ADD_FILE -> addFile();
+      case Opcode.SET_ATTRIBUTES, Opcode.SET_TIMES, Opcode.SET_EXTENSION -> updateInode(opcode);
+      case Opcode.OPEN_FILE -> {
+        readLocation(inode);
+        files.openFile(inode, operands.readByteString(), operands.readByteString());
+      }
+      case Opcode.CONCAT -> concatFiles();
+      case Opcode.MOVE -> moveInode();
+      case Opcode.REMOVE -> removeInode();
+      case Opcode.APPEND_BLOCK ->
+          files.appendBlock(
+              operands.readVarint(),
+              operands.readVarint(),
+              operands.readVarint(),
+              operands.readVarint(),
+              BlockConstruction.readOptional(operands));
+      case Opcode.UPDATE_LAST_BLOCK ->
+          files.updateLastBlock(
+              operands.readVarint(),
+              operands.readVarint(),
+              operands.readVarint(),
+              BlockConstruction.readOptional(operands));
+      case Opcode.TRUNCATE_BLOCKS ->
+          files.truncateBlocks(
+              operands.readVarint(), operands.readBoundedInt("blockCount", Integer.MAX_VALUE));
+      case Opcode.CLOSE_FILE -> files.closeFile(operands.readVarint(), operands.readVarint());
+      case Opcode.FREE_DETACHED ->
+          directories.freeDetached(operands.readBoundedInt("workLimit", Integer.MAX_VALUE));
+      case Opcode.PUT_RECORD -> putRecord();
+      case Opcode.REMOVE_RECORD -> removeRecord();
+      case Opcode.RAISE_COUNTERS ->
+          counters.raiseLastValues(
+              operands.readVarint(), operands.readVarint(), operands.readVarint());
+      default ->
+          throw new StoreFormatException(
+              "Unknown primitive, possibly from a newer release: opcode=" + opcode);
+    }
+  }
+
+  private void addDirectory() {
+    readNewInode();
+    inode.directory = readDirectoryNumber();
+    directories.addDirectory(inode);
+  }
+
+  private void addFile() {
+    readNewInode();
+    inode.holder = operands.readByteString();
+    inode.clientMachine = operands.readByteString();
+    inode.accessTime = inode.modificationTime;
+    files.addFile(inode);
+  }
+
+  private void updateInode(int opcode) {
+    inode.parent = readExistingDirectory();
+    inode.name.readFrom(operands);
+    if (inode.name.length == 0) {
+      directories.beginUpdate(inode.parent, inode);
+      updateFields(opcode);
+      directories.finishUpdate(inode);
+    } else {
+      files.beginUpdate(inode);
+      updateFields(opcode);
+      files.finishUpdate(inode);
+    }
+  }
+
+  private void updateFields(int opcode) {
+    switch (opcode) {
+      case Opcode.SET_ATTRIBUTES -> {
+        tables.readAttributes(operands, operandInode);
+        files.reportReplication(inode, operandInode.attributes.getReplication());
+        inode.attributes = operandInode.attributes;
+        inode.attributesIndex = operandInode.attributesIndex;
+      }
+      case Opcode.SET_TIMES -> {
+        inode.modificationTime = operands.readVarint();
+        inode.accessTime = operands.readVarint();
+      }
+      default -> inode.extension = operands.readByteString();
+    }
+  }
+
+  private void concatFiles() {
+    long time = readSourceAndTarget();
+    files.concatFiles(operandInode, inode, time);
+  }
+
+  private void moveInode() {
+    readSourceAndTarget();
+    files.loadEntry(inode);
+    if (inode.isDirectory()) {
+      directories.moveDirectory(inode, operandInode.parent, operandInode.name);
+    } else {
+      files.moveFile(inode, operandInode.parent, operandInode.name);
+    }
+  }
+
+  private void removeInode() {
+    readLocation(inode);
+    directories.raiseModificationTime(inode.parent, operands.readVarint());
+    files.loadEntry(inode);
+    if (inode.isDirectory()) {
+      directories.removeDirectory(inode.directory);
+    } else {
+      files.removeFile(inode);
+    }
+  }
+
+  private void putRecord() {
+    removeRecord();
+    inode.type = EntryType.RECORD;
+    inode.extension = operands.readByteString();
+    entries.addEntry(inode);
+  }
+
+  private void removeRecord() {
+    inode.parent = DirectoryRow.RECORDS_DIRECTORY;
+    readNonEmptyName(inode.name);
+    if (entries.findEntry(inode)) {
+      entries.removeEntry();
+    }
+  }
+
+  /** Reads the common operands of a new inode, and updates its parent's time and the counter. */
+  private void readNewInode() {
+    readLocation(inode);
+    inode.id = operands.readVarint();
+    tables.readAttributes(operands, inode);
+    inode.modificationTime = operands.readVarint();
+    inode.accessTime = 0;
+    inode.extension = operands.readByteString();
+    inode.blocks.clear();
+    counters.raiseLastValues(inode.id, 0, 0);
+    directories.raiseModificationTime(inode.parent, inode.modificationTime);
+  }
+
+  /** Reads two locations and a time, updates the times of both parents, and returns the time. */
+  private long readSourceAndTarget() {
+    readLocation(inode);
+    readLocation(operandInode);
+    long time = operands.readVarint();
+    directories.raiseModificationTime(inode.parent, time);
+    directories.raiseModificationTime(operandInode.parent, time);
+    return time;
+  }
+
+  private void readLocation(Inode target) {
+    target.parent = readExistingDirectory();
+    readNonEmptyName(target.name);
+  }
+
+  private void readNonEmptyName(Name name) {
+    name.readFrom(operands);
+    if (name.length == 0) {
+      throw new StoreFormatException("Name is empty: position=" + operands.getPosition());
+    }
+  }
+
+  private int readExistingDirectory() {
+    int directory = readDirectoryNumber();
+    if (!tables.directories.isInUse(directory)) {
+      throw new StoreFormatException("Directory does not exist: directory=" + directory);
+    }
+    return directory;
+  }
+
+  private int readDirectoryNumber() {
+    return operands.readBoundedInt("directory", tables.directories.getMaxDirectory());
+  }
+}

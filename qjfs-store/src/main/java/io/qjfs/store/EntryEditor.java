@@ -1,0 +1,97 @@
+package io.qjfs.store;
+
+/**
+ * Changes single tree entries of the latest version, and their terms of the digest. {@link
+ * #replaceEntry}, {@link #moveEntry} and {@link #removeEntry} act at the position of the preceding
+ * search. Sequencer only.
+ */
+final class EntryEditor {
+  private final DirectoryTable directories;
+  private final Counters counters;
+  private final TreeCursor cursor;
+  private final TreeWriter writer;
+  private int currentDirectory;
+  private long currentEntryHash;
+
+  EntryEditor(LatestVersion latest) {
+    directories = latest.tables.directories;
+    counters = latest.counters;
+    cursor = new TreeCursor(latest.tables);
+    writer = new TreeWriter(latest.tables, latest.allocator, cursor);
+  }
+
+  /** Searches for the parent and name of {@code entry}, without reading the value. */
+  private boolean seekEntry(Inode entry) {
+    currentDirectory = entry.parent;
+    return cursor.seekName(directories.getRoot(entry.parent), entry.name);
+  }
+
+  /** Searches for the parent and name of {@code entry}, and loads its value if it exists. */
+  boolean findEntry(Inode entry) {
+    if (!seekEntry(entry)) {
+      return false;
+    }
+    readCurrentValue(entry);
+    return true;
+  }
+
+  void requireEntry(Inode entry) {
+    if (!findEntry(entry)) {
+      throw new StoreFormatException(
+          "Entry does not exist: parent=%d, name=%s".formatted(entry.parent, entry.name));
+    }
+  }
+
+  boolean findLastEntry(int directory, Inode entry) {
+    currentDirectory = directory;
+    if (!cursor.seekLast(directories.getRoot(directory))) {
+      return false;
+    }
+    entry.parent = directory;
+    cursor.readName(entry.name);
+    readCurrentValue(entry);
+    return true;
+  }
+
+  /** Inserts an entry whose name is unused. */
+  void addEntry(Inode entry) {
+    if (seekEntry(entry)) {
+      throw new StoreFormatException(
+          "Entry already exists: parent=%d, name=%s".formatted(entry.parent, entry.name));
+    }
+    counters.recordDigest += hashEntry(entry);
+    setRoot(writer.insertEntry(entry));
+  }
+
+  void replaceEntry(Inode entry) {
+    counters.recordDigest += hashEntry(entry) - currentEntryHash;
+    setRoot(writer.replaceEntry(entry));
+  }
+
+  void removeEntry() {
+    counters.recordDigest -= currentEntryHash;
+    setRoot(writer.removeEntry());
+  }
+
+  void moveEntry(Inode entry, int newParent, Name newName) {
+    removeEntry();
+    entry.parent = newParent;
+    entry.name.copyFrom(newName);
+    addEntry(entry);
+  }
+
+  private void readCurrentValue(Inode entry) {
+    cursor.readValue(entry);
+    currentEntryHash = hashEntry(entry);
+  }
+
+  private void setRoot(int root) {
+    directories.beginUpdate(currentDirectory);
+    directories.setRoot(currentDirectory, root);
+  }
+
+  /** A metadata entry is a detail of the layout: its fields are hashed with the directory. */
+  private static long hashEntry(Inode entry) {
+    return entry.name.length == 0 ? 0 : Digests.hashEntry(entry);
+  }
+}

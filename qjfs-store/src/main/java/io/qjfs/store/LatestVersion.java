@@ -1,0 +1,100 @@
+package io.qjfs.store;
+
+/** The mutable, unsealed version: the state that edits change, and its view. Sequencer only. */
+final class LatestVersion extends AbstractView {
+  final Counters counters;
+  final DirectoryNumbers directoryNumbers;
+  final VersionedAllocator allocator;
+  final SummaryBuffer summaries;
+  final BlockEventQueue blockEvents;
+  final DirectoryChangeTracker directoryChanges = new DirectoryChangeTracker();
+
+  private long versionNumber = 1;
+
+  LatestVersion(
+      Tables tables, Counters counters, DirectoryNumbers directoryNumbers, BlockListener listener) {
+    super(tables);
+    this.counters = counters;
+    this.directoryNumbers = directoryNumbers;
+    allocator = new VersionedAllocator(tables.heap);
+    summaries = new SummaryBuffer(tables.directories);
+    blockEvents = new BlockEventQueue(listener);
+  }
+
+  /** Returns the current state as a sealed version and begins the next one. */
+  Version sealVersion(long txid) {
+    summaries.flushDeltas();
+    Version sealed =
+        new Version(
+            versionNumber++,
+            txid,
+            new Counters().copyFrom(counters),
+            tables.directories.sealVersion(),
+            allocator.getAllocationPosition(),
+            allocator.getRetirementPosition(),
+            blockEvents.getTailPosition(),
+            getUsedBytes(),
+            tables.heap.getResidentBytes()
+                + (long) directoryNumbers.getDirectoryLimit() * DirectoryRow.SIZE_BYTES);
+    allocator.beginVersion(versionNumber);
+    tables.openFiles.beginVersion(versionNumber);
+    return sealed;
+  }
+
+  /** Restores the state of {@code published} and returns a new sealed version that equals it. */
+  Version rollBackTo(Version published) {
+    summaries.flushDeltas();
+    tables.directories.rollBackTo(published.undoLimit(), directoryNumbers::refreshDirectory);
+    tables.openFiles.rollBackTo(published.number());
+    allocator.rollBackTo(published.retirementPosition());
+    blockEvents.discardEvents();
+    counters.copyFrom(published.counters());
+    return sealVersion(published.txid());
+  }
+
+  long getUsedBytes() {
+    return tables.heap.getUsedBytes()
+        + (long) directoryNumbers.getUsedCount() * DirectoryRow.SIZE_BYTES;
+  }
+
+  void recordDirectoryChange(int directory) {
+    directoryChanges.recordChange(directory, versionNumber);
+  }
+
+  @Override
+  long getField(int directory, int field) {
+    return tables.directories.getField(directory, field);
+  }
+
+  @Override
+  Counters getCounters() {
+    return counters;
+  }
+
+  @Override
+  long getVersionNumber() {
+    return versionNumber;
+  }
+
+  @Override
+  public Summary getSummary(int directory) {
+    summaries.flushDeltas();
+    return super.getSummary(directory);
+  }
+
+  @Override
+  public int findFreeDirectoryAfter(int directory) {
+    return directoryNumbers.findFreeAfter(directory);
+  }
+
+  /** Later edits join the same version, so the token is that of the last sealed one. */
+  @Override
+  public long getVersion() {
+    return directoryChanges.toToken(versionNumber - 1);
+  }
+
+  @Override
+  public boolean isDirectoryUnchanged(int directory, long version) {
+    return directoryChanges.isUnchangedSince(directory, version);
+  }
+}

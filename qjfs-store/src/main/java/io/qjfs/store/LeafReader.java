@@ -1,0 +1,71 @@
+package io.qjfs.store;
+
+import io.qjfs.common.memory.NativeMemory;
+
+/** Searches leaves and decodes their entries. Not thread-safe. */
+final class LeafReader {
+  private final NodeHeap heap;
+  private final NameCodec names;
+  private final Dictionary<InodeAttributes> attributes;
+  private final LeafBase base = new LeafBase();
+  private final ValueCodec codec = new ValueCodec();
+  private final ByteReader input = new ByteReader();
+  private byte[] valueBytes = new byte[LeafNode.MAX_ENTRY_BYTES + Long.BYTES];
+
+  LeafReader(Tables tables) {
+    heap = tables.heap;
+    names = tables.names;
+    attributes = tables.attributes;
+  }
+
+  /** Returns the index of {@code name}, or the bitwise complement of its insertion index. */
+  int findEntry(long leaf, Name name) {
+    int entryCount = NodeHeader.getSlotCount(leaf);
+    int low = 0;
+    int high = entryCount - 1;
+    while (low <= high) {
+      int middle = (low + high) >>> 1;
+      int order = names.compareEncoded(getNameAddress(leaf, entryCount, middle), name);
+      if (order == 0) {
+        return middle;
+      } else if (order < 0) {
+        low = middle + 1;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return ~low;
+  }
+
+  void readName(long leaf, int index, Name result) {
+    names.decodeName(getNameAddress(leaf, NodeHeader.getSlotCount(leaf), index), result);
+  }
+
+  void readValue(long leaf, int index, Inode result) {
+    long address = LeafNode.getEntryAddress(leaf, NodeHeader.getSlotCount(leaf), index);
+    int entryLength = LeafNode.getEntryLength(leaf, index);
+    if (entryLength == LeafNode.OVERFLOW_ENTRY_BYTES) {
+      long overflow = heap.getAddress(NativeMemory.getInt(address));
+      address = overflow + NodeHeader.OVERFLOW_SIZE_BYTES;
+      entryLength = NodeHeader.getSizeBytes(overflow) - NodeHeader.OVERFLOW_SIZE_BYTES;
+      if (entryLength > valueBytes.length) {
+        valueBytes = new byte[2 * entryLength];
+      }
+      base.clear();
+    } else {
+      base.readFrom(leaf);
+    }
+    base.configureCodec(codec);
+    int nameLength = names.getEncodedLength(address);
+    NativeMemory.getBytes(address + nameLength, valueBytes, 0, entryLength - nameLength);
+    input.wrapArray(valueBytes, 0, entryLength - nameLength);
+    codec.readValue(input.readByte(), input, attributes, result);
+  }
+
+  private long getNameAddress(long leaf, int entryCount, int index) {
+    long address = LeafNode.getEntryAddress(leaf, entryCount, index);
+    return LeafNode.getEntryLength(leaf, index) == LeafNode.OVERFLOW_ENTRY_BYTES
+        ? heap.getAddress(NativeMemory.getInt(address)) + NodeHeader.OVERFLOW_SIZE_BYTES
+        : address;
+  }
+}

@@ -1,0 +1,156 @@
+package io.qjfs.store;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+
+/** Moves versions through their life cycle: latest, sealed, published, reclaimed. */
+final class MultiVersionStore implements NamespaceStore {
+  private static final int DEFERRED_BATCH_BYTES = 16 << 10;
+
+  /** Open files are on the Java heap, at about 500 bytes each. They may use a quarter of it. */
+  private static final long MAX_OPEN_FILE_COUNT = Runtime.getRuntime().maxMemory() / 2000;
+
+  private final Tables tables;
+  private final LatestVersion latest;
+  private final EditApplier applier;
+  private final ReaderRegistry registry;
+  private final SnapshotRetention retention;
+  private final ByteWriter pendingPrimitives = new ByteWriter();
+  private final ArrayDeque<Version> unpublishedVersions = new ArrayDeque<>();
+
+  /** Published versions whose predecessors may still have readers. */
+  private final ArrayDeque<Version> unreclaimedVersions = new ArrayDeque<>();
+
+  MultiVersionStore(LatestVersion latest, long txid) {
+    this.latest = latest;
+    tables = latest.tables;
+    applier = new EditApplier(latest);
+    registry = new ReaderRegistry(tables, latest.sealVersion(txid));
+    retention = new SnapshotRetention(tables, latest.allocator);
+  }
+
+  @Override
+  public NamespaceView getLatestView() {
+    applyPendingPrimitives();
+    return latest;
+  }
+
+  @Override
+  public void apply(ByteBuffer primitives) {
+    pendingPrimitives.writeBytes(primitives, primitives.position(), primitives.remaining());
+    applyPendingPrimitives();
+  }
+
+  @Override
+  public void applyDeferred(ByteBuffer buffer, int offset, int length) {
+    pendingPrimitives.writeBytes(buffer, offset, length);
+    if (pendingPrimitives.getSize() >= DEFERRED_BATCH_BYTES) {
+      applyPendingPrimitives();
+    }
+  }
+
+  @Override
+  public long sealVersion(long lastTxid) {
+    long previousTxid =
+        unpublishedVersions.isEmpty() ? getPublishedTxid() : unpublishedVersions.getLast().txid();
+    if (lastTxid < previousTxid) {
+      throw new IllegalArgumentException(
+          "Txid decreases: lastTxid=%d, previousTxid=%d".formatted(lastTxid, previousTxid));
+    }
+    applyPendingPrimitives();
+    Version version = latest.sealVersion(lastTxid);
+    unpublishedVersions.addLast(version);
+    return version.counters().computeDigest();
+  }
+
+  @Override
+  public void publish(long txid) {
+    registry.checkOpen();
+    while (!unpublishedVersions.isEmpty() && unpublishedVersions.getFirst().txid() <= txid) {
+      publishVersion(unpublishedVersions.removeFirst());
+    }
+    reclaimMemory();
+  }
+
+  @Override
+  public void rollback() {
+    registry.checkOpen();
+    pendingPrimitives.clear();
+    unpublishedVersions.clear();
+    publishVersion(latest.rollBackTo(registry.getPublished()));
+    reclaimMemory();
+  }
+
+  @Override
+  public boolean hasCapacity() {
+    return latest.getUsedBytes() < tables.memoryLimitBytes
+        && latest.counters.openFileCount < MAX_OPEN_FILE_COUNT;
+  }
+
+  @Override
+  public PinnedSnapshot pinSnapshot() {
+    var snapshot =
+        new PinnedSnapshot(tables, registry, latest.directoryNumbers.getDirectoryLimit());
+    retention.addSnapshot(snapshot);
+    retention.drainReleasedSnapshots();
+    return snapshot;
+  }
+
+  @Override
+  public NamespaceReader newReader() {
+    return new PublishedReader(tables, registry.registerSlot(), latest.directoryChanges);
+  }
+
+  @Override
+  public long getPublishedTxid() {
+    return registry.getPublished().txid();
+  }
+
+  @Override
+  public long getPublishedDigest() {
+    return registry.getPublished().counters().computeDigest();
+  }
+
+  @Override
+  public long getUsedBytes() {
+    return registry.getPublished().usedBytes();
+  }
+
+  @Override
+  public long getResidentBytes() {
+    return registry.getPublished().residentBytes();
+  }
+
+  @Override
+  public void close() {
+    registry.closeStore();
+  }
+
+  private void applyPendingPrimitives() {
+    registry.checkOpen();
+    int length = pendingPrimitives.getSize();
+    if (length > 0) {
+      pendingPrimitives.clear();
+      applier.applyPrimitives(pendingPrimitives.getArray(), length);
+    }
+  }
+
+  private void publishVersion(Version version) {
+    latest.blockEvents.deliverEventsBefore(version.blockEventPosition());
+    latest.allocator.commitAllocationsBefore(version.allocationPosition());
+    registry.publishVersion(version);
+    unreclaimedVersions.addLast(version);
+  }
+
+  private void reclaimMemory() {
+    long oldestReadVersion = registry.findOldestReadVersion();
+    while (!unreclaimedVersions.isEmpty()
+        && unreclaimedVersions.getFirst().number() <= oldestReadVersion) {
+      Version version = unreclaimedVersions.removeFirst();
+      retention.reclaimNodes(version);
+      tables.directories.undoLog.discardBefore(version.undoLimit());
+      tables.openFiles.reclaimRevisions(version.number());
+    }
+    retention.drainReleasedSnapshots();
+  }
+}

@@ -1,0 +1,64 @@
+package io.qjfs.store;
+
+/**
+ * The dictionary of name templates, learned from the names that the store sees. A template is a
+ * name with every decimal or lower-case hexadecimal run replaced by zeros, such as {@code
+ * part-00000-00000000.parquet}. Thread-safe.
+ */
+final class NameTemplates {
+  /** Sightings before a template is added, so that unique names do not fill the dictionary. */
+  private static final int ADMISSION_COUNT = 4;
+
+  private static final int CANDIDATE_SLOTS = 1 << 12;
+
+  private final Dictionary<long[]> dictionary;
+
+  /** Hash tag and count of recently seen templates. Races only delay or hasten an admission. */
+  private final int[] candidates = new int[CANDIDATE_SLOTS];
+
+  NameTemplates(int maxTemplateCount) {
+    dictionary = new Dictionary<>(maxTemplateCount, NameTemplates::compileTemplate);
+  }
+
+  /** Returns the index of {@code template}, or {@link Dictionary#ABSENT} if it is still rare. */
+  int findOrAdmit(Name template) {
+    long hash = Hashing.mixBytes(0, template.bytes, 0, template.length);
+    int index = dictionary.findIndex(hash, template.bytes, 0, template.length);
+    if (index != Dictionary.ABSENT) {
+      return index;
+    }
+    int slot = (int) (hash >>> 32) & (CANDIDATE_SLOTS - 1);
+    int tag = (int) hash & -ADMISSION_COUNT;
+    int candidate = candidates[slot];
+    int count = (candidate & -ADMISSION_COUNT) == tag ? candidate - tag + 1 : 1;
+    if (count == ADMISSION_COUNT) {
+      return dictionary.internKey(hash, template.bytes, 0, template.length);
+    }
+    candidates[slot] = tag + count;
+    return Dictionary.ABSENT;
+  }
+
+  /**
+   * Returns a compiled template: element 0 holds the name length and, in its high half, the size of
+   * the packed digits; then each word of the template is followed by a mask with 0x0f per digit.
+   */
+  long[] getTemplate(int index) {
+    return dictionary.apply(index);
+  }
+
+  private static long[] compileTemplate(byte[] template) {
+    long[] compiled = new long[1 + 2 * Math.ceilDiv(template.length, Long.BYTES)];
+    long digitCount = 0;
+    for (int i = 0; i < template.length; i++) {
+      int wordIndex = 1 + 2 * (i / Long.BYTES);
+      int shift = (i % Long.BYTES) * Byte.SIZE;
+      compiled[wordIndex] |= (template[i] & 0xffL) << shift;
+      if (template[i] == '0') {
+        compiled[wordIndex + 1] |= 0x0fL << shift;
+        digitCount++;
+      }
+    }
+    compiled[0] = template.length | (Math.ceilDiv(digitCount, 2) << 32);
+    return compiled;
+  }
+}

@@ -1,0 +1,204 @@
+package io.qjfs.store;
+
+import io.qjfs.common.memory.NativeMemory;
+import io.qjfs.common.memory.NativeRegion;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * Off-heap allocator for tree nodes. A node reference is an unsigned 32-bit count of granules.
+ *
+ * <p>Most allocations and frees only touch a small on-heap stack per size. Behind the stacks is a
+ * best-fit allocator that coalesces neighbors, so memory moves between sizes as the workload
+ * changes. A free extent holds its size and list links at its start and its size again at its end;
+ * a side bitmap marks its first and last granule, so allocated nodes need no allocator header.
+ *
+ * <p>{@link #getAddress} is thread-safe; the other methods are not.
+ */
+final class NodeHeap implements AutoCloseable {
+  static final int NULL = 0;
+
+  private static final int MIN_GRANULE_SHIFT = 4;
+  private static final int EXACT_BIN_COUNT = 128;
+  private static final int MAX_CACHED_NODES_PER_SIZE = 1024;
+
+  /** Readers load whole words and prefetch beyond the end of a node. */
+  private static final int GUARD_BYTES = 4096;
+
+  private static final int NEXT_OFFSET = 4;
+  private static final int PREVIOUS_OFFSET = 8;
+  private static final int[] NO_NODES = new int[0];
+
+  private final NativeRegion region;
+  private final NativeRegion boundaryBitmap;
+  private final long baseAddress;
+  private final int granuleShift;
+  private final long granuleLimit;
+  private final int[][] cachedNodes = new int[EXACT_BIN_COUNT][];
+  private final int[] cachedNodeCounts = new int[EXACT_BIN_COUNT];
+  private final int[] binHeads = new int[EXACT_BIN_COUNT + Long.SIZE];
+  private final BitSet nonEmptyBins = new BitSet(binHeads.length);
+  private long topGranule = 1;
+  private long usedGranules;
+
+  NodeHeap(long capacityBytes) {
+    granuleShift =
+        Math.max(MIN_GRANULE_SHIFT, Integer.SIZE - Long.numberOfLeadingZeros(capacityBytes));
+    granuleLimit = capacityBytes >>> granuleShift;
+    region = NativeRegion.reserve(capacityBytes + GUARD_BYTES);
+    boundaryBitmap = NativeRegion.reserve(granuleLimit / Byte.SIZE + 1);
+    baseAddress = region.getAddress();
+    Arrays.fill(cachedNodes, NO_NODES);
+  }
+
+  long getAddress(int node) {
+    return baseAddress + (Integer.toUnsignedLong(node) << granuleShift);
+  }
+
+  long getUsedBytes() {
+    return usedGranules << granuleShift;
+  }
+
+  long getResidentBytes() {
+    return (topGranule << granuleShift) + topGranule / Byte.SIZE;
+  }
+
+  int toGranules(int sizeBytes) {
+    return (sizeBytes + (1 << granuleShift) - 1) >>> granuleShift;
+  }
+
+  int toBytes(int granules) {
+    return granules << granuleShift;
+  }
+
+  int allocateBytes(int sizeBytes) {
+    int granules = toGranules(sizeBytes);
+    int node =
+        granules < EXACT_BIN_COUNT && cachedNodeCounts[granules] > 0
+            ? cachedNodes[granules][--cachedNodeCounts[granules]]
+            : allocateExtent(granules);
+    usedGranules += granules;
+    return node;
+  }
+
+  /** Frees an allocation, or any whole number of granules within one. */
+  void freeBytes(int node, int sizeBytes) {
+    int granules = toGranules(sizeBytes);
+    usedGranules -= granules;
+    if (granules >= EXACT_BIN_COUNT || cachedNodeCounts[granules] == MAX_CACHED_NODES_PER_SIZE) {
+      freeExtent(Integer.toUnsignedLong(node), granules);
+      return;
+    }
+    int index = cachedNodeCounts[granules]++;
+    if (index == cachedNodes[granules].length) {
+      cachedNodes[granules] = Arrays.copyOf(cachedNodes[granules], Math.max(4, 2 * index));
+    }
+    cachedNodes[granules][index] = node;
+  }
+
+  private int allocateExtent(int granules) {
+    // Every extent in the bin after that of (granules - 1) is large enough.
+    int bin = nonEmptyBins.nextSetBit(getBin(granules - 1) + 1);
+    if (bin < 0) {
+      return allocateAtTop(granules);
+    }
+    long start = Integer.toUnsignedLong(binHeads[bin]);
+    long extentGranules = unlinkExtent(start);
+    if (extentGranules > granules) {
+      linkExtent(start + granules, extentGranules - granules);
+    }
+    return (int) start;
+  }
+
+  private int allocateAtTop(int granules) {
+    if (topGranule + granules > granuleLimit) {
+      throw new IllegalStateException(
+          "Namespace address space is exhausted; raise the memory limit: capacityBytes=%d"
+              .formatted(granuleLimit << granuleShift));
+    }
+    int node = (int) topGranule;
+    topGranule += granules;
+    region.pretouchAfter(topGranule << granuleShift);
+    boundaryBitmap.pretouchAfter(topGranule / Byte.SIZE);
+    return node;
+  }
+
+  private void freeExtent(long firstGranule, int granules) {
+    long start = firstGranule;
+    long end = firstGranule + granules;
+    if (isBoundary(start - 1)) {
+      start -= Integer.toUnsignedLong(NativeMemory.getInt(getAddress((int) start) - Integer.BYTES));
+      unlinkExtent(start);
+    }
+    if (isBoundary(end)) {
+      end += unlinkExtent(end);
+    }
+    linkExtent(start, end - start);
+  }
+
+  private void linkExtent(long start, long granules) {
+    int bin = getBin(granules);
+    int next = binHeads[bin];
+    long address = getAddress((int) start);
+    NativeMemory.putInt(address, (int) granules);
+    NativeMemory.putInt(address + NEXT_OFFSET, next);
+    NativeMemory.putInt(address + PREVIOUS_OFFSET, NULL);
+    NativeMemory.putInt(address + (granules << granuleShift) - Integer.BYTES, (int) granules);
+    if (next != NULL) {
+      NativeMemory.putInt(getAddress(next) + PREVIOUS_OFFSET, (int) start);
+    }
+    binHeads[bin] = (int) start;
+    nonEmptyBins.set(bin);
+    toggleBoundaries(start, granules);
+  }
+
+  /** Removes a free extent from its bin and returns its size in granules. */
+  private long unlinkExtent(long start) {
+    long address = getAddress((int) start);
+    long granules = Integer.toUnsignedLong(NativeMemory.getInt(address));
+    int next = NativeMemory.getInt(address + NEXT_OFFSET);
+    int previous = NativeMemory.getInt(address + PREVIOUS_OFFSET);
+    int bin = getBin(granules);
+    // The previous link of a bin's first extent is never read, which saves a cache miss here.
+    if (binHeads[bin] == (int) start) {
+      binHeads[bin] = next;
+      nonEmptyBins.set(bin, next != NULL);
+    } else {
+      NativeMemory.putInt(getAddress(previous) + NEXT_OFFSET, next);
+      if (next != NULL) {
+        NativeMemory.putInt(getAddress(next) + PREVIOUS_OFFSET, previous);
+      }
+    }
+    toggleBoundaries(start, granules);
+    return granules;
+  }
+
+  private boolean isBoundary(long granule) {
+    int bits = NativeMemory.getUnsignedByte(boundaryBitmap.getAddress() + (granule >>> 3));
+    return ((bits >>> (granule & 7)) & 1) != 0;
+  }
+
+  private void toggleBoundaries(long start, long granules) {
+    toggleBoundary(start);
+    if (granules > 1) {
+      toggleBoundary(start + granules - 1);
+    }
+  }
+
+  private void toggleBoundary(long granule) {
+    long address = boundaryBitmap.getAddress() + (granule >>> 3);
+    NativeMemory.putByte(address, NativeMemory.getUnsignedByte(address) ^ (1 << (granule & 7)));
+  }
+
+  private static int getBin(long granules) {
+    return granules < EXACT_BIN_COUNT
+        ? (int) granules
+        : EXACT_BIN_COUNT + Long.SIZE - Long.numberOfLeadingZeros(granules);
+  }
+
+  @Override
+  public void close() {
+    region.close();
+    boundaryBitmap.close();
+  }
+}

@@ -1,0 +1,88 @@
+package io.qjfs.store;
+
+import java.util.ArrayDeque;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Multi-version map from inode ID to open file. The sequencer writes; any thread reads. */
+final class OpenFileTable {
+  /** A file from one version on. A null file means closed or removed. */
+  private static final class Revision {
+    final long inodeId;
+    final long version;
+
+    /** Modified only while {@code version} is the latest, when readers skip this revision. */
+    @Nullable OpenFile file;
+
+    /** Cleared only when no reader precedes {@code version}. */
+    @Nullable Revision older;
+
+    Revision(long inodeId, long version, @Nullable OpenFile file, @Nullable Revision older) {
+      this.inodeId = inodeId;
+      this.version = version;
+      this.file = file;
+      this.older = older;
+    }
+  }
+
+  private final ConcurrentHashMap<Long, Revision> newestRevisions = new ConcurrentHashMap<>();
+
+  /** Revisions that some reader may still precede, in version order. */
+  private final ArrayDeque<Revision> recentRevisions = new ArrayDeque<>();
+
+  private long latestVersion;
+
+  void beginVersion(long version) {
+    latestVersion = version;
+  }
+
+  @Nullable OpenFile findFile(long inodeId, long version) {
+    Revision revision = newestRevisions.get(inodeId);
+    while (revision != null && revision.version > version) {
+      revision = revision.older;
+    }
+    return revision == null ? null : revision.file;
+  }
+
+  /** Returns a live superset of the IDs that are open in any visible version. */
+  Set<Long> getCandidateIds() {
+    return newestRevisions.keySet();
+  }
+
+  /** Sets the file in the latest version. Null removes it. */
+  void putFile(long inodeId, @Nullable OpenFile file) {
+    Revision newest = newestRevisions.get(inodeId);
+    if (newest != null && newest.version == latestVersion) {
+      newest.file = file;
+      return;
+    }
+    Revision revision = new Revision(inodeId, latestVersion, file, newest);
+    newestRevisions.put(inodeId, revision);
+    recentRevisions.addLast(revision);
+  }
+
+  /** Drops what only versions before {@code oldestVisibleVersion} can see. */
+  void reclaimRevisions(long oldestVisibleVersion) {
+    while (!recentRevisions.isEmpty()
+        && recentRevisions.getFirst().version <= oldestVisibleVersion) {
+      Revision revision = recentRevisions.removeFirst();
+      revision.older = null;
+      if (revision.file == null) {
+        newestRevisions.remove(revision.inodeId, revision);
+      }
+    }
+  }
+
+  void rollBackTo(long version) {
+    while (!recentRevisions.isEmpty() && recentRevisions.getLast().version > version) {
+      Revision revision = recentRevisions.removeLast();
+      Revision older = revision.older;
+      if (older == null || (older.file == null && older.older == null)) {
+        newestRevisions.remove(revision.inodeId);
+      } else {
+        newestRevisions.put(revision.inodeId, older);
+      }
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package io.qjfs.store;
+
+import io.qjfs.common.memory.NativeMemory;
+import io.qjfs.common.memory.NativeRegion;
+
+/**
+ * The directory rows of a snapshot, without their summaries. The sequencer saves a row here before
+ * its first update, so a snapshot costs at most one image per directory however long it lives.
+ */
+final class PinnedRows implements AutoCloseable {
+  private static final int SAVED_FIELD_COUNT = DirectoryRow.COUNTS;
+  private static final int IMAGE_BYTES = SAVED_FIELD_COUNT * Long.BYTES;
+
+  private final DirectoryTable table;
+  private final long undoLimit;
+  private final int directoryLimit;
+
+  /** An image number (0 for none) per directory, followed by the images. */
+  private final NativeRegion region;
+
+  private int imageCount;
+
+  PinnedRows(DirectoryTable table, long undoLimit, int directoryLimit) {
+    this.table = table;
+    this.undoLimit = undoLimit;
+    this.directoryLimit = directoryLimit;
+    region = NativeRegion.reserve((long) directoryLimit * (Integer.BYTES + IMAGE_BYTES));
+  }
+
+  /** Returns a bound above every directory number in the snapshot. */
+  int getDirectoryLimit() {
+    return directoryLimit;
+  }
+
+  /** Returns a field that precedes the summary. Any thread. */
+  long getField(int directory, int field) {
+    long value = table.getField(directory, field);
+    if (table.acquireUndoPosition(directory) < undoLimit) {
+      return value;
+    }
+    long image = getImageAddress(NativeMemory.getInt(getIndexAddress(directory)));
+    return NativeMemory.getLong(image + (long) field * Long.BYTES);
+  }
+
+  void saveIfVisible(int directory, long undoPosition, long rowAddress) {
+    if (isVisible(directory, undoPosition)) {
+      NativeMemory.copyBytes(rowAddress, allocateImage(directory), IMAGE_BYTES);
+    }
+  }
+
+  void saveIfVisible(UndoLog log, long position) {
+    int directory = log.getDirectory(position);
+    if (isVisible(directory, log.getField(position, DirectoryRow.UNDO_POSITION))) {
+      long image = allocateImage(directory);
+      for (int field = 0; field < SAVED_FIELD_COUNT; field++) {
+        NativeMemory.putLong(image + (long) field * Long.BYTES, log.getField(position, field));
+      }
+    }
+  }
+
+  private boolean isVisible(int directory, long undoPosition) {
+    return undoPosition < undoLimit && directory < directoryLimit;
+  }
+
+  private long allocateImage(int directory) {
+    NativeMemory.putInt(getIndexAddress(directory), ++imageCount);
+    return getImageAddress(imageCount);
+  }
+
+  private long getIndexAddress(int directory) {
+    return region.getAddress() + (long) directory * Integer.BYTES;
+  }
+
+  private long getImageAddress(int imageNumber) {
+    return getIndexAddress(directoryLimit) + (imageNumber - 1L) * IMAGE_BYTES;
+  }
+
+  @Override
+  public void close() {
+    region.close();
+  }
+}

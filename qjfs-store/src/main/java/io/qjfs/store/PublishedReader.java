@@ -1,0 +1,84 @@
+package io.qjfs.store;
+
+import org.jspecify.annotations.Nullable;
+
+/** A reader, which is also the view of the version that it has acquired. */
+final class PublishedReader extends AbstractView implements NamespaceReader {
+  private final DirectoryTable directories;
+  private final ReaderRegistry.Slot slot;
+  private final DirectoryChangeTracker directoryChanges;
+  private @Nullable Version acquiredVersion;
+  private long txid;
+
+  PublishedReader(
+      Tables tables, ReaderRegistry.Slot slot, DirectoryChangeTracker directoryChanges) {
+    super(tables);
+    directories = tables.directories;
+    this.slot = slot;
+    this.directoryChanges = directoryChanges;
+  }
+
+  @Override
+  public NamespaceView begin() {
+    if (acquiredVersion != null) {
+      throw new IllegalStateException("begin() was called twice without end()");
+    }
+    acquiredVersion = slot.acquireVersion();
+    txid = acquiredVersion.txid();
+    return this;
+  }
+
+  @Override
+  public void end() {
+    acquiredVersion = null;
+    slot.releaseVersion();
+  }
+
+  @Override
+  public long getTxid() {
+    return txid;
+  }
+
+  @Override
+  public void close() {
+    acquiredVersion = null;
+    slot.unregisterSlot();
+  }
+
+  @Override
+  long getField(int directory, int field) {
+    return directories.getFieldBefore(requireVersion().undoLimit(), directory, field);
+  }
+
+  @Override
+  Counters getCounters() {
+    return requireVersion().counters();
+  }
+
+  @Override
+  long getVersionNumber() {
+    return requireVersion().number();
+  }
+
+  @Override
+  public long getVersion() {
+    return directoryChanges.toToken(getVersionNumber());
+  }
+
+  @Override
+  public int findFreeDirectoryAfter(int directory) {
+    throw new UnsupportedOperationException("findFreeDirectoryAfter requires the latest view");
+  }
+
+  @Override
+  public boolean isDirectoryUnchanged(int directory, long version) {
+    throw new UnsupportedOperationException("isDirectoryUnchanged requires the latest view");
+  }
+
+  private Version requireVersion() {
+    if (acquiredVersion == null) {
+      throw new IllegalStateException("View is used outside begin() and end()");
+    }
+    return acquiredVersion;
+  }
+}

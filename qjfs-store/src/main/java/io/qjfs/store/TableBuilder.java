@@ -1,0 +1,143 @@
+package io.qjfs.store;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Adds the records that one loading thread decodes to the shared tables. Not thread-safe.
+ *
+ * <p>A <em>run</em> is a sequence of entries of one directory in one chunk. If it holds all of the
+ * directory's children its tree is built at once; otherwise {@link CheckpointLoader} joins the
+ * runs. Until then a row's summary covers only the directory itself and its files.
+ */
+final class TableBuilder {
+  /** While loading, this field counts the contributions that a row's summary still awaits. */
+  static final int PENDING_COUNT = DirectoryRow.UNDO_POSITION;
+
+  private static final int UNKNOWN_CHILD_COUNT = -1;
+
+  /** A run that is only a part of its directory. It has at least one leaf. */
+  record PartialRun(int directory, List<Subtree> leaves) {}
+
+  final Counters counters = new Counters();
+  final List<PartialRun> partialRuns = new ArrayList<>();
+  final List<OpenFile> openFiles = new ArrayList<>();
+  final SlabAllocator allocator;
+  int directoryCount;
+  int directoryLimit;
+
+  private final NodeHeap heap;
+  private final DirectoryTable directories;
+  private final LeafBuilder leafBuilder;
+  private final BlockEventQueue blockEvents;
+
+  // The current run.
+  private int directory;
+  private int expectedChildCount;
+  private int fileCount;
+  private int subdirectoryCount;
+  private long length;
+  private long spaceConsumed;
+
+  TableBuilder(Tables tables, BlockListener listener) {
+    heap = tables.heap;
+    directories = tables.directories;
+    allocator = new SlabAllocator(heap);
+    leafBuilder = new LeafBuilder(tables, allocator);
+    blockEvents = new BlockEventQueue(listener);
+  }
+
+  void beginDirectory(Inode inode) {
+    if (inode.directory == NamespaceView.NO_DIRECTORY) {
+      throw new StoreFormatException("Invalid directory number: directory=" + inode.directory);
+    }
+    continueDirectory(inode.directory);
+    expectedChildCount = inode.childCount;
+    directoryCount++;
+    counters.recordDigest += Digests.hashDirectory(inode);
+    counters.extendedDirectoryCount += inode.hasExtension() ? 1 : 0;
+    long identity = DirectoryRow.packIdentity(inode);
+    directories.setField(directory, DirectoryRow.IDENTITY, identity);
+    directories.setField(directory, DirectoryRow.MODIFICATION_TIME, inode.modificationTime);
+    directories.setField(
+        directory, DirectoryRow.OWNER_CHECKSUM, inode.attributes.computeOwnerChecksum());
+    if (DirectoryRow.hasMetadataEntry(identity)) {
+      inode.convertToMetadataEntry();
+      leafBuilder.addEntry(inode);
+    }
+  }
+
+  void continueDirectory(int runDirectory) {
+    directory = runDirectory;
+    directoryLimit = Math.max(directoryLimit, runDirectory + 1);
+    expectedChildCount = UNKNOWN_CHILD_COUNT;
+    fileCount = 0;
+    subdirectoryCount = 0;
+    length = 0;
+    spaceConsumed = 0;
+  }
+
+  void addEntry(Inode entry) {
+    counters.recordDigest += Digests.hashEntry(entry);
+    leafBuilder.addEntry(entry);
+    if (entry.type == EntryType.FILE) {
+      fileCount++;
+      length += entry.getLength();
+      spaceConsumed += entry.getSpaceConsumed();
+      reportBlocks(entry);
+    } else if (entry.isOpen()) {
+      fileCount++;
+      counters.openFileCount++;
+    } else if (entry.isDirectory()) {
+      if (entry.directory <= NamespaceView.ROOT_DIRECTORY
+          || entry.directory > directories.getMaxDirectory()) {
+        throw new StoreFormatException("Invalid subdirectory: directory=" + entry.directory);
+      }
+      subdirectoryCount++;
+      directories.setParent(entry.directory, directory);
+    }
+  }
+
+  void endRun() {
+    List<Subtree> leaves = leafBuilder.finishLeaves();
+    if (fileCount + subdirectoryCount == expectedChildCount) {
+      directories.setRoot(directory, InteriorNode.buildRoot(leaves, heap, allocator));
+    } else if (!leaves.isEmpty()) {
+      partialRuns.add(new PartialRun(directory, leaves));
+    }
+    int ownCount = expectedChildCount == UNKNOWN_CHILD_COUNT ? 0 : 1;
+    directories.addToFieldAtomically(directory, PENDING_COUNT, subdirectoryCount + ownCount);
+    directories.addToFieldAtomically(
+        directory, DirectoryRow.COUNTS, fileCount + ownCount * DirectoryRow.ONE_DIRECTORY);
+    addLengths(directory, length, spaceConsumed);
+  }
+
+  void addOpenFile(Inode file) {
+    if (file.construction != null && file.getBlockCount() == 0) {
+      throw new StoreFormatException("File has a block state but no block: inodeId=" + file.id);
+    }
+    var openFile =
+        new OpenFile(OpenFile.Header.copyFrom(file), file.blocks.toChain(), file.construction);
+    openFiles.add(openFile);
+    counters.recordDigest += openFile.computeHash();
+    addLengths(file.parent, file.getLength(), file.getSpaceConsumed());
+    reportBlocks(file);
+  }
+
+  void flushBlockEvents() {
+    blockEvents.deliverEventsBefore(blockEvents.getTailPosition());
+  }
+
+  private void addLengths(int parent, long addedLength, long addedSpace) {
+    directories.addToFieldAtomically(parent, DirectoryRow.LENGTH, addedLength);
+    directories.addToFieldAtomically(parent, DirectoryRow.SPACE_CONSUMED, addedSpace);
+  }
+
+  private void reportBlocks(Inode file) {
+    counters.blockCount += file.getBlockCount();
+    blockEvents.addFileEvents(BlockEventQueue.ADDED, file, file.attributes.getReplication());
+    if (blockEvents.hasFullPrefetchGroup()) {
+      flushBlockEvents();
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package io.qjfs.store;
+
+/** The data structures that the sequencer, readers, snapshots and the loader share. */
+final class Tables implements AutoCloseable {
+  static final int ATTRIBUTES_INDEX_BITS = 19;
+  static final int MAX_ATTRIBUTES_INDEX = (1 << ATTRIBUTES_INDEX_BITS) - 1;
+
+  private static final long MIN_HEADROOM_BYTES = 1L << 30;
+
+  final NodeHeap heap;
+  final DirectoryTable directories;
+  final NameCodec names;
+  final Dictionary<InodeAttributes> attributes;
+  final OpenFileTable openFiles = new OpenFileTable();
+  final long memoryLimitBytes;
+
+  Tables(long memoryLimitBytes, int maxAttributesCount) {
+    this.memoryLimitBytes = memoryLimitBytes;
+    // Replay and deletion continue past the limit, so the address space is larger than it.
+    long capacityBytes = 2 * memoryLimitBytes + MIN_HEADROOM_BYTES;
+    heap = new NodeHeap(capacityBytes);
+    directories = new DirectoryTable(capacityBytes);
+    names = new NameCodec(new NameTemplates(Math.ceilDiv(maxAttributesCount, 4)));
+    attributes =
+        new Dictionary<>(
+            maxAttributesCount, key -> InodeAttributes.decodeAttributes(key, 0, key.length));
+  }
+
+  /** Reads encoded attributes into {@code target}, adding them to the dictionary if possible. */
+  void readAttributes(ByteReader input, Inode target) {
+    int length = input.readLength();
+    int offset = input.skipBytes(length);
+    byte[] bytes = input.getArray();
+    long hash = Hashing.mixBytes(0, bytes, offset, length);
+    target.attributesIndex = attributes.internKey(hash, bytes, offset, length);
+    target.attributes =
+        target.attributesIndex == Dictionary.ABSENT
+            ? InodeAttributes.decodeAttributes(bytes, offset, length)
+            : attributes.apply(target.attributesIndex);
+  }
+
+  @Override
+  public void close() {
+    heap.close();
+    directories.close();
+  }
+}

@@ -1,0 +1,18 @@
+package io.qjfs.store;
+
+/**
+ * A sealed version: its scalar state, and the position at which each log ended when it was sealed.
+ *
+ * @param number local to this store; increases with every seal and rollback
+ * @param counters never modified
+ */
+record Version(
+    long number,
+    long txid,
+    Counters counters,
+    long undoLimit,
+    long allocationPosition,
+    long retirementPosition,
+    long blockEventPosition,
+    long usedBytes,
+    long residentBytes) {}

@@ -1,0 +1,89 @@
+package io.qjfs.store;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.IntConsumer;
+
+/**
+ * Tracks the lifetime of nodes across versions. A node born in the latest version is invisible to
+ * readers, so it may be modified or freed at once; any other is retired, and freed when no reader
+ * can see it. Sequencer only.
+ */
+final class VersionedAllocator implements NodeAllocator {
+  private final NodeHeap heap;
+
+  /** Allocations and immediate frees in unpublished versions. For one node, the two alternate. */
+  private final LongQueue allocationLog = new LongQueue();
+
+  private final LongQueue retiredNodes = new LongQueue();
+  private long latestVersion;
+
+  VersionedAllocator(NodeHeap heap) {
+    this.heap = heap;
+  }
+
+  void beginVersion(long version) {
+    if (version >>> NodeHeader.VERSION_BITS != 0) {
+      throw new IllegalStateException("Version overflows the node header: version=" + version);
+    }
+    latestVersion = version;
+  }
+
+  @Override
+  public int allocateNode(int sizeBytes, int slotCount, boolean isInterior) {
+    int node = heap.allocateBytes(sizeBytes);
+    NodeHeader.writeHeader(heap.getAddress(node), sizeBytes, slotCount, isInterior, latestVersion);
+    allocationLog.addLast(node);
+    return node;
+  }
+
+  boolean isMutable(int node) {
+    return NodeHeader.getBirthVersion(heap.getAddress(node)) == latestVersion;
+  }
+
+  /** Releases a node that the latest version no longer refers to. */
+  void releaseNode(int node) {
+    if (isMutable(node)) {
+      allocationLog.addLast(node);
+      freeNode(node);
+    } else {
+      retiredNodes.addLast(node);
+    }
+  }
+
+  void freeNode(int node) {
+    heap.freeBytes(node, NodeHeader.getSizeBytes(heap.getAddress(node)));
+  }
+
+  long getAllocationPosition() {
+    return allocationLog.getTailPosition();
+  }
+
+  long getRetirementPosition() {
+    return retiredNodes.getTailPosition();
+  }
+
+  void commitAllocationsBefore(long allocationPosition) {
+    allocationLog.discardBefore(allocationPosition);
+  }
+
+  void drainRetiredBefore(long retirementPosition, IntConsumer consumer) {
+    while (retiredNodes.getHeadPosition() < retirementPosition) {
+      consumer.accept((int) retiredNodes.removeFirst());
+    }
+    retiredNodes.discardBefore(retirementPosition);
+  }
+
+  /** Frees every uncommitted node, and revives those retired from the given position on. */
+  void rollBackTo(long retirementPosition) {
+    retiredNodes.discardFrom(retirementPosition);
+    Set<Integer> liveNodes = new HashSet<>();
+    while (!allocationLog.isEmpty()) {
+      int node = (int) allocationLog.removeFirst();
+      if (!liveNodes.add(node)) {
+        liveNodes.remove(node);
+      }
+    }
+    liveNodes.forEach(this::freeNode);
+  }
+}
