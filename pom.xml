@@ -34,6 +34,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <hadoop.version>3.5.0</hadoop.version>
     <format.options>--dry-run --set-exit-if-changed</format.options>
+    <nullaway.scope>-Xep:RequireExplicitNullMarking:ERROR -XepOpt:NullAway:OnlyNullMarked=true</nullaway.scope>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
   </properties>
 
@@ -210,7 +211,7 @@
                     <arg>-Werror</arg>
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
-                    <arg>-Xplugin:ErrorProne -Xep:NullAway:ERROR -Xep:RequireExplicitNullMarking:ERROR -XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:JSpecifyMode=true -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</arg>
+                    <arg>-Xplugin:ErrorProne -Xep:NullAway:ERROR ${nullaway.scope} -XepOpt:NullAway:JSpecifyMode=true -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</arg>
                     <arg>-J-XX:VMOptionsFile=${maven.multiModuleProjectDirectory}/config/javac-exports.args</arg>
                   </compilerArgs>
                   <annotationProcessorPaths>

@@ -9,6 +9,23 @@
   <artifactId>qjfs-client</artifactId>
   <description>Optional Hadoop failover proxy provider.</description>
 
+  <!-- Compiled against the oldest supported releases; the system tests run it on the newest. -->
+  <properties>
+    <maven.compiler.release>8</maven.compiler.release>
+    <hadoop.version>3.3.6</hadoop.version>
+    <!-- javac warns about @NullMarked with release 8, which lacks ElementType.MODULE. -->
+    <nullaway.scope>-Xep:RequireExplicitNullMarking:OFF -XepOpt:NullAway:AnnotatedPackages=io.qjfs</nullaway.scope>
+  </properties>
+
   <dependencies>
+    <dependency>
+      <groupId>org.apache.hadoop</groupId>
+      <artifactId>hadoop-client-api</artifactId>
+      <version>${hadoop.version}</version>
+      <scope>provided</scope>
+      <exclusions>
+        <exclusion><groupId>*</groupId><artifactId>*</artifactId></exclusion>
+      </exclusions>
+    </dependency>
   </dependencies>
 </project>

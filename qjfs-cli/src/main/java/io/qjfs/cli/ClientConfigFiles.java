@@ -31,10 +31,11 @@ public final class ClientConfigFiles {
     properties.put(
         "hadoop.security.authentication",
         config.security().authentication().name().toLowerCase(Locale.ROOT));
-    // The timeout bounds the wait for a frozen server. A ping lets a live server that holds a
-    // call answer before the timeout; the interval must divide the timeout.
-    properties.put("ipc.client.rpc-timeout.ms", "1000");
-    properties.put("ipc.ping.interval", "500");
+    // Without pings, the HDFS client uses the ping interval as its RPC timeout. A short
+    // rpc-timeout.ms would also shorten close(), lease renewal and YARN's calls (docs/clients.md).
+    properties.put("ipc.client.rpc-timeout.ms", "0");
+    properties.put("ipc.client.ping", "false");
+    properties.put("ipc.ping.interval", "1000");
     properties.put("ipc.client.connect.timeout", "1000");
     return properties;
   }
@@ -55,7 +56,7 @@ public final class ClientConfigFiles {
         "dfs.client.failover.proxy.provider." + nameservice,
         "org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider");
     // Short sleeps and many attempts: a call survives about two minutes without an active.
-    properties.put("dfs.client.failover.sleep.base.millis", "5");
+    properties.put("dfs.client.failover.sleep.base.millis", "1");
     properties.put("dfs.client.failover.sleep.max.millis", "100");
     properties.put("dfs.client.failover.max.attempts", "1200");
     properties.put("dfs.client.retry.max.attempts", "1200");

@@ -27,6 +27,9 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Rpc
   /** Reply bytes per event loop iteration, and unsent bytes, at which a connection waits. */
   private static final int MAX_UNSENT_BYTES = 64 << 10;
 
+  /** Reply bytes per event loop iteration at which all connections of a user wait. */
+  private static final int MAX_USER_UNFLUSHED_BYTES = 256 << 10;
+
   private static final int MIN_OUTPUT_BYTES = 256;
 
   private final ServerLoop loop;
@@ -166,6 +169,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Rpc
       return true;
     }
     if (!isWritable()) {
+      resumeWhenWritable();
       return false;
     }
     if (outstandingCalls < GUARANTEED_CALLS
@@ -261,6 +265,9 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Rpc
     }
     output.writeBytes(frame.array(), frame.readerIndex(), length);
     unsentBytes += length;
+    if (quota != null) {
+      quota.unflushedBytes += length;
+    }
   }
 
   void flushReplies() {
@@ -269,6 +276,9 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Rpc
       return;
     }
     output = null;
+    if (quota != null) {
+      quota.unflushedBytes = 0;
+    }
     int length = replies.readableBytes();
     outputSizeHint = Math.clamp(2L * length, MIN_OUTPUT_BYTES, MAX_UNSENT_BYTES / 4);
     ChannelFuture written = channel.writeAndFlush(replies);
@@ -329,12 +339,15 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Rpc
     }
     if (tasks.isEmpty()) {
       deferredTasks = null;
+    } else {
+      resumeWhenWritable();
     }
   }
 
   @Override
   public boolean isWritable() {
-    return unsentBytes < MAX_UNSENT_BYTES || !open;
+    boolean withinQuota = quota == null || quota.unflushedBytes < MAX_USER_UNFLUSHED_BYTES;
+    return (unsentBytes < MAX_UNSENT_BYTES && withinQuota) || !open;
   }
 
   @Override
@@ -343,7 +356,12 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Rpc
       deferredTasks = new ArrayDeque<>();
     }
     deferredTasks.add(task);
-    if (isWritable()) {
+    resumeWhenWritable();
+  }
+
+  /** With unsent bytes, the completion of their write resumes the connection. */
+  private void resumeWhenWritable() {
+    if (unsentBytes == 0 || isWritable()) {
       scheduleResume();
     }
   }

@@ -13,6 +13,9 @@ final class UserQuota {
   int connectionCount;
   int outstandingWeight;
 
+  /** Reply bytes written in the current event loop iteration. */
+  long unflushedBytes;
+
   UserQuota(String user) {
     this.user = user;
   }

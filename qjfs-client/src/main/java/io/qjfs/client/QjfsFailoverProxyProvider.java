@@ -1,0 +1,130 @@
+package io.qjfs.client;
+
+import static org.apache.hadoop.fs.CommonConfigurationKeysPublic.HADOOP_RPC_SOCKET_FACTORY_CLASS_DEFAULT_KEY;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.client.HdfsClientConfigKeys.Failover;
+import org.apache.hadoop.hdfs.client.HdfsClientConfigKeys.Retry;
+import org.apache.hadoop.hdfs.protocol.ClientProtocol;
+import org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider;
+import org.apache.hadoop.hdfs.server.namenode.ha.HAProxyFactory;
+import org.apache.hadoop.net.StandardSocketFactory;
+
+/**
+ * Leaves a silent server as soon as another one has confirmed a higher epoch. Enable it by setting
+ * {@code dfs.client.failover.proxy.provider.NAMESERVICE} to this class.
+ *
+ * <p>It does not intercept calls. {@link ServerMonitor} closes the silent server's sockets, and
+ * Hadoop's own retry handler resends the pending calls with their client and call IDs.
+ */
+public final class QjfsFailoverProxyProvider<T> extends ConfiguredFailoverProxyProvider<T> {
+  private static final int NO_INDEX = -1;
+
+  private int currentIndex;
+  private int confirmedIndex = NO_INDEX;
+  private boolean closed;
+
+  /** Hadoop calls this constructor by reflection. */
+  public QjfsFailoverProxyProvider(
+      Configuration configuration, URI uri, Class<T> protocol, HAProxyFactory<T> factory) {
+    super(createRpcConfiguration(configuration), uri, protocol, factory);
+    replaceDefaultBackoff(configuration);
+    if (ClientProtocol.class.isAssignableFrom(protocol)) {
+      ServerMonitor.INSTANCE.addProvider(this);
+    }
+  }
+
+  /** Returns a copy, so that these settings affect no other RPC of the application. */
+  private static Configuration createRpcConfiguration(Configuration configuration) {
+    String socketFactory =
+        configuration.getTrimmed(HADOOP_RPC_SOCKET_FACTORY_CLASS_DEFAULT_KEY, "");
+    if (!socketFactory.isEmpty() && !socketFactory.equals(StandardSocketFactory.class.getName())) {
+      throw new IllegalArgumentException(
+          "QjfsFailoverProxyProvider does not support "
+              + HADOOP_RPC_SOCKET_FACTORY_CLASS_DEFAULT_KEY
+              + "="
+              + socketFactory);
+    }
+    Configuration copy = new Configuration(configuration);
+    copy.set(HADOOP_RPC_SOCKET_FACTORY_CLASS_DEFAULT_KEY, MonitoredSocketFactory.class.getName());
+    copy.setBoolean("ipc.client.ping", true);
+    copy.setInt("ipc.ping.interval", 1000);
+    copy.setInt("ipc.client.rpc-timeout.ms", 2000);
+    copy.setInt("ipc.client.connect.timeout", 1000);
+    return copy;
+  }
+
+  /**
+   * Hadoop builds the retry policy from the caller's configuration after it has constructed the
+   * provider. Its default backoff starts at one second, which is longer than a whole failover.
+   */
+  private static void replaceDefaultBackoff(Configuration configuration) {
+    if (hasValue(configuration, Failover.SLEEPTIME_BASE_KEY, Failover.SLEEPTIME_BASE_DEFAULT)
+        && hasValue(configuration, Failover.SLEEPTIME_MAX_KEY, Failover.SLEEPTIME_MAX_DEFAULT)
+        && hasValue(configuration, Failover.MAX_ATTEMPTS_KEY, Failover.MAX_ATTEMPTS_DEFAULT)
+        && hasValue(configuration, Retry.MAX_ATTEMPTS_KEY, Retry.MAX_ATTEMPTS_DEFAULT)) {
+      configuration.setInt(Failover.MAX_ATTEMPTS_KEY, 1000);
+      configuration.setInt(Retry.MAX_ATTEMPTS_KEY, 1000);
+      configuration.setInt(Failover.SLEEPTIME_BASE_KEY, 1);
+      configuration.setInt(Failover.SLEEPTIME_MAX_KEY, 200);
+    }
+  }
+
+  private static boolean hasValue(Configuration configuration, String key, int defaultValue) {
+    return configuration.getInt(key, defaultValue) == defaultValue;
+  }
+
+  @Override
+  public synchronized ProxyInfo<T> getProxy() {
+    return createProxyIfNeeded(proxies.get(currentIndex));
+  }
+
+  @Override
+  public synchronized void performFailover(T currentProxy) {
+    boolean useConfirmed = confirmedIndex != NO_INDEX && confirmedIndex != currentIndex;
+    currentIndex = useConfirmed ? confirmedIndex : (currentIndex + 1) % proxies.size();
+    confirmedIndex = NO_INDEX;
+  }
+
+  synchronized List<InetSocketAddress> getAddresses() {
+    return proxies.stream().map(NNProxyInfo::getAddress).collect(Collectors.toList());
+  }
+
+  /** Makes {@code address} the target of the next failover. */
+  synchronized void preferServer(InetSocketAddress address) {
+    confirmedIndex = getAddresses().indexOf(address);
+  }
+
+  /**
+   * Returns only if the server holds the highest epoch: like every read, msync is answered after a
+   * majority of journal servers has confirmed that. A server that is taking over holds the call
+   * until it is active. The call also opens the connection that the resent calls will use.
+   */
+  void confirmActive(InetSocketAddress address) throws IOException {
+    ClientProtocol server;
+    synchronized (this) {
+      if (closed) {
+        throw new IOException("The proxy provider is closed");
+      }
+      server =
+          (ClientProtocol) createProxyIfNeeded(proxies.get(getAddresses().indexOf(address))).proxy;
+    }
+    server.msync();
+  }
+
+  /** The monitor refers to providers weakly and skips closed ones. */
+  synchronized boolean servesAddress(InetSocketAddress address) {
+    return !closed && getAddresses().contains(address);
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    closed = true;
+    super.close();
+  }
+}

@@ -1,0 +1,126 @@
+package io.qjfs.client;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import org.apache.hadoop.io.IOUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Watches the sockets of all providers in the JVM. While a server is silent it probes the other
+ * servers of that nameservice, with one call at a time per server. It sends nothing otherwise, and
+ * its threads exit after the last socket has closed.
+ */
+final class ServerMonitor {
+  static final ServerMonitor INSTANCE = new ServerMonitor();
+
+  private static final Logger LOG = LoggerFactory.getLogger(ServerMonitor.class);
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** Below the lease timeout, so that a probe is waiting when the takeover completes. */
+  private static final long SILENCE_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+  private final Set<QjfsFailoverProxyProvider<?>> providers =
+      Collections.newSetFromMap(new WeakHashMap<>());
+  private final Map<MonitoredSocket, InetSocketAddress> sockets = new HashMap<>();
+  private final Set<InetSocketAddress> probedServers = new HashSet<>();
+  private final Executor threads =
+      Executors.newCachedThreadPool(
+          task -> {
+            Thread thread = new Thread(task, "qjfs-failover-monitor");
+            thread.setDaemon(true);
+            return thread;
+          });
+
+  private ServerMonitor() {}
+
+  synchronized void addProvider(QjfsFailoverProxyProvider<?> provider) {
+    providers.add(provider);
+  }
+
+  synchronized void addSocket(MonitoredSocket socket, InetSocketAddress address) {
+    if (sockets.isEmpty()) {
+      threads.execute(this::runChecks);
+    }
+    sockets.put(socket, address);
+  }
+
+  private void runChecks() {
+    do {
+      // An interrupt of the application's thread group must not turn this into a busy loop.
+      Thread.interrupted();
+      LockSupport.parkNanos(CHECK_INTERVAL_NANOS);
+    } while (checkSockets());
+  }
+
+  /** Returns whether any socket is still open. */
+  private synchronized boolean checkSockets() {
+    sockets.keySet().removeIf(MonitoredSocket::isClosed);
+    sockets.entrySet().stream()
+        .filter(entry -> entry.getKey().getWaitNanos() >= SILENCE_THRESHOLD_NANOS)
+        .map(Map.Entry::getValue)
+        .distinct()
+        .forEach(this::probeOtherServers);
+    return !sockets.isEmpty();
+  }
+
+  private List<QjfsFailoverProxyProvider<?>> findProviders(InetSocketAddress address) {
+    return providers.stream()
+        .filter(provider -> provider.servesAddress(address))
+        .collect(Collectors.toList());
+  }
+
+  private void probeOtherServers(InetSocketAddress silentServer) {
+    List<QjfsFailoverProxyProvider<?>> candidates = findProviders(silentServer);
+    if (candidates.isEmpty()) {
+      return;
+    }
+    // Chosen at random, because the credentials of one provider may have expired.
+    QjfsFailoverProxyProvider<?> provider =
+        candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
+    for (InetSocketAddress address : provider.getAddresses()) {
+      if (!address.equals(silentServer) && probedServers.add(address)) {
+        threads.execute(() -> probeServer(provider, address));
+      }
+    }
+  }
+
+  private void probeServer(QjfsFailoverProxyProvider<?> provider, InetSocketAddress address) {
+    try {
+      provider.confirmActive(address);
+      redirectCalls(provider.getAddresses(), address);
+    } catch (IOException | RuntimeException e) {
+      LOG.debug("Server {} did not confirm that it is active", address, e);
+    } finally {
+      synchronized (this) {
+        probedServers.remove(address);
+      }
+    }
+  }
+
+  private synchronized void redirectCalls(
+      List<InetSocketAddress> servers, InetSocketAddress activeServer) {
+    findProviders(activeServer).forEach(provider -> provider.preferServer(activeServer));
+    sockets.forEach(
+        (socket, address) -> {
+          if (socket.getWaitNanos() >= 0
+              && servers.contains(address)
+              && !address.equals(activeServer)) {
+            IOUtils.closeSocket(socket);
+          }
+        });
+  }
+}
