@@ -11,6 +11,7 @@ final class ByteReader {
   private int position;
   private int limit;
 
+  @SuppressWarnings("ReferenceEquality")
   void wrapArray(byte[] array, int offset, int end) {
     // The comparison avoids the garbage collector's write barrier.
     if (bytes != array) {

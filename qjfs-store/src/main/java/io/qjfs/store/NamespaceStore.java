@@ -34,7 +34,7 @@ public interface NamespaceStore extends AutoCloseable {
    * Applies the remaining bytes of {@code primitives}, without changing the buffer's position.
    *
    * @throws StoreFormatException if a primitive is malformed or its precondition fails; only {@link
-   *     #rollback} and {@link #close} are valid afterwards
+   *     #publish} and {@link #close} are then valid until {@link #rollback}
    */
   void apply(ByteBuffer primitives);
 
