@@ -1,0 +1,92 @@
+package io.qjfs.blocks;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The state that the components of one {@link BlockManager} share. Thread-safe. */
+final class BlockContext {
+  final BlockOptions options;
+  final String blockPoolId;
+  final byte[] encodedBlockPoolId;
+  final ServiceClock clock;
+  final Supplier<RandomGenerator> randomSource;
+  final NodeRegistry registry;
+  final BlockIndex index;
+  final ReplicaPlacement placement;
+  final OrphanedReplicas orphans;
+  final ReportLeases leases;
+
+  /** Null on a standby. */
+  volatile @Nullable RepairScheduler scheduler;
+
+  /** Whether the index holds every block of the checkpoint. */
+  volatile boolean isLoaded;
+
+  private final AtomicBoolean isScanRequested = new AtomicBoolean();
+  private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
+  private boolean isClosed;
+
+  BlockContext(
+      BlockOptions options, LongSupplier nanoClock, Supplier<RandomGenerator> randomSource) {
+    this.options = options;
+    this.randomSource = randomSource;
+    blockPoolId = options.getBlockPoolId();
+    encodedBlockPoolId = blockPoolId.getBytes(UTF_8);
+    clock = new ServiceClock(nanoClock);
+    registry = new NodeRegistry(options, clock);
+    index = new BlockIndex(registry);
+    placement = new ReplicaPlacement(registry, randomSource);
+    orphans = new OrphanedReplicas(options.maxQueuedDeletions());
+    leases = new ReportLeases(options, clock, randomSource);
+  }
+
+  /** Reports that some block may need repair. */
+  void requestScan() {
+    if (!isScanRequested.get()) {
+      isScanRequested.set(true);
+    }
+  }
+
+  boolean takeScanRequest() {
+    return isScanRequested.getAndSet(false);
+  }
+
+  /** Stores a locked block and requests a scan if it needs repair. */
+  void commitBlock(BlockRecord block) {
+    index.storeAndUnlock(block);
+    if (block.needsRepair()) {
+      requestScan();
+    }
+  }
+
+  /** Runs a task that accesses the index, unless it is closed. Returns whether the task ran. */
+  boolean runIfOpen(Runnable task) {
+    closeLock.readLock().lock();
+    try {
+      if (!isClosed) {
+        task.run();
+      }
+      return !isClosed;
+    } finally {
+      closeLock.readLock().unlock();
+    }
+  }
+
+  /** Waits for the tasks in {@link #runIfOpen} and unmaps the index. */
+  void closeIndex() {
+    closeLock.writeLock().lock();
+    try {
+      isClosed = true;
+      index.close();
+    } finally {
+      closeLock.writeLock().unlock();
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package io.qjfs.blocks;
+
+import io.qjfs.protocol.ErrorType;
+import io.qjfs.protocol.RemoteError;
+
+/**
+ * Finds the next free slot after the last block ID. At the end of the table it starts a new lap if
+ * enough slots are free, and otherwise grows the table. Sequencer only.
+ */
+final class BlockIdAllocator {
+  /** A new lap requires that one in this many slots is free. */
+  private static final int FREE_SLOT_DIVISOR = 32;
+
+  private final BlockIndex index;
+  private final BlockTable table;
+  private final long minReusableSlots;
+
+  BlockIdAllocator(BlockIndex index, long minReusableSlots) {
+    this.index = index;
+    this.minReusableSlots = minReusableSlots;
+    table = index.getTable();
+  }
+
+  long allocateBlockId(long lastBlockId) throws RemoteError {
+    long firstCandidate = Math.max(lastBlockId + 1, BlockIds.FIRST_ID);
+    long firstUncommittedId = Math.max(index.getLastBlockId() + 1, BlockIds.FIRST_ID);
+    long slotLimit = table.getSlotLimit();
+    long lap = BlockIds.getLap(firstCandidate);
+    long slot = table.findFreeSlot(BlockIds.getSlot(firstCandidate));
+    if (slot >= slotLimit
+        && lap == BlockIds.getLap(firstUncommittedId)
+        && lap < BlockIds.MAX_LAP
+        && slotLimit - table.getUsedSlotCount()
+            >= Math.max(minReusableSlots, slotLimit / FREE_SLOT_DIVISOR)) {
+      lap++;
+      slot = table.findFreeSlot(0);
+    }
+    // One lap after the first uncommitted block, slots that look free may hold uncommitted blocks.
+    if (lastBlockId - firstUncommittedId < BlockIds.SLOT_COUNT
+        && BlockIds.composeId(lap, slot) - firstUncommittedId >= BlockIds.SLOT_COUNT) {
+      slot = Math.max(slot, slotLimit);
+    }
+    if (slot >= BlockIds.SLOT_COUNT - 1) {
+      throw new RemoteError(ErrorType.IO, "The block table is full: slotCount=" + slot);
+    }
+    if (table.includeSlot(slot)) {
+      table.pretouchRows();
+    }
+    return BlockIds.composeId(lap, slot);
+  }
+}

@@ -1,0 +1,116 @@
+package io.qjfs.blocks;
+
+/** The periodic work of a block manager. One thread at a time, except the getters. */
+final class BlockMaintenance {
+  private static final long NODE_CHECK_INTERVAL_MILLIS = 100;
+
+  /** Time without a new node or initial report after which no further node is awaited. */
+  private static final int JOIN_TIMEOUT_HEARTBEATS = 3;
+
+  /** The same, while a registered node has not reported. */
+  private static final int REPORT_TIMEOUT_HEARTBEATS = 20;
+
+  /** Fraction of the required replicas with which a warm server stays warm. */
+  private static final double WARM_REPLICA_FRACTION = 0.9;
+
+  private final BlockContext context;
+  private final EditApplier editApplier;
+  private final ReportProcessor reportProcessor;
+  private final IndexScanner scanner;
+  private long nextNodeCheckMillis;
+  private long membershipVersion;
+  private boolean hasOmittedReplicas;
+  private boolean hasMostLocations;
+  private volatile long loadEndMillis;
+  private volatile boolean isWarm;
+
+  BlockMaintenance(BlockContext context, EditApplier editApplier, ReportProcessor reportProcessor) {
+    this.context = context;
+    this.editApplier = editApplier;
+    this.reportProcessor = reportProcessor;
+    scanner = new IndexScanner(context);
+  }
+
+  boolean isWarm() {
+    return isWarm;
+  }
+
+  IndexScanner.Result getScanResult() {
+    return scanner.getResult();
+  }
+
+  /** Must precede setting {@link BlockContext#isLoaded}. */
+  void finishLoad() {
+    loadEndMillis = context.clock.getTimeMillis();
+    isWarm = editApplier.getRequiredReplicaCount() == 0;
+  }
+
+  void runStep() {
+    context.clock.advanceTime();
+    if (!context.isLoaded) {
+      return;
+    }
+    // Read first, so that the backlog is processed after the edits of the takeover.
+    RepairScheduler scheduler = context.scheduler;
+    editApplier.applyRemovals();
+    reportProcessor.processBacklog();
+    if (!isWarm || context.clock.getTimeMillis() >= nextNodeCheckMillis) {
+      nextNodeCheckMillis = context.clock.getTimeMillis() + NODE_CHECK_INTERVAL_MILLIS;
+      checkNodes();
+      updateWarmState();
+    }
+    if (scheduler != null) {
+      scheduler.setEnabled(isWarm);
+      scheduler.expireCommands();
+    }
+    scanner.runStep(isWarm, hasOmittedReplicas);
+  }
+
+  private void checkNodes() {
+    context.registry.expireNodes();
+    long currentVersion = context.registry.getMembershipVersion();
+    if (membershipVersion != currentVersion) {
+      membershipVersion = currentVersion;
+      context.requestScan();
+    }
+    hasOmittedReplicas = false;
+    for (StorageNode node : context.registry.getNodes()) {
+      if (node.isDead()) {
+        reportProcessor.discardQueuedState(node);
+      }
+      hasOmittedReplicas |= node.getOmittedReplicaCount() > 0;
+    }
+  }
+
+  /** The set of nodes is not persistent, so completeness is judged by the number of replicas. */
+  private void updateWarmState() {
+    long requiredCount = editApplier.getRequiredReplicaCount();
+    long replicaCount = 0;
+    boolean hasUnreportedNode = false;
+    for (StorageNode node : context.registry.getNodes()) {
+      if (node.isLive()) {
+        hasUnreportedNode |= !node.getReports().hasReported();
+        replicaCount += node.getReplicaCount();
+      }
+    }
+    long lastProgressMillis =
+        Math.max(
+            loadEndMillis,
+            Math.max(
+                context.registry.getLastJoinMillis(),
+                reportProcessor.getLastInitialReportMillis()));
+    long timeoutMillis =
+        context.options.heartbeatIntervalMillis()
+            * (hasUnreportedNode ? REPORT_TIMEOUT_HEARTBEATS : JOIN_TIMEOUT_HEARTBEATS);
+    boolean isSettled =
+        (replicaCount >= requiredCount && !hasUnreportedNode)
+            || requiredCount == 0
+            || context.clock.getTimeMillis() - lastProgressMillis > timeoutMillis;
+    hasMostLocations =
+        (hasMostLocations || isSettled) && replicaCount >= WARM_REPLICA_FRACTION * requiredCount;
+    if (!isWarm && isSettled) {
+      context.requestScan();
+    }
+    isWarm = isSettled || hasMostLocations;
+  }
+}

@@ -1,0 +1,391 @@
+package io.qjfs.blocks;
+
+import io.netty.buffer.ByteBuf;
+import io.qjfs.protocol.ErrorType;
+import io.qjfs.protocol.RemoteError;
+import io.qjfs.protocol.RpcCall;
+import io.qjfs.store.BlockListener;
+import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DatanodeStorageReportProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageReportProto;
+
+/**
+ * Block locations and storage node management for one namespace store.
+ *
+ * <p>Give {@link #getBlockListener} to the store, load the checkpoint, and call {@link
+ * #finishLoad}. Storage nodes may call at any time.
+ */
+public final class BlockManager implements BlockService, AutoCloseable {
+  private static final long MAINTENANCE_INTERVAL_MILLIS = 20;
+
+  private final BlockContext context;
+  private final BlockIdAllocator allocator;
+  private final EditApplier editApplier;
+  private final ReplicaUpdater updater;
+  private final ReportProcessor reportProcessor;
+  private final DatanodeService datanodeService;
+  private final BlockMaintenance maintenance;
+  private final List<ExecutorService> ownedExecutors = new ArrayList<>();
+
+  /**
+   * Creates a manager without threads. The caller invokes {@link #runMaintenance}.
+   *
+   * @param workers runs block reports
+   * @param randomSource returns the generator for the calling thread
+   */
+  public BlockManager(
+      BlockOptions options,
+      LongSupplier nanoClock,
+      Executor workers,
+      Supplier<RandomGenerator> randomSource) {
+    context = new BlockContext(options, nanoClock, randomSource);
+    allocator = new BlockIdAllocator(context.index, options.minReusableSlots());
+    editApplier = new EditApplier(context);
+    updater = new ReplicaUpdater(context);
+    reportProcessor = new ReportProcessor(context, updater, workers);
+    datanodeService = new DatanodeService(context, reportProcessor, updater);
+    maintenance = new BlockMaintenance(context, editApplier, reportProcessor);
+  }
+
+  /**
+   * Creates a manager with its own threads. Their failures go to the uncaught exception handler.
+   */
+  public static BlockManager start(BlockOptions options) {
+    ExecutorService workers =
+        Executors.newFixedThreadPool(
+            options.reportThreadCount(),
+            Thread.ofPlatform().name("block-report-", 0).daemon().factory());
+    ScheduledExecutorService timer =
+        Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("block-maintenance").daemon().factory());
+    BlockManager manager =
+        new BlockManager(options, System::nanoTime, workers, ThreadLocalRandom::current);
+    manager.ownedExecutors.addAll(List.of(workers, timer));
+    timer.scheduleWithFixedDelay(
+        manager::runScheduledMaintenance, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    return manager;
+  }
+
+  private void runScheduledMaintenance() {
+    try {
+      runMaintenance();
+    } catch (RuntimeException | Error e) {
+      // A scheduled executor would store the failure in a future that nobody reads.
+      Thread.currentThread()
+          .getUncaughtExceptionHandler()
+          .uncaughtException(Thread.currentThread(), e);
+    }
+  }
+
+  /** Runs one bounded step of background work. Call every 20 to 500 ms, from one thread. */
+  public void runMaintenance() {
+    context.runIfOpen(maintenance::runStep);
+  }
+
+  public BlockListener getBlockListener() {
+    return editApplier;
+  }
+
+  /** Ends the checkpoint load. {@code lastBlockId} is the store's counter, or 0 if it is new. */
+  public void finishLoad(long lastBlockId) {
+    if (context.isLoaded) {
+      throw new IllegalStateException("finishLoad was already called: lastBlockId=" + lastBlockId);
+    }
+    editApplier.finishLoad(lastBlockId);
+    maintenance.finishLoad();
+    context.isLoaded = true;
+  }
+
+  /** Starts issuing commands. Every edit of earlier epochs must have reached the listener. */
+  public void becomeActive(long epoch, EpochConfirmer confirmer) {
+    context.scheduler = new RepairScheduler(context, epoch, confirmer);
+    context.requestScan();
+  }
+
+  public void becomeStandby() {
+    context.scheduler = null;
+  }
+
+  /**
+   * Serves {@code versionRequest} and every {@code DatanodeProtocol} method except {@code
+   * commitBlockSynchronization}, which changes the namespace.
+   *
+   * @param eventLoop the calling thread, on which the call completes
+   */
+  public void handleCall(RpcCall call, Executor eventLoop) {
+    if (!context.runIfOpen(() -> datanodeService.handleCall(call, eventLoop))) {
+      call.closeConnection();
+    }
+  }
+
+  /** Throws unless the caller's host may act as a storage node. */
+  public void checkHostAllowed(RpcCall call) throws RemoteError {
+    datanodeService.checkHostAllowed(call);
+  }
+
+  @Override
+  public String getBlockPoolId() {
+    return context.blockPoolId;
+  }
+
+  @Override
+  public long allocateBlockId(long lastBlockId) throws RemoteError {
+    return allocator.allocateBlockId(lastBlockId);
+  }
+
+  @Override
+  public long[] chooseTargets(
+      int additionalCount,
+      long blockSize,
+      InetAddress clientAddress,
+      long[] excludedKeys,
+      long[] chosenKeys)
+      throws RemoteError {
+    List<StorageNode> targets = findRegisteredNodes(chosenKeys);
+    long[] sortedExcludedKeys = excludedKeys.clone();
+    Arrays.sort(sortedExcludedKeys);
+    context.placement.addTargets(
+        targets,
+        additionalCount,
+        blockSize,
+        clientAddress,
+        node -> Arrays.binarySearch(sortedExcludedKeys, node.getKey()) >= 0);
+    if (targets.isEmpty()) {
+      throw new RemoteError(
+          ErrorType.IO,
+          "No storage node can take the block: blockSize=%d, liveNodeCount=%d, excludedNodeCount=%d"
+              .formatted(blockSize, context.placement.getLiveNodeCount(), excludedKeys.length));
+    }
+    return collectKeys(targets);
+  }
+
+  private List<StorageNode> findRegisteredNodes(long[] keys) {
+    List<StorageNode> nodes = new ArrayList<>(BlockRecord.INLINE_REPLICA_COUNT);
+    for (long key : keys) {
+      StorageNode node = context.registry.findNode(key);
+      if (node != null && node.hasLocation() && !nodes.contains(node)) {
+        nodes.add(node);
+      }
+    }
+    return nodes;
+  }
+
+  private static long[] collectKeys(List<StorageNode> nodes) {
+    long[] keys = new long[nodes.size()];
+    for (int i = 0; i < keys.length; i++) {
+      keys[i] = nodes.get(i).getKey();
+    }
+    return keys;
+  }
+
+  @Override
+  public boolean writeLocatedBlock(
+      ByteBuf output,
+      int fieldNumber,
+      long blockId,
+      long generationStamp,
+      long length,
+      long offset,
+      InetAddress clientAddress) {
+    ThreadBuffers buffers = ThreadBuffers.getBuffers();
+    BlockRecord block = buffers.block();
+    List<NodeLocation> locations = buffers.encoder().resetLocations();
+    boolean isCurrent = false;
+    boolean isCorrupt = false;
+    if (findLocations(blockId, block, clientAddress, locations)) {
+      isCurrent =
+          block.generationStamp == generationStamp
+              && (locations.size() >= block.replication || isWarm());
+      if (locations.isEmpty()) {
+        // As in HDFS, a client that disables checksum verification can still read these.
+        block
+            .selectNodes(
+                replica -> replica.isPresent() && replica.generationStamp >= generationStamp)
+            .forEach(node -> locations.add(node.getLocation()));
+        isCorrupt = !locations.isEmpty();
+      }
+    }
+    buffers
+        .encoder()
+        .encodeBlock(
+            context.encodedBlockPoolId, blockId, generationStamp, length, offset, isCorrupt);
+    buffers.encoder().writeField(output, fieldNumber);
+    return isCurrent;
+  }
+
+  @Override
+  public void writeLocatedBlock(
+      ByteBuf output,
+      int fieldNumber,
+      long blockId,
+      long generationStamp,
+      long length,
+      long offset,
+      long[] nodeKeys) {
+    LocatedBlockEncoder encoder = ThreadBuffers.getBuffers().encoder();
+    List<NodeLocation> locations = encoder.resetLocations();
+    for (StorageNode node : findRegisteredNodes(nodeKeys)) {
+      locations.add(node.getLocation());
+    }
+    encoder.encodeBlock(
+        context.encodedBlockPoolId, blockId, generationStamp, length, offset, false);
+    encoder.writeField(output, fieldNumber);
+  }
+
+  /** Returns false if the block is not in the index. */
+  private boolean findLocations(
+      long blockId, BlockRecord block, InetAddress clientAddress, List<NodeLocation> locations) {
+    if (!context.index.readBlock(blockId, block)) {
+      return false;
+    }
+    addReadableLocations(block, clientAddress, locations);
+    // A replica looks omitted if its node's full report ended after the row was read.
+    if (locations.size() < block.getReplicaCount() && context.index.lockBlock(blockId, block)) {
+      locations.clear();
+      addReadableLocations(block, clientAddress, locations);
+      context.index.unlockSlot(BlockIds.getSlot(blockId));
+    }
+    return true;
+  }
+
+  /** Orders the client's host first, stale nodes last, and the others randomly. */
+  private void addReadableLocations(
+      BlockRecord block, InetAddress clientAddress, List<NodeLocation> locations) {
+    int replicaCount = block.getReplicaCount();
+    int position = replicaCount > 1 ? context.randomSource.get().nextInt(replicaCount) : 0;
+    int responsiveCount = 0;
+    for (int i = 0; i < replicaCount; i++) {
+      position = position + 1 == replicaCount ? 0 : position + 1;
+      Replica replica = block.getReplica(position);
+      if (block.isReadable(replica)) {
+        NodeLocation location = replica.node.getLocation();
+        locations.add(location);
+        if (replica.node.isResponsive()) {
+          Collections.swap(locations, responsiveCount, locations.size() - 1);
+          if (location.address().equals(clientAddress)) {
+            Collections.swap(locations, 0, responsiveCount);
+          }
+          responsiveCount++;
+        }
+      }
+    }
+  }
+
+  @Override
+  public boolean hasFinalizedReplica(long blockId, long generationStamp, long length) {
+    BlockRecord block = ThreadBuffers.getBuffers().block();
+    return context.index.snapshotBlock(blockId, block)
+        && block.countReplicas(
+                replica ->
+                    replica.state == ReplicaState.FINALIZED
+                        && replica.generationStamp == generationStamp
+                        && replica.length == length
+                        && replica.isPresent())
+            > 0;
+  }
+
+  @Override
+  public long[] getReplicaNodeKeys(long blockId) {
+    BlockRecord block = ThreadBuffers.getBuffers().block();
+    if (!context.index.lockBlock(blockId, block)) {
+      return new long[0];
+    }
+    List<StorageNode> nodes =
+        block.isComplete() ? block.selectNodes(block::isReadable) : block.selectPossibleHolders();
+    context.index.unlockSlot(BlockIds.getSlot(blockId));
+    return collectKeys(nodes);
+  }
+
+  @Override
+  public void reportBadReplica(long blockId, long generationStamp, long nodeKey) {
+    updater.markCorrupt(blockId, generationStamp, nodeKey);
+  }
+
+  @Override
+  public boolean isMissing(long blockId) {
+    BlockRecord block = ThreadBuffers.getBuffers().block();
+    return context.index.readBlock(blockId, block)
+        && block.isComplete()
+        && block.countReplicas(block::isReadable) == 0;
+  }
+
+  @Override
+  public boolean isWarm() {
+    return maintenance.isWarm();
+  }
+
+  @Override
+  public BlockStatistics getStatistics() {
+    List<StorageNode> nodes = context.registry.getNodes();
+    List<StorageNode> liveNodes = nodes.stream().filter(StorageNode::isLive).toList();
+    IndexScanner.Result scan = maintenance.getScanResult();
+    return new BlockStatistics(
+        context.index.getTable().getUsedSlotCount(),
+        liveNodes.stream().mapToLong(StorageNode::getReplicaCount).sum(),
+        scan.missingCount(),
+        scan.underReplicatedCount(),
+        scan.corruptCount(),
+        context.orphans.getReplicaCount(),
+        updater.getDeferredCount(),
+        liveNodes.size(),
+        (int) liveNodes.stream().filter(node -> !node.isResponsive()).count(),
+        (int) nodes.stream().filter(StorageNode::isDead).count(),
+        (int) liveNodes.stream().filter(node -> !node.getReports().hasReported()).count(),
+        reportProcessor.getFullReportCount(),
+        liveNodes.stream().mapToLong(node -> node.getUsage().capacityBytes()).sum(),
+        liveNodes.stream().mapToLong(node -> node.getUsage().usedBytes()).sum(),
+        liveNodes.stream().mapToLong(node -> node.getUsage().remainingBytes()).sum(),
+        context.index.getUsedBytes());
+  }
+
+  @Override
+  public List<DatanodeStorageReportProto> getNodeReports(boolean isLive) {
+    return context.registry.getNodes().stream()
+        .filter(node -> isLive ? node.isLive() : node.isDead())
+        .map(this::buildNodeReport)
+        .toList();
+  }
+
+  private DatanodeStorageReportProto buildNodeReport(StorageNode node) {
+    NodeUsage usage = node.getUsage();
+    long silenceMillis = context.clock.getTimeMillis() - node.getLastContactMillis();
+    DatanodeInfoProto.Builder info =
+        node.getLocation().info().toBuilder()
+            .setCapacity(usage.capacityBytes())
+            .setDfsUsed(usage.usedBytes())
+            .setRemaining(usage.remainingBytes())
+            .setBlockPoolUsed(
+                usage.storages().stream().mapToLong(StorageReportProto::getBlockPoolUsed).sum())
+            .setNonDfsUsed(
+                usage.storages().stream().mapToLong(StorageReportProto::getNonDfsUsed).sum())
+            .setXceiverCount(usage.streamCount())
+            .setNumBlocks(Math.clamp(node.getReplicaCount(), 0, Integer.MAX_VALUE))
+            // For display only: no decision depends on the wall clock.
+            .setLastUpdate(System.currentTimeMillis() - silenceMillis);
+    return DatanodeStorageReportProto.newBuilder()
+        .setDatanodeInfo(info)
+        .addAllStorageReports(usage.storages())
+        .build();
+  }
+
+  /** Frees the index. No thread may use the listener or the {@link BlockService} afterwards. */
+  @Override
+  public void close() {
+    context.closeIndex();
+    ownedExecutors.forEach(ExecutorService::shutdown);
+  }
+}

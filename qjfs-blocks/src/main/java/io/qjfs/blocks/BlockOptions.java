@@ -1,0 +1,158 @@
+package io.qjfs.blocks;
+
+import java.net.InetAddress;
+import java.time.Duration;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * Settings of a {@link BlockManager}. Durations exclude pauses of the server.
+ *
+ * @param heartbeatIntervalMillis heartbeat interval of the storage nodes; paces background work
+ * @param staleTimeoutMillis silence after which a node is avoided
+ * @param deadTimeoutMillis silence after which a node's replicas are replaced
+ * @param transferTimeoutMillis time after which an unfinished re-replication is issued again
+ * @param maxTransfersPerNode concurrent re-replications from one node
+ * @param maxReportLeases full reports admitted concurrently
+ * @param maxQueuedReportBytes size of queued reports above which further reports are refused
+ * @param maxDeferredReplicas reported replicas kept until the edit of their block arrives
+ * @param maxQueuedDeletions replicas of deleted blocks kept until their node's next heartbeat
+ * @param minReusableSlots free table slots required before the allocator starts a new lap
+ * @param topology rack by IP address or host name
+ * @param allowedHosts addresses that may act as storage nodes
+ */
+public record BlockOptions(
+    String clusterId,
+    long heartbeatIntervalMillis,
+    long staleTimeoutMillis,
+    long deadTimeoutMillis,
+    long transferTimeoutMillis,
+    int maxTransfersPerNode,
+    int reportThreadCount,
+    int maxReportLeases,
+    long maxQueuedReportBytes,
+    long maxDeferredReplicas,
+    long maxQueuedDeletions,
+    long minReusableSlots,
+    Map<String, String> topology,
+    Predicate<InetAddress> allowedHosts) {
+
+  public static Builder newBuilder(String clusterId) {
+    return new Builder(clusterId);
+  }
+
+  int getNamespaceId() {
+    return (int) (NodeKeys.computeKey(clusterId) >>> 33) | 1;
+  }
+
+  /** DataNodes use the ID as a directory name and expect the form BP-number-address-number. */
+  String getBlockPoolId() {
+    return "BP-" + getNamespaceId() + "-0.0.0.0-0";
+  }
+
+  /** Starts with the production defaults. */
+  public static final class Builder {
+    private final String clusterId;
+    private Duration heartbeatInterval = Duration.ofSeconds(3);
+    private Duration staleTimeout = Duration.ofSeconds(30);
+    private Duration deadTimeout = Duration.ofMinutes(10);
+    private Duration transferTimeout = Duration.ofMinutes(2);
+    private int maxTransfersPerNode = 8;
+    private int reportThreadCount =
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
+    private int maxReportLeases = 32;
+    private long maxQueuedReportBytes = 512L << 20;
+    private long maxDeferredReplicas = 1 << 22;
+    private long maxQueuedDeletions = 1 << 24;
+    private long minReusableSlots = 1 << 22;
+    private Map<String, String> topology = Map.of();
+    private Predicate<InetAddress> allowedHosts = InetAddress::isLoopbackAddress;
+
+    private Builder(String clusterId) {
+      this.clusterId = clusterId;
+    }
+
+    public Builder setHeartbeatInterval(Duration heartbeatInterval) {
+      this.heartbeatInterval = heartbeatInterval;
+      return this;
+    }
+
+    public Builder setStaleTimeout(Duration staleTimeout) {
+      this.staleTimeout = staleTimeout;
+      return this;
+    }
+
+    public Builder setDeadTimeout(Duration deadTimeout) {
+      this.deadTimeout = deadTimeout;
+      return this;
+    }
+
+    public Builder setTransferTimeout(Duration transferTimeout) {
+      this.transferTimeout = transferTimeout;
+      return this;
+    }
+
+    public Builder setMaxTransfersPerNode(int maxTransfersPerNode) {
+      this.maxTransfersPerNode = maxTransfersPerNode;
+      return this;
+    }
+
+    public Builder setReportThreadCount(int reportThreadCount) {
+      this.reportThreadCount = reportThreadCount;
+      return this;
+    }
+
+    public Builder setMaxReportLeases(int maxReportLeases) {
+      this.maxReportLeases = maxReportLeases;
+      return this;
+    }
+
+    public Builder setMaxQueuedReportBytes(long maxQueuedReportBytes) {
+      this.maxQueuedReportBytes = maxQueuedReportBytes;
+      return this;
+    }
+
+    public Builder setMaxDeferredReplicas(long maxDeferredReplicas) {
+      this.maxDeferredReplicas = maxDeferredReplicas;
+      return this;
+    }
+
+    public Builder setMaxQueuedDeletions(long maxQueuedDeletions) {
+      this.maxQueuedDeletions = maxQueuedDeletions;
+      return this;
+    }
+
+    public Builder setMinReusableSlots(long minReusableSlots) {
+      this.minReusableSlots = minReusableSlots;
+      return this;
+    }
+
+    public Builder setTopology(Map<String, String> topology) {
+      this.topology = topology;
+      return this;
+    }
+
+    public Builder setAllowedHosts(Predicate<InetAddress> allowedHosts) {
+      this.allowedHosts = allowedHosts;
+      return this;
+    }
+
+    public BlockOptions build() {
+      return new BlockOptions(
+          clusterId,
+          heartbeatInterval.toMillis(),
+          staleTimeout.toMillis(),
+          deadTimeout.toMillis(),
+          transferTimeout.toMillis(),
+          maxTransfersPerNode,
+          reportThreadCount,
+          maxReportLeases,
+          maxQueuedReportBytes,
+          maxDeferredReplicas,
+          maxQueuedDeletions,
+          minReusableSlots,
+          Map.copyOf(topology),
+          allowedHosts);
+    }
+  }
+}

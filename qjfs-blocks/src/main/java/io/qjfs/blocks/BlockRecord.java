@@ -1,0 +1,207 @@
+package io.qjfs.blocks;
+
+import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
+
+import io.qjfs.store.BlockConstruction;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reusable decoded form of one block and its replicas. Not thread-safe.
+ *
+ * <p>Replicas are stored as reported, and their validity is derived on demand. The result is
+ * therefore the same whether a report or its edit arrives first.
+ *
+ * <p>Methods that change replicas also adjust the nodes' counters, so they are allowed only between
+ * {@link BlockIndex#lockBlock} and {@link BlockIndex#storeAndUnlock}.
+ */
+final class BlockRecord {
+  /** The number of replicas of one block that a standard row holds. */
+  static final int INLINE_REPLICA_COUNT = 3;
+
+  long blockId;
+  long generationStamp;
+
+  /** Unspecified while a client writes the block. */
+  long length;
+
+  int replication;
+
+  /** Null if the block is complete. */
+  BlockConstruction.@Nullable State constructionState;
+
+  long recoveryId;
+
+  private Replica[] replicas = new Replica[INLINE_REPLICA_COUNT];
+  private int replicaCount;
+
+  boolean isComplete() {
+    return constructionState == null;
+  }
+
+  boolean isUnderRecovery() {
+    return !isComplete() && constructionState != BlockConstruction.State.UNDER_CONSTRUCTION;
+  }
+
+  int getReplicaCount() {
+    return replicaCount;
+  }
+
+  Replica getReplica(int index) {
+    return replicas[index];
+  }
+
+  /** Returns a view that is valid until the record changes. */
+  List<Replica> getReplicas() {
+    return Arrays.asList(replicas).subList(0, replicaCount);
+  }
+
+  /** Returns the nodes of the replicas that match {@code filter}. */
+  List<StorageNode> selectNodes(Predicate<Replica> filter) {
+    List<StorageNode> nodes = new ArrayList<>(replicaCount);
+    for (int i = 0; i < replicaCount; i++) {
+      if (filter.test(replicas[i])) {
+        nodes.add(replicas[i].node);
+      }
+    }
+    return nodes;
+  }
+
+  int countReplicas(Predicate<Replica> filter) {
+    int count = 0;
+    for (int i = 0; i < replicaCount; i++) {
+      count += filter.test(replicas[i]) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Returns the nodes, live or not, that a recovery asks. Corrupt replicas are the last resort. */
+  List<StorageNode> selectPossibleHolders() {
+    List<StorageNode> nodes = selectNodes(this::isValid);
+    return nodes.isEmpty()
+        ? selectNodes(replica -> replica.generationStamp >= generationStamp)
+        : nodes;
+  }
+
+  @Nullable Replica findReplica(StorageNode node) {
+    for (int i = 0; i < replicaCount; i++) {
+      if (replicas[i].node.getIndex() == node.getIndex()) {
+        return replicas[i];
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether the replica holds, or is expected to hold, the block's current content. */
+  boolean isValid(Replica replica) {
+    return switch (replica.state) {
+      case EXPECTED -> replica.generationStamp == generationStamp;
+      case FINALIZED ->
+          isComplete()
+              ? replica.generationStamp == generationStamp && replica.length == length
+              : replica.generationStamp >= generationStamp;
+      case UNFINALIZED -> !isComplete() && replica.generationStamp >= generationStamp;
+      case CORRUPT, DELETED -> false;
+    };
+  }
+
+  /** Returns whether clients are directed to the replica. */
+  boolean isReadable(Replica replica) {
+    // A full report may predate the creation of a replica that is under construction.
+    return isValid(replica) && (isComplete() ? replica.isPresent() : replica.node.isLive());
+  }
+
+  /** Returns whether a complete block has too few, too many or invalid replicas. */
+  boolean needsRepair() {
+    if (!isComplete()) {
+      return false;
+    }
+    for (int i = 0; i < replicaCount; i++) {
+      if (!isReadable(replicas[i])) {
+        return true;
+      }
+    }
+    return replicaCount != replication;
+  }
+
+  /** Starts decoding a complete block without replicas. Changes no counter. */
+  void resetBlock(long blockId) {
+    this.blockId = blockId;
+    generationStamp = INITIAL_GENERATION_STAMP;
+    length = 0;
+    replication = 0;
+    constructionState = null;
+    recoveryId = 0;
+    replicaCount = 0;
+  }
+
+  /** Appends a decoded entry. Changes no counter. */
+  Replica appendReplica(StorageNode node, int mark) {
+    if (replicaCount == replicas.length) {
+      replicas = Arrays.copyOf(replicas, 2 * replicaCount);
+    }
+    Replica replica = replicas[replicaCount];
+    if (replica == null) {
+      replica = new Replica(node);
+      replicas[replicaCount] = replica;
+    }
+    replicaCount++;
+    replica.node = node;
+    replica.mark = mark;
+    return replica;
+  }
+
+  /** Returns the node's entry, new or existing, with the node's current mark. */
+  Replica markReplica(StorageNode node) {
+    int mark = node.getCurrentMark();
+    Replica replica = findReplica(node);
+    if (replica == null) {
+      node.addReplicas(mark, 1);
+      replica = appendReplica(node, mark);
+      replica.setContent(ReplicaState.UNFINALIZED, 0, 0);
+    } else if (replica.mark != mark) {
+      node.addReplicas(mark, 1);
+      node.addReplicas(replica.mark, -1);
+      replica.mark = mark;
+    }
+    return replica;
+  }
+
+  void removeReplicas(Predicate<Replica> filter) {
+    int keptCount = 0;
+    for (int i = 0; i < replicaCount; i++) {
+      Replica replica = replicas[i];
+      if (filter.test(replica)) {
+        replica.node.addReplicas(replica.mark, -1);
+        continue;
+      }
+      if (keptCount != i) {
+        replicas[i] = replicas[keptCount];
+        replicas[keptCount] = replica;
+      }
+      keptCount++;
+    }
+    replicaCount = keptCount;
+  }
+
+  /**
+   * Drops replicas that a full report omitted or whose node is dead. A block under construction
+   * keeps them, because its recovery must ask every node that may hold data.
+   */
+  void purgeReplicas() {
+    if (isComplete()) {
+      removeReplicas(replica -> replica.isOmitted() || replica.node.isDead());
+      return;
+    }
+    for (int i = 0; i < replicaCount; i++) {
+      Replica replica = replicas[i];
+      if (replica.isOmitted()) {
+        long stamp = Math.min(replica.generationStamp, generationStamp);
+        markReplica(replica.node).setContent(ReplicaState.EXPECTED, stamp, 0);
+      }
+    }
+  }
+}

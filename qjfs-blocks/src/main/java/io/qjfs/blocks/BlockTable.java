@@ -1,0 +1,166 @@
+package io.qjfs.blocks;
+
+import io.qjfs.common.memory.NativeRegion;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Off-heap rows of 85 bits, indexed by slot: a 64-bit word and a 21-bit extension.
+ *
+ * <pre>
+ * 32-byte group: | word 0 | word 1 | word 2 | extension 0 | extension 1 | extension 2 | lock |
+ * bits:          |   64   |   64   |   64   |     21      |     21      |     21      |  1   |
+ * </pre>
+ *
+ * <p>A row and its lock share a cache line. Writers hold the group's lock; readers need none. A
+ * zero word marks a free slot. Thread-safe.
+ */
+final class BlockTable implements AutoCloseable {
+  static final int EXTENSION_BITS = 21;
+  static final long EXTENSION_MASK = (1L << EXTENSION_BITS) - 1;
+
+  /** Slots that share one occupancy counter. */
+  static final int PAGE_SLOTS = 1536;
+
+  private static final int GROUP_SLOTS = 3;
+  private static final int GROUP_BYTES = 32;
+  private static final int EXTENSIONS_OFFSET = 24;
+  private static final long LOCK_BIT = Long.MIN_VALUE;
+  private static final int MAX_SPIN_COUNT = 200;
+  private static final long LOCK_BACKOFF_NANOS = 20_000;
+  private static final VarHandle LONG = ValueLayout.JAVA_LONG.varHandle();
+  private static final VarHandle INT = ValueLayout.JAVA_INT.varHandle();
+
+  private final NativeRegion rowRegion =
+      NativeRegion.reserve(getWordOffset(BlockIds.SLOT_COUNT + PAGE_SLOTS));
+  private final NativeRegion pageRegion =
+      NativeRegion.reserve(getPageOffset(BlockIds.SLOT_COUNT + PAGE_SLOTS));
+  private final MemorySegment rows = rowRegion.getSegment();
+  private final MemorySegment pageCounts = pageRegion.getSegment();
+  private final AtomicLong slotLimit = new AtomicLong();
+  private final LongAdder usedSlotCount = new LongAdder();
+
+  /** Returns the offset that identifies the row of {@code slot} in the other methods. */
+  static long getWordOffset(long slot) {
+    return (slot + slot / GROUP_SLOTS) * Long.BYTES;
+  }
+
+  private static long getPageOffset(long slot) {
+    return slot / PAGE_SLOTS * Integer.BYTES;
+  }
+
+  private static int getExtensionShift(long wordOffset) {
+    return ((int) wordOffset & (GROUP_BYTES - 1)) / Long.BYTES * EXTENSION_BITS;
+  }
+
+  long getWord(long wordOffset) {
+    return (long) LONG.getAcquire(rows, wordOffset);
+  }
+
+  long getExtension(long wordOffset) {
+    long extensions = (long) LONG.get(rows, wordOffset | EXTENSIONS_OFFSET);
+    return (extensions >>> getExtensionShift(wordOffset)) & EXTENSION_MASK;
+  }
+
+  /** Requires the row's lock. */
+  void setWord(long wordOffset, long word) {
+    LONG.setRelease(rows, wordOffset, word);
+  }
+
+  /** Requires the row's lock. */
+  void setExtension(long wordOffset, long extension) {
+    long offset = wordOffset | EXTENSIONS_OFFSET;
+    int shift = getExtensionShift(wordOffset);
+    long otherBits = (long) LONG.get(rows, offset) & ~(EXTENSION_MASK << shift);
+    LONG.setOpaque(rows, offset, otherBits | (extension << shift));
+  }
+
+  /** Not reentrant. A thread holds at most one row lock. */
+  void lockRow(long wordOffset) {
+    long offset = wordOffset | EXTENSIONS_OFFSET;
+    if (!tryLock(offset)) {
+      awaitLock(offset);
+    }
+  }
+
+  private boolean tryLock(long offset) {
+    long unlocked = (long) LONG.getOpaque(rows, offset) & ~LOCK_BIT;
+    return LONG.compareAndSet(rows, offset, unlocked, unlocked | LOCK_BIT);
+  }
+
+  private void awaitLock(long offset) {
+    for (long attempt = 0; !tryLock(offset); attempt++) {
+      if (attempt < MAX_SPIN_COUNT) {
+        Thread.onSpinWait();
+      } else {
+        LockSupport.parkNanos(LOCK_BACKOFF_NANOS);
+      }
+    }
+  }
+
+  void unlockRow(long wordOffset) {
+    long offset = wordOffset | EXTENSIONS_OFFSET;
+    LONG.setRelease(rows, offset, (long) LONG.get(rows, offset) & ~LOCK_BIT);
+  }
+
+  /** Returns a page boundary above every slot that has been used. */
+  long getSlotLimit() {
+    return slotLimit.get();
+  }
+
+  /** Raises the slot limit above {@code slot}. Returns whether it changed. */
+  boolean includeSlot(long slot) {
+    if (slot < slotLimit.get()) {
+      return false;
+    }
+    slotLimit.accumulateAndGet((slot / PAGE_SLOTS + 1) * PAGE_SLOTS, Math::max);
+    return true;
+  }
+
+  /** Keeps the page faults of further growth off the calling thread. */
+  void pretouchRows() {
+    rowRegion.pretouchAfter(getWordOffset(getSlotLimit()));
+  }
+
+  /** Adjusts the occupancy of the page that contains {@code slot}. */
+  void addUsedSlots(long slot, int delta) {
+    int _ = (int) INT.getAndAdd(pageCounts, getPageOffset(slot), delta);
+    usedSlotCount.add(delta);
+  }
+
+  long getUsedSlotCount() {
+    return usedSlotCount.sum();
+  }
+
+  /** Returns the first free slot at or after {@code firstSlot}, skipping full pages. */
+  long findFreeSlot(long firstSlot) {
+    long slot = firstSlot;
+    long limit = getSlotLimit();
+    while (slot < limit) {
+      long pageEnd = (slot / PAGE_SLOTS + 1) * PAGE_SLOTS;
+      if ((int) INT.getOpaque(pageCounts, getPageOffset(slot)) < PAGE_SLOTS) {
+        for (; slot < pageEnd; slot++) {
+          if (getWord(getWordOffset(slot)) == 0) {
+            return slot;
+          }
+        }
+      }
+      slot = pageEnd;
+    }
+    return slot;
+  }
+
+  long getUsedBytes() {
+    return getWordOffset(getSlotLimit()) + getPageOffset(getSlotLimit());
+  }
+
+  @Override
+  public void close() {
+    rowRegion.close();
+    pageRegion.close();
+  }
+}

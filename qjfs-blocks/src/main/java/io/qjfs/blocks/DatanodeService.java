@@ -1,0 +1,279 @@
+package io.qjfs.blocks;
+
+import io.netty.buffer.ByteBuf;
+import io.qjfs.protocol.ErrorType;
+import io.qjfs.protocol.MalformedMessageException;
+import io.qjfs.protocol.ProtoMessages;
+import io.qjfs.protocol.RemoteError;
+import io.qjfs.protocol.RpcCall;
+import java.net.InetAddress;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeRegistrationProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ErrorReportRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.RegisterDatanodeRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.RegisterDatanodeResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ReportBadBlocksRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.NNHAStatusHeartbeatProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.NamespaceInfoProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.StorageInfoProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.VersionResponseProto;
+import org.apache.hadoop.thirdparty.protobuf.Parser;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The server side of Hadoop's {@code DatanodeProtocol}. Callable from any event loop. */
+final class DatanodeService {
+  private static final Logger LOG = LoggerFactory.getLogger(DatanodeService.class);
+  private static final String DISALLOWED_NODE_EXCEPTION =
+      "org.apache.hadoop.hdfs.server.protocol.DisallowedDatanodeException";
+  private static final String HADOOP_VERSION = "3.5.0";
+  private static final int LAYOUT_VERSION = -67;
+  private static final long REPORT_BUFFERS_CAPABILITY = 1;
+  private static final int MAX_NODE_ID_BYTES = 1024;
+  private static final int MAX_CONTROL_REQUEST_BYTES = 1 << 20;
+  private static final int MAX_LOGGED_MESSAGE_LENGTH = 500;
+
+  /** Nodes obey the active with the highest txid, so the epoch takes its high bits. */
+  private static final int EPOCH_SHIFT = 32;
+
+  private final BlockContext context;
+  private final ReportProcessor reportProcessor;
+  private final ReplicaUpdater updater;
+
+  DatanodeService(BlockContext context, ReportProcessor reportProcessor, ReplicaUpdater updater) {
+    this.context = context;
+    this.reportProcessor = reportProcessor;
+    this.updater = updater;
+  }
+
+  void checkHostAllowed(RpcCall call) throws RemoteError {
+    InetAddress address = call.getCaller().remoteAddress();
+    if (!context.options.allowedHosts().test(address)) {
+      throw new RemoteError(
+          DISALLOWED_NODE_EXCEPTION,
+          "Host is not listed as a storage node: address=" + address.getHostAddress());
+    }
+  }
+
+  void handleCall(RpcCall call, Executor eventLoop) {
+    try {
+      checkHostAllowed(call);
+      switch (call.getMethod()) {
+        case "blockReceivedAndDeleted" -> reportProcessor.submitReport(call, eventLoop, false);
+        case "sendHeartbeat" -> handleHeartbeat(call, eventLoop);
+        case "blockReport" -> handleFullReport(call, eventLoop);
+        case "versionRequest" -> handleVersionRequest(call);
+        case "registerDatanode" -> handleRegistration(call);
+        case "errorReport" -> handleErrorReport(call);
+        case "reportBadBlocks" -> handleBadBlocks(call);
+        // No cache command is ever issued, so the report is empty.
+        case "cacheReport" -> ReportProcessor.sendEmptyReply(call);
+        default ->
+            throw new RemoteError(
+                ErrorType.NO_SUCH_METHOD,
+                "Unsupported method: protocol=%s, method=%s"
+                    .formatted(call.getProtocol(), call.getMethod()));
+      }
+    } catch (MalformedMessageException e) {
+      call.sendError(e.toRemoteError());
+    } catch (RemoteError e) {
+      call.sendError(e);
+    }
+  }
+
+  private static <T> T parseRequest(Parser<T> parser, RpcCall call) throws RemoteError {
+    if (call.getRequest().length > MAX_CONTROL_REQUEST_BYTES) {
+      throw new RemoteError(
+          ErrorType.IO,
+          "Request is too large: method=%s, sizeBytes=%d, limit=%d"
+              .formatted(call.getMethod(), call.getRequest().length, MAX_CONTROL_REQUEST_BYTES));
+    }
+    return ProtoMessages.parseMessage(parser, call.getRequest());
+  }
+
+  private void handleVersionRequest(RpcCall call) {
+    StorageInfoProto.Builder storage =
+        StorageInfoProto.newBuilder()
+            .setLayoutVersion(LAYOUT_VERSION)
+            .setNamespceID(context.options.getNamespaceId())
+            .setClusterID(context.options.clusterId())
+            .setCTime(0);
+    // A node accepts ACTIVE in this reply without comparing txids, which would bypass fencing.
+    NamespaceInfoProto.Builder info =
+        NamespaceInfoProto.newBuilder()
+            .setBuildVersion("qjfs")
+            .setUnused(0)
+            .setBlockPoolID(context.blockPoolId)
+            .setStorageInfo(storage)
+            .setSoftwareVersion(HADOOP_VERSION)
+            .setCapabilities(REPORT_BUFFERS_CAPABILITY)
+            .setState(NNHAStatusHeartbeatProto.State.STANDBY);
+    call.sendReply(VersionResponseProto.newBuilder().setInfo(info).build());
+  }
+
+  private void handleRegistration(RpcCall call) throws RemoteError {
+    DatanodeRegistrationProto registration =
+        parseRequest(RegisterDatanodeRequestProto.parser(), call).getRegistration();
+    if (!registration.getStorageInfo().getClusterID().equals(context.options.clusterId())) {
+      throw new RemoteError(
+          ErrorType.IO,
+          "The storage node does not belong to clusterId=" + context.options.clusterId());
+    }
+    InetAddress address = call.getCaller().remoteAddress();
+    DatanodeIDProto id =
+        registration.getDatanodeID().toBuilder().setIpAddr(address.getHostAddress()).build();
+    if (id.getDatanodeUuid().isEmpty()
+        || id.getSerializedSize() > MAX_NODE_ID_BYTES
+        || id.getHostName().chars().anyMatch(Character::isISOControl)) {
+      throw new RemoteError(
+          ErrorType.IO,
+          "datanodeID needs a datanodeUuid, a printable hostName and at most %d bytes"
+              .formatted(MAX_NODE_ID_BYTES));
+    }
+    context.registry.registerNode(id, address);
+    call.sendReply(
+        RegisterDatanodeResponseProto.newBuilder()
+            .setRegistration(registration.toBuilder().setDatanodeID(id))
+            .build());
+  }
+
+  private @Nullable StorageNode findNode(DatanodeRegistrationProto registration, RpcCall call) {
+    return context.registry.findLiveNode(
+        registration.getDatanodeID().getDatanodeUuid(), call.getCaller().remoteAddress());
+  }
+
+  private void handleHeartbeat(RpcCall call, Executor eventLoop) throws RemoteError {
+    HeartbeatRequestProto request = parseRequest(HeartbeatRequestProto.parser(), call);
+    RepairScheduler scheduler = context.scheduler;
+    long epoch = scheduler == null ? StorageNode.NO_EPOCH : scheduler.getEpoch();
+    StorageNode node = findNode(request.getRegistration(), call);
+    if (node != null) {
+      recordHeartbeat(node, request);
+    }
+    if (node == null || (!request.getRequestFullBlockReportLease() && tryRequestReport(node))) {
+      sendHeartbeatReply(call, epoch, 0, NodeCommands::writeRegisterCommand);
+      return;
+    }
+    // A report can detect omissions only after the scan has removed those of the previous report.
+    long leaseId =
+        request.getRequestFullBlockReportLease()
+                && context.isLoaded
+                && node.getOmittedReplicaCount() == 0
+            ? context.leases.grantLease(node, epoch)
+            : 0;
+    NodeCommands commands = new NodeCommands(context);
+    if (scheduler != null) {
+      scheduler.collectCommands(node, request.getXmitsInProgress(), commands);
+    }
+    if (scheduler == null || commands.isEmpty()) {
+      sendHeartbeatReply(call, epoch, leaseId, _ -> {});
+      return;
+    }
+    scheduler
+        .getConfirmer()
+        .confirmEpoch()
+        .whenCompleteAsync(
+            (_, failure) -> {
+              if (failure == null) {
+                sendHeartbeatReply(call, epoch, leaseId, commands::writeCommands);
+              } else {
+                sendHeartbeatReply(call, StorageNode.NO_EPOCH, 0, _ -> {});
+              }
+            },
+            eventLoop);
+  }
+
+  private void recordHeartbeat(StorageNode node, HeartbeatRequestProto request) {
+    NodeUsage usage = NodeUsage.fromHeartbeat(request);
+    if (usage.hasLostStorage(node.getUsage())) {
+      handleStorageLoss(node);
+    }
+    node.setUsage(usage);
+    context.registry.recordContact(node);
+  }
+
+  /** The index does not record storages, so only a full report tells which replicas are lost. */
+  private static void handleStorageLoss(StorageNode node) {
+    node.getReports().revokeVerification();
+    node.getReports().requireReport();
+  }
+
+  private boolean tryRequestReport(StorageNode node) {
+    NodeReportState reports = node.getReports();
+    // While the queues are still full, the report would overflow them again.
+    return reports.isReportRequired()
+        && reports.hasReported()
+        && context.orphans.getReplicaCount() <= context.options.maxQueuedDeletions() / 2
+        && updater.getDeferredCount() <= context.options.maxDeferredReplicas() / 2
+        && context.leases.tryRequestReport();
+  }
+
+  private static void sendHeartbeatReply(
+      RpcCall call, long epoch, long leaseId, Consumer<ByteBuf> commandWriter) {
+    boolean isActive = epoch != StorageNode.NO_EPOCH;
+    NNHAStatusHeartbeatProto.Builder status =
+        NNHAStatusHeartbeatProto.newBuilder()
+            .setState(
+                isActive
+                    ? NNHAStatusHeartbeatProto.State.ACTIVE
+                    : NNHAStatusHeartbeatProto.State.STANDBY)
+            .setTxid(isActive ? epoch << EPOCH_SHIFT : 0);
+    ByteBuf reply = call.beginReply();
+    commandWriter.accept(reply);
+    ProtoMessages.writeMessage(
+        reply,
+        HeartbeatResponseProto.newBuilder()
+            .setHaStatus(status)
+            .setFullBlockReportLeaseId(leaseId)
+            .build());
+    call.sendReply();
+  }
+
+  private void handleFullReport(RpcCall call, Executor eventLoop) throws RemoteError {
+    if (!context.isLoaded) {
+      throw new RemoteError(ErrorType.RETRIABLE, "The server is loading a checkpoint");
+    }
+    reportProcessor.submitReport(call, eventLoop, true);
+  }
+
+  private void handleErrorReport(RpcCall call) throws RemoteError {
+    ErrorReportRequestProto request = parseRequest(ErrorReportRequestProto.parser(), call);
+    StorageNode node = findNode(request.getRegistartion(), call);
+    if (node != null) {
+      int errorCode = request.getErrorCode();
+      String message = request.getMsg();
+      LOG.warn(
+          "Storage node reports an error: node={}, errorCode={}, message={}",
+          node,
+          errorCode,
+          message
+              .substring(0, Math.min(message.length(), MAX_LOGGED_MESSAGE_LENGTH))
+              .replaceAll("\\p{Cntrl}", " "));
+      if (errorCode == ErrorReportRequestProto.ErrorCode.DISK_ERROR_VALUE
+          || errorCode == ErrorReportRequestProto.ErrorCode.FATAL_DISK_ERROR_VALUE) {
+        handleStorageLoss(node);
+      }
+    }
+    ReportProcessor.sendEmptyReply(call);
+  }
+
+  private void handleBadBlocks(RpcCall call) throws RemoteError {
+    for (LocatedBlockProto block :
+        parseRequest(ReportBadBlocksRequestProto.parser(), call).getBlocksList()) {
+      for (DatanodeInfoProto location : block.getLocsList()) {
+        updater.markCorrupt(
+            block.getB().getBlockId(),
+            block.getB().getGenerationStamp(),
+            NodeKeys.computeKey(location.getId().getDatanodeUuid()));
+      }
+    }
+    ReportProcessor.sendEmptyReply(call);
+  }
+}

@@ -1,0 +1,182 @@
+package io.qjfs.blocks;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * Paced sequential scan of the block table. One pass serves all nodes: it removes omitted replicas
+ * and those of dead nodes, counts unhealthy blocks and proposes them for repair. Maintenance thread
+ * only, except {@link #getResult}.
+ */
+final class IndexScanner {
+  /** Block counts of one complete pass. */
+  record Result(long missingCount, long underReplicatedCount, long corruptCount) {}
+
+  /** Work per step, in units of one healthy row. */
+  private static final int STEP_BUDGET = 1 << 20;
+
+  private static final int DECODED_BLOCK_COST = 64;
+  private static final int PERIODIC_SCAN_HEARTBEATS = 100;
+  private static final int MAX_TRACKED_EXPECTED_BLOCKS = 1 << 16;
+
+  // The weights of a row's replicas add up to its replication exactly if the block is healthy.
+  private static final byte HEALTHY_WEIGHT = 1;
+  private static final byte UNHEALTHY_WEIGHT = 4;
+  private static final byte PURGEABLE_WEIGHT = 16;
+
+  private final BlockContext context;
+  private final BlockTable table;
+  private final BlockRecord block = new BlockRecord();
+
+  /** When each complete block was first seen with a target that had not reported it. */
+  private Map<Long, Long> expectedSinceMillis = new HashMap<>();
+
+  private Map<Long, Long> previousExpectedSinceMillis = new HashMap<>();
+  private long nextPassMillis;
+  private boolean isScanning;
+  private boolean isCounting;
+  private long nextSlot;
+  private long missingCount;
+  private long underReplicatedCount;
+  private long corruptCount;
+  private volatile Result result = new Result(0, 0, 0);
+
+  IndexScanner(BlockContext context) {
+    this.context = context;
+    table = context.index.getTable();
+  }
+
+  Result getResult() {
+    return result;
+  }
+
+  /** Scans the next rows. While {@code isWarm} is false, a pass only removes replicas. */
+  void runStep(boolean isWarm, boolean hasOmittedReplicas) {
+    if (!isScanning && !((isWarm || hasOmittedReplicas) && tryBeginPass(hasOmittedReplicas))) {
+      return;
+    }
+    isCounting &= isWarm;
+    byte[] weights = computeWeights();
+    int budget = STEP_BUDGET;
+    for (; budget > 0 && nextSlot < table.getSlotLimit(); nextSlot += BlockTable.PAGE_SLOTS) {
+      budget -= BlockTable.PAGE_SLOTS + DECODED_BLOCK_COST * scanPage(nextSlot, weights);
+    }
+    if (nextSlot >= table.getSlotLimit()) {
+      isScanning = false;
+      nextPassMillis =
+          context.clock.getTimeMillis()
+              + PERIODIC_SCAN_HEARTBEATS * context.options.heartbeatIntervalMillis();
+      if (isCounting) {
+        result = new Result(missingCount, underReplicatedCount, corruptCount);
+      }
+    }
+  }
+
+  private boolean tryBeginPass(boolean hasOmittedReplicas) {
+    long nowMillis = context.clock.getTimeMillis();
+    if (context.takeScanRequest() || hasOmittedReplicas) {
+      // The delay lets one pass serve many requests.
+      nextPassMillis =
+          Math.min(nextPassMillis, nowMillis + context.options.heartbeatIntervalMillis() / 2);
+    }
+    if (nowMillis < nextPassMillis) {
+      return false;
+    }
+    isScanning = true;
+    isCounting = true;
+    nextSlot = 0;
+    missingCount = 0;
+    underReplicatedCount = 0;
+    corruptCount = 0;
+    previousExpectedSinceMillis = expectedSinceMillis;
+    expectedSinceMillis = new HashMap<>();
+    return true;
+  }
+
+  /** Returns the weight of each replica code. The last element stands for nodes added later. */
+  private byte[] computeWeights() {
+    List<StorageNode> nodes = context.registry.getNodes();
+    byte[] weights = new byte[RowFormat.encodeReplica(nodes.size() + 1, 0, true)];
+    Arrays.fill(weights, 1, weights.length, UNHEALTHY_WEIGHT);
+    for (StorageNode node : nodes) {
+      for (int mark = 0; mark <= 1; mark++) {
+        int finalizedCode = RowFormat.encodeReplica(node.getIndex(), mark, true);
+        if (node.isDead() || node.isOmittedMark(mark)) {
+          weights[finalizedCode] = PURGEABLE_WEIGHT;
+          weights[RowFormat.encodeReplica(node.getIndex(), mark, false)] = PURGEABLE_WEIGHT;
+        } else if (node.isLive()) {
+          weights[finalizedCode] = HEALTHY_WEIGHT;
+        }
+      }
+    }
+    return weights;
+  }
+
+  /** Returns the number of blocks that had to be decoded. */
+  private int scanPage(long firstSlot, byte[] weights) {
+    int decodedCount = 0;
+    int maxCode = weights.length - 1;
+    for (int i = 0; i < BlockTable.PAGE_SLOTS; i++) {
+      long word = table.getWord(BlockTable.getWordOffset(firstSlot + i));
+      int weight = 0;
+      for (int position = 0; position < BlockRecord.INLINE_REPLICA_COUNT; position++) {
+        weight += weights[Math.min(RowFormat.getCode(word, position), maxCode)];
+      }
+      if (word == RowFormat.SIDE_TABLE_WORD
+          || (isCounting ? weight != RowFormat.getReplication(word) : weight >= PURGEABLE_WEIGHT)) {
+        visitSlot(firstSlot + i);
+        decodedCount++;
+      }
+    }
+    return decodedCount;
+  }
+
+  private void visitSlot(long slot) {
+    if (!context.index.lockSlot(slot, block)) {
+      context.index.unlockSlot(slot);
+      return;
+    }
+    int replicaCount = block.getReplicaCount();
+    block.purgeReplicas();
+    if (isCounting && block.isComplete()) {
+      expireExpectedReplicas();
+    }
+    if (block.isComplete() && block.getReplicaCount() == replicaCount) {
+      context.index.unlockSlot(slot);
+    } else {
+      context.index.storeAndUnlock(block);
+    }
+    if (isCounting && block.needsRepair()) {
+      countUnhealthyBlock();
+      RepairScheduler scheduler = context.scheduler;
+      if (scheduler != null && scheduler.proposeBlock(block)) {
+        context.requestScan();
+      }
+    }
+  }
+
+  private void expireExpectedReplicas() {
+    Predicate<Replica> isExpected =
+        replica -> replica.state == ReplicaState.EXPECTED && block.isValid(replica);
+    if (block.countReplicas(isExpected) == 0) {
+      return;
+    }
+    long nowMillis = context.clock.getTimeMillis();
+    long sinceMillis = previousExpectedSinceMillis.getOrDefault(block.blockId, nowMillis);
+    if (nowMillis - sinceMillis > context.options.staleTimeoutMillis()) {
+      block.removeReplicas(isExpected);
+    } else if (expectedSinceMillis.size() < MAX_TRACKED_EXPECTED_BLOCKS) {
+      expectedSinceMillis.put(block.blockId, sinceMillis);
+    }
+  }
+
+  private void countUnhealthyBlock() {
+    int readableCount = block.countReplicas(block::isReadable);
+    missingCount += readableCount == 0 ? 1 : 0;
+    underReplicatedCount += readableCount < block.replication ? 1 : 0;
+    corruptCount += block.countReplicas(Replica::isPresent) > readableCount ? 1 : 0;
+  }
+}

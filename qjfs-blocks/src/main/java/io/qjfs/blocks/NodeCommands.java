@@ -1,0 +1,141 @@
+package io.qjfs.blocks;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.qjfs.protocol.ProtoWriter;
+import io.qjfs.store.BlockConstruction;
+import java.util.Collections;
+import java.util.List;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockCommandProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockRecoveryCommandProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeCommandProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.BlockProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfosProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageTypeProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageTypesProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageUuidsProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.RecoveringBlockProto;
+
+/** The commands of one heartbeat reply, encoded as they are added. Not thread-safe. */
+final class NodeCommands {
+  private final BlockContext context;
+  private final ByteBuf deletions = Unpooled.buffer(0);
+  private final ByteBuf recoveries = Unpooled.buffer(0);
+  private final BlockCommandProto.Builder transfers = BlockCommandProto.newBuilder();
+
+  NodeCommands(BlockContext context) {
+    this.context = context;
+  }
+
+  boolean isEmpty() {
+    return !deletions.isReadable() && !recoveries.isReadable() && getTransferCount() == 0;
+  }
+
+  int getTransferCount() {
+    return transfers.getBlocksCount();
+  }
+
+  void addDeletion(long blockId, long generationStamp) {
+    writeBlock(deletions, BlockCommandProto.BLOCKS_FIELD_NUMBER, blockId, generationStamp, 0);
+  }
+
+  void addTransfer(BlockRecord block, List<StorageNode> targets) {
+    transfers
+        .addBlocks(
+            BlockProto.newBuilder()
+                .setBlockId(block.blockId)
+                .setGenStamp(block.generationStamp)
+                .setNumBytes(block.length))
+        .addTargets(
+            DatanodeInfosProto.newBuilder()
+                .addAllDatanodes(targets.stream().map(node -> node.getLocation().info()).toList()))
+        .addTargetStorageUuids(
+            StorageUuidsProto.newBuilder()
+                .addAllStorageUuids(Collections.nCopies(targets.size(), "")))
+        .addTargetStorageTypes(
+            StorageTypesProto.newBuilder()
+                .addAllStorageTypes(Collections.nCopies(targets.size(), StorageTypeProto.DISK)));
+  }
+
+  void addRecovery(BlockRecord block, List<StorageNode> holders) {
+    LocatedBlockEncoder encoder = ThreadBuffers.getBuffers().encoder();
+    encoder.resetLocations().addAll(holders.stream().map(StorageNode::getLocation).toList());
+    encoder.encodeBlock(
+        context.encodedBlockPoolId, block.blockId, block.generationStamp, block.length, 0, false);
+    int start = ProtoWriter.beginMessage(recoveries, BlockRecoveryCommandProto.BLOCKS_FIELD_NUMBER);
+    ProtoWriter.writeVarintField(
+        recoveries, RecoveringBlockProto.NEWGENSTAMP_FIELD_NUMBER, block.recoveryId);
+    encoder.writeField(recoveries, RecoveringBlockProto.BLOCK_FIELD_NUMBER);
+    if (block.constructionState == BlockConstruction.State.UNDER_TRUNCATION) {
+      writeBlock(
+          recoveries,
+          RecoveringBlockProto.TRUNCATEBLOCK_FIELD_NUMBER,
+          block.blockId,
+          block.recoveryId,
+          block.length);
+    }
+    ProtoWriter.endMessage(recoveries, start);
+  }
+
+  private static void writeBlock(
+      ByteBuf output, int fieldNumber, long blockId, long generationStamp, long length) {
+    int start = ProtoWriter.beginMessage(output, fieldNumber);
+    ProtoWriter.writeVarintField(output, BlockProto.BLOCKID_FIELD_NUMBER, blockId);
+    ProtoWriter.writeVarintField(output, BlockProto.GENSTAMP_FIELD_NUMBER, generationStamp);
+    if (length != 0) {
+      ProtoWriter.writeVarintField(output, BlockProto.NUMBYTES_FIELD_NUMBER, length);
+    }
+    ProtoWriter.endMessage(output, start);
+  }
+
+  /** Appends the {@code cmds} fields of a {@code HeartbeatResponseProto}. */
+  void writeCommands(ByteBuf output) {
+    if (recoveries.isReadable()) {
+      writeCommand(
+          output,
+          DatanodeCommandProto.Type.BlockRecoveryCommand,
+          DatanodeCommandProto.RECOVERYCMD_FIELD_NUMBER,
+          recoveries);
+    }
+    if (getTransferCount() > 0) {
+      writeBlockCommand(
+          output,
+          BlockCommandProto.Action.TRANSFER,
+          Unpooled.buffer().writeBytes(transfers.buildPartial().toByteArray()));
+    }
+    if (deletions.isReadable()) {
+      writeBlockCommand(output, BlockCommandProto.Action.INVALIDATE, deletions);
+    }
+  }
+
+  /** Appends the command that makes a node register again and send a full report. */
+  static void writeRegisterCommand(ByteBuf output) {
+    writeCommand(
+        output,
+        DatanodeCommandProto.Type.RegisterCommand,
+        DatanodeCommandProto.REGISTERCMD_FIELD_NUMBER,
+        Unpooled.EMPTY_BUFFER);
+  }
+
+  private void writeBlockCommand(ByteBuf output, BlockCommandProto.Action action, ByteBuf fields) {
+    ProtoWriter.writeVarintField(fields, BlockCommandProto.ACTION_FIELD_NUMBER, action.getNumber());
+    ProtoWriter.writeBytesField(
+        fields, BlockCommandProto.BLOCKPOOLID_FIELD_NUMBER, context.encodedBlockPoolId);
+    writeCommand(
+        output,
+        DatanodeCommandProto.Type.BlockCommand,
+        DatanodeCommandProto.BLKCMD_FIELD_NUMBER,
+        fields);
+  }
+
+  private static void writeCommand(
+      ByteBuf output, DatanodeCommandProto.Type type, int fieldNumber, ByteBuf fields) {
+    int start = ProtoWriter.beginMessage(output, HeartbeatResponseProto.CMDS_FIELD_NUMBER);
+    ProtoWriter.writeVarintField(
+        output, DatanodeCommandProto.CMDTYPE_FIELD_NUMBER, type.getNumber());
+    ProtoWriter.writeBytesField(output, fieldNumber, ByteBufUtil.getBytes(fields));
+    ProtoWriter.endMessage(output, start);
+  }
+}

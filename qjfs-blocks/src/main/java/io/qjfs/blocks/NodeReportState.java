@@ -1,0 +1,124 @@
+package io.qjfs.blocks;
+
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** Progress and ordering of one node's block reports. Thread-safe unless noted. */
+final class NodeReportState {
+  /** A reported replica whose block ID is above the last committed one. */
+  record DeferredReplica(ReplicaState state, long generationStamp, long length) {}
+
+  /** A full report of which some RPCs have been applied. */
+  private record PartialReport(long reportId, long leaseId, boolean isExact, BitSet rpcIndexes) {}
+
+  /** Accessed only by the thread that runs this node's reports. */
+  final Map<Long, DeferredReplica> deferredReplicas = new LinkedHashMap<>();
+
+  volatile long minDeferredBlockId = Long.MAX_VALUE;
+
+  private final Queue<Runnable> queuedTasks = new ArrayDeque<>(1);
+  private boolean isRunning;
+  private @Nullable PartialReport partialReport;
+  private long leaseId;
+  private long leaseEpoch = StorageNode.NO_EPOCH;
+  private volatile long verifiedEpoch = StorageNode.NO_EPOCH;
+  private volatile boolean hasReported;
+  private volatile boolean isReportRequired;
+
+  /** Acquires the exclusive right to apply this node's reports, until {@link #pollTask} ends it. */
+  synchronized boolean tryAcquire() {
+    boolean wasIdle = !isRunning;
+    isRunning = true;
+    return wasIdle;
+  }
+
+  /** Queues a task and returns the result of {@link #tryAcquire}. */
+  synchronized boolean enqueueTask(Runnable task) {
+    queuedTasks.add(task);
+    return tryAcquire();
+  }
+
+  /** Returns the next task, or releases the exclusive right and returns null. */
+  synchronized @Nullable Runnable pollTask() {
+    isRunning = !queuedTasks.isEmpty();
+    return queuedTasks.poll();
+  }
+
+  /** Returns whether a full report has been applied since the registration. */
+  boolean hasReported() {
+    return hasReported;
+  }
+
+  /**
+   * Returns whether the index reflects a full report whose lease was issued in {@code epoch}. The
+   * node created that report after it had stopped obeying earlier epochs.
+   */
+  boolean isVerifiedIn(long epoch) {
+    return verifiedEpoch == epoch;
+  }
+
+  boolean isReportRequired() {
+    return isReportRequired;
+  }
+
+  /** Asks for a full report ahead of the node's own schedule. */
+  void requireReport() {
+    isReportRequired = true;
+  }
+
+  /** Discards what earlier reports and leases proved: the node may have lost replicas since. */
+  synchronized void revokeVerification() {
+    verifiedEpoch = StorageNode.NO_EPOCH;
+    leaseEpoch = StorageNode.NO_EPOCH;
+  }
+
+  synchronized void recordRegistration() {
+    revokeVerification();
+    hasReported = false;
+    isReportRequired = false;
+  }
+
+  synchronized void recordLease(long newLeaseId, long epoch) {
+    leaseId = newLeaseId;
+    leaseEpoch = epoch;
+  }
+
+  /** Starts one RPC of a full report. Returns whether it is the first RPC of that report. */
+  synchronized boolean beginReportRpc(StorageNode node, ReportHeader header) {
+    if (header.leaseId() == 0 || header.leaseId() != leaseId) {
+      // The report may be older than those already applied.
+      verifiedEpoch = StorageNode.NO_EPOCH;
+    }
+    if (partialReport != null
+        && partialReport.reportId() == header.reportId()
+        && partialReport.leaseId() == header.leaseId()) {
+      return false;
+    }
+    boolean isExact = node.tryFlipMark();
+    partialReport = new PartialReport(header.reportId(), header.leaseId(), isExact, new BitSet());
+    isReportRequired = !isExact || (header.leaseId() != 0 && header.leaseId() != leaseId);
+    return true;
+  }
+
+  /** Ends one RPC of a full report. Returns whether the report is now complete. */
+  synchronized boolean finishReportRpc(StorageNode node, ReportHeader header) {
+    PartialReport report = Objects.requireNonNull(partialReport);
+    report.rpcIndexes().set(header.rpcIndex());
+    if (report.rpcIndexes().nextClearBit(0) < header.rpcCount()) {
+      return false;
+    }
+    partialReport = null;
+    node.omitUnmarkedReplicas();
+    if (leaseId != 0 && leaseId == header.leaseId()) {
+      verifiedEpoch = report.isExact() ? leaseEpoch : StorageNode.NO_EPOCH;
+      leaseId = 0;
+    }
+    hasReported = true;
+    return true;
+  }
+}

@@ -1,0 +1,218 @@
+package io.qjfs.blocks;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.agrona.collections.LongHashSet;
+
+/**
+ * The replica commands of one epoch. Thread-safe.
+ *
+ * <p>The index scan proposes blocks to bounded per-node candidate sets; whatever does not fit is
+ * found again by the next scan. Each command is decided when the node's heartbeat arrives, from the
+ * block's state at that time.
+ */
+final class RepairScheduler {
+  private static final int MAX_TRANSFER_CANDIDATES = 128;
+  private static final int MAX_DELETION_CANDIDATES = 1024;
+  private static final int MAX_ORPHANS_PER_HEARTBEAT = 32_768;
+
+  private static final class Candidates {
+    /** Blocks of which the node has the only readable replica. */
+    final LongHashSet urgentTransfers = new LongHashSet();
+
+    final LongHashSet transfers = new LongHashSet();
+    final LongHashSet deletions = new LongHashSet();
+  }
+
+  private record Transfer(List<StorageNode> targets, long deadlineMillis) {}
+
+  private final BlockContext context;
+  private final long epoch;
+  private final EpochConfirmer confirmer;
+  private final DeletionPolicy deletionPolicy;
+  private final PendingRecoveries recoveries;
+  private final Map<StorageNode, Candidates> candidatesByNode = new HashMap<>();
+
+  /** Ordered by deadline. */
+  private final LinkedHashMap<Long, Transfer> transfersByBlock = new LinkedHashMap<>();
+
+  private final BlockRecord candidateBlock = new BlockRecord();
+  private volatile boolean isEnabled;
+
+  RepairScheduler(BlockContext context, long epoch, EpochConfirmer confirmer) {
+    this.context = context;
+    this.epoch = epoch;
+    this.confirmer = confirmer;
+    deletionPolicy = new DeletionPolicy(context, epoch);
+    recoveries = new PendingRecoveries(context);
+  }
+
+  long getEpoch() {
+    return epoch;
+  }
+
+  EpochConfirmer getConfirmer() {
+    return confirmer;
+  }
+
+  PendingRecoveries getRecoveries() {
+    return recoveries;
+  }
+
+  /** Commands are enabled once the initial reports and the backlog have been applied. */
+  void setEnabled(boolean isEnabled) {
+    this.isEnabled = isEnabled;
+  }
+
+  synchronized void expireCommands() {
+    while (!transfersByBlock.isEmpty()
+        && transfersByBlock.firstEntry().getValue().deadlineMillis()
+            < context.clock.getTimeMillis()) {
+      transfersByBlock.pollFirstEntry();
+    }
+    deletionPolicy.expireDeletions();
+  }
+
+  synchronized void recordDeletion(StorageNode node, long blockId) {
+    deletionPolicy.finishDeletion(node, blockId);
+  }
+
+  /** Proposes a block that needs repair. Returns whether a command could improve it. */
+  synchronized boolean proposeBlock(BlockRecord block) {
+    List<StorageNode> holders = block.selectNodes(block::isReadable);
+    if (holders.isEmpty()) {
+      return false;
+    }
+    int presentCount = block.selectNodes(Replica::isPresent).size();
+    boolean needsTransfer =
+        holders.size() < block.replication && presentCount < context.placement.getLiveNodeCount();
+    boolean needsDeletion = holders.size() > block.replication || presentCount > holders.size();
+    if (needsTransfer && !hasPendingTransfer(block)) {
+      proposeTransfer(block, holders);
+    }
+    if (needsDeletion) {
+      proposeDeletion(block);
+    }
+    return needsTransfer || needsDeletion;
+  }
+
+  private void proposeTransfer(BlockRecord block, List<StorageNode> holders) {
+    // The first choice varies over time, so that a source that keeps failing is not the only one.
+    int rotation = context.randomSource.get().nextInt(holders.size());
+    for (int i = 0; i < holders.size(); i++) {
+      StorageNode source = holders.get(Math.floorMod(rotation + i, holders.size()));
+      Candidates candidates = getCandidates(source);
+      LongHashSet blockIds =
+          holders.size() == 1 ? candidates.urgentTransfers : candidates.transfers;
+      if (source.isResponsive()
+          && blockIds.size()
+              < Math.max(MAX_TRANSFER_CANDIDATES, context.options.maxTransfersPerNode())) {
+        blockIds.add(block.blockId);
+        return;
+      }
+    }
+  }
+
+  private void proposeDeletion(BlockRecord block) {
+    Comparator<Replica> preference =
+        Comparator.<Replica, Boolean>comparing(block::isValid)
+            .thenComparing(replica -> !deletionPolicy.hasOutstandingDeletion(block, replica.node))
+            .thenComparingLong(replica -> replica.node.getUsage().remainingBytes());
+    Optional<Replica> choice =
+        block.getReplicas().stream()
+            .filter(replica -> deletionPolicy.isDeletable(block, replica))
+            .min(preference);
+    if (choice.isEmpty()) {
+      deletionPolicy.requestVerification(block);
+      return;
+    }
+    LongHashSet blockIds = getCandidates(choice.get().node).deletions;
+    if (blockIds.size() < MAX_DELETION_CANDIDATES) {
+      blockIds.add(block.blockId);
+    }
+  }
+
+  private Candidates getCandidates(StorageNode node) {
+    return candidatesByNode.computeIfAbsent(node, _ -> new Candidates());
+  }
+
+  private boolean hasPendingTransfer(BlockRecord block) {
+    Transfer transfer = transfersByBlock.get(block.blockId);
+    return transfer != null
+        && transfer.targets().stream()
+            .anyMatch(target -> target.isResponsive() && block.findReplica(target) == null);
+  }
+
+  /** Adds the node's commands. The caller must confirm the epoch before it sends them. */
+  void collectCommands(StorageNode node, int runningTransferCount, NodeCommands commands) {
+    if (isEnabled) {
+      recoveries.collectCommands(node, commands);
+      context.orphans.drainReplicas(node, MAX_ORPHANS_PER_HEARTBEAT, commands::addDeletion);
+      collectRepairs(
+          node,
+          context.options.maxTransfersPerNode() - Math.max(0, runningTransferCount),
+          commands);
+    }
+  }
+
+  private synchronized void collectRepairs(
+      StorageNode node, int maxTransferCount, NodeCommands commands) {
+    Candidates candidates = candidatesByNode.get(node);
+    if (candidates == null) {
+      return;
+    }
+    for (LongHashSet blockIds : List.of(candidates.urgentTransfers, candidates.transfers)) {
+      LongHashSet.LongIterator iterator = blockIds.iterator();
+      while (iterator.hasNext() && commands.getTransferCount() < maxTransferCount) {
+        addTransfer(node, iterator.nextValue(), commands);
+        iterator.remove();
+      }
+    }
+    candidates.deletions.forEachLong(blockId -> addDeletion(node, blockId, commands));
+    candidates.deletions.clear();
+    if (candidates.urgentTransfers.isEmpty() && candidates.transfers.isEmpty()) {
+      candidatesByNode.remove(node);
+    }
+  }
+
+  private void addTransfer(StorageNode source, long blockId, NodeCommands commands) {
+    BlockRecord block = candidateBlock;
+    if (!context.index.snapshotBlock(blockId, block)
+        || !block.isComplete()
+        || hasPendingTransfer(block)) {
+      return;
+    }
+    List<StorageNode> nodes = block.selectNodes(block::isReadable);
+    int holderCount = nodes.size();
+    if (nodes.contains(source)) {
+      context.placement.addTargets(
+          nodes,
+          block.replication - holderCount,
+          block.length,
+          null,
+          node -> block.findReplica(node) != null);
+    }
+    if (nodes.size() > holderCount) {
+      List<StorageNode> targets = List.copyOf(nodes.subList(holderCount, nodes.size()));
+      long deadlineMillis = context.clock.getTimeMillis() + context.options.transferTimeoutMillis();
+      transfersByBlock.putLast(blockId, new Transfer(targets, deadlineMillis));
+      commands.addTransfer(block, targets);
+    }
+  }
+
+  private void addDeletion(StorageNode node, long blockId, NodeCommands commands) {
+    BlockRecord block = candidateBlock;
+    // The lock keeps a concurrent report from changing what the marks of the replicas mean.
+    if (context.index.lockBlock(blockId, block)) {
+      Replica replica = block.findReplica(node);
+      if (replica != null && deletionPolicy.tryBeginDeletion(block, replica)) {
+        commands.addDeletion(blockId, replica.generationStamp);
+      }
+      context.index.unlockSlot(BlockIds.getSlot(blockId));
+    }
+  }
+}

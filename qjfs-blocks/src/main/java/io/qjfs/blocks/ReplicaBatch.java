@@ -1,0 +1,28 @@
+package io.qjfs.blocks;
+
+/** Consecutive entries of a block report, decoded together so that their cache misses overlap. */
+final class ReplicaBatch {
+  static final int CAPACITY = 64;
+
+  private static final ReplicaState[] STATES = ReplicaState.values();
+
+  final long[] blockIds = new long[CAPACITY];
+  final long[] generationStamps = new long[CAPACITY];
+  final long[] lengths = new long[CAPACITY];
+  int count;
+
+  /** Ordinals, because storing a reference costs a garbage collector barrier. */
+  private final byte[] states = new byte[CAPACITY];
+
+  void addReplica(long blockId, long generationStamp, long length, ReplicaState state) {
+    blockIds[count] = blockId;
+    generationStamps[count] = generationStamp;
+    lengths[count] = length;
+    states[count] = (byte) state.ordinal();
+    count++;
+  }
+
+  ReplicaState getState(int index) {
+    return STATES[states[index]];
+  }
+}

@@ -1,0 +1,141 @@
+package io.qjfs.blocks;
+
+import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses targets at random: the first on the writer's host, the second in another rack, the third
+ * in the rack of the second. Each preference is dropped if no node satisfies it. Thread-safe.
+ */
+final class ReplicaPlacement {
+  private static final int RANDOM_PROBE_COUNT = 8;
+
+  private record Topology(
+      long version,
+      List<StorageNode> nodes,
+      Map<String, List<StorageNode>> nodesByRack,
+      Map<InetAddress, List<StorageNode>> nodesByAddress) {}
+
+  private final NodeRegistry registry;
+  private final Supplier<RandomGenerator> randomSource;
+  private volatile Topology cachedTopology = new Topology(0, List.of(), Map.of(), Map.of());
+
+  ReplicaPlacement(NodeRegistry registry, Supplier<RandomGenerator> randomSource) {
+    this.registry = registry;
+    this.randomSource = randomSource;
+  }
+
+  int getLiveNodeCount() {
+    return getTopology().nodes().size();
+  }
+
+  private Topology getTopology() {
+    Topology topology = cachedTopology;
+    long version = registry.getMembershipVersion();
+    if (topology.version() != version) {
+      List<StorageNode> nodes =
+          registry.getNodes().stream()
+              .filter(StorageNode::isLive)
+              .collect(Collectors.toCollection(ArrayList::new));
+      topology =
+          new Topology(
+              version,
+              nodes,
+              nodes.stream().collect(Collectors.groupingBy(StorageNode::getRack)),
+              nodes.stream().collect(Collectors.groupingBy(node -> node.getLocation().address())));
+      cachedTopology = topology;
+    }
+    return topology;
+  }
+
+  /** Appends up to {@code additionalCount} nodes to {@code chosen}, whose nodes have locations. */
+  void addTargets(
+      List<StorageNode> chosen,
+      int additionalCount,
+      long blockSize,
+      @Nullable InetAddress writerAddress,
+      Predicate<StorageNode> isExcluded) {
+    Topology topology = getTopology();
+    Predicate<StorageNode> isUsable =
+        node ->
+            node.isLive()
+                && node.getUsage().maxBlockBytes() >= Math.max(blockSize, 1)
+                && !chosen.contains(node)
+                && !isExcluded.test(node);
+    Predicate<StorageNode> isPreferred = node -> node.isResponsive() && isUsable.test(node);
+    for (int i = 0; i < additionalCount; i++) {
+      StorageNode target = chooseByRack(topology, chosen, writerAddress, isPreferred);
+      if (target == null) {
+        target = chooseRandomNode(topology.nodes(), isPreferred);
+      }
+      if (target == null && chosen.isEmpty()) {
+        // Every node is stale, which suggests a fault on the server's side of the network.
+        target = chooseRandomNode(topology.nodes(), isUsable);
+        isPreferred = isUsable;
+      }
+      if (target == null) {
+        return;
+      }
+      chosen.add(target);
+    }
+  }
+
+  private @Nullable StorageNode chooseByRack(
+      Topology topology,
+      List<StorageNode> chosen,
+      @Nullable InetAddress writerAddress,
+      Predicate<StorageNode> filter) {
+    if (chosen.isEmpty()) {
+      return writerAddress == null
+          ? null
+          : chooseRandomNode(topology.nodesByAddress().get(writerAddress), filter);
+    }
+    if (topology.nodesByRack().size() < 2) {
+      return null;
+    }
+    String lastRack = chosen.getLast().getRack();
+    if (!spansRacks(chosen)) {
+      return chooseRandomNode(
+          topology.nodes(), node -> !node.getRack().equals(lastRack) && filter.test(node));
+    }
+    return chosen.size() == 2
+        ? chooseRandomNode(topology.nodesByRack().get(lastRack), filter)
+        : null;
+  }
+
+  static boolean spansRacks(List<StorageNode> nodes) {
+    for (int i = 1; i < nodes.size(); i++) {
+      if (!nodes.get(i).getRack().equals(nodes.getFirst().getRack())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private @Nullable StorageNode chooseRandomNode(
+      @Nullable List<StorageNode> nodes, Predicate<StorageNode> filter) {
+    if (nodes == null || nodes.isEmpty()) {
+      return null;
+    }
+    RandomGenerator random = randomSource.get();
+    int position = 0;
+    // Independent probes are unbiased; the linear search after them finds any remaining match.
+    for (int attempt = 0; attempt < RANDOM_PROBE_COUNT + nodes.size(); attempt++) {
+      position =
+          attempt < RANDOM_PROBE_COUNT
+              ? random.nextInt(nodes.size())
+              : (position + 1) % nodes.size();
+      if (filter.test(nodes.get(position))) {
+        return nodes.get(position);
+      }
+    }
+    return null;
+  }
+}

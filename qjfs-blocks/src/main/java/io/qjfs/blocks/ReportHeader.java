@@ -1,0 +1,63 @@
+package io.qjfs.blocks;
+
+import static io.qjfs.protocol.ProtoReader.LENGTH_DELIMITED;
+
+import io.qjfs.protocol.MalformedMessageException;
+import io.qjfs.protocol.ProtoMessages;
+import io.qjfs.protocol.ProtoReader;
+import io.qjfs.protocol.RemoteError;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockReportContextProto;
+
+/**
+ * The fields of a full or incremental report other than its replicas. A report without a context
+ * consists of one RPC and has no lease.
+ */
+record ReportHeader(
+    String nodeUuid, String blockPoolId, int rpcCount, int rpcIndex, long reportId, long leaseId) {
+  /** A node sends at most one RPC per storage. */
+  static final int MAX_STORAGE_COUNT = 1024;
+
+  static ReportHeader parseHeader(byte[] request) throws RemoteError {
+    String nodeUuid = "";
+    String blockPoolId = "";
+    BlockReportContextProto context = null;
+    ProtoReader reader = new ProtoReader(request);
+    while (reader.hasRemaining()) {
+      int tag = reader.readTag();
+      switch (tag) {
+        case (1 << 3) | LENGTH_DELIMITED -> nodeUuid = readNodeUuid(reader);
+        case (2 << 3) | LENGTH_DELIMITED -> blockPoolId = reader.readString();
+        case (4 << 3) | LENGTH_DELIMITED ->
+            context =
+                ProtoMessages.parseMessage(BlockReportContextProto.parser(), reader.readBytes());
+        default -> reader.skipField(tag);
+      }
+    }
+    if (context == null) {
+      return new ReportHeader(nodeUuid, blockPoolId, 1, 0, 0, 0);
+    }
+    int rpcCount = context.getTotalRpcs();
+    int rpcIndex = context.getCurRpc();
+    if (rpcIndex < 0 || rpcIndex >= rpcCount || rpcCount > MAX_STORAGE_COUNT) {
+      throw new MalformedMessageException(
+          "invalid report context: curRpc=" + rpcIndex + ", totalRpcs=" + rpcCount);
+    }
+    return new ReportHeader(
+        nodeUuid, blockPoolId, rpcCount, rpcIndex, context.getId(), context.getLeaseId());
+  }
+
+  /** Reads {@code datanodeID.datanodeUuid} of a registration and skips the rest. */
+  private static String readNodeUuid(ProtoReader reader) {
+    String uuid = "";
+    int requestLimit = reader.beginMessage();
+    if (ReportDecoder.seekField(reader, 1)) {
+      int registrationLimit = reader.beginMessage();
+      if (ReportDecoder.seekField(reader, 3)) {
+        uuid = reader.readString();
+      }
+      reader.endMessage(registrationLimit);
+    }
+    reader.endMessage(requestLimit);
+    return uuid;
+  }
+}

@@ -1,0 +1,185 @@
+package io.qjfs.blocks;
+
+import io.qjfs.protocol.ErrorType;
+import io.qjfs.protocol.MalformedMessageException;
+import io.qjfs.protocol.RemoteError;
+import io.qjfs.protocol.RpcCall;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Schedules block reports. Those of one node run in arrival order, those of different nodes in
+ * parallel. Small incremental reports run on the event loop, everything else on the workers.
+ */
+final class ReportProcessor {
+  private static final int MAX_INLINE_REQUEST_BYTES = 16 * 1024;
+
+  /** Added to the size of a queued request, so that the byte limit also bounds their number. */
+  private static final int CALL_OVERHEAD_BYTES = 512;
+
+  private final BlockContext context;
+  private final ReplicaUpdater updater;
+  private final Executor workers;
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final AtomicLong fullReportCount = new AtomicLong();
+  private volatile long lastInitialReportMillis;
+
+  ReportProcessor(BlockContext context, ReplicaUpdater updater, Executor workers) {
+    this.context = context;
+    this.updater = updater;
+    this.workers = workers;
+  }
+
+  long getFullReportCount() {
+    return fullReportCount.get();
+  }
+
+  /** Returns when a node's first report after its registration was last applied. */
+  long getLastInitialReportMillis() {
+    return lastInitialReportMillis;
+  }
+
+  void submitReport(RpcCall call, Executor eventLoop, boolean isFullReport) throws RemoteError {
+    ReportHeader header = ReportHeader.parseHeader(call.getRequest());
+    StorageNode node = findReportingNode(call, header);
+    NodeReportState reports = node.getReports();
+    if (!isFullReport
+        && call.getRequest().length <= MAX_INLINE_REQUEST_BYTES
+        && reports.tryAcquire()) {
+      try {
+        applyIncrementalReport(node, call.getRequest());
+      } finally {
+        startNextTask(reports);
+      }
+      sendEmptyReply(call);
+      return;
+    }
+    long sizeBytes = (long) call.getRequest().length + CALL_OVERHEAD_BYTES;
+    if (queuedBytes.getAndAdd(sizeBytes) >= context.options.maxQueuedReportBytes()) {
+      throw new RemoteError(
+          ErrorType.RETRIABLE,
+          "Too many block reports are queued: queuedBytes=" + queuedBytes.addAndGet(-sizeBytes));
+    }
+    Runnable task =
+        () -> {
+          try {
+            // After a disconnection the node sends a newer report, which this one must not follow.
+            if (!call.isConnectionOpen()) {
+              return;
+            }
+            if (isFullReport) {
+              applyFullReport(node, header, call.getRequest());
+            } else {
+              applyIncrementalReport(node, call.getRequest());
+            }
+            eventLoop.execute(() -> sendEmptyReply(call));
+          } catch (MalformedMessageException e) {
+            eventLoop.execute(() -> call.sendError(e.toRemoteError()));
+          } finally {
+            queuedBytes.addAndGet(-sizeBytes);
+          }
+        };
+    if (reports.enqueueTask(task)) {
+      startNextTask(reports);
+    }
+  }
+
+  private StorageNode findReportingNode(RpcCall call, ReportHeader header) throws RemoteError {
+    if (!header.blockPoolId().equals(context.blockPoolId)) {
+      throw new RemoteError(
+          ErrorType.IO, "The report is not for blockPoolId=" + context.blockPoolId);
+    }
+    StorageNode node =
+        context.registry.findLiveNode(header.nodeUuid(), call.getCaller().remoteAddress());
+    if (node == null) {
+      // UnregisteredNodeException would make a DataNode abandon this server until it restarts.
+      throw new RemoteError(ErrorType.IO, "The storage node must register before it reports");
+    }
+    return node;
+  }
+
+  static void sendEmptyReply(RpcCall call) {
+    call.beginReply();
+    call.sendReply();
+  }
+
+  private void startNextTask(NodeReportState reports) {
+    Runnable task = reports.pollTask();
+    if (task != null) {
+      workers.execute(
+          () ->
+              context.runIfOpen(
+                  () -> {
+                    try {
+                      task.run();
+                    } finally {
+                      startNextTask(reports);
+                    }
+                  }));
+    }
+  }
+
+  private void applyIncrementalReport(StorageNode node, byte[] request) {
+    // No lease is granted during the load, so the node's first full report supersedes this one.
+    if (context.isLoaded) {
+      ThreadBuffers buffers = ThreadBuffers.getBuffers();
+      buffers
+          .decoder()
+          .decodeIncrementalReport(
+              request, batch -> updater.applyBatch(node, batch, false, buffers.block()));
+    }
+  }
+
+  private void applyFullReport(StorageNode node, ReportHeader header, byte[] request) {
+    NodeReportState reports = node.getReports();
+    boolean isInitialReport = !reports.hasReported();
+    if (reports.beginReportRpc(node, header)) {
+      updater.discardQueuedState(node);
+    }
+    ThreadBuffers buffers = ThreadBuffers.getBuffers();
+    buffers
+        .decoder()
+        .decodeFullReport(request, batch -> updater.applyBatch(node, batch, true, buffers.block()));
+    // A DataNode sends no heartbeat while it waits for this reply.
+    context.registry.recordContact(node);
+    if (reports.finishReportRpc(node, header)) {
+      context.leases.releaseLease(node, header.leaseId());
+      fullReportCount.incrementAndGet();
+      if (isInitialReport) {
+        lastInitialReportMillis = context.clock.getTimeMillis();
+      }
+    }
+  }
+
+  /** Applies deferred replicas whose edits have arrived. */
+  void processBacklog() {
+    if (updater.getDeferredCount() == 0) {
+      return;
+    }
+    long lastBlockId = context.index.getLastBlockId();
+    BlockRecord block = ThreadBuffers.getBuffers().block();
+    for (StorageNode node : context.registry.getNodes()) {
+      if (node.getReports().minDeferredBlockId <= lastBlockId) {
+        runIfIdle(node, () -> updater.applyDeferredReplicas(node, block));
+      }
+    }
+  }
+
+  /** Frees the queues of a dead node. */
+  void discardQueuedState(StorageNode node) {
+    runIfIdle(
+        node,
+        () -> {
+          if (node.isDead()) {
+            updater.discardQueuedState(node);
+          }
+        });
+  }
+
+  private void runIfIdle(StorageNode node, Runnable task) {
+    if (node.getReports().tryAcquire()) {
+      task.run();
+      startNextTask(node.getReports());
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package io.qjfs.blocks;
+
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLongFieldUpdater;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One storage node, registered or only named by an edit. Thread-safe.
+ *
+ * <p>There is no list of a node's replicas. Each index entry carries a one-bit <em>mark</em>, and
+ * the node counts its entries per mark. A full report flips the current mark and rewrites every
+ * entry that it contains. Entries that still have the other mark afterwards were omitted: readers
+ * ignore them at once, and the index scan removes them.
+ */
+final class StorageNode {
+  /** Epoch of a standby, and of a node that no epoch has verified. */
+  static final long NO_EPOCH = -1;
+
+  enum Liveness {
+    UNREGISTERED,
+    LIVE,
+    STALE,
+    DEAD
+  }
+
+  private static final int NO_MARK = -1;
+  private static final AtomicLongFieldUpdater<StorageNode> EVEN_REPLICA_COUNT =
+      AtomicLongFieldUpdater.newUpdater(StorageNode.class, "evenReplicaCount");
+  private static final AtomicLongFieldUpdater<StorageNode> ODD_REPLICA_COUNT =
+      AtomicLongFieldUpdater.newUpdater(StorageNode.class, "oddReplicaCount");
+
+  private final int index;
+  private final NodeReportState reports = new NodeReportState();
+  private final DeletionQueue deletions = new DeletionQueue();
+  private volatile long key;
+  private volatile long evenReplicaCount;
+  private volatile long oddReplicaCount;
+  private volatile int currentMark;
+  private volatile int omittedMark = NO_MARK;
+  private volatile Liveness liveness = Liveness.UNREGISTERED;
+  private volatile @Nullable NodeLocation location;
+  private volatile NodeUsage usage = NodeUsage.UNKNOWN;
+  private volatile long lastContactMillis;
+
+  StorageNode(int index, long key) {
+    this.index = index;
+    this.key = key;
+  }
+
+  int getIndex() {
+    return index;
+  }
+
+  long getKey() {
+    return key;
+  }
+
+  void setKey(long key) {
+    this.key = key;
+  }
+
+  NodeReportState getReports() {
+    return reports;
+  }
+
+  DeletionQueue getDeletions() {
+    return deletions;
+  }
+
+  void setLiveness(Liveness liveness) {
+    this.liveness = liveness;
+  }
+
+  /** Returns whether the node is registered and not dead. It may be stale. */
+  boolean isLive() {
+    Liveness current = liveness;
+    return current == Liveness.LIVE || current == Liveness.STALE;
+  }
+
+  /** Returns whether the node is live and not stale. */
+  boolean isResponsive() {
+    return liveness == Liveness.LIVE;
+  }
+
+  boolean isDead() {
+    return liveness == Liveness.DEAD;
+  }
+
+  boolean hasLocation() {
+    return location != null;
+  }
+
+  NodeLocation getLocation() {
+    return Objects.requireNonNull(location, "The storage node has never registered");
+  }
+
+  void setLocation(NodeLocation location) {
+    this.location = location;
+  }
+
+  String getRack() {
+    return getLocation().rack();
+  }
+
+  NodeUsage getUsage() {
+    return usage;
+  }
+
+  void setUsage(NodeUsage usage) {
+    this.usage = usage;
+  }
+
+  long getLastContactMillis() {
+    return lastContactMillis;
+  }
+
+  void setLastContactMillis(long lastContactMillis) {
+    this.lastContactMillis = lastContactMillis;
+  }
+
+  int getCurrentMark() {
+    return currentMark;
+  }
+
+  boolean isOmittedMark(int mark) {
+    return mark == omittedMark;
+  }
+
+  void addReplicas(int mark, long delta) {
+    if (mark == 0) {
+      EVEN_REPLICA_COUNT.getAndAdd(this, delta);
+    } else {
+      ODD_REPLICA_COUNT.getAndAdd(this, delta);
+    }
+  }
+
+  private long getEntryCount(int mark) {
+    return mark == 0 ? evenReplicaCount : oddReplicaCount;
+  }
+
+  long getOmittedReplicaCount() {
+    int mark = omittedMark;
+    return mark == NO_MARK ? 0 : getEntryCount(mark);
+  }
+
+  /** Returns the number of index entries, including omitted replicas. */
+  long getEntryCount() {
+    return evenReplicaCount + oddReplicaCount;
+  }
+
+  long getReplicaCount() {
+    return getEntryCount() - getOmittedReplicaCount();
+  }
+
+  /**
+   * Starts a full report. Returns false if entries with the other mark remain from an earlier
+   * report; this report then cannot detect every omitted replica.
+   */
+  boolean tryFlipMark() {
+    int nextMark = 1 - currentMark;
+    if (getEntryCount(nextMark) != 0) {
+      return false;
+    }
+    omittedMark = NO_MARK;
+    currentMark = nextMark;
+    return true;
+  }
+
+  /** Ends a full report. */
+  void omitUnmarkedReplicas() {
+    omittedMark = 1 - currentMark;
+  }
+
+  @Override
+  public String toString() {
+    return hasLocation() ? getLocation().getEndpoint() : Long.toHexString(key);
+  }
+}
