@@ -4,7 +4,7 @@ import java.io.IOException;
 
 /** A checkpoint is truncated or fails a checksum. */
 public final class DamagedCheckpointException extends IOException {
-  DamagedCheckpointException(Object source, String problem) {
+  public DamagedCheckpointException(Object source, String problem) {
     super("Damaged checkpoint " + source + ": " + problem);
   }
 }

@@ -31,6 +31,8 @@ public record ClusterConfig(
     SecurityConfig security,
     AuditConfig audit,
     JournalConfig journal,
+    CheckpointConfig checkpoint,
+    ResourceConfig resources,
     NamespaceConfig namespace) {
 
   /** The name of the certificate that command line tools present. */

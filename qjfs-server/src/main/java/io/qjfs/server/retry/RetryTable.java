@@ -20,6 +20,8 @@ public final class RetryTable {
   /** 32 consecutive call IDs share a bucket, so most insertions touch a cached one. */
   private static final int BUCKET_SEQUENCE_SHIFT = 5;
 
+  private static final long INITIAL_COUNTERS_HASH = Hashes.combine(Hashes.combine(0, 0), 0);
+
   private record ClientUndo(int clientIndex, @Nullable ClientRecord previous) {}
 
   private record Savepoint(Counters counters, List<ClientUndo> clientUndos) {}
@@ -209,13 +211,15 @@ public final class RetryTable {
     return clients.getClientCount();
   }
 
-  /** Returns the digest of the latest state, uncommitted changes included. */
+  /** Returns the digest of the latest state, uncommitted changes included; 0 for a new table. */
   public long getDigest() {
     return combineDigests(outcomeDigest + clients.getDigest(), nextOrdinal, serviceMillis);
   }
 
   static long combineDigests(long recordDigestSum, long nextOrdinal, long serviceMillis) {
-    return Hashes.combine(Hashes.combine(recordDigestSum, nextOrdinal), serviceMillis);
+    return recordDigestSum
+        + Hashes.combine(Hashes.combine(0, nextOrdinal), serviceMillis)
+        - INITIAL_COUNTERS_HASH;
   }
 
   static long computeEntryDigest(OutcomeLog log, long position, ClientRecord client, long ordinal) {

@@ -1,0 +1,16 @@
+package io.qjfs.common.config;
+
+import java.util.Optional;
+
+/**
+ * The {@code resources} section, for namespace servers.
+ *
+ * @param clientThreads event loops for client calls; by default three for every eight cores
+ * @param memoryLimitBytes size of the inode and block tables at which creates are refused; by
+ *     default the machine's memory less 3 GiB, and at least half of it
+ * @param retryTableOutcomes outcomes of changes that are retained for retries
+ */
+public record ResourceConfig(
+    @Range(min = 1, max = 1024) Optional<Integer> clientThreads,
+    @Range(min = 1) Optional<Long> memoryLimitBytes,
+    @Default("16777216") @Range(min = 1, max = 1 << 25) int retryTableOutcomes) {}

@@ -1,0 +1,76 @@
+package io.qjfs.server;
+
+import io.qjfs.common.DataDirectory;
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.JournalServerConfig;
+import io.qjfs.journal.JournalOptions;
+import io.qjfs.journal.runtime.JournalFormatter;
+import io.qjfs.journal.runtime.JournalServerRuntime;
+import io.qjfs.server.status.AdminApi;
+import io.qjfs.server.status.JournalProcessStatus;
+import java.io.IOException;
+
+/** A journal server with its admin port and its repository of checkpoint copies. */
+public final class JournalServerProcess implements AutoCloseable {
+  /** Subdirectory of the data directory that holds the segments. */
+  public static final String JOURNAL_DIRECTORY = "journal";
+
+  private final String id;
+  private final ServerResources resources;
+  private final JournalServerRuntime runtime;
+
+  private JournalServerProcess(ClusterConfig config, JournalServerConfig server)
+      throws IOException {
+    id = server.id();
+    resources = ServerResources.open(config, server);
+    try {
+      runtime =
+          JournalServerRuntime.start(
+              config.clusterId(),
+              id,
+              server.getBindAddress(server.journalPort()),
+              server.dataDirectory().resolve(JOURNAL_DIRECTORY),
+              config.journal().markDirectory(),
+              resources.identity().newNettyServerContext(),
+              JournalOptions.fromConfig(config.journal()),
+              FatalErrors::terminateProcess);
+    } catch (IOException e) {
+      resources.close();
+      throw e;
+    }
+    resources.adminServer().addHandler(AdminApi.STATUS_PATH, this::getStatus);
+  }
+
+  /** Creates the data directory of a new cluster's journal server. Refuses to overwrite data. */
+  public static void format(ClusterConfig config, String id) throws IOException {
+    format(config, id, 0);
+  }
+
+  /** Like {@link #format(ClusterConfig, String)}, to continue a checkpoint at lastTxid. */
+  public static void format(ClusterConfig config, String id, long lastTxid) throws IOException {
+    try (DataDirectory directory =
+        DataDirectory.format(config.getJournalServer(id).dataDirectory(), config.clusterId(), id)) {
+      JournalFormatter.format(
+          directory.getPath().resolve(JOURNAL_DIRECTORY), config.clusterId(), lastTxid);
+    }
+  }
+
+  public static JournalServerProcess start(ClusterConfig config, String id) throws IOException {
+    return new JournalServerProcess(config, config.getJournalServer(id));
+  }
+
+  public JournalProcessStatus getStatus() {
+    return new JournalProcessStatus(
+        id,
+        runtime.getStatus(),
+        runtime.getDiskError(),
+        runtime.getEventCounts(),
+        resources.getProcessStatus());
+  }
+
+  @Override
+  public void close() throws IOException {
+    runtime.close();
+    resources.close();
+  }
+}

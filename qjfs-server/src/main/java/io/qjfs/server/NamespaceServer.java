@@ -1,0 +1,273 @@
+package io.qjfs.server;
+
+import io.qjfs.blocks.BlockManager;
+import io.qjfs.checkpoint.CheckpointInfo;
+import io.qjfs.checkpoint.CheckpointWriter;
+import io.qjfs.common.DataDirectory;
+import io.qjfs.common.Failures;
+import io.qjfs.common.admin.AdminException;
+import io.qjfs.common.admin.AdminServer;
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.NamespaceServerConfig;
+import io.qjfs.journal.JournalClient;
+import io.qjfs.server.checkpoint.CheckpointLoader;
+import io.qjfs.server.checkpoint.Checkpointer;
+import io.qjfs.server.checkpoint.JournalPurger;
+import io.qjfs.server.pipeline.CallObserver;
+import io.qjfs.server.state.ReplicatedState;
+import io.qjfs.server.state.StateLoader;
+import io.qjfs.server.status.AdminApi;
+import io.qjfs.server.status.NamespaceServerStatus;
+import io.qjfs.server.status.NamespaceServerStatus.State;
+import io.qjfs.store.BlockListener;
+import io.qjfs.store.InodeAttributes;
+import io.qjfs.store.NamespaceSnapshot;
+import io.qjfs.store.NamespaceStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A namespace server process. It loads a checkpoint into a {@link NamespaceService}, replaces that
+ * service when a rebuild is requested, and serves the administration endpoints throughout.
+ */
+public final class NamespaceServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NamespaceServer.class);
+  private static final Duration LOAD_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final int ROOT_PERMISSION = 0755;
+
+  private final ServerResources resources;
+  private final ServerContext context;
+  private final CheckpointLoader loader;
+  private final Checkpointer checkpointer;
+  private final JournalPurger purger;
+  private final CallMetrics readMetrics = new CallMetrics();
+  private final CallMetrics changeMetrics = new CallMetrics();
+  private final ScheduledExecutorService backgroundThreads =
+      Executors.newScheduledThreadPool(
+          3, Thread.ofPlatform().name("background-", 0).daemon().factory());
+  private final Thread supervisorThread;
+  private volatile @Nullable NamespaceService service;
+  private volatile String loadObstacle = "it is loading a checkpoint";
+
+  private NamespaceServer(ClusterConfig config, NamespaceServerConfig server) throws IOException {
+    resources = ServerResources.open(config, server);
+    context =
+        new ServerContext(
+            config,
+            server,
+            resources.identity(),
+            new FailoverControl(config, server.id(), resources.adminClient()),
+            new RebuildRequests(),
+            new TakeoverHistory(),
+            this::createObserver);
+    loader = new CheckpointLoader(resources.checkpoints(), ServerSettings.LOAD_THREAD_COUNT);
+    checkpointer =
+        new Checkpointer(
+            resources.checkpoints(),
+            ServerSettings.CHECKPOINT_THREAD_COUNT,
+            context.rebuildRequests()::reportDigestMismatch);
+    purger = new JournalPurger(resources.checkpoints());
+    addAdminHandlers(resources.adminServer());
+    backgroundThreads.scheduleAtFixedRate(readMetrics::closeInterval, 1, 1, TimeUnit.SECONDS);
+    backgroundThreads.scheduleAtFixedRate(changeMetrics::closeInterval, 1, 1, TimeUnit.SECONDS);
+    backgroundThreads.scheduleWithFixedDelay(
+        this::maintainCheckpoints, 0, 500, TimeUnit.MILLISECONDS);
+    supervisorThread =
+        Thread.ofPlatform()
+            .name("supervisor")
+            .uncaughtExceptionHandler((_, failure) -> FatalErrors.terminateProcess(failure))
+            .start(this::superviseService);
+  }
+
+  /** Creates the data directory with an empty namespace at txid 0. Refuses to overwrite data. */
+  public static void format(ClusterConfig config, String id) throws IOException {
+    InodeAttributes root =
+        new InodeAttributes(
+            config.namespace().getSuperuser(),
+            config.namespace().supergroup(),
+            ROOT_PERMISSION,
+            0,
+            0);
+    try (DataDirectory directory =
+            DataDirectory.format(
+                config.getNamespaceServer(id).dataDirectory(), config.clusterId(), id);
+        NamespaceStore store =
+            NamespaceStore.createEmpty(
+                ServerSettings.getMemoryLimitBytes(config), BlockListener.NONE, root);
+        NamespaceSnapshot snapshot = store.pinSnapshot();
+        CheckpointWriter writer =
+            ServerResources.openRepository(directory, config.clusterId()).createWriter(0)) {
+      writer.commit(snapshot.writeChunks(writer, 1));
+    }
+  }
+
+  /** Returns once the admin port is open. The namespace loads in the background. */
+  public static NamespaceServer start(ClusterConfig config, String id) throws IOException {
+    return new NamespaceServer(config, config.getNamespaceServer(id));
+  }
+
+  /** Does not block. */
+  public NamespaceServerStatus getStatus() {
+    NamespaceService current = service;
+    String obstacle = current == null ? loadObstacle : current.findTakeoverObstacle();
+    State state;
+    if (current == null) {
+      state = State.LOADING;
+    } else if (obstacle == null) {
+      state = current.isActive() ? State.ACTIVE : State.STANDBY;
+    } else {
+      state = current.hasDigestMismatch() ? State.DIVERGED : State.CATCHING_UP;
+    }
+    return new NamespaceServerStatus(
+        context.server().id(),
+        state,
+        obstacle,
+        loader.getProgress(),
+        current == null ? null : current.getStatus(),
+        context.rebuildRequests().getDigestMismatchCount(),
+        checkpointer.getLatestCheckpoint(),
+        readMetrics.getCalls(),
+        changeMetrics.getCalls(),
+        context.takeovers().getTakeovers(),
+        resources.getProcessStatus());
+  }
+
+  /** Stops the server. An active first hands over to a standby, if one is ready. */
+  @Override
+  public void close() throws IOException {
+    NamespaceService current = service;
+    if (current != null && current.isActive()) {
+      try {
+        LOG.info(
+            "Handed over before stopping: {}", context.failoverControl().handOver(current, null));
+      } catch (IOException e) {
+        LOG.warn("Stopping without a handover: {}", Failures.describeFailure(e));
+      }
+    }
+    backgroundThreads.shutdownNow();
+    supervisorThread.interrupt();
+    try (resources) {
+      supervisorThread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void addAdminHandlers(AdminServer admin) {
+    admin.addHandler(AdminApi.STATUS_PATH, this::getStatus);
+    admin.addHandler(
+        AdminApi.FAILOVER_PATH,
+        AdminApi.FailoverRequest.class,
+        request -> context.failoverControl().handOver(getService(), request.target()));
+    admin.addHandler(
+        AdminApi.CHECKPOINT_PATH, () -> checkpointer.writeCheckpoint(getService()::pinSnapshot));
+    admin.addHandler(
+        AdminApi.VERIFY_PATH, () -> checkpointer.verifyState(getService()::pinSnapshot));
+    admin.addHandler(
+        AdminApi.FORCE_CLAIM_PATH,
+        () ->
+            new AdminApi.OverrideReply(
+                getService().ignoreDigestMismatch(),
+                getService().callJournal(JournalClient::forceClaim)));
+  }
+
+  private NamespaceService getService() throws AdminException {
+    NamespaceService current = service;
+    if (current == null) {
+      throw new AdminException(
+          AdminException.UNAVAILABLE,
+          "%s is unavailable: %s".formatted(context.server().id(), loadObstacle));
+    }
+    return current;
+  }
+
+  private void superviseService() {
+    try {
+      long minimumTxid = 0;
+      while (true) {
+        try (NamespaceService current = loadService(minimumTxid)) {
+          service = current;
+          try {
+            minimumTxid = context.rebuildRequests().awaitRequest();
+          } finally {
+            service = null;
+          }
+        }
+      }
+    } catch (InterruptedException e) {
+      LOG.info("Stopped");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Repeats until a checkpoint at or above minimumTxid is loaded. */
+  private NamespaceService loadService(long minimumTxid) throws IOException, InterruptedException {
+    ClusterConfig config = context.config();
+    while (!backgroundThreads.isShutdown()) {
+      loadObstacle = "it is loading a checkpoint";
+      BlockManager blocks = BlockManager.start(ServerSettings.getBlockOptions(config));
+      ReplicatedState state;
+      try (StateLoader stateLoader =
+          new StateLoader(
+              NamespaceStore.newLoader(
+                  ServerSettings.getMemoryLimitBytes(config), blocks.getBlockListener()))) {
+        state = loader.loadState(stateLoader, minimumTxid, ServerSettings.getRetryLimits(config));
+      } catch (IOException e) {
+        blocks.close();
+        loadObstacle = Failures.describeFailure(e);
+        LOG.warn("Cannot load a checkpoint yet: {}", loadObstacle);
+        Thread.sleep(LOAD_RETRY_DELAY);
+        continue;
+      }
+      blocks.finishLoad(state.getStore().getLatestView().getLastBlockId());
+      return new NamespaceService(context, state, blocks, this::startCheckpoint);
+    }
+    throw new InterruptedException();
+  }
+
+  private CompletableFuture<CheckpointInfo> startCheckpoint(NamespaceService current) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return checkpointer.writeCheckpoint(current::pinSnapshot);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        backgroundThreads);
+  }
+
+  private void maintainCheckpoints() {
+    NamespaceService current = service;
+    if (current == null || current.hasDigestMismatch()) {
+      return;
+    }
+    try {
+      checkpointer.runPeriodicWork(
+          current.getJournalStatus().appliedTxid(), current.isActive(), current::pinSnapshot);
+      CheckpointInfo checkpoint = checkpointer.getLatestCheckpoint();
+      if (checkpoint != null && current.isActive()) {
+        purger.purgeJournal(checkpoint, current.getJournalStatus(), current::purgeJournal);
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.warn(
+          "Checkpoint maintenance failed and will be repeated: {}", Failures.describeFailure(e));
+    }
+  }
+
+  private CallObserver createObserver() {
+    CallMetrics.Recorder reads = readMetrics.createRecorder();
+    CallMetrics.Recorder changes = changeMetrics.createRecorder();
+    return (_, change, error, latencyNanos) ->
+        (change == null ? reads : changes).recordCall(latencyNanos, error != null);
+  }
+}

@@ -1,0 +1,284 @@
+package io.qjfs.server;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.qjfs.blocks.BlockManager;
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.net.Transport;
+import io.qjfs.journal.JournalClient;
+import io.qjfs.journal.JournalOptions;
+import io.qjfs.journal.JournalStatus;
+import io.qjfs.journal.runtime.JournalClientRuntime;
+import io.qjfs.journal.runtime.JournalEndpoint;
+import io.qjfs.namespace.ClientMethods;
+import io.qjfs.protocol.Authentication;
+import io.qjfs.protocol.GroupResolver;
+import io.qjfs.protocol.RpcHandler;
+import io.qjfs.protocol.RpcLimits;
+import io.qjfs.protocol.RpcServer;
+import io.qjfs.server.pipeline.BackgroundChanges;
+import io.qjfs.server.pipeline.PipelineListener;
+import io.qjfs.server.pipeline.RequestPipeline;
+import io.qjfs.server.pipeline.ServerRole;
+import io.qjfs.server.state.ReplicatedState;
+import io.qjfs.server.state.StateSnapshot;
+import io.qjfs.server.state.StateVersion;
+import io.qjfs.server.status.NamespaceServerStatus;
+import io.qjfs.store.NamespaceReader;
+import io.qjfs.store.NamespaceView;
+import io.qjfs.store.Summary;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One loaded namespace in service: the request pipeline with its threads, sockets and journal. */
+final class NamespaceService implements PipelineListener, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NamespaceService.class);
+  private static final long STATUS_PERIOD_MILLIS = 50;
+  private static final long TASK_TIMEOUT_SECONDS = 120;
+
+  /** A standby that is further behind is not reported as ready: about 100 ms of replay. */
+  private static final long MAX_READY_LAG_EDITS = 100_000;
+
+  private final ServerContext context;
+  private final ReplicatedState state;
+  private final BlockManager blocks;
+  private final long memoryLimitBytes;
+  private final List<EventLoopGroup> threadGroups = new ArrayList<>();
+  private final NettyScheduler maintenanceThread;
+  private final ClientMethods methods;
+  private final RequestPipeline pipeline;
+  private final JournalClientRuntime journal;
+  private final RpcServer clientServer;
+  private final RpcServer storageServer;
+  private volatile ServerRole role = new ServerRole.Standby();
+  private volatile JournalStatus journalStatus;
+  private volatile Summary rootSummary;
+  private volatile long blockIndexBytes;
+  private volatile boolean hasDigestMismatch;
+
+  /** Starts the service, which takes ownership of state and blocks. */
+  NamespaceService(
+      ServerContext context,
+      ReplicatedState state,
+      BlockManager blocks,
+      Function<NamespaceService, CompletableFuture<?>> checkpointStarter)
+      throws IOException {
+    this.context = context;
+    this.state = state;
+    this.blocks = blocks;
+    ClusterConfig config = context.config();
+    memoryLimitBytes = ServerSettings.getMemoryLimitBytes(config);
+    rootSummary = state.getStore().getLatestView().getSummary(NamespaceView.ROOT_DIRECTORY);
+    maintenanceThread = new NettyScheduler(startThreads("maintenance", 1).next());
+    methods =
+        new ClientMethods(
+            ServerSettings.getNamespaceOptions(config),
+            blocks,
+            this::hasCapacity,
+            () -> checkpointStarter.apply(this));
+    pipeline =
+        new RequestPipeline(
+            state,
+            methods,
+            new NettyScheduler(startThreads("sequencer", 1).next()),
+            InstantSource.system(),
+            this);
+    EventLoopGroup clientLoops =
+        startThreads("client", ServerSettings.getClientThreadCount(config));
+    EventLoopGroup storageLoops = startThreads("storage", ServerSettings.STORAGE_THREAD_COUNT);
+    Authentication authentication =
+        Authentication.createSimple(
+            new GroupResolver(config.security().userGroups()), config.security()::isTrustedClient);
+    journal = connectJournal();
+    journalStatus = callJournal(JournalClient::getStatus);
+    storageServer =
+        RpcServer.start(
+            context.server().getBindAddress(context.server().storagePort()),
+            storageLoops,
+            this::createRouter,
+            Authentication.createSimple(
+                new GroupResolver(Map.of()), config.security()::isAllowedStorageNode),
+            RpcLimits.DEFAULT);
+    clientServer =
+        RpcServer.start(
+            context.server().getBindAddress(context.server().clientPort()),
+            clientLoops,
+            this::createRouter,
+            authentication,
+            RpcLimits.DEFAULT);
+    pipeline.start(journal.getClient(), journal.getExecutor());
+    maintenanceThread.execute(() -> refreshStatus(state.getStore().newReader()));
+    new BackgroundChanges(
+            maintenanceThread, pipeline, methods, state.getStore().newReader(), this::isActive)
+        .start();
+  }
+
+  ServerRole getRole() {
+    return role;
+  }
+
+  boolean isActive() {
+    return role instanceof ServerRole.Active;
+  }
+
+  boolean hasDigestMismatch() {
+    return hasDigestMismatch;
+  }
+
+  /** Operator override. Returns whether there was a mismatch. */
+  boolean ignoreDigestMismatch() {
+    if (!hasDigestMismatch) {
+      return false;
+    }
+    hasDigestMismatch = false;
+    pipeline.ignoreDigestMismatch();
+    return true;
+  }
+
+  /** Returns the journal client's status, at most STATUS_PERIOD_MILLIS old. */
+  JournalStatus getJournalStatus() {
+    return journalStatus;
+  }
+
+  /** Returns why a takeover would now fail or be slow; null on the active and a ready standby. */
+  @Nullable String findTakeoverObstacle() {
+    JournalStatus status = journalStatus;
+    long lagEdits = status.commitTxid() - state.getCommittedVersion().txid();
+    if (isActive()) {
+      return null;
+    } else if (hasDigestMismatch) {
+      return "its digest differs from the journaled one";
+    } else if (status.claimObstacle() != null) {
+      return status.claimObstacle();
+    } else if (lagEdits > MAX_READY_LAG_EDITS) {
+      return "it is %,d edits behind".formatted(lagEdits);
+    }
+    return blocks.isWarm() ? null : "it is waiting for block reports";
+  }
+
+  NamespaceServerStatus.Namespace getStatus() {
+    StateVersion version = state.getCommittedVersion();
+    return new NamespaceServerStatus.Namespace(
+        version.txid(),
+        version.digest(),
+        rootSummary.fileCount(),
+        rootSummary.directoryCount(),
+        state.getStore().getUsedBytes(),
+        memoryLimitBytes,
+        journalStatus,
+        blocks.getStatistics(),
+        clientServer.getStatistics());
+  }
+
+  StateSnapshot pinSnapshot() {
+    return pipeline.pinSnapshot().orTimeout(TASK_TIMEOUT_SECONDS, SECONDS).join();
+  }
+
+  /** Runs call on the journal client's thread and waits for its result. */
+  <T> T callJournal(Function<JournalClient, T> call) {
+    return CompletableFuture.supplyAsync(
+            () -> call.apply(journal.getClient()), journal.getExecutor())
+        .orTimeout(TASK_TIMEOUT_SECONDS, SECONDS)
+        .join();
+  }
+
+  void purgeJournal(long txid) {
+    journal.getExecutor().execute(() -> journal.getClient().purge(txid));
+  }
+
+  @Override
+  public void onRoleChange(ServerRole newRole) {
+    if (newRole instanceof ServerRole.Active(long epoch)) {
+      blocks.becomeActive(epoch, () -> pipeline.confirmEpoch(epoch));
+    } else if (isActive()) {
+      blocks.becomeStandby();
+    }
+    role = newRole;
+    long timeMillis = System.currentTimeMillis();
+    maintenanceThread.execute(() -> recordRoleChange(newRole, timeMillis));
+  }
+
+  @Override
+  public void onDigestMismatch(StateVersion localVersion) {
+    hasDigestMismatch = true;
+    context.rebuildRequests().reportDigestMismatch(localVersion);
+  }
+
+  @Override
+  public void onEditsPurged(long purgedTxid) {
+    context.rebuildRequests().reportPurgedEdits(purgedTxid);
+  }
+
+  @Override
+  public void close() {
+    clientServer.close();
+    storageServer.close();
+    threadGroups.forEach(Transport::shutdownGroup);
+    journal.close();
+    blocks.close();
+    state.close();
+  }
+
+  private boolean hasCapacity() {
+    return state.getStore().getUsedBytes() + blockIndexBytes < memoryLimitBytes;
+  }
+
+  private EventLoopGroup startThreads(String name, int threadCount) {
+    threadGroups.add(Transport.newEventLoopGroup(name, threadCount));
+    return threadGroups.getLast();
+  }
+
+  private RpcHandler createRouter(EventLoop eventLoop) {
+    NettyScheduler scheduler = new NettyScheduler(eventLoop);
+    return new ProtocolRouter(
+        scheduler,
+        pipeline.createHandler(scheduler, context.observerFactory().get()),
+        blocks,
+        new HaService(this, context.failoverControl(), context.config().namespace()));
+  }
+
+  private JournalClientRuntime connectJournal() throws IOException {
+    ClusterConfig config = context.config();
+    return new JournalClientRuntime(
+        config.clusterId(),
+        context.server().id(),
+        config.journalServers().stream()
+            .map(server -> new JournalEndpoint(server.id(), server.host(), server.journalPort()))
+            .toList(),
+        context.identity().newNettyClientContext(),
+        JournalOptions.fromConfig(config.journal()),
+        pipeline,
+        FatalErrors::terminateProcess);
+  }
+
+  private void recordRoleChange(ServerRole newRole, long timeMillis) {
+    LOG.info("Changed the role to {}", newRole);
+    journalStatus = callJournal(JournalClient::getStatus);
+    if (newRole instanceof ServerRole.Active) {
+      context
+          .takeovers()
+          .addTakeover(timeMillis, Objects.requireNonNull(journalStatus.lastTakeover()));
+    }
+  }
+
+  private void refreshStatus(NamespaceReader reader) {
+    journal.getExecutor().execute(() -> journalStatus = journal.getClient().getStatus());
+    blockIndexBytes = blocks.getStatistics().indexBytes();
+    rootSummary = reader.begin().getSummary(NamespaceView.ROOT_DIRECTORY);
+    reader.end();
+    maintenanceThread.scheduleTask(
+        () -> refreshStatus(reader), MILLISECONDS.toNanos(STATUS_PERIOD_MILLIS));
+  }
+}

@@ -1,0 +1,41 @@
+package io.qjfs.server;
+
+import io.netty.util.concurrent.EventExecutor;
+import io.qjfs.server.pipeline.TaskScheduler;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Runs pipeline tasks on a Netty executor. Netty would log an exception and continue with
+ * inconsistent state; here it terminates the process. Tasks submitted after shutdown are dropped.
+ */
+record NettyScheduler(EventExecutor executor) implements TaskScheduler {
+  @Override
+  public long getTimeNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    try {
+      executor.execute(() -> runTask(task));
+    } catch (RejectedExecutionException e) {
+      if (!executor.isShuttingDown()) {
+        throw e;
+      }
+    }
+  }
+
+  @Override
+  public void scheduleTask(Runnable task, long delayNanos) {
+    executor.schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private static void runTask(Runnable task) {
+    try {
+      task.run();
+    } catch (Throwable failure) {
+      FatalErrors.terminateProcess(failure);
+    }
+  }
+}

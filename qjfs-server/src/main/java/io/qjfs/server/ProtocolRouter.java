@@ -1,0 +1,46 @@
+package io.qjfs.server;
+
+import io.qjfs.blocks.BlockManager;
+import io.qjfs.protocol.Protocols;
+import io.qjfs.protocol.RemoteError;
+import io.qjfs.protocol.RpcCall;
+import io.qjfs.protocol.RpcConnection;
+import io.qjfs.protocol.RpcHandler;
+import java.util.concurrent.Executor;
+
+/** Dispatches the calls of one event loop by protocol. */
+record ProtocolRouter(
+    Executor eventLoop, RpcHandler pipeline, BlockManager blocks, HaService haService)
+    implements RpcHandler {
+  @Override
+  public void handleCall(RpcCall call) {
+    try {
+      switch (call.getProtocol()) {
+        case Protocols.HA_SERVICE -> haService.handleCall(call, eventLoop);
+        case Protocols.DATANODE, Protocols.NAMENODE -> handleStorageCall(call);
+        default -> pipeline.handleCall(call);
+      }
+    } catch (RemoteError e) {
+      call.sendError(e);
+    }
+  }
+
+  private void handleStorageCall(RpcCall call) throws RemoteError {
+    if (call.getMethod().equals("commitBlockSynchronization")) {
+      blocks.checkHostAllowed(call);
+      pipeline.handleCall(call);
+    } else {
+      blocks.handleCall(call, eventLoop);
+    }
+  }
+
+  @Override
+  public void handlePing(RpcConnection connection) {
+    pipeline.handlePing(connection);
+  }
+
+  @Override
+  public void handleReadComplete() {
+    pipeline.handleReadComplete();
+  }
+}

@@ -1,0 +1,51 @@
+package io.qjfs.server;
+
+import io.qjfs.server.state.StateVersion;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides when the namespace in memory must be replaced by a checkpoint. Thread-safe. */
+final class RebuildRequests {
+  private static final Logger LOG = LoggerFactory.getLogger(RebuildRequests.class);
+
+  private boolean isRebuildRequested;
+  private long minimumCheckpointTxid;
+  private int digestMismatchCount;
+
+  /** The first mismatch may be damaged memory, which a rebuild repairs. Later ones only alarm. */
+  synchronized void reportDigestMismatch(StateVersion localVersion) {
+    if (++digestMismatchCount == 1) {
+      LOG.error("The local digest differs from the journaled one; rebuilding: {}", localVersion);
+      requestRebuild();
+    } else {
+      LOG.error(
+          "The local digest differs from the journaled one again; only an operator can promote this"
+              + " server: {}",
+          localVersion);
+    }
+  }
+
+  synchronized void reportPurgedEdits(long purgedTxid) {
+    LOG.warn("The next edits are purged; rebuilding from a checkpoint: purgedTxid={}", purgedTxid);
+    minimumCheckpointTxid = purgedTxid;
+    requestRebuild();
+  }
+
+  /** Waits for the next request and returns the lowest usable checkpoint txid. */
+  synchronized long awaitRequest() throws InterruptedException {
+    while (!isRebuildRequested) {
+      wait();
+    }
+    isRebuildRequested = false;
+    return minimumCheckpointTxid;
+  }
+
+  synchronized int getDigestMismatchCount() {
+    return digestMismatchCount;
+  }
+
+  private void requestRebuild() {
+    isRebuildRequested = true;
+    notifyAll();
+  }
+}

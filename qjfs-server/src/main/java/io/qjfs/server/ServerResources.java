@@ -1,0 +1,68 @@
+package io.qjfs.server;
+
+import com.sun.management.ThreadMXBean;
+import io.qjfs.checkpoint.CheckpointRepository;
+import io.qjfs.checkpoint.CheckpointTransfer;
+import io.qjfs.common.DataDirectory;
+import io.qjfs.common.admin.AdminClient;
+import io.qjfs.common.admin.AdminServer;
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.ServerConfig;
+import io.qjfs.common.tls.TlsIdentity;
+import io.qjfs.server.checkpoint.CheckpointPeers;
+import io.qjfs.server.status.ProcessStatus;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+
+/** What both kinds of server have: a locked data directory, a key, an admin port, checkpoints. */
+public record ServerResources(
+    DataDirectory dataDirectory,
+    TlsIdentity identity,
+    AdminServer adminServer,
+    AdminClient adminClient,
+    CheckpointPeers checkpoints)
+    implements AutoCloseable {
+
+  static ServerResources open(ClusterConfig config, ServerConfig server) throws IOException {
+    TlsIdentity identity = TlsIdentity.load(config, server.id());
+    DataDirectory directory =
+        DataDirectory.open(server.dataDirectory(), config.clusterId(), server.id());
+    try {
+      CheckpointRepository repository = openRepository(directory, config.clusterId());
+      AdminClient client = new AdminClient(identity);
+      CheckpointTransfer transfer = new CheckpointTransfer(repository, client);
+      AdminServer adminServer =
+          AdminServer.start(server.getBindAddress(server.adminPort()), identity);
+      transfer.addHandlers(adminServer, CheckpointPeers.RETAINED_CHECKPOINT_COUNT);
+      return new ServerResources(
+          directory,
+          identity,
+          adminServer,
+          client,
+          new CheckpointPeers(config, server, repository, transfer));
+    } catch (IOException e) {
+      directory.close();
+      throw e;
+    }
+  }
+
+  /** Opens the checkpoints of a data directory that the caller has locked. */
+  public static CheckpointRepository openRepository(DataDirectory directory, String clusterId)
+      throws IOException {
+    return CheckpointRepository.open(directory.getPath().resolve("checkpoints"), clusterId);
+  }
+
+  ProcessStatus getProcessStatus() {
+    return new ProcessStatus(
+        ProcessHandle.current().pid(),
+        identity.getExpiryTime().toEpochMilli(),
+        dataDirectory.getPath().toFile().getUsableSpace(),
+        ((ThreadMXBean) ManagementFactory.getThreadMXBean()).getTotalThreadAllocatedBytes());
+  }
+
+  @Override
+  public void close() throws IOException {
+    adminServer.close();
+    dataDirectory.close();
+  }
+}

@@ -1,0 +1,135 @@
+package io.qjfs.server.checkpoint;
+
+import io.qjfs.checkpoint.CheckpointInfo;
+import io.qjfs.checkpoint.CheckpointReader;
+import io.qjfs.checkpoint.DamagedCheckpointException;
+import io.qjfs.checkpoint.ProgressListener;
+import io.qjfs.common.Failures;
+import io.qjfs.common.config.ServerConfig;
+import io.qjfs.server.retry.RetryLimits;
+import io.qjfs.server.state.ReplicatedState;
+import io.qjfs.server.state.StateLoader;
+import io.qjfs.server.status.NamespaceServerStatus.LoadProgress;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Loads the local checkpoint or, if it is missing, damaged or too old, another server's. */
+public final class CheckpointLoader {
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointLoader.class);
+  private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private record Source(ServerConfig server, CheckpointInfo checkpoint) {}
+
+  private final CheckpointPeers peers;
+  private final int threadCount;
+  private volatile @Nullable LoadProgress progress;
+  private long lastLogNanos;
+
+  public CheckpointLoader(CheckpointPeers peers, int threadCount) {
+    this.peers = peers;
+    this.threadCount = threadCount;
+  }
+
+  /** Returns the progress of the running load, or null. Any thread. */
+  public @Nullable LoadProgress getProgress() {
+    return progress;
+  }
+
+  /** Makes one attempt. A damaged local checkpoint is discarded, so the next attempt downloads. */
+  public ReplicatedState loadState(StateLoader loader, long minimumTxid, RetryLimits limits)
+      throws IOException {
+    Source source = findSource(minimumTxid);
+    long txid = source.checkpoint().txid();
+    long startNanos = System.nanoTime();
+    lastLogNanos = startNanos;
+    ProgressListener listener =
+        (completed, total) -> reportProgress(source, startNanos, completed, total);
+    try {
+      if (source.server().equals(peers.localServer())) {
+        try (CheckpointReader reader = peers.repository().openReader(txid)) {
+          reader.readChunks(loader, threadCount, listener);
+        }
+      } else {
+        peers
+            .transfer()
+            .downloadCheckpoint(
+                source.server().getAdminAddress(), txid, loader, threadCount, listener);
+      }
+      ReplicatedState state = loader.finishLoad(txid, limits, threadCount);
+      if (state.getCommittedVersion().digest() != source.checkpoint().digest()) {
+        state.close();
+        throw new DamagedCheckpointException(
+            source.checkpoint(), "the loaded state is " + state.getCommittedVersion());
+      }
+      LOG.info(
+          "Loaded the checkpoint: txid={}, source={}, sizeBytes={}, durationMillis={}",
+          txid,
+          source.server().id(),
+          source.checkpoint().sizeBytes(),
+          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+      return state;
+    } catch (DamagedCheckpointException e) {
+      peers.repository().discardCheckpoint(txid, Failures.describeFailure(e));
+      if (!source.server().equals(peers.localServer())) {
+        // The source verifies its copy and discards it too, which makes it write a new one.
+        peers.confirmCopy(source.checkpoint(), source.server());
+      }
+      throw e;
+    } finally {
+      progress = null;
+    }
+  }
+
+  private Source findSource(long minimumTxid) throws IOException {
+    Optional<CheckpointInfo> local = peers.repository().findLatest();
+    if (local.isPresent() && local.get().txid() >= minimumTxid) {
+      return new Source(peers.localServer(), local.get());
+    }
+    List<Source> sources = new ArrayList<>();
+    List<String> unreachableIds = new ArrayList<>();
+    for (ServerConfig server : peers.config().getServers()) {
+      try {
+        peers
+            .transfer()
+            .listCheckpoints(server.getAdminAddress())
+            .forEach(info -> sources.add(new Source(server, info)));
+      } catch (IOException e) {
+        unreachableIds.add(server.id());
+      }
+    }
+    return sources.stream()
+        .filter(source -> source.checkpoint().txid() >= minimumTxid)
+        .max(Comparator.comparingLong(source -> source.checkpoint().txid()))
+        .orElseThrow(
+            () ->
+                new IOException(
+                    "No server has a checkpoint at or above txid=%d; unreachable servers: %s"
+                        .formatted(minimumTxid, unreachableIds)));
+  }
+
+  private void reportProgress(
+      Source source, long startNanos, long completedBytes, long totalBytes) {
+    long nowNanos = System.nanoTime();
+    double remainingNanos =
+        (double) (nowNanos - startNanos)
+            * (totalBytes - completedBytes)
+            / Math.max(completedBytes, 1);
+    progress =
+        new LoadProgress(
+            source.server().id(),
+            completedBytes,
+            totalBytes,
+            (long) Math.ceil(remainingNanos / 1e9));
+    if (nowNanos - lastLogNanos >= LOG_INTERVAL_NANOS) {
+      lastLogNanos = nowNanos;
+      LOG.info("Loading the checkpoint: {}", progress);
+    }
+  }
+}

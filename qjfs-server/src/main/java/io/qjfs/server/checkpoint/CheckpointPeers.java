@@ -1,0 +1,39 @@
+package io.qjfs.server.checkpoint;
+
+import io.qjfs.checkpoint.CheckpointInfo;
+import io.qjfs.checkpoint.CheckpointRepository;
+import io.qjfs.checkpoint.CheckpointTransfer;
+import io.qjfs.common.Failures;
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.ServerConfig;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One server's checkpoint repository, and its access to those of the other servers. */
+public record CheckpointPeers(
+    ClusterConfig config,
+    ServerConfig localServer,
+    CheckpointRepository repository,
+    CheckpointTransfer transfer) {
+  /** The journal is purged up to the newest checkpoint, so an older one could not be used. */
+  public static final int RETAINED_CHECKPOINT_COUNT = 1;
+
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointPeers.class);
+
+  /** Returns whether server has just confirmed a synced, verified copy of a local checkpoint. */
+  boolean confirmCopy(CheckpointInfo checkpoint, ServerConfig server) {
+    try {
+      transfer.replicateCheckpoint(
+          checkpoint, localServer.getAdminAddress(), server.getAdminAddress());
+      return true;
+    } catch (IOException e) {
+      LOG.warn(
+          "{} did not confirm the checkpoint at txid={}: {}",
+          server.id(),
+          checkpoint.txid(),
+          Failures.describeFailure(e));
+      return false;
+    }
+  }
+}

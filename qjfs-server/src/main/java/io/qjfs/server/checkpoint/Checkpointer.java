@@ -1,0 +1,125 @@
+package io.qjfs.server.checkpoint;
+
+import io.qjfs.checkpoint.CheckpointInfo;
+import io.qjfs.checkpoint.CheckpointWriter;
+import io.qjfs.common.ChunkSink;
+import io.qjfs.common.config.CheckpointConfig;
+import io.qjfs.server.state.StateSnapshot;
+import io.qjfs.server.state.StateVersion;
+import io.qjfs.server.status.AdminApi.VerifyReply;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes verified checkpoints from pinned snapshots, while the server keeps tailing or serving. */
+public final class Checkpointer {
+  private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
+
+  /** The active waits this many intervals, so it writes only when no standby sends it a copy. */
+  private static final double ACTIVE_INTERVAL_FACTOR = 3;
+
+  /** Each later server in the configuration waits longer, so only one standby writes. */
+  private static final double STANDBY_INTERVAL_STEP = 0.2;
+
+  /** Periodic checkpoints are separated by this multiple of the previous one's duration. */
+  private static final int IDLE_TIME_FACTOR = 4;
+
+  private final CheckpointPeers peers;
+  private final int threadCount;
+  private final Consumer<StateVersion> mismatchHandler;
+  private volatile @Nullable CheckpointInfo latestCheckpoint;
+  private volatile @Nullable CheckpointInfo uncopiedCheckpoint;
+  private volatile long earliestStartNanos = System.nanoTime();
+
+  /** The mismatchHandler receives a recomputed digest that differs from the journaled one. */
+  public Checkpointer(
+      CheckpointPeers peers, int threadCount, Consumer<StateVersion> mismatchHandler) {
+    this.peers = peers;
+    this.threadCount = threadCount;
+    this.mismatchHandler = mismatchHandler;
+  }
+
+  /** Returns the newest local checkpoint as of the last periodic run, without blocking. */
+  public @Nullable CheckpointInfo getLatestCheckpoint() {
+    return latestCheckpoint;
+  }
+
+  /** Writes a checkpoint if one is due, and copies a new one to the other namespace servers. */
+  public void runPeriodicWork(long appliedTxid, boolean isActive, Supplier<StateSnapshot> snapshots)
+      throws IOException {
+    CheckpointInfo latest = peers.repository().findLatest().orElse(null);
+    latestCheckpoint = latest;
+    if (latest == null || isCheckpointDue(latest, appliedTxid, isActive)) {
+      writeCheckpoint(snapshots);
+    }
+    CheckpointInfo written = uncopiedCheckpoint;
+    if (written != null) {
+      uncopiedCheckpoint = null;
+      peers.config().namespaceServers().stream()
+          .filter(server -> !server.equals(peers.localServer()))
+          .forEach(server -> peers.confirmCopy(written, server));
+    }
+  }
+
+  public synchronized CheckpointInfo writeCheckpoint(Supplier<StateSnapshot> snapshots)
+      throws IOException {
+    long startNanos = System.nanoTime();
+    CheckpointInfo checkpoint;
+    try (StateSnapshot snapshot = snapshots.get();
+        CheckpointWriter writer =
+            peers.repository().createWriter(snapshot.journaledVersion().txid())) {
+      VerifyReply digests = writeSnapshot(snapshot, writer);
+      if (digests.recomputedDigest() != digests.journaledDigest()) {
+        throw new IOException("Discarded a checkpoint whose digest differs: " + digests);
+      }
+      checkpoint = writer.commit(digests.journaledDigest());
+    } finally {
+      earliestStartNanos = System.nanoTime() + IDLE_TIME_FACTOR * (System.nanoTime() - startNanos);
+    }
+    LOG.info(
+        "Wrote {}: durationMillis={}",
+        checkpoint,
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+    latestCheckpoint = checkpoint;
+    peers.repository().retainLatest(CheckpointPeers.RETAINED_CHECKPOINT_COUNT);
+    uncopiedCheckpoint = checkpoint;
+    return checkpoint;
+  }
+
+  /** Recomputes the digest from every record, without writing a file. */
+  public synchronized VerifyReply verifyState(Supplier<StateSnapshot> snapshots)
+      throws IOException {
+    try (StateSnapshot snapshot = snapshots.get()) {
+      return writeSnapshot(snapshot, (_, _) -> {});
+    }
+  }
+
+  private VerifyReply writeSnapshot(StateSnapshot snapshot, ChunkSink sink) throws IOException {
+    StateVersion journaled = snapshot.journaledVersion();
+    long recomputedDigest = snapshot.writeChunks(sink, threadCount);
+    if (recomputedDigest != journaled.digest()) {
+      mismatchHandler.accept(new StateVersion(journaled.txid(), recomputedDigest));
+    }
+    return new VerifyReply(journaled.txid(), journaled.digest(), recomputedDigest);
+  }
+
+  private boolean isCheckpointDue(CheckpointInfo latest, long appliedTxid, boolean isActive) {
+    CheckpointConfig config = peers.config().checkpoint();
+    double factor = 1;
+    for (int index = 0;
+        !peers.config().namespaceServers().get(index).equals(peers.localServer());
+        index++) {
+      factor += STANDBY_INTERVAL_STEP;
+    }
+    factor *= isActive ? ACTIVE_INTERVAL_FACTOR : 1;
+    long ageMillis = System.currentTimeMillis() - latest.createdMillis();
+    return appliedTxid > latest.txid()
+        && System.nanoTime() - earliestStartNanos >= 0
+        && (appliedTxid - latest.txid() >= factor * config.intervalEdits()
+            || ageMillis >= factor * config.interval().toMillis());
+  }
+}

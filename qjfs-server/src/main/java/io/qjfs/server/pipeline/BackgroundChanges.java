@@ -1,0 +1,70 @@
+package io.qjfs.server.pipeline;
+
+import io.qjfs.namespace.CallContext;
+import io.qjfs.namespace.Change;
+import io.qjfs.namespace.ClientMethods;
+import io.qjfs.store.NamespaceReader;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/** Periodically submits the active's own changes: lease expiry and freeing of deleted subtrees. */
+public final class BackgroundChanges {
+  private static final long IDLE_PERIOD_MILLIS = 100;
+  private static final long BUSY_PERIOD_MILLIS = 5;
+
+  private final TaskScheduler thread;
+  private final RequestPipeline pipeline;
+  private final ClientMethods methods;
+  private final NamespaceReader reader;
+  private final BooleanSupplier isActive;
+  private final CallContext context;
+  private long submissionTxid = -1;
+
+  /** The thread must be neither the sequencer nor an event loop: it scans the open files. */
+  public BackgroundChanges(
+      TaskScheduler thread,
+      RequestPipeline pipeline,
+      ClientMethods methods,
+      NamespaceReader reader,
+      BooleanSupplier isActive) {
+    this.thread = thread;
+    this.pipeline = pipeline;
+    this.methods = methods;
+    this.reader = reader;
+    this.isActive = isActive;
+    context = methods.newContext();
+  }
+
+  public void start() {
+    scheduleRun(IDLE_PERIOD_MILLIS);
+  }
+
+  /** Leases age by the nominal period, so a pause of this server does not expire them. */
+  private void scheduleRun(long periodMillis) {
+    thread.scheduleTask(
+        () -> {
+          boolean isBusy = isActive.getAsBoolean() && submitChanges(periodMillis);
+          scheduleRun(isBusy ? BUSY_PERIOD_MILLIS : IDLE_PERIOD_MILLIS);
+        },
+        TimeUnit.MILLISECONDS.toNanos(periodMillis));
+  }
+
+  /** Returns whether changes are outstanding. Submits none until the commit txid has advanced. */
+  private boolean submitChanges(long elapsedMillis) {
+    context.reset(reader.begin(), false);
+    try {
+      if (reader.getTxid() != submissionTxid) {
+        List<Change> changes = methods.collectBackgroundChanges(context, elapsedMillis);
+        if (changes.isEmpty()) {
+          return false;
+        }
+        submissionTxid = reader.getTxid();
+        pipeline.submitBackgroundChanges(changes);
+      }
+      return true;
+    } finally {
+      reader.end();
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package io.qjfs.server.pipeline;
+
+import io.qjfs.common.Failures;
+import io.qjfs.namespace.AsyncMethod;
+import io.qjfs.namespace.CallContext;
+import io.qjfs.namespace.Change;
+import io.qjfs.namespace.ChangeMethod;
+import io.qjfs.namespace.NotReadyException;
+import io.qjfs.namespace.ReadMethod;
+import io.qjfs.protocol.RemoteError;
+import io.qjfs.protocol.RpcCall;
+import io.qjfs.store.NamespaceReader;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the event loop's part of client methods on the committed version, and sends replies. */
+final class CallExecutor {
+  /** Time after which a call proceeds without the replica reports that it waits for. */
+  private static final long REPORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final TaskScheduler eventLoop;
+  private final NamespaceReader reader;
+  private final CallContext context;
+  private final CallObserver observer;
+
+  CallExecutor(
+      TaskScheduler eventLoop, NamespaceReader reader, CallContext context, CallObserver observer) {
+    this.eventLoop = eventLoop;
+    this.reader = reader;
+    this.context = context;
+    this.observer = observer;
+  }
+
+  /** Executes a call that changes nothing, and replies. */
+  void executeRead(ClientCall call, long nowNanos) throws NotReadyException {
+    RpcCall rpc = call.rpc();
+    beginRead(call, nowNanos);
+    try {
+      switch (call.method()) {
+        case ReadMethod method -> {
+          method.execute(context, rpc.getCaller(), rpc.getRequest(), rpc.beginReply());
+          sendReply(call, null);
+        }
+        case AsyncMethod method ->
+            method
+                .start(context, rpc.getCaller(), rpc.getRequest())
+                .whenCompleteAsync(
+                    (reply, failure) -> sendAsyncResult(call, reply, failure), eventLoop);
+        case ChangeMethod _ ->
+            throw new IllegalArgumentException("Not a read: method=" + rpc.getMethod());
+      }
+    } catch (RemoteError | RuntimeException e) {
+      sendError(call, null, e);
+    } finally {
+      reader.end();
+    }
+  }
+
+  /** Returns the change for the sequencer, or null after rejecting an invalid request. */
+  @Nullable Change prepareChange(ClientCall call, ChangeMethod method, long nowNanos)
+      throws NotReadyException {
+    beginRead(call, nowNanos);
+    try {
+      Change change = method.parse(call.rpc().getCaller(), call.rpc().getRequest());
+      change.prepare(context);
+      return change;
+    } catch (RemoteError | RuntimeException e) {
+      sendError(call, null, e);
+      return null;
+    } finally {
+      reader.end();
+    }
+  }
+
+  /** Replies with a committed outcome. */
+  void sendOutcome(PlannedCall planned) {
+    ClientCall call = planned.request().call();
+    try {
+      byte[] result = Outcomes.decodeResult(call.rpc().getMethod(), planned.outcome());
+      ((ChangeMethod) call.method()).writeReply(result, call.rpc().beginReply());
+      sendReply(call, planned.request().change());
+    } catch (RemoteError e) {
+      sendError(call, planned.request().change(), e);
+    }
+  }
+
+  private void beginRead(ClientCall call, long nowNanos) {
+    context.reset(reader.begin(), nowNanos - call.arrivalNanos() < REPORT_TIMEOUT_NANOS);
+  }
+
+  private void sendAsyncResult(ClientCall call, byte[] reply, @Nullable Throwable failure) {
+    if (failure == null) {
+      call.rpc().beginReply().writeBytes(reply);
+      sendReply(call, null);
+    } else {
+      sendError(call, null, Failures.unwrapFailure(failure));
+    }
+  }
+
+  private void sendReply(ClientCall call, @Nullable Change change) {
+    call.rpc().sendReply();
+    observer.recordCall(call.rpc(), change, null, eventLoop.getTimeNanos() - call.arrivalNanos());
+  }
+
+  private void sendError(ClientCall call, @Nullable Change change, Throwable failure) {
+    RemoteError error = CallFailures.toRemoteError(failure);
+    call.rpc().sendError(error);
+    observer.recordCall(call.rpc(), change, error, eventLoop.getTimeNanos() - call.arrivalNanos());
+  }
+}

@@ -1,0 +1,19 @@
+package io.qjfs.server.pipeline;
+
+import io.qjfs.namespace.Change;
+import io.qjfs.protocol.RemoteError;
+import io.qjfs.protocol.RpcCall;
+import org.jspecify.annotations.Nullable;
+
+/** Receives every executed call of one event loop, for metrics and the audit log. */
+@FunctionalInterface
+public interface CallObserver {
+  /**
+   * Called after the reply is queued.
+   *
+   * @param change null for a read
+   * @param error null for a success
+   */
+  void recordCall(
+      RpcCall call, @Nullable Change change, @Nullable RemoteError error, long latencyNanos);
+}

@@ -1,0 +1,127 @@
+package io.qjfs.server.pipeline;
+
+import io.qjfs.journal.JournalClient;
+import io.qjfs.namespace.CallContext;
+import io.qjfs.namespace.Change;
+import io.qjfs.protocol.ErrorType;
+import io.qjfs.protocol.RemoteError;
+import io.qjfs.protocol.RpcCall;
+import io.qjfs.server.retry.RetryLookup;
+import io.qjfs.server.retry.RetryTable;
+import io.qjfs.server.state.BatchWriter;
+import io.qjfs.server.state.ReplicatedState;
+import io.qjfs.store.EditBuilder;
+import io.qjfs.store.NamespaceView;
+import java.nio.ByteBuffer;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns each change into exactly one edit of the open batch. Runs on the sequencer. */
+final class ChangePlanner {
+  private static final Logger LOG = LoggerFactory.getLogger(ChangePlanner.class);
+  private static final int MAX_EDIT_BYTES = JournalClient.MAX_PAYLOAD_BYTES / 2;
+  private static final ByteBuffer NO_PRIMITIVES = ByteBuffer.allocate(0);
+
+  private final ReplicatedState state;
+  private final BatchWriter batch;
+  private final CallContext context;
+  private final EditBuilder edit = new EditBuilder();
+  private final Map<Change, RemoteError> rejectedChanges = new IdentityHashMap<>();
+
+  ChangePlanner(ReplicatedState state, BatchWriter batch, CallContext context) {
+    this.state = state;
+    this.batch = batch;
+    this.context = context;
+  }
+
+  /**
+   * Returns the outcome of the call. A duplicate gets an empty edit: its commit proves that the
+   * original has committed, and that a majority accepted this epoch after the duplicate arrived.
+   */
+  byte[] planCall(PendingChange.FromClient request, long timeMillis) {
+    int callId = request.call().rpc().getCallId();
+    return switch (state.getRetryTable().findCall(request.clientKey(), callId)) {
+      case RetryLookup.Absent.NEW_CALL -> executeCall(request, timeMillis);
+      case RetryLookup.Recorded(byte[] outcome) -> addEmptyEdit(outcome);
+      case RetryLookup.Absent.POSSIBLY_EVICTED ->
+          refuseCall(
+              ErrorType.IO,
+              "Outcome unknown: callId=%d is older than the retry table's outcomes for this client"
+                  .formatted(callId));
+      case RetryLookup.Absent.CLIENT_LIMIT_REACHED ->
+          refuseCall(
+              ErrorType.RETRIABLE,
+              "The retry table is full: clientCount=" + state.getRetryTable().getClientCount());
+    };
+  }
+
+  void planBackgroundChange(Change change, long timeMillis) {
+    try {
+      planEdit(change, timeMillis);
+      batch.addEdit(edit.getPrimitives());
+    } catch (RemoteError error) {
+      LOG.info("Skipped a background change: {}", error.getMessage());
+      batch.addEdit(NO_PRIMITIVES);
+    }
+  }
+
+  /** Makes error the outcome of a change whose edit the store has rejected. */
+  void rejectChange(Change change, RemoteError error) {
+    rejectedChanges.put(change, error);
+  }
+
+  void clearRejectedChanges() {
+    if (!rejectedChanges.isEmpty()) {
+      rejectedChanges.clear();
+    }
+  }
+
+  private byte[] executeCall(PendingChange.FromClient request, long timeMillis) {
+    RpcCall rpc = request.call().rpc();
+    byte[] outcome;
+    ByteBuffer primitives;
+    try {
+      outcome = Outcomes.encodeResult(rpc.getMethod(), planEdit(request.change(), timeMillis));
+      primitives = edit.getPrimitives();
+    } catch (RemoteError error) {
+      outcome = Outcomes.encodeError(error);
+      primitives = NO_PRIMITIVES;
+    }
+    batch.addCallEdit(request.clientKey(), rpc.getCallId(), outcome, primitives);
+    return outcome;
+  }
+
+  private byte[] planEdit(Change change, long timeMillis) throws RemoteError {
+    RemoteError rejection = rejectedChanges.isEmpty() ? null : rejectedChanges.get(change);
+    if (rejection != null) {
+      throw rejection;
+    }
+    NamespaceView view = state.getStore().getLatestView();
+    context.reset(view, false);
+    byte[] result;
+    try {
+      result = change.plan(context, timeMillis, edit.reset(view));
+    } catch (RuntimeException e) {
+      throw CallFailures.toRemoteError(e);
+    }
+    if (edit.getSizeBytes() > MAX_EDIT_BYTES
+        || result.length > RetryTable.MAX_OUTCOME_BYTES - Character.BYTES) {
+      throw new RemoteError(
+          ErrorType.IO,
+          "The change is too large: editBytes=%d, outcomeBytes=%d"
+              .formatted(edit.getSizeBytes(), result.length));
+    }
+    return result;
+  }
+
+  private byte[] refuseCall(ErrorType type, String message) {
+    return addEmptyEdit(Outcomes.encodeError(new RemoteError(type, message)));
+  }
+
+  private byte[] addEmptyEdit(byte[] outcome) {
+    batch.addEdit(NO_PRIMITIVES);
+    return outcome;
+  }
+}

@@ -1,0 +1,53 @@
+package io.qjfs.server.pipeline;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.qjfs.protocol.ErrorType;
+import io.qjfs.protocol.RemoteError;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * Format of an outcome in edits and in the retry table: a 2-byte tag, then the method's result. The
+ * tag is derived from the method name. Tag 0 marks an error: class name, a space and the message.
+ */
+final class Outcomes {
+  private static final char ERROR_TAG = 0;
+  private static final int MAX_ERROR_CHARACTERS = 2000;
+
+  private Outcomes() {}
+
+  static byte[] encodeResult(String methodName, byte[] result) {
+    return prependTag(getTag(methodName), result);
+  }
+
+  static byte[] encodeError(RemoteError error) {
+    String text = error.getClassName() + " " + error.getMessage();
+    return prependTag(
+        ERROR_TAG,
+        text.substring(0, Math.min(text.length(), MAX_ERROR_CHARACTERS)).getBytes(UTF_8));
+  }
+
+  /** Returns the method's result, or throws the recorded error. */
+  static byte[] decodeResult(String methodName, byte[] outcome) throws RemoteError {
+    char tag = ByteBuffer.wrap(outcome).getChar();
+    byte[] body = Arrays.copyOfRange(outcome, Character.BYTES, outcome.length);
+    if (tag == ERROR_TAG) {
+      String[] fields = new String(body, UTF_8).split(" ", 2);
+      throw new RemoteError(fields[0], fields[1]);
+    }
+    if (tag != getTag(methodName)) {
+      throw new RemoteError(
+          ErrorType.IO, "The call ID was already used for a method other than " + methodName);
+    }
+    return body;
+  }
+
+  private static char getTag(String methodName) {
+    return (char) (Math.floorMod(methodName.hashCode(), Character.MAX_VALUE) + 1);
+  }
+
+  private static byte[] prependTag(char tag, byte[] body) {
+    return ByteBuffer.allocate(Character.BYTES + body.length).putChar(tag).put(body).array();
+  }
+}

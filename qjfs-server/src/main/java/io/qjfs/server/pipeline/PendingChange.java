@@ -1,0 +1,16 @@
+package io.qjfs.server.pipeline;
+
+import io.qjfs.namespace.Change;
+import io.qjfs.server.retry.ClientKey;
+
+/** A change in the sequencer's queue. */
+sealed interface PendingChange {
+  Change change();
+
+  /** A client's change. The result goes back to the handler that submitted it. */
+  record FromClient(Change change, ClientCall call, ClientKey clientKey, RequestHandler handler)
+      implements PendingChange {}
+
+  /** A change of the server itself, such as a lease expiry. It has no reply. */
+  record Background(Change change) implements PendingChange {}
+}

@@ -1,0 +1,162 @@
+package io.qjfs.server.pipeline;
+
+import io.qjfs.journal.JournalClient;
+import io.qjfs.journal.JournalListener;
+import io.qjfs.namespace.Change;
+import io.qjfs.namespace.ClientMethods;
+import io.qjfs.protocol.RpcHandler;
+import io.qjfs.server.state.ReplicatedState;
+import io.qjfs.server.state.StateSnapshot;
+import java.nio.ByteBuffer;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Connects the event loops, the sequencer and the journal client. It has no threads of its own.
+ * Create the handlers and the journal client (with this object as its listener), then call {@link
+ * #start}. The methods are thread-safe.
+ */
+public final class RequestPipeline implements JournalListener {
+  private static final long TICK_MILLIS = 100;
+
+  private final ReplicatedState state;
+  private final ClientMethods methods;
+  private final TaskScheduler sequencerThread;
+  private final PipelineListener listener;
+  private final JournalLink journal = new JournalLink();
+  private final ActivityFlags activity = new ActivityFlags();
+  private final List<RequestHandler> handlers = new CopyOnWriteArrayList<>();
+  private final List<TaskScheduler> eventLoops = new CopyOnWriteArrayList<>();
+  private final AtomicInteger pendingProbeCount = new AtomicInteger();
+  private final Sequencer sequencer;
+
+  /** The clock supplies the timestamps in edits; no timeout depends on it. */
+  public RequestPipeline(
+      ReplicatedState state,
+      ClientMethods methods,
+      TaskScheduler sequencerThread,
+      InstantSource clock,
+      PipelineListener listener) {
+    this.state = state;
+    this.methods = methods;
+    this.sequencerThread = sequencerThread;
+    this.listener = listener;
+    sequencer = new Sequencer(state, methods, clock, sequencerThread, journal, handlers, listener);
+  }
+
+  /** Returns the handler for the calls of one event loop. */
+  public RpcHandler createHandler(TaskScheduler eventLoop, CallObserver observer) {
+    CallExecutor executor =
+        new CallExecutor(eventLoop, state.getStore().newReader(), methods.newContext(), observer);
+    RequestHandler handler =
+        new RequestHandler(eventLoop, methods, executor, journal, this::submitChanges, activity);
+    handlers.add(handler);
+    eventLoops.add(eventLoop);
+    return handler;
+  }
+
+  /** Starts tailing after the loaded state, and permits claims. */
+  public void start(JournalClient journalClient, Executor journalExecutor) {
+    long appliedTxid = state.getCommittedVersion().txid();
+    journal.bindClient(journalClient, journalExecutor);
+    journal.submitCall(
+        client -> {
+          client.start(appliedTxid);
+          client.setEligible(true);
+        });
+    sequencerThread.execute(this::handleTick);
+  }
+
+  /** Queues changes of the server itself. They are dropped unless the server is the active. */
+  public void submitBackgroundChanges(List<Change> changes) {
+    submitChanges(changes.stream().map(PendingChange.Background::new).toList());
+  }
+
+  /** Completes when a round sent after this call confirms epoch; fails if the epoch has ended. */
+  public CompletableFuture<Long> confirmEpoch(long epoch) {
+    CompletableFuture<Long> confirmation = new CompletableFuture<>();
+    journal.submitConfirm(
+        epoch,
+        isConfirmed -> {
+          if (isConfirmed) {
+            confirmation.complete(epoch);
+          } else {
+            confirmation.completeExceptionally(
+                new IllegalStateException("Not active in epoch=" + epoch));
+          }
+        });
+    return confirmation;
+  }
+
+  /** Pins the committed version. The caller closes the snapshot. */
+  public CompletableFuture<StateSnapshot> pinSnapshot() {
+    return CompletableFuture.supplyAsync(sequencer::pinSnapshot, sequencerThread);
+  }
+
+  /** Operator override: permits promotion although the digest differs from the journaled one. */
+  public void ignoreDigestMismatch() {
+    sequencerThread.execute(sequencer::ignoreDigestMismatch);
+  }
+
+  @Override
+  public void onEdits(long firstTxid, long lastTxid, ByteBuffer payload) {
+    sequencerThread.execute(() -> sequencer.replayBatch(firstTxid, lastTxid, payload));
+  }
+
+  @Override
+  public void onActive(long epoch, long lastTxid) {
+    journal.beginEpoch(epoch);
+    sequencerThread.execute(() -> sequencer.becomeActive(epoch, lastTxid));
+  }
+
+  @Override
+  public void onCommit(long epoch, long txid) {
+    sequencerThread.execute(() -> sequencer.commitBatches(txid));
+  }
+
+  @Override
+  public void onConfirm(long epoch, long ticket) {
+    journal.confirmTickets(ticket);
+  }
+
+  @Override
+  public void onStepDown(long epoch, long commitTxid, long lastSentTxid) {
+    sequencerThread.execute(() -> sequencer.stepDown(lastSentTxid));
+    journal.endEpoch();
+  }
+
+  @Override
+  public void onActiveSuspected(boolean suspected) {
+    sequencerThread.execute(() -> sequencer.setActiveSuspected(suspected));
+  }
+
+  @Override
+  public void onEditsPurged(long purgedTxid) {
+    sequencerThread.execute(() -> listener.onEditsPurged(purgedTxid));
+  }
+
+  private void submitChanges(List<? extends PendingChange> changes) {
+    sequencerThread.execute(() -> sequencer.addChanges(changes));
+  }
+
+  /** The lease is renewed only while a probe passes through the sequencer and every event loop. */
+  private void handleTick() {
+    sequencer.addServiceTime(TICK_MILLIS);
+    journal.submitCall(activity::reportTo);
+    if (pendingProbeCount.compareAndSet(0, eventLoops.size())) {
+      eventLoops.forEach(eventLoop -> eventLoop.execute(this::completeProbe));
+    }
+    sequencerThread.scheduleTask(this::handleTick, TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS));
+  }
+
+  private void completeProbe() {
+    if (pendingProbeCount.decrementAndGet() == 0) {
+      journal.submitCall(JournalClient::reportProgress);
+    }
+  }
+}

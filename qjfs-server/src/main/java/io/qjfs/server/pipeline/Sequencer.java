@@ -1,0 +1,175 @@
+package io.qjfs.server.pipeline;
+
+import io.qjfs.namespace.ClientMethods;
+import io.qjfs.server.state.ReplicatedState;
+import io.qjfs.server.state.StateSnapshot;
+import java.nio.ByteBuffer;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The only writer of the replicated state, and the owner of the server's role. As a standby it
+ * replays committed batches; as the active it runs a {@link ChangeQueue}. Every method runs on its
+ * executor.
+ */
+final class Sequencer {
+  /** A standby that catches up publishes, and checks its digest, after this many edits. */
+  private static final int MAX_UNPUBLISHED_EDITS = 16_384;
+
+  private final ReplicatedState state;
+  private final ClientMethods methods;
+  private final InstantSource clock;
+  private final Executor executor;
+  private final JournalLink journal;
+  private final List<RequestHandler> handlers;
+  private final PipelineListener listener;
+  private ServerRole role = new ServerRole.Standby();
+
+  /** Present exactly while the role is active. */
+  private @Nullable ChangeQueue changeQueue;
+
+  private boolean isActiveSuspected;
+  private boolean hasDigestMismatch;
+  private boolean isFlushScheduled;
+
+  Sequencer(
+      ReplicatedState state,
+      ClientMethods methods,
+      InstantSource clock,
+      Executor executor,
+      JournalLink journal,
+      List<RequestHandler> handlers,
+      PipelineListener listener) {
+    this.state = state;
+    this.methods = methods;
+    this.clock = clock;
+    this.executor = executor;
+    this.journal = journal;
+    this.handlers = handlers;
+    this.listener = listener;
+  }
+
+  void addChanges(List<? extends PendingChange> changes) {
+    if (changeQueue == null) {
+      changes.forEach(ChangeQueue::returnChange);
+    } else {
+      changeQueue.addChanges(changes);
+      scheduleFlush();
+    }
+  }
+
+  void commitBatches(long txid) {
+    Objects.requireNonNull(changeQueue).commitBatches(txid);
+    scheduleFlush();
+  }
+
+  void addServiceTime(long millis) {
+    if (changeQueue != null) {
+      changeQueue.addServiceTime(millis);
+    }
+  }
+
+  void replayBatch(long firstTxid, long lastTxid, ByteBuffer payload) {
+    state.replayBatch(firstTxid, lastTxid, payload);
+    if (lastTxid - state.getCommittedVersion().txid() >= MAX_UNPUBLISHED_EDITS) {
+      publishReplayedBatches();
+    } else {
+      scheduleFlush();
+    }
+  }
+
+  void becomeActive(long epoch, long lastTxid) {
+    publishReplayedBatches();
+    if (state.getCommittedVersion().txid() != lastTxid) {
+      throw new IllegalStateException(
+          "Promotion with unapplied edits: lastTxid=%d, applied=%s"
+              .formatted(lastTxid, state.getCommittedVersion()));
+    }
+    if (hasDigestMismatch) {
+      // The mismatch was found after the claim. Restarting the client releases the lease.
+      journal.submitCall(client -> client.start(lastTxid));
+      return;
+    }
+    changeQueue =
+        new ChangeQueue(
+            state,
+            methods.newContext(),
+            clock,
+            batch ->
+                journal.submitCall(
+                    client ->
+                        client.append(
+                            epoch, batch.firstTxid(), batch.editCount(), batch.payload())));
+    methods.becomeActive();
+    setRole(new ServerRole.Active(epoch));
+  }
+
+  void stepDown(long lastSentTxid) {
+    ChangeQueue abortedQueue = changeQueue;
+    changeQueue = null;
+    setActiveSuspected(isActiveSuspected);
+    if (abortedQueue != null) {
+      abortedQueue.abortChanges(lastSentTxid);
+    }
+  }
+
+  void setActiveSuspected(boolean suspected) {
+    isActiveSuspected = suspected;
+    if (changeQueue == null) {
+      setRole(suspected ? new ServerRole.Candidate() : new ServerRole.Standby());
+    }
+  }
+
+  /** Operator override: permits promotion although the digest differs from the journaled one. */
+  void ignoreDigestMismatch() {
+    state.acceptLocalDigest();
+    hasDigestMismatch = false;
+    journal.submitCall(client -> client.setEligible(true));
+  }
+
+  StateSnapshot pinSnapshot() {
+    if (changeQueue == null) {
+      publishReplayedBatches();
+    }
+    return state.pinSnapshot();
+  }
+
+  /** The flush runs after the tasks already queued, so that their work forms one batch. */
+  private void scheduleFlush() {
+    if (!isFlushScheduled && (changeQueue == null || changeQueue.canWriteBatch())) {
+      isFlushScheduled = true;
+      executor.execute(this::flushWork);
+    }
+  }
+
+  private void flushWork() {
+    isFlushScheduled = false;
+    if (changeQueue == null) {
+      publishReplayedBatches();
+    } else if (changeQueue.canWriteBatch()) {
+      changeQueue.writeBatch();
+      scheduleFlush();
+    }
+  }
+
+  private void publishReplayedBatches() {
+    if (!state.publishReplayedBatches() && !hasDigestMismatch) {
+      hasDigestMismatch = true;
+      journal.submitCall(client -> client.setEligible(false));
+      listener.onDigestMismatch(state.getCommittedVersion());
+    }
+    long appliedTxid = state.getCommittedVersion().txid();
+    journal.submitCall(client -> client.reportApplied(appliedTxid));
+  }
+
+  private void setRole(ServerRole newRole) {
+    if (!newRole.equals(role)) {
+      role = newRole;
+      listener.onRoleChange(newRole);
+      handlers.forEach(handler -> handler.submitRole(newRole));
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package io.qjfs.server.state;
+
+import io.qjfs.server.retry.ClientKey;
+import io.qjfs.server.retry.RetryTable;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * Encodes the active's edits into batches, in the format of {@link BatchHeader}. Each edit is
+ * applied from its encoded bytes before it can reach the journal.
+ */
+public final class BatchWriter {
+  /** Expiry scans every client, so it runs only this many times per expiry period. */
+  private static final int EXPIRY_SCANS_PER_PERIOD = 16;
+
+  private final ReplicatedState state;
+  private final RetryTable retryTable;
+  private ByteBuffer payload = ByteBuffer.allocate(1024);
+  private int editCount;
+  private long nextExpiryServiceMillis;
+
+  public BatchWriter(ReplicatedState state) {
+    this.state = state;
+    this.retryTable = state.getRetryTable();
+  }
+
+  /** Starts a batch, elapsedServiceMillis of service after the previous one. */
+  public void beginBatch(long elapsedServiceMillis) {
+    retryTable.createSavepoint();
+    retryTable.setServiceMillis(retryTable.getServiceMillis() + elapsedServiceMillis);
+    payload.clear().position(BatchHeader.SIZE_BYTES);
+    editCount = 0;
+  }
+
+  /** Adds the edit of a client call, whose outcome enters the retry table. */
+  public void addCallEdit(ClientKey key, int callId, byte[] outcome, ByteBuffer primitives) {
+    int editOffset = reserveBytes(ClientKey.SIZE_BYTES + outcome.length + primitives.remaining());
+    key.writeTo(payload.put(BatchHeader.EDIT_WITH_CALL));
+    payload.putInt(callId).putChar((char) outcome.length).put(outcome);
+    finishEdit(editOffset, primitives);
+  }
+
+  /** Adds an edit that leaves the retry table unchanged. */
+  public void addEdit(ByteBuffer primitives) {
+    int editOffset = reserveBytes(primitives.remaining());
+    payload.put(BatchHeader.EDIT_WITHOUT_CALL);
+    finishEdit(editOffset, primitives);
+  }
+
+  public int getSizeBytes() {
+    return payload.position();
+  }
+
+  /** Enforces the retry table's limits and seals the version. */
+  public EditBatch sealBatch() {
+    int evictionCount = 0;
+    for (; retryTable.exceedsLimits(); evictionCount++) {
+      retryTable.evictOldestOutcome();
+    }
+    long serviceMillis = retryTable.getServiceMillis();
+    long expiryMillis = retryTable.getLimits().clientExpiryMillis();
+    long expiryCutoffMillis = 0;
+    if (serviceMillis > Math.max(expiryMillis, nextExpiryServiceMillis)) {
+      nextExpiryServiceMillis = serviceMillis + expiryMillis / EXPIRY_SCANS_PER_PERIOD;
+      expiryCutoffMillis = serviceMillis - expiryMillis;
+      retryTable.expireClients(expiryCutoffMillis);
+    }
+    StateVersion version = state.sealUncommittedVersion(editCount);
+    ByteBuffer sealed = ByteBuffer.wrap(Arrays.copyOf(payload.array(), payload.position()));
+    new BatchHeader(serviceMillis, evictionCount, expiryCutoffMillis, version.digest())
+        .writeTo(sealed);
+    return new EditBatch(version.txid() - editCount + 1, editCount, sealed.rewind());
+  }
+
+  /** Makes space for an edit with this many variable bytes, and returns its offset. */
+  private int reserveBytes(int variableBytes) {
+    int requiredBytes = payload.position() + 16 + variableBytes;
+    if (requiredBytes > payload.capacity()) {
+      payload = ByteBuffer.allocate(2 * requiredBytes).put(payload.flip());
+    }
+    return payload.position();
+  }
+
+  private void finishEdit(int editOffset, ByteBuffer primitives) {
+    int length = primitives.remaining();
+    payload.putInt(length).put(payload.position(), primitives, primitives.position(), length);
+    state.applyOutcome(payload.position(editOffset));
+    state.getStore().apply(primitives);
+    payload.position(payload.position() + length);
+    editCount++;
+  }
+}

@@ -1,0 +1,38 @@
+package io.qjfs.server.state;
+
+import io.qjfs.common.ChunkSink;
+import io.qjfs.server.retry.RetryLimits;
+import io.qjfs.server.retry.RetryTable;
+import io.qjfs.server.retry.RetryTableLoader;
+import io.qjfs.store.NamespaceLoader;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** Builds the replicated state from checkpoint chunks, accepted on many threads in any order. */
+public final class StateLoader implements ChunkSink, AutoCloseable {
+  private final NamespaceLoader namespaceLoader;
+  private final RetryTableLoader retryTableLoader = new RetryTableLoader();
+
+  public StateLoader(NamespaceLoader namespaceLoader) {
+    this.namespaceLoader = namespaceLoader;
+  }
+
+  @Override
+  public void acceptChunk(int chunkType, ByteBuffer chunk) throws IOException {
+    ChunkSink sink = RetryTableLoader.isRetryChunk(chunkType) ? retryTableLoader : namespaceLoader;
+    sink.acceptChunk(chunkType, chunk);
+  }
+
+  /** Returns the state at txid. The caller compares its recomputed digest with the checkpoint's. */
+  public ReplicatedState finishLoad(long txid, RetryLimits limits, int threadCount)
+      throws IOException {
+    RetryTable retryTable = retryTableLoader.buildTable(limits);
+    return new ReplicatedState(namespaceLoader.finishLoad(txid, threadCount), retryTable);
+  }
+
+  /** Releases the memory, unless {@link #finishLoad} has returned. */
+  @Override
+  public void close() {
+    namespaceLoader.close();
+  }
+}

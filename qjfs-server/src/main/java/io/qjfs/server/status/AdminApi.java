@@ -1,0 +1,35 @@
+package io.qjfs.server.status;
+
+import org.jspecify.annotations.Nullable;
+
+/** Paths and messages of the administration endpoints. Journal servers serve only the status. */
+public final class AdminApi {
+  /** Replies with {@link NamespaceServerStatus} or {@link JournalProcessStatus}. */
+  public static final String STATUS_PATH = "/status";
+
+  /** On the active: takes a {@link FailoverRequest}, and replies once the successor is active. */
+  public static final String FAILOVER_PATH = "/failover";
+
+  /** Writes a checkpoint and replies with its {@code CheckpointInfo}. */
+  public static final String CHECKPOINT_PATH = "/checkpoint";
+
+  /** Recomputes the digest and replies with a {@link VerifyReply}. */
+  public static final String VERIFY_PATH = "/verify";
+
+  /** Overrides a digest mismatch and a missing claim quorum; replies with {@link OverrideReply}. */
+  public static final String FORCE_CLAIM_PATH = "/force-claim";
+
+  /** A null target selects the most caught-up standby. */
+  public record FailoverRequest(@Nullable String target) {}
+
+  /** Names the new active. */
+  public record FailoverReply(String activeId) {}
+
+  /** The server's state is intact if both digests are equal. */
+  public record VerifyReply(long txid, long journaledDigest, long recomputedDigest) {}
+
+  /** Lists the conditions that existed and were overridden. */
+  public record OverrideReply(boolean ignoredDigestMismatch, boolean forcedClaimQuorum) {}
+
+  private AdminApi() {}
+}

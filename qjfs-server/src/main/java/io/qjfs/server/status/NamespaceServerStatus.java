@@ -1,0 +1,70 @@
+package io.qjfs.server.status;
+
+import io.qjfs.blocks.BlockStatistics;
+import io.qjfs.checkpoint.CheckpointInfo;
+import io.qjfs.journal.JournalStatus;
+import io.qjfs.protocol.RpcStatistics;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reply of a namespace server's {@code /status}.
+ *
+ * @param takeoverObstacle why the state is neither active nor standby, or null
+ * @param loadProgress progress of the current checkpoint load, or null
+ * @param namespace null while the namespace is loading
+ * @param digestMismatchCount times that the local digest differed from the journaled one
+ * @param lastCheckpoint newest checkpoint on this server's disk, or null
+ * @param takeovers this process's recent promotions, oldest first
+ */
+public record NamespaceServerStatus(
+    String id,
+    State state,
+    @Nullable String takeoverObstacle,
+    @Nullable LoadProgress loadProgress,
+    @Nullable Namespace namespace,
+    int digestMismatchCount,
+    @Nullable CheckpointInfo lastCheckpoint,
+    Calls reads,
+    Calls changes,
+    List<Takeover> takeovers,
+    ProcessStatus process) {
+
+  /** Only {@code STANDBY} means ready to take over with complete block locations. */
+  public enum State {
+    LOADING,
+    CATCHING_UP,
+    STANDBY,
+    ACTIVE,
+    DIVERGED
+  }
+
+  /** A checkpoint load or download, with an estimate of the time left. */
+  public record LoadProgress(
+      String source, long completedBytes, long totalBytes, long remainingSeconds) {}
+
+  /**
+   * The loaded namespace.
+   *
+   * @param digest the digest at {@code appliedTxid}
+   * @param storeBytes off-heap memory of the inode tables
+   * @param memoryLimitBytes limit for {@code storeBytes} plus the block index
+   */
+  public record Namespace(
+      long appliedTxid,
+      long digest,
+      long fileCount,
+      long directoryCount,
+      long storeBytes,
+      long memoryLimitBytes,
+      JournalStatus journal,
+      BlockStatistics blocks,
+      RpcStatistics clientRpc) {}
+
+  /** Counts since the process started, and server-side latencies of the last second. */
+  public record Calls(
+      long count, long errorCount, long p50Micros, long p99Micros, long maxMicros) {}
+
+  /** A promotion that completed at {@code timeMillis}, in milliseconds since 1970. */
+  public record Takeover(long timeMillis, JournalStatus.Takeover phases) {}
+}
