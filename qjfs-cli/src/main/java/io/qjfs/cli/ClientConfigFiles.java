@@ -2,6 +2,7 @@ package io.qjfs.cli;
 
 import io.netty.util.NetUtil;
 import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.KerberosConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.common.config.ServerConfig;
 import java.io.IOException;
@@ -37,7 +38,24 @@ public final class ClientConfigFiles {
     properties.put("ipc.client.ping", "false");
     properties.put("ipc.ping.interval", "1000");
     properties.put("ipc.client.connect.timeout", "1000");
+    config
+        .security()
+        .kerberos()
+        .ifPresent(kerberos -> addKerberosProperties(config, kerberos, properties));
     return properties;
+  }
+
+  private static void addKerberosProperties(
+      ClusterConfig config, KerberosConfig kerberos, Map<String, String> properties) {
+    properties.put("hadoop.rpc.protection", kerberos.protection().name().toLowerCase(Locale.ROOT));
+    properties.put("hadoop.security.auth_to_local", String.join(" ", kerberos.principalRules()));
+    properties.put("dfs.namenode.kerberos.principal", kerberos.principal());
+    // Lists the exact principals, so that clients need no reverse DNS lookup to expand _HOST.
+    properties.put(
+        "dfs.namenode.kerberos.principal.pattern",
+        config.namespaceServers().stream()
+            .map(kerberos::getPrincipal)
+            .collect(Collectors.joining(",", "{", "}")));
   }
 
   static Map<String, String> getHdfsProperties(ClusterConfig config) {
@@ -55,6 +73,8 @@ public final class ClientConfigFiles {
     properties.put(
         "dfs.client.failover.proxy.provider." + nameservice,
         "org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider");
+    // Half of the new clients try the standby first, which warms its code and its group cache.
+    properties.put("dfs.client.failover.random.order." + nameservice, "true");
     // Short sleeps and many attempts: a call survives about two minutes without an active.
     properties.put("dfs.client.failover.sleep.base.millis", "1");
     properties.put("dfs.client.failover.sleep.max.millis", "100");

@@ -1,9 +1,9 @@
 package io.qjfs.protocol;
 
+import io.qjfs.common.config.KerberosConfig.Protection;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -42,12 +42,11 @@ public final class SaslAcceptor {
    * Checks that the keytab holds a key for the principal.
    *
    * @param principal of the form {@code service/host@REALM}
-   * @param qualitiesOfProtection the accepted ones of auth, auth-int and auth-conf
    */
   public SaslAcceptor(
       String principal,
       Path keytabPath,
-      List<String> qualitiesOfProtection,
+      Protection protection,
       PrincipalMapper principalMapper,
       TokenVerifier tokenVerifier)
       throws IOException {
@@ -67,8 +66,13 @@ public final class SaslAcceptor {
     subject.getPrivateCredentials().add(keytab);
     kerberosOffer =
         createOffer(AuthenticationMethod.KERBEROS, "GSSAPI", parts.group(1), parts.group(2));
-    properties =
-        Map.of(Sasl.QOP, String.join(",", qualitiesOfProtection), Sasl.SERVER_AUTH, "true");
+    String qualityOfProtection =
+        switch (protection) {
+          case AUTHENTICATION -> "auth";
+          case INTEGRITY -> "auth-int";
+          case PRIVACY -> "auth-conf";
+        };
+    properties = Map.of(Sasl.QOP, qualityOfProtection, Sasl.SERVER_AUTH, "true");
     this.principalMapper = principalMapper;
     this.tokenVerifier = tokenVerifier;
   }

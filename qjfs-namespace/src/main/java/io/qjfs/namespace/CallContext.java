@@ -72,7 +72,7 @@ public final class CallContext {
   }
 
   /** Rejects a change that adds data to a full store. Sequencer only. */
-  void checkCapacity() throws RemoteError {
+  public void checkCapacity() throws RemoteError {
     if (!hasCapacity.getAsBoolean()) {
       throw new RemoteError(
           ErrorType.IO,

@@ -24,6 +24,7 @@ public final class ClientMethods {
   private final LeaseMonitor leaseMonitor = new LeaseMonitor();
   private final OpenBlockIndex openBlockIndex = new OpenBlockIndex();
   private final Map<String, Map<String, ClientMethod>> methodsByProtocol = new HashMap<>();
+  private final List<BackgroundTask> backgroundTasks = new ArrayList<>();
 
   /**
    * Creates the table.
@@ -82,6 +83,11 @@ public final class ClientMethods {
     methodsByProtocol.computeIfAbsent(protocol, _ -> new HashMap<>()).put(name, method);
   }
 
+  /** Call it before other threads use this table. */
+  public void addBackgroundTask(BackgroundTask task) {
+    backgroundTasks.add(task);
+  }
+
   void registerRead(String name, ReadMethod method) {
     register(Protocols.CLIENT, name, method);
   }
@@ -135,6 +141,9 @@ public final class ClientMethods {
     List<Change> changes = new ArrayList<>(leaseMonitor.collectRecoveries(context));
     if (context.getView().hasDetachedDirectories()) {
       changes.add(new FreeDetachedChange());
+    }
+    for (BackgroundTask task : backgroundTasks) {
+      changes.addAll(task.collectChanges(context, elapsedMillis));
     }
     return changes;
   }

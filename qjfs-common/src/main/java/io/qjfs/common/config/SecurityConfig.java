@@ -3,20 +3,33 @@ package io.qjfs.common.config;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The {@code security} section.
  *
  * @param authentication how clients prove their identity
- * @param trustedNetworks networks, besides loopback, from which simple authentication is accepted
+ * @param trustedNetworks networks from which simple authentication is accepted; loopback is
+ *     included unless Kerberos is selected
  * @param storageNetworks networks, besides loopback, from which storage nodes may register
- * @param userGroups static groups by user name
+ * @param userGroups static groups by user name, which replace the operating system's
+ * @param kerberos required with Kerberos authentication
+ * @param proxyUsers the services that may impersonate other users, by user name
  */
 public record SecurityConfig(
     @Default("simple") AuthenticationMode authentication,
     List<Subnet> trustedNetworks,
     List<Subnet> storageNetworks,
-    Map<String, List<String>> userGroups) {
+    Map<String, List<String>> userGroups,
+    Optional<KerberosConfig> kerberos,
+    Map<String, ProxyUserConfig> proxyUsers) {
+
+  public SecurityConfig {
+    if (kerberos.isPresent() != (authentication == AuthenticationMode.KERBEROS)) {
+      throw new InvalidValueException(
+          "kerberos", "this section and \"authentication: kerberos\" require each other");
+    }
+  }
 
   /** The values of {@code security.authentication}. */
   public enum AuthenticationMode {
@@ -26,16 +39,16 @@ public record SecurityConfig(
 
   /** Returns whether a client at {@code address} may use simple authentication. */
   public boolean isTrustedClient(InetAddress address) {
-    return isLoopbackOrListed(address, trustedNetworks);
+    return (kerberos.isEmpty() && address.isLoopbackAddress())
+        || isListed(address, trustedNetworks);
   }
 
   /** Returns whether a storage node at {@code address} may register. */
   public boolean isAllowedStorageNode(InetAddress address) {
-    return isLoopbackOrListed(address, storageNetworks);
+    return address.isLoopbackAddress() || isListed(address, storageNetworks);
   }
 
-  private static boolean isLoopbackOrListed(InetAddress address, List<Subnet> subnets) {
-    return address.isLoopbackAddress()
-        || subnets.stream().anyMatch(subnet -> subnet.contains(address));
+  private static boolean isListed(InetAddress address, List<Subnet> subnets) {
+    return subnets.stream().anyMatch(subnet -> subnet.contains(address));
   }
 }

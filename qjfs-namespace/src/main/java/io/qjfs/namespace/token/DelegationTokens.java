@@ -1,0 +1,200 @@
+package io.qjfs.namespace.token;
+
+import static io.qjfs.namespace.token.StoredToken.RECORD_TYPE;
+import static io.qjfs.protocol.ProtoMessages.parseMessage;
+
+import io.qjfs.namespace.CallContext;
+import io.qjfs.namespace.Change;
+import io.qjfs.namespace.ChangeDescription;
+import io.qjfs.namespace.ChangeMethod;
+import io.qjfs.namespace.ClientMethods;
+import io.qjfs.protocol.AuthenticationMethod;
+import io.qjfs.protocol.Caller;
+import io.qjfs.protocol.ErrorType;
+import io.qjfs.protocol.PrincipalMapper;
+import io.qjfs.protocol.Protocols;
+import io.qjfs.protocol.RemoteError;
+import io.qjfs.store.EditBuilder;
+import io.qjfs.store.NamespaceView;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Objects;
+import org.apache.hadoop.security.proto.SecurityProtos.CancelDelegationTokenRequestProto;
+import org.apache.hadoop.security.proto.SecurityProtos.GetDelegationTokenRequestProto;
+import org.apache.hadoop.security.proto.SecurityProtos.GetDelegationTokenResponseProto;
+import org.apache.hadoop.security.proto.SecurityProtos.RenewDelegationTokenRequestProto;
+import org.apache.hadoop.security.proto.SecurityProtos.RenewDelegationTokenResponseProto;
+import org.apache.hadoop.security.proto.SecurityProtos.TokenProto;
+import org.apache.hadoop.thirdparty.protobuf.ByteString;
+
+/**
+ * Issues, renews and cancels tokens. Each token has its own random password in its store record, so
+ * there is no master key to rotate.
+ */
+public final class DelegationTokens {
+  private static final String TOKEN_KIND = "HDFS_DELEGATION_TOKEN";
+  private static final int MAX_RENEWER_LENGTH = 512;
+
+  private final PrincipalMapper principalMapper;
+  private final long renewIntervalMillis;
+  private final long maxLifetimeMillis;
+  private final SecureRandom random = new SecureRandom();
+
+  public DelegationTokens(
+      PrincipalMapper principalMapper, Duration renewInterval, Duration maxLifetime) {
+    this.principalMapper = principalMapper;
+    renewIntervalMillis = renewInterval.toMillis();
+    maxLifetimeMillis = maxLifetime.toMillis();
+  }
+
+  /** Adds the three token methods and the removal of expired tokens. */
+  public void registerMethods(ClientMethods methods) {
+    methods.register(Protocols.CLIENT, "getDelegationToken", new ChangeMethod(IssueChange::new));
+    methods.register(Protocols.CLIENT, "renewDelegationToken", new ChangeMethod(RenewChange::new));
+    methods.register(
+        Protocols.CLIENT, "cancelDelegationToken", new ChangeMethod(CancelChange::new));
+    methods.addBackgroundTask(new TokenExpiry());
+  }
+
+  /** Otherwise the holder of a token could extend its access without limit. */
+  private static void requireKerberos(Caller caller) throws RemoteError {
+    if (caller.authenticationMethod() != AuthenticationMethod.KERBEROS) {
+      throw new RemoteError(
+          ErrorType.ACCESS_CONTROL,
+          "Delegation tokens are issued and renewed only with Kerberos authentication");
+    }
+  }
+
+  /** Stores the token with a new expiry time, which it returns. */
+  private long putToken(
+      EditBuilder edit, TokenIdentifier identifier, byte[] password, long timeMillis) {
+    long expiryMillis = Math.min(timeMillis + renewIntervalMillis, identifier.maxExpiryMillis());
+    StoredToken token = new StoredToken(expiryMillis, password, identifier.toBytes());
+    edit.putRecord(RECORD_TYPE, identifier.toKey(), token.toBytes());
+    return expiryMillis;
+  }
+
+  private static ChangeDescription describeToken(int sequenceNumber, String owner, String renewer) {
+    return new ChangeDescription(
+        "token " + sequenceNumber, null, "owner=" + owner + " renewer=" + renewer);
+  }
+
+  private final class IssueChange implements Change {
+    private final Caller caller;
+    private final String renewer;
+    private final int sequenceNumber = random.nextInt(Integer.MAX_VALUE);
+    private final byte[] password = new byte[StoredToken.PASSWORD_BYTES];
+
+    IssueChange(Caller caller, byte[] request) throws RemoteError {
+      requireKerberos(caller);
+      String principal =
+          parseMessage(GetDelegationTokenRequestProto.parser(), request).getRenewer();
+      if (principal.length() > MAX_RENEWER_LENGTH) {
+        throw new RemoteError(
+            ErrorType.ILLEGAL_ARGUMENT,
+            "The renewer exceeds " + MAX_RENEWER_LENGTH + " characters");
+      }
+      this.caller = caller;
+      renewer = principalMapper.getShortName(principal);
+      random.nextBytes(password);
+    }
+
+    @Override
+    public byte[] plan(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
+      context.checkCapacity();
+      String realUser = Objects.requireNonNullElse(caller.realUser(), "");
+      TokenIdentifier identifier =
+          new TokenIdentifier(
+              caller.user(),
+              renewer,
+              realUser,
+              timeMillis,
+              timeMillis + maxLifetimeMillis,
+              sequenceNumber);
+      if (context.getView().getRecord(RECORD_TYPE, identifier.toKey()) != null) {
+        // Another token of this millisecond has the same random sequence number.
+        return plan(context, timeMillis + 1, edit);
+      }
+      putToken(edit, identifier, password, timeMillis);
+      TokenProto.Builder token =
+          TokenProto.newBuilder()
+              .setIdentifier(ByteString.copyFrom(identifier.toBytes()))
+              .setPassword(ByteString.copyFrom(password))
+              .setKind(TOKEN_KIND)
+              .setService("");
+      return GetDelegationTokenResponseProto.newBuilder().setToken(token).build().toByteArray();
+    }
+
+    @Override
+    public ChangeDescription getDescription() {
+      return describeToken(sequenceNumber, caller.user(), renewer);
+    }
+  }
+
+  /** A change to a token that the caller presents. */
+  private abstract static class PresentedTokenChange implements Change {
+    final String user;
+    final TokenIdentifier identifier;
+    private final TokenProto presented;
+
+    PresentedTokenChange(Caller caller, TokenProto presented) throws RemoteError {
+      user = caller.user();
+      identifier = TokenIdentifier.parseBytes(presented.getIdentifier().toByteArray());
+      this.presented = presented;
+    }
+
+    StoredToken findToken(NamespaceView view) throws RemoteError {
+      StoredToken token = StoredToken.findToken(view, presented.getIdentifier().toByteArray());
+      if (!MessageDigest.isEqual(token.password(), presented.getPassword().toByteArray())) {
+        throw new RemoteError(ErrorType.ACCESS_CONTROL, "The token's password is wrong");
+      }
+      return token;
+    }
+
+    @Override
+    public ChangeDescription getDescription() {
+      return describeToken(identifier.sequenceNumber(), identifier.owner(), identifier.renewer());
+    }
+  }
+
+  private final class RenewChange extends PresentedTokenChange {
+    RenewChange(Caller caller, byte[] request) throws RemoteError {
+      super(caller, parseMessage(RenewDelegationTokenRequestProto.parser(), request).getToken());
+      requireKerberos(caller);
+    }
+
+    @Override
+    public byte[] plan(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
+      StoredToken token = findToken(context.getView());
+      token.checkNotExpired(timeMillis);
+      if (!user.equals(identifier.renewer())) {
+        throw new RemoteError(
+            ErrorType.ACCESS_CONTROL,
+            "User " + user + " may not renew a token with renewer=" + identifier.renewer());
+      }
+      return RenewDelegationTokenResponseProto.newBuilder()
+          .setNewExpiryTime(putToken(edit, identifier, token.password(), timeMillis))
+          .build()
+          .toByteArray();
+    }
+  }
+
+  private static final class CancelChange extends PresentedTokenChange {
+    CancelChange(Caller caller, byte[] request) throws RemoteError {
+      super(caller, parseMessage(CancelDelegationTokenRequestProto.parser(), request).getToken());
+    }
+
+    @Override
+    public byte[] plan(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
+      findToken(context.getView());
+      if (!user.equals(identifier.owner()) && !user.equals(identifier.renewer())) {
+        throw new RemoteError(
+            ErrorType.ACCESS_CONTROL,
+            "User " + user + " is neither the token's owner nor its renewer");
+      }
+      edit.removeRecord(RECORD_TYPE, identifier.toKey());
+      return new byte[0];
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package io.qjfs.server;
+
+import io.qjfs.common.config.KerberosConfig;
+import io.qjfs.common.config.NamespaceServerConfig;
+import io.qjfs.common.config.SecurityConfig;
+import io.qjfs.namespace.ClientMethods;
+import io.qjfs.namespace.token.DelegationTokens;
+import io.qjfs.protocol.Authentication;
+import io.qjfs.protocol.ErrorType;
+import io.qjfs.protocol.GroupResolver;
+import io.qjfs.protocol.ImpersonationRule;
+import io.qjfs.protocol.PrincipalMapper;
+import io.qjfs.protocol.RemoteError;
+import io.qjfs.protocol.SaslAcceptor;
+import io.qjfs.protocol.TokenVerifier;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The authentication policies of a namespace server's RPC ports. They outlive a rebuild. */
+final class ClientSecurity {
+  private final Authentication clientAuthentication;
+  private final Authentication storageAuthentication;
+  private final @Nullable DelegationTokens tokens;
+  private volatile TokenVerifier tokenVerifier =
+      _ -> {
+        throw new RemoteError(ErrorType.STANDBY, "The namespace is not loaded");
+      };
+
+  /** Checks the keytab and the principal rules, so that an error precedes the checkpoint load. */
+  ClientSecurity(SecurityConfig config, NamespaceServerConfig server) throws IOException {
+    KerberosConfig kerberos = config.kerberos().orElse(null);
+    SaslAcceptor acceptor = null;
+    if (kerberos == null) {
+      tokens = null;
+    } else {
+      PrincipalMapper mapper = parsePrincipalRules(kerberos);
+      tokens =
+          new DelegationTokens(mapper, kerberos.tokenRenewInterval(), kerberos.tokenMaxLifetime());
+      acceptor =
+          new SaslAcceptor(
+              kerberos.getPrincipal(server),
+              kerberos.keytab(),
+              kerberos.protection(),
+              mapper,
+              identifier -> tokenVerifier.verifyToken(identifier));
+    }
+    Map<String, ImpersonationRule> rules = new HashMap<>();
+    config
+        .proxyUsers()
+        .forEach(
+            (user, proxy) ->
+                rules.put(
+                    user,
+                    new ImpersonationRule(
+                        Set.copyOf(proxy.users()),
+                        Set.copyOf(proxy.groups()),
+                        proxy::isAllowedAddress)));
+    GroupResolver groups = new GroupResolver(config.userGroups());
+    clientAuthentication = new Authentication(groups, config::isTrustedClient, acceptor, rules);
+    storageAuthentication =
+        new Authentication(groups, config::isAllowedStorageNode, acceptor, Map.of());
+  }
+
+  private static PrincipalMapper parsePrincipalRules(KerberosConfig kerberos) throws IOException {
+    try {
+      return PrincipalMapper.parseRules(kerberos.principalRules(), kerberos.getRealm());
+    } catch (IllegalArgumentException e) {
+      throw new IOException("security.kerberos.principal-rules: " + e.getMessage(), e);
+    }
+  }
+
+  /** With Kerberos, enables delegation tokens for a newly loaded namespace. */
+  void enableTokens(ClientMethods methods, TokenVerifier verifier) {
+    if (tokens != null) {
+      tokens.registerMethods(methods);
+      tokenVerifier = verifier;
+    }
+  }
+
+  Authentication getClientAuthentication() {
+    return clientAuthentication;
+  }
+
+  /** Trusts storage hosts by address even with Kerberos, so that port must serve no client call. */
+  Authentication getStorageAuthentication() {
+    return storageAuthentication;
+  }
+}
