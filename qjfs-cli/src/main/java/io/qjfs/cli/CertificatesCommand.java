@@ -1,7 +1,6 @@
 package io.qjfs.cli;
 
 import io.qjfs.common.Failures;
-import io.qjfs.common.admin.Json;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.ConfigException;
 import io.qjfs.common.tls.CertificateAuthority;
@@ -62,9 +61,7 @@ final class CertificatesCommand {
           "Validate the certificates on this machine. Exits with 3 if one is invalid or expires"
               + " soon.",
       footer = "%nExample:%n  qjfs certificates check --json")
-  int checkCertificates(
-      @Mixin ConfigOptions configOptions,
-      @Option(names = "--json", description = "Print JSON.") boolean json)
+  int checkCertificates(@Mixin ConfigOptions configOptions, @Mixin OutputOptions output)
       throws IOException {
     ClusterConfig config = configOptions.loadConfig();
     List<CheckResult> results =
@@ -75,17 +72,14 @@ final class CertificatesCommand {
     if (results.isEmpty()) {
       throw new IOException("No certificates in " + config.tls().directory());
     }
-    if (json) {
-      System.out.println(Json.MAPPER.writeValueAsString(results));
-    } else {
-      results.forEach(
-          result ->
-              System.out.printf(
-                  "%-8s %s%n",
-                  result.name(),
-                  Objects.requireNonNullElse(
-                      result.problem(), "valid until " + result.expiryTime())));
-    }
+    TextTable table = new TextTable("NAME", "STATE");
+    results.forEach(
+        result ->
+            table.addRow(
+                result.name(),
+                Objects.requireNonNullElse(
+                    result.problem(), "valid until " + result.expiryTime())));
+    output.printResult(results, table.toString());
     return results.stream().allMatch(result -> result.problem() == null)
         ? ExitCodes.SUCCESS
         : ExitCodes.CHECK_FAILED;

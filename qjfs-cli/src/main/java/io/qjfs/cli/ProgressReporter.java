@@ -1,5 +1,6 @@
 package io.qjfs.cli;
 
+import io.qjfs.checkpoint.ProgressListener;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -22,6 +23,15 @@ public final class ProgressReporter implements AutoCloseable {
 
   public void setMessage(String message) {
     this.message = message;
+  }
+
+  /** Returns a listener that sets the message to the byte counts of {@code activity}. */
+  public ProgressListener createListener(String activity) {
+    return (completedBytes, totalBytes) ->
+        setMessage(
+            "%s: %s of %s"
+                .formatted(
+                    activity, Units.formatBytes(completedBytes), Units.formatBytes(totalBytes)));
   }
 
   private void printLine() {

@@ -1,8 +1,16 @@
 package io.qjfs.cli;
 
+import io.qjfs.cli.admin.AdminCommand;
+import io.qjfs.cli.admin.BackupCommand;
+import io.qjfs.cli.admin.InspectCommand;
 import io.qjfs.cli.cluster.ClusterCommand;
+import io.qjfs.cli.server.FormatCommand;
+import io.qjfs.cli.server.GenerateNamespaceCommand;
+import io.qjfs.cli.server.RestoreCommand;
+import io.qjfs.cli.server.ServerCommand;
 import io.qjfs.common.Failures;
 import io.qjfs.common.config.ConfigException;
+import io.qjfs.storagesim.StorageSimCommand;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine;
@@ -24,8 +32,17 @@ public final class QjfsCommand {
       List.of(
           ClusterCommand.class,
           HadoopToolCommand.Dfs.class,
+          AdminCommand.class,
           CertificatesCommand.class,
+          FormatCommand.class,
+          ServerCommand.Journal.class,
+          ServerCommand.Namespace.class,
           ClientConfigCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          InspectCommand.class,
+          GenerateNamespaceCommand.class,
+          StorageSimCommand.class,
           HadoopToolCommand.DfsAdmin.class,
           HadoopToolCommand.HaAdmin.class,
           CommandLine.HelpCommand.class);

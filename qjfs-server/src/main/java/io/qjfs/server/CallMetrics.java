@@ -21,7 +21,7 @@ final class CallMetrics {
 
   private final List<SingleWriterRecorder> histograms = new CopyOnWriteArrayList<>();
   private final LongAdder errorCount = new LongAdder();
-  private volatile Calls calls = new Calls(0, 0, 0, 0, 0);
+  private volatile Calls calls = new Calls(0, 0, 0, 0, 0, 0);
 
   Recorder createRecorder() {
     SingleWriterRecorder histogram =
@@ -44,6 +44,7 @@ final class CallMetrics {
         new Calls(
             count,
             errorCount.sum(),
+            interval.getTotalCount(),
             interval.getValueAtPercentile(50),
             interval.getValueAtPercentile(99),
             interval.getMaxValue());

@@ -13,6 +13,7 @@ import io.qjfs.journal.JournalClient;
 import io.qjfs.server.checkpoint.CheckpointLoader;
 import io.qjfs.server.checkpoint.Checkpointer;
 import io.qjfs.server.checkpoint.JournalPurger;
+import io.qjfs.server.monitor.AuditLog;
 import io.qjfs.server.pipeline.CallObserver;
 import io.qjfs.server.state.ReplicatedState;
 import io.qjfs.server.state.StateLoader;
@@ -48,6 +49,7 @@ public final class NamespaceServer implements AutoCloseable {
   private final CheckpointLoader loader;
   private final Checkpointer checkpointer;
   private final JournalPurger purger;
+  private final AuditLog auditLog;
   private final CallMetrics readMetrics = new CallMetrics();
   private final CallMetrics changeMetrics = new CallMetrics();
   private final ScheduledExecutorService backgroundThreads =
@@ -59,6 +61,7 @@ public final class NamespaceServer implements AutoCloseable {
 
   private NamespaceServer(ClusterConfig config, NamespaceServerConfig server) throws IOException {
     resources = ServerResources.open(config, server);
+    auditLog = AuditLog.open(config, server.id());
     context =
         new ServerContext(
             config,
@@ -133,6 +136,7 @@ public final class NamespaceServer implements AutoCloseable {
         loader.getProgress(),
         current == null ? null : current.getStatus(),
         context.rebuildRequests().getDigestMismatchCount(),
+        auditLog.getDroppedCount(),
         checkpointer.getLatestCheckpoint(),
         readMetrics.getCalls(),
         changeMetrics.getCalls(),
@@ -154,7 +158,8 @@ public final class NamespaceServer implements AutoCloseable {
     }
     backgroundThreads.shutdownNow();
     supervisorThread.interrupt();
-    try (resources) {
+    try (resources;
+        auditLog) {
       supervisorThread.join();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -267,7 +272,9 @@ public final class NamespaceServer implements AutoCloseable {
   private CallObserver createObserver() {
     CallMetrics.Recorder reads = readMetrics.createRecorder();
     CallMetrics.Recorder changes = changeMetrics.createRecorder();
-    return (_, change, error, latencyNanos) ->
-        (change == null ? reads : changes).recordCall(latencyNanos, error != null);
+    return (call, change, error, latencyNanos) -> {
+      (change == null ? reads : changes).recordCall(latencyNanos, error != null);
+      auditLog.observeCall(call, change, error);
+    };
   }
 }

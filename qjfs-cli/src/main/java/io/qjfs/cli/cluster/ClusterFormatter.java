@@ -1,12 +1,13 @@
 package io.qjfs.cli.cluster;
 
+import io.qjfs.cli.server.FormatCommand;
 import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.ServerConfig;
 import io.qjfs.common.tls.CertificateAuthority;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -24,26 +25,30 @@ final class ClusterFormatter {
     }
     ClusterConfig config = directory.writeConfig(createYaml(options), options.overrides);
     CertificateAuthority.issueClusterIdentities(config, Duration.ofDays(3650), false);
-    runCommand(
-        directory,
-        "format",
-        config.getServers().stream().map(server -> "--id=" + server.id()).toList());
+    for (ServerConfig server :
+        settings.site() == null ? config.getServers() : config.journalServers()) {
+      FormatCommand.formatServer(config, server);
+    }
     if (settings.site() != null) {
-      runCommand(directory, "generate-namespace", settings.getSiteArguments());
+      generateNamespace(directory, config, settings);
     }
     settings.writeFile(directory.getSettingsFile());
   }
 
   /** Uses a child process, because this JVM is tuned for start-up time, not for throughput. */
-  private static void runCommand(ClusterDirectory directory, String name, List<String> arguments)
+  private static void generateNamespace(
+      ClusterDirectory directory, ClusterConfig config, LauncherSettings settings)
       throws IOException, InterruptedException {
-    List<String> command =
-        new ArrayList<>(
-            List.of(NodeProcess.getLauncher(), name, "--config=" + directory.getConfigFile()));
-    command.addAll(arguments);
-    int exitCode = new ProcessBuilder(command).inheritIO().start().waitFor();
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            NodeProcess.getLauncher(),
+            "generate-namespace",
+            "--config=" + directory.getConfigFile());
+    builder.command().addAll(settings.getSiteArguments());
+    config.namespaceServers().forEach(server -> builder.command().add("--id=" + server.id()));
+    int exitCode = builder.inheritIO().start().waitFor();
     if (exitCode != 0) {
-      throw new IOException("qjfs %s failed: exitCode=%d".formatted(name, exitCode));
+      throw new IOException("The namespace generator failed: exitCode=" + exitCode);
     }
   }
 

@@ -3,6 +3,7 @@ package io.qjfs.cli.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.qjfs.cli.TextTable;
+import io.qjfs.server.monitor.MonitorServer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringWriter;
@@ -74,7 +75,8 @@ record LocalClusterStatus(List<NodeStatus> nodes) {
             ? connection.getErrorStream()
             : connection.getInputStream()) {
       // Another cluster may own the port.
-      boolean isExpectedProcess = connection.getHeaderFieldLong("Qjfs-Pid", -1) == expectedPid;
+      boolean isExpectedProcess =
+          connection.getHeaderFieldLong(MonitorServer.PID_HEADER, -1) == expectedPid;
       return body == null || !isExpectedProcess
           ? UNREACHABLE
           : new String(body.readNBytes(64), UTF_8).strip();

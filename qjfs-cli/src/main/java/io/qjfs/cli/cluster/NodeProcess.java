@@ -17,7 +17,7 @@ import java.util.function.Consumer;
  * The optional file {@code environment.properties} adds environment variables to the process.
  */
 record NodeProcess(Path directory) {
-  private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration EXIT_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 

@@ -37,6 +37,19 @@ public record SecurityConfig(
     KERBEROS
   }
 
+  /** Refuses to offer simple authentication beyond loopback unless trusted networks are listed. */
+  public void checkClientBindAddress(InetAddress bindAddress) {
+    if (authentication == AuthenticationMode.SIMPLE
+        && trustedNetworks.isEmpty()
+        && !bindAddress.isLoopbackAddress()) {
+      throw new ConfigException(
+          "Refusing to listen on "
+              + bindAddress.getHostAddress()
+              + ": with simple authentication a client can claim any user name. Set"
+              + " security.authentication to kerberos, or list security.trusted-networks.");
+    }
+  }
+
   /** Returns whether a client at {@code address} may use simple authentication. */
   public boolean isTrustedClient(InetAddress address) {
     return (kerberos.isEmpty() && address.isLoopbackAddress())

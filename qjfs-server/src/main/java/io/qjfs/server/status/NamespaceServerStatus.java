@@ -24,6 +24,7 @@ public record NamespaceServerStatus(
     @Nullable LoadProgress loadProgress,
     @Nullable Namespace namespace,
     int digestMismatchCount,
+    long droppedAuditEntryCount,
     @Nullable CheckpointInfo lastCheckpoint,
     Calls reads,
     Calls changes,
@@ -61,9 +62,16 @@ public record NamespaceServerStatus(
       BlockStatistics blocks,
       RpcStatistics clientRpc) {}
 
-  /** Counts since the process started, and server-side latencies of the last second. */
+  /**
+   * Counts since the process started, and the rate and server-side latencies of the last second.
+   */
   public record Calls(
-      long count, long errorCount, long p50Micros, long p99Micros, long maxMicros) {}
+      long count,
+      long errorCount,
+      long perSecond,
+      long p50Micros,
+      long p99Micros,
+      long maxMicros) {}
 
   /** A promotion that completed at {@code timeMillis}, in milliseconds since 1970. */
   public record Takeover(long timeMillis, JournalStatus.Takeover phases) {}

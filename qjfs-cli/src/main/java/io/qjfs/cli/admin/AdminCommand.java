@@ -1,0 +1,171 @@
+package io.qjfs.cli.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import io.qjfs.checkpoint.CheckpointInfo;
+import io.qjfs.cli.ConfigOptions;
+import io.qjfs.cli.ExitCodes;
+import io.qjfs.cli.OutputOptions;
+import io.qjfs.cli.ProgressReporter;
+import io.qjfs.cli.Units;
+import io.qjfs.server.monitor.ClusterReport;
+import io.qjfs.server.monitor.FailoverReadiness;
+import io.qjfs.server.status.AdminApi;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The {@code qjfs admin} commands. */
+@Command(
+    name = "admin",
+    description = "Show the status of a running cluster, and control it.",
+    footer = "%nExample:%n  qjfs admin status",
+    subcommands = VerifyCommand.class)
+public final class AdminCommand {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  @Command(
+      name = "status",
+      description = {
+        "Show whether a failover is possible now, and every server's state.",
+        "Exits with 3 if it is not."
+      },
+      footer = "%nExample:%n  qjfs admin status --wait 300")
+  int printStatus(
+      @Mixin ConfigOptions configOptions,
+      @Mixin OutputOptions output,
+      @Option(
+              names = "--wait",
+              paramLabel = "SECONDS",
+              description = "Wait until every server is ready; exit with 3 after this timeout.")
+          @Nullable Integer timeoutSeconds)
+      throws IOException, InterruptedException {
+    AdminSession session = AdminSession.open(configOptions);
+    Predicate<ClusterReport> isReady =
+        candidate ->
+            candidate.readiness().canFailOver()
+                && (timeoutSeconds == null || candidate.areAllServersReady());
+    long deadlineNanos =
+        System.nanoTime() + TimeUnit.SECONDS.toNanos(Objects.requireNonNullElse(timeoutSeconds, 0));
+    ClusterReport report = session.collectReport();
+    try (ProgressReporter progress = new ProgressReporter("Waiting")) {
+      while (!isReady.test(report) && System.nanoTime() - deadlineNanos < 0) {
+        progress.setMessage(
+            Stream.concat(report.readiness().obstacles().stream(), report.warnings().stream())
+                .collect(Collectors.joining("; ")));
+        Thread.sleep(POLL_INTERVAL);
+        report = session.collectReport();
+      }
+    }
+    output.printResult(report, StatusText.formatReport(report));
+    return isReady.test(report) ? ExitCodes.SUCCESS : ExitCodes.CHECK_FAILED;
+  }
+
+  @Command(
+      name = "failover",
+      description = "Hand the active role over to a standby.",
+      footer = "%nExample:%n  qjfs admin failover --to ns2")
+  void requestFailover(
+      @Mixin ConfigOptions configOptions,
+      @Mixin OutputOptions output,
+      @Option(
+              names = "--to",
+              paramLabel = "ID",
+              description = "The new active (default: the most caught-up standby).")
+          @Nullable String targetId)
+      throws IOException {
+    AdminSession session = AdminSession.open(configOptions);
+    var request =
+        new AdminApi.FailoverRequest(
+            targetId == null ? null : session.config().getNamespaceServer(targetId).id());
+    FailoverReadiness readiness = session.collectReport().readiness();
+    if (!readiness.canFailOver()) {
+      throw new IOException(StatusText.formatReadiness(readiness));
+    }
+    var reply =
+        session.callServer(
+            requireNonNull(readiness.activeId()),
+            AdminApi.FAILOVER_PATH,
+            request,
+            AdminApi.FailoverReply.class);
+    output.printResult(reply, reply.activeId() + " is active");
+  }
+
+  @Command(
+      name = "checkpoint",
+      description = "Write a checkpoint now.",
+      footer = "%nExample:%n  qjfs admin checkpoint")
+  void writeCheckpoint(
+      @Mixin ConfigOptions configOptions,
+      @Mixin OutputOptions output,
+      @Option(
+              names = "--id",
+              paramLabel = "ID",
+              description = "The server that writes it (default: a standby, or else the active).")
+          @Nullable String requestedId)
+      throws IOException {
+    AdminSession session = AdminSession.open(configOptions);
+    String id = session.selectCheckpointServer(requestedId);
+    CheckpointInfo checkpoint = session.writeCheckpoint(id);
+    output.printResult(
+        checkpoint,
+        "%s has a checkpoint at txid %d (%s)"
+            .formatted(id, checkpoint.txid(), Units.formatBytes(checkpoint.sizeBytes())));
+  }
+
+  @Command(
+      name = "force-claim",
+      description = "Make a server active although the safety rules forbid it. Can lose data.",
+      footer = "%nExample:%n  qjfs admin force-claim --id ns1 --accept-data-loss")
+  int forceClaim(
+      @Mixin ConfigOptions configOptions,
+      @Mixin OutputOptions output,
+      @Option(
+              names = "--id",
+              required = true,
+              paramLabel = "ID",
+              description = "The namespace server to promote.")
+          String id,
+      @Option(
+              names = "--accept-data-loss",
+              description = "Proceed. Without it, the command only states the risk.")
+          boolean isConfirmed)
+      throws IOException {
+    AdminSession session = AdminSession.open(configOptions);
+    if (!isConfirmed) {
+      System.err.println(StatusText.formatReadiness(session.collectReport().readiness()));
+      System.err.print(
+          """
+
+          A forced claim continues from the best log among the reachable journal servers.
+          Acknowledged changes that only the other journal servers hold are lost permanently.
+          A server with a digest mismatch serves its own, possibly wrong, namespace.
+          If the missing journal servers still have their disks, start them instead.
+          Nothing was changed. To proceed, repeat the command with --accept-data-loss.
+          """);
+      return ExitCodes.USAGE;
+    }
+    var reply =
+        session.callServer(id, AdminApi.FORCE_CLAIM_PATH, Map.of(), AdminApi.OverrideReply.class);
+    if (!reply.forcedClaimQuorum() && !reply.ignoredDigestMismatch()) {
+      throw new IOException(
+          id
+              + " has nothing that it can override. "
+              + StatusText.formatReadiness(session.collectReport().readiness()));
+    }
+    output.printResult(
+        reply,
+        "%s overrides the %s"
+            .formatted(id, reply.forcedClaimQuorum() ? "claim quorum" : "digest mismatch"));
+    return ExitCodes.SUCCESS;
+  }
+}

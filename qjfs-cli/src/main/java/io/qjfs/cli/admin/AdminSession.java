@@ -1,0 +1,62 @@
+package io.qjfs.cli.admin;
+
+import io.qjfs.checkpoint.CheckpointInfo;
+import io.qjfs.cli.ConfigOptions;
+import io.qjfs.cli.ProgressReporter;
+import io.qjfs.common.Failures;
+import io.qjfs.common.admin.AdminClient;
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.tls.TlsIdentity;
+import io.qjfs.server.monitor.ClusterReport;
+import io.qjfs.server.monitor.ClusterReporter;
+import io.qjfs.server.monitor.FailoverReadiness;
+import io.qjfs.server.status.AdminApi;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Calls a cluster's servers with the administrator's certificate. */
+record AdminSession(ClusterConfig config, AdminClient client) {
+  /** Long enough for a checkpoint of the largest supported namespace on a slow disk. */
+  private static final Duration CALL_TIMEOUT = Duration.ofHours(1);
+
+  static AdminSession open(ConfigOptions options) throws IOException {
+    ClusterConfig config = options.loadConfig();
+    return new AdminSession(
+        config, new AdminClient(TlsIdentity.load(config, ClusterConfig.ADMIN_NAME)));
+  }
+
+  ClusterReport collectReport() {
+    return new ClusterReporter(config, client).collectReport();
+  }
+
+  <T> T callServer(String id, String path, Object request, Class<T> replyType) throws IOException {
+    try {
+      return client.call(
+          config.getNamespaceServer(id).getAdminAddress(), path, request, replyType, CALL_TIMEOUT);
+    } catch (IOException e) {
+      throw new IOException(id + ": " + Failures.describeFailure(e), e);
+    }
+  }
+
+  /** Returns {@code requestedId}, or else a standby, or else the active. */
+  String selectCheckpointServer(@Nullable String requestedId) throws IOException {
+    if (requestedId != null) {
+      return requestedId;
+    }
+    FailoverReadiness readiness = collectReport().readiness();
+    String id =
+        readiness.standbyIds().isEmpty() ? readiness.activeId() : readiness.standbyIds().getFirst();
+    if (id == null) {
+      throw new IOException(StatusText.formatReadiness(readiness));
+    }
+    return id;
+  }
+
+  CheckpointInfo writeCheckpoint(String id) throws IOException {
+    try (ProgressReporter _ = new ProgressReporter("Writing a checkpoint on " + id)) {
+      return callServer(id, AdminApi.CHECKPOINT_PATH, Map.of(), CheckpointInfo.class);
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package io.qjfs.cli.admin;
+
+import io.qjfs.checkpoint.CheckpointInfo;
+import io.qjfs.checkpoint.CheckpointReader;
+import io.qjfs.cli.ExitCodes;
+import io.qjfs.cli.OutputOptions;
+import io.qjfs.cli.ProgressReporter;
+import io.qjfs.cli.TextTable;
+import io.qjfs.cli.Units;
+import io.qjfs.common.Failures;
+import io.qjfs.journal.protocol.Batch;
+import io.qjfs.journal.runtime.SegmentInspector;
+import io.qjfs.server.JournalServerProcess;
+import java.io.IOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code qjfs inspect} command. */
+@Command(
+    name = "inspect",
+    description = {
+      "Print and verify journal segments and checkpoints, without a running server.",
+      "Changes nothing. Exits with 3 if a file is damaged."
+    },
+    footer = "%nExample:%n  qjfs inspect /var/lib/qjfs/journal")
+public final class InspectCommand implements Callable<Integer> {
+  private static final int THREAD_COUNT = 4;
+
+  private record CheckpointResult(
+      String file, @Nullable CheckpointInfo header, @Nullable String error) {}
+
+  private record Result(
+      boolean intact,
+      SegmentInspector.@Nullable Report journal,
+      List<CheckpointResult> checkpoints) {}
+
+  @Mixin private OutputOptions output = new OutputOptions();
+
+  @Option(names = "--batches", description = "First print one line for each journal batch.")
+  private boolean printsBatches;
+
+  @Parameters(paramLabel = "PATH", description = "A server's data directory, or a checkpoint file.")
+  private Path path = Path.of("");
+
+  @Override
+  public Integer call() throws IOException {
+    Path journalDirectory = path.resolve(JournalServerProcess.JOURNAL_DIRECTORY);
+    SegmentInspector.Report journal =
+        Files.isDirectory(journalDirectory)
+            ? SegmentInspector.inspect(journalDirectory, this::printBatch)
+            : null;
+    List<CheckpointResult> checkpoints =
+        findCheckpointFiles().stream().map(InspectCommand::verifyCheckpoint).toList();
+    if (journal == null && checkpoints.isEmpty()) {
+      throw new IOException(path + " is neither a data directory nor a checkpoint file");
+    }
+    boolean intact =
+        (journal == null || journal.isIntact())
+            && checkpoints.stream().allMatch(checkpoint -> checkpoint.error() == null);
+    output.printResult(
+        new Result(intact, journal, checkpoints),
+        (journal == null ? "" : formatJournal(journal))
+            + checkpoints.stream()
+                .map(InspectCommand::formatCheckpoint)
+                .collect(Collectors.joining()));
+    return intact ? ExitCodes.SUCCESS : ExitCodes.CHECK_FAILED;
+  }
+
+  private List<Path> findCheckpointFiles() throws IOException {
+    try (Stream<Path> files =
+        Files.find(
+            path,
+            2,
+            (file, attributes) ->
+                attributes.isRegularFile()
+                    && (file.equals(path)
+                        || file.getFileName().toString().matches("checkpoint-[0-9]+")),
+            FileVisitOption.FOLLOW_LINKS)) {
+      return files.sorted().toList();
+    }
+  }
+
+  private static CheckpointResult verifyCheckpoint(Path file) {
+    try (CheckpointReader reader = CheckpointReader.open(file);
+        ProgressReporter progress = new ProgressReporter("Verifying")) {
+      reader.verifyChunks(THREAD_COUNT, progress.createListener("Verifying " + file));
+      return new CheckpointResult(file.toString(), reader.getInfo(), null);
+    } catch (IOException e) {
+      return new CheckpointResult(file.toString(), null, Failures.describeFailure(e));
+    }
+  }
+
+  private void printBatch(Batch batch) {
+    if (printsBatches) {
+      record BatchLine(long epoch, long firstTxid, long lastTxid) {}
+      BatchLine line = new BatchLine(batch.getEpoch(), batch.getFirstTxid(), batch.getLastTxid());
+      output.printResult(
+          line,
+          "batch: epoch %d, txids %d to %d"
+              .formatted(line.epoch(), line.firstTxid(), line.lastTxid()));
+    }
+  }
+
+  private static String formatJournal(SegmentInspector.Report journal) {
+    TextTable table =
+        new TextTable("SEGMENT", "FIRST TXID", "LAST TXID", "BATCHES", "SIZE", "CONDITION");
+    for (SegmentInspector.Segment segment : journal.segments()) {
+      table.addRow(
+          segment.fileName(),
+          segment.firstTxid(),
+          segment.lastTxid(),
+          segment.batchCount(),
+          Units.formatBytes(segment.validBytes()),
+          segment.condition());
+    }
+    return "Journal: promised epoch %d, purged through txid %d%n%s"
+        .formatted(journal.state().promisedEpoch(), journal.state().purgedTxid(), table);
+  }
+
+  private static String formatCheckpoint(CheckpointResult result) {
+    CheckpointInfo header = result.header();
+    return header == null
+        ? "%s: DAMAGED: %s%n".formatted(result.file(), result.error())
+        : "%s: INTACT%n  cluster %s, txid %d, digest %s%n  %s in %d chunks, written %s%n"
+            .formatted(
+                result.file(),
+                header.clusterId(),
+                header.txid(),
+                Units.formatDigest(header.digest()),
+                Units.formatBytes(header.sizeBytes()),
+                header.chunkCount(),
+                Instant.ofEpochMilli(header.createdMillis()));
+  }
+}

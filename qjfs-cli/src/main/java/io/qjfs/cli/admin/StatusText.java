@@ -1,0 +1,155 @@
+package io.qjfs.cli.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import io.qjfs.blocks.BlockStatistics;
+import io.qjfs.checkpoint.CheckpointInfo;
+import io.qjfs.cli.TextTable;
+import io.qjfs.cli.Units;
+import io.qjfs.journal.JournalServerStatus;
+import io.qjfs.journal.JournalStatus;
+import io.qjfs.server.monitor.ClusterReport;
+import io.qjfs.server.monitor.FailoverReadiness;
+import io.qjfs.server.monitor.ServerReport;
+import io.qjfs.server.monitor.ServerStates;
+import io.qjfs.server.status.JournalProcessStatus;
+import io.qjfs.server.status.NamespaceServerStatus;
+import java.util.stream.Collectors;
+
+/** Formats a {@link ClusterReport} for a terminal. */
+final class StatusText {
+  private StatusText() {}
+
+  static String formatReadiness(FailoverReadiness readiness) {
+    return readiness.summary()
+        + "."
+        + readiness.obstacles().stream()
+            .map(obstacle -> "\n  - " + obstacle)
+            .collect(Collectors.joining());
+  }
+
+  static String formatReport(ClusterReport report) {
+    StringBuilder text = new StringBuilder(formatReadiness(report.readiness())).append('\n');
+    report.warnings().forEach(warning -> text.append("Warning: ").append(warning).append('\n'));
+    text.append('\n')
+        .append(formatNamespaceServers(report))
+        .append('\n')
+        .append(formatJournalServers(report));
+    for (NamespaceServerStatus status : ServerReport.getStatuses(report.namespaceServers())) {
+      if (status.id().equals(report.readiness().activeId())) {
+        text.append('\n').append(formatTotals(report, status));
+      }
+    }
+    if (!report.failovers().isEmpty()) {
+      text.append('\n').append(formatFailovers(report));
+    }
+    return text.toString();
+  }
+
+  private static TextTable formatNamespaceServers(ClusterReport report) {
+    TextTable table =
+        new TextTable("NAMESPACE", "STATE", "EPOCH", "TXID", "LAG", "MEMORY", "CHECKPOINT");
+    for (ServerReport<NamespaceServerStatus> server : report.namespaceServers()) {
+      NamespaceServerStatus status = server.status();
+      if (status == null) {
+        table.addRow(server.id(), "unreachable");
+      } else if (status.namespace() instanceof NamespaceServerStatus.Namespace namespace) {
+        CheckpointInfo checkpoint = status.lastCheckpoint();
+        table.addRow(
+            server.id(),
+            ServerStates.getStateName(status.state()),
+            namespace.journal().epoch(),
+            namespace.appliedTxid(),
+            Math.max(0, namespace.journal().commitTxid() - namespace.appliedTxid()),
+            Units.formatBytes(namespace.storeBytes() + namespace.blocks().indexBytes())
+                + " of "
+                + Units.formatBytes(namespace.memoryLimitBytes()),
+            checkpoint == null
+                ? "none"
+                : "txid %d, %s"
+                    .formatted(
+                        checkpoint.txid(),
+                        Units.formatAge(report.timeMillis() - checkpoint.createdMillis())));
+      } else if (status.loadProgress() instanceof NamespaceServerStatus.LoadProgress progress) {
+        table.addRow(
+            server.id(),
+            "loading from %s: %s of %s, %d s left"
+                .formatted(
+                    progress.source(),
+                    Units.formatBytes(progress.completedBytes()),
+                    Units.formatBytes(progress.totalBytes()),
+                    progress.remainingSeconds()));
+      } else {
+        table.addRow(server.id(), ServerStates.getStateName(status.state()));
+      }
+    }
+    return table;
+  }
+
+  private static TextTable formatJournalServers(ClusterReport report) {
+    TextTable table =
+        new TextTable("JOURNAL", "STATE", "EPOCH", "SYNCED", "PURGED", "SYNC", "FREE DISK");
+    for (ServerReport<JournalProcessStatus> server : report.journalServers()) {
+      JournalProcessStatus status = server.status();
+      if (status != null && status.journal() instanceof JournalServerStatus journal) {
+        table.addRow(
+            server.id(),
+            ServerStates.getStateName(status),
+            journal.promisedEpoch(),
+            journal.syncedTxid(),
+            journal.purgedTxid(),
+            Units.formatMicros(journal.syncLatencyMicros()),
+            Units.formatBytes(status.process().usableDiskBytes()));
+      } else {
+        table.addRow(
+            server.id(), status == null ? "unreachable" : ServerStates.getStateName(status));
+      }
+    }
+    return table;
+  }
+
+  private static TextTable formatTotals(ClusterReport report, NamespaceServerStatus active) {
+    NamespaceServerStatus.Namespace namespace = requireNonNull(active.namespace());
+    BlockStatistics blocks = namespace.blocks();
+    TextTable table = new TextTable("Cluster", report.clusterId());
+    table.addRow("Digests", report.readiness().digestsAgree() ? "agree" : "DIFFER");
+    table.addRow(
+        "Namespace",
+        "%,d files, %,d directories".formatted(namespace.fileCount(), namespace.directoryCount()));
+    table.addRow(
+        "Blocks",
+        "%,d; %,d missing, %,d under-replicated"
+            .formatted(
+                blocks.blockCount(),
+                blocks.missingBlockCount(),
+                blocks.underReplicatedBlockCount()));
+    table.addRow(
+        "Storage nodes",
+        "%,d live, %,d stale, %,d dead"
+            .formatted(blocks.liveNodeCount(), blocks.staleNodeCount(), blocks.deadNodeCount()));
+    table.addRow("Reads", formatCalls(active.reads()));
+    table.addRow("Changes", formatCalls(active.changes()));
+    return table;
+  }
+
+  private static String formatCalls(NamespaceServerStatus.Calls calls) {
+    return "%,d/s, p99 %s".formatted(calls.perSecond(), Units.formatMicros(calls.p99Micros()));
+  }
+
+  private static TextTable formatFailovers(ClusterReport report) {
+    TextTable table =
+        new TextTable("TAKEOVER", "BY", "EPOCH", "DETECTION", "CLAIM", "RECOVERY", "REPLAY");
+    for (ClusterReport.Failover failover : report.failovers()) {
+      JournalStatus.Takeover phases = failover.phases();
+      table.addRow(
+          Units.formatAge(report.timeMillis() - failover.timeMillis()),
+          failover.id(),
+          phases.epoch(),
+          Units.formatMicros(phases.detectionMicros()),
+          Units.formatMicros(phases.claimMicros()),
+          Units.formatMicros(phases.recoveryMicros()),
+          Units.formatMicros(phases.replayMicros()));
+    }
+    return table;
+  }
+}

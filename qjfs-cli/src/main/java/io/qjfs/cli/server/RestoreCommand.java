@@ -1,0 +1,74 @@
+package io.qjfs.cli.server;
+
+import io.qjfs.checkpoint.CheckpointReader;
+import io.qjfs.checkpoint.CheckpointWriter;
+import io.qjfs.checkpoint.ProgressListener;
+import io.qjfs.cli.ExitCodes;
+import io.qjfs.cli.ProgressReporter;
+import io.qjfs.common.DataDirectory;
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.JournalServerConfig;
+import io.qjfs.common.config.NamespaceServerConfig;
+import io.qjfs.common.config.ServerConfig;
+import io.qjfs.server.JournalServerProcess;
+import io.qjfs.server.ServerResources;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** The {@code qjfs restore} command. */
+@Command(
+    name = "restore",
+    description = {
+      "Create the data directories of a new cluster from a backup.",
+      "Run it instead of format, with the same file for every server, before any server starts."
+    },
+    footer = "%nExample:%n  qjfs restore --id ns1 /backup/genomics/checkpoint-8123456")
+public final class RestoreCommand implements Callable<Integer> {
+  private static final int THREAD_COUNT = 4;
+
+  @Mixin private NewServerOptions options = new NewServerOptions();
+
+  @Parameters(paramLabel = "FILE", description = "A checkpoint file.")
+  private Path backupFile = Path.of("");
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterConfig config = options.loadConfig();
+    List<ServerConfig> servers = options.selectNewServers(config);
+    try (CheckpointReader reader = CheckpointReader.open(backupFile);
+        ProgressReporter progress = new ProgressReporter("Restoring")) {
+      // A damaged backup must leave the directories empty, so that another one can be tried.
+      reader.verifyChunks(THREAD_COUNT, progress.createListener("Verifying"));
+      long txid = reader.getInfo().txid();
+      for (ServerConfig server : servers) {
+        switch (server) {
+          case JournalServerConfig _ -> JournalServerProcess.format(config, server.id(), txid);
+          case NamespaceServerConfig _ ->
+              copyCheckpoint(
+                  reader, config.clusterId(), server, progress.createListener("Copying"));
+        }
+        System.out.printf(
+            "Restored server %s of cluster %s at txid %d%n", server.id(), config.clusterId(), txid);
+      }
+    }
+    return ExitCodes.SUCCESS;
+  }
+
+  private static void copyCheckpoint(
+      CheckpointReader reader, String clusterId, ServerConfig server, ProgressListener progress)
+      throws IOException {
+    try (DataDirectory directory =
+            DataDirectory.format(server.dataDirectory(), clusterId, server.id());
+        CheckpointWriter writer =
+            ServerResources.openRepository(directory, clusterId)
+                .createWriter(reader.getInfo().txid())) {
+      reader.readChunks(writer, THREAD_COUNT, progress);
+      writer.commit(reader.getInfo().digest());
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package io.qjfs.server.monitor;
+
+import static java.util.Objects.requireNonNull;
+
+import io.qjfs.server.status.JournalProcessStatus;
+import io.qjfs.server.status.NamespaceServerStatus;
+import io.qjfs.server.status.NamespaceServerStatus.State;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers "can we fail over now, and if not, why?".
+ *
+ * @param standbyIds the servers that are ready to take over
+ * @param obstacles why a failover is impossible; empty if {@code canFailOver}
+ * @param digestsAgree false if a reachable server's state differs from the journaled state
+ */
+public record FailoverReadiness(
+    boolean canFailOver,
+    String summary,
+    @Nullable String activeId,
+    List<String> standbyIds,
+    List<String> obstacles,
+    boolean digestsAgree) {
+
+  static FailoverReadiness evaluateServers(
+      List<ServerReport<NamespaceServerStatus>> namespaceServers,
+      List<ServerReport<JournalProcessStatus>> journalServers) {
+    List<NamespaceServerStatus> statuses = ServerReport.getStatuses(namespaceServers);
+    // A deposed active reports its old role until it contacts a journal server.
+    String activeId =
+        statuses.stream()
+            .filter(status -> status.state() == State.ACTIVE)
+            .max(
+                Comparator.comparingLong(
+                    status -> requireNonNull(status.namespace()).journal().epoch()))
+            .map(NamespaceServerStatus::id)
+            .orElse(null);
+    List<String> standbyIds =
+        namespaceServers.stream()
+            .filter(
+                server ->
+                    server.status() != null
+                        && server.status().state() == State.STANDBY
+                        && findTakeoverObstacle(server).isEmpty())
+            .map(ServerReport::id)
+            .toList();
+    List<String> journalObstacles =
+        journalServers.stream().flatMap(server -> findVotingObstacle(server).stream()).toList();
+    int voterCount = journalServers.size() - journalObstacles.size();
+    int majority = journalServers.size() / 2 + 1;
+
+    List<String> obstacles = new ArrayList<>();
+    if (voterCount < majority) {
+      obstacles.add(
+          "%d of %d journal servers vote, but %d are needed"
+              .formatted(voterCount, journalServers.size(), majority));
+      obstacles.addAll(journalObstacles);
+    }
+    if (standbyIds.isEmpty()) {
+      obstacles.add(
+          namespaceServers.size() == 1 ? "No standby is configured" : "No standby is ready");
+      namespaceServers.forEach(server -> findTakeoverObstacle(server).ifPresent(obstacles::add));
+    }
+    if (activeId == null && obstacles.isEmpty()) {
+      obstacles.add("A takeover is in progress, or the active is unreachable from here");
+    }
+    String summary;
+    if (obstacles.isEmpty()) {
+      summary =
+          "Failover is possible now: %s can take over from %s"
+              .formatted(String.join(" or ", standbyIds), activeId);
+    } else {
+      summary =
+          activeId == null
+              ? "No server is active"
+              : "Failover is not possible now; " + activeId + " is active";
+    }
+    return new FailoverReadiness(
+        obstacles.isEmpty(),
+        summary,
+        activeId,
+        standbyIds,
+        obstacles,
+        statuses.stream().noneMatch(status -> status.state() == State.DIVERGED));
+  }
+
+  static Optional<String> findTakeoverObstacle(ServerReport<NamespaceServerStatus> server) {
+    NamespaceServerStatus status = server.status();
+    if (status == null) {
+      return describeUnreachable(server);
+    }
+    String obstacle =
+        status.state() == State.STANDBY
+            ? requireNonNull(status.namespace()).journal().claimObstacle()
+            : status.takeoverObstacle();
+    return Optional.ofNullable(obstacle)
+        .map(reason -> server.id() + " cannot take over: " + reason);
+  }
+
+  static Optional<String> findVotingObstacle(ServerReport<JournalProcessStatus> server) {
+    JournalProcessStatus status = server.status();
+    if (status == null) {
+      return describeUnreachable(server);
+    }
+    if (status.diskError() != null) {
+      return Optional.of(server.id() + " has a disk error: " + status.diskError());
+    }
+    return ServerStates.isVoter(status)
+        ? Optional.empty()
+        : Optional.of(server.id() + " is recovering and does not vote yet");
+  }
+
+  private static Optional<String> describeUnreachable(ServerReport<?> server) {
+    return Optional.of(server.id() + " is unreachable: " + server.error());
+  }
+}

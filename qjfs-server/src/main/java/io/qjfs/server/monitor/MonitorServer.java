@@ -1,0 +1,167 @@
+package io.qjfs.server.monitor;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.qjfs.common.admin.AdminClient;
+import io.qjfs.common.admin.HttpServers;
+import io.qjfs.common.admin.Json;
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.ServerConfig;
+import io.qjfs.common.tls.TlsIdentity;
+import io.qjfs.server.status.JournalProcessStatus;
+import io.qjfs.server.status.NamespaceServerStatus;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.concurrent.ExecutorService;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A server's read-only HTTP port: {@code /health}, {@code /ready}, {@code /metrics} and, on a
+ * namespace server, the status page. It has no authentication, and reveals no path or user name of
+ * the namespace.
+ */
+public final class MonitorServer implements AutoCloseable {
+  /** The response header that identifies the process. */
+  public static final String PID_HEADER = "Qjfs-Pid";
+
+  private static final int MAX_CONCURRENT_REQUESTS = 64;
+  private static final Duration REPORT_MAX_AGE = Duration.ofMillis(500);
+  private static final String TEXT_TYPE = "text/plain";
+  private static final String PLOT_LIBRARY = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
+
+  private record Response(int statusCode, String contentType, byte[] body) {
+    Response(String contentType, byte[] body) {
+      this(HttpURLConnection.HTTP_OK, contentType, body);
+    }
+
+    Response(int statusCode, String line) {
+      this(statusCode, TEXT_TYPE, (line + "\n").getBytes(UTF_8));
+    }
+  }
+
+  private interface Route {
+    Response getResponse() throws IOException;
+  }
+
+  private final Map<String, Route> routes = new HashMap<>();
+  private final ExecutorService executor = HttpServers.newExecutor("http", MAX_CONCURRENT_REQUESTS);
+  private final HttpServer httpServer;
+  private @Nullable Response cachedReport;
+  private long cachedReportNanos;
+
+  private MonitorServer(
+      ServerConfig server, Supplier<String> stateName, Supplier<PrometheusMetrics> metrics)
+      throws IOException {
+    routes.put("/health", () -> new Response(HttpURLConnection.HTTP_OK, "ok"));
+    routes.put("/ready", () -> getReadiness(stateName.get()));
+    routes.put(
+        "/metrics", () -> new Response(TEXT_TYPE + "; version=0.0.4", metrics.get().formatText()));
+    httpServer =
+        HttpServers.bindServer(HttpServer::create, server.getBindAddress(server.httpPort()));
+    httpServer.setExecutor(executor);
+    httpServer.createContext("/", this::handleExchange);
+  }
+
+  public static MonitorServer startForNamespaceServer(
+      ClusterConfig config, String id, Supplier<NamespaceServerStatus> status) throws IOException {
+    ClusterReporter reporter =
+        new ClusterReporter(config, new AdminClient(TlsIdentity.load(config, id)));
+    MonitorServer monitor =
+        new MonitorServer(
+            config.getServer(id),
+            () -> ServerStates.getStateName(status.get().state()),
+            () -> ServerMetrics.collectMetrics(config, status.get()));
+    monitor.routes.put("/status.json", () -> monitor.getReport(reporter));
+    monitor.addResource("/", "text/html", "status.html");
+    monitor.addResource("/status.css", "text/css", "status.css");
+    monitor.addResource("/status.js", "text/javascript", "status.js");
+    monitor.addResource("/uplot.css", "text/css", PLOT_LIBRARY + "uPlot.min.css");
+    monitor.addResource("/uplot.js", "text/javascript", PLOT_LIBRARY + "uPlot.iife.min.js");
+    monitor.httpServer.start();
+    return monitor;
+  }
+
+  public static MonitorServer startForJournalServer(
+      ClusterConfig config, String id, Supplier<JournalProcessStatus> status) throws IOException {
+    MonitorServer monitor =
+        new MonitorServer(
+            config.getServer(id),
+            () -> ServerStates.getStateName(status.get()),
+            () -> ServerMetrics.collectMetrics(config, status.get()));
+    monitor.httpServer.start();
+    return monitor;
+  }
+
+  @Override
+  public void close() {
+    httpServer.stop(0);
+    executor.shutdownNow();
+  }
+
+  private static Response getReadiness(String stateName) {
+    return new Response(
+        ServerStates.isReady(stateName)
+            ? HttpURLConnection.HTTP_OK
+            : HttpURLConnection.HTTP_UNAVAILABLE,
+        stateName);
+  }
+
+  /** The cache makes the load on the cluster independent of the number of open pages. */
+  private synchronized Response getReport(ClusterReporter reporter) {
+    if (cachedReport == null || System.nanoTime() - cachedReportNanos > REPORT_MAX_AGE.toNanos()) {
+      cachedReport =
+          new Response("application/json", Json.MAPPER.writeValueAsBytes(reporter.collectReport()));
+      cachedReportNanos = System.nanoTime();
+    }
+    return cachedReport;
+  }
+
+  private void addResource(String path, String contentType, String resourceName) {
+    routes.put(
+        path,
+        () -> {
+          try (InputStream input =
+              requireNonNull(MonitorServer.class.getResourceAsStream(resourceName), resourceName)) {
+            return new Response(contentType, input.readAllBytes());
+          }
+        });
+  }
+
+  private void handleExchange(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      boolean isHead = exchange.getRequestMethod().equals("HEAD");
+      Response response =
+          isHead || exchange.getRequestMethod().equals("GET")
+              ? routes
+                  .getOrDefault(
+                      exchange.getRequestURI().getPath(),
+                      () ->
+                          new Response(
+                              HttpURLConnection.HTTP_NOT_FOUND,
+                              "Paths: " + new TreeSet<>(routes.keySet())))
+                  .getResponse()
+              : new Response(HttpURLConnection.HTTP_BAD_METHOD, "This port is read-only");
+      Headers headers = exchange.getResponseHeaders();
+      headers.set("Allow", "GET, HEAD");
+      headers.set("Cache-Control", "no-store");
+      headers.set("Content-Type", response.contentType() + "; charset=utf-8");
+      headers.set("Content-Security-Policy", "default-src 'self'; img-src data:");
+      headers.set("X-Content-Type-Options", "nosniff");
+      headers.set(PID_HEADER, Long.toString(ProcessHandle.current().pid()));
+      exchange.sendResponseHeaders(response.statusCode(), isHead ? -1 : response.body().length);
+      if (!isHead) {
+        exchange.getResponseBody().write(response.body());
+      }
+    }
+  }
+}

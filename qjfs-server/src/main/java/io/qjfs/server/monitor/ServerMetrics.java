@@ -1,0 +1,217 @@
+package io.qjfs.server.monitor;
+
+import io.qjfs.blocks.BlockStatistics;
+import io.qjfs.checkpoint.CheckpointInfo;
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.journal.JournalEvent;
+import io.qjfs.journal.JournalServerStatus;
+import io.qjfs.journal.JournalStatus;
+import io.qjfs.protocol.RpcStatistics;
+import io.qjfs.server.status.JournalProcessStatus;
+import io.qjfs.server.status.NamespaceServerStatus;
+import io.qjfs.server.status.ProcessStatus;
+import java.util.Locale;
+import java.util.Map;
+
+/** Derives metrics from a server's status at scrape time, so they add nothing to a client call. */
+final class ServerMetrics {
+  private static final double MILLIS_PER_SECOND = 1e3;
+  private static final double MICROS_PER_SECOND = 1e6;
+
+  private final PrometheusMetrics metrics;
+
+  private ServerMetrics(ClusterConfig config, String serverId, ProcessStatus process) {
+    metrics = new PrometheusMetrics(config.clusterId(), serverId);
+    metrics.addGauge(
+        "journal_servers", "Configured journal servers.", config.journalServers().size());
+    metrics.addGauge(
+        "certificate_expiry_timestamp_seconds",
+        "When the certificate chain expires.",
+        process.certificateExpiryMillis() / MILLIS_PER_SECOND);
+    metrics.addGauge(
+        "disk_free_bytes", "Usable space for the data directory.", process.usableDiskBytes());
+    metrics.addGauge(
+        "heap_used_bytes",
+        "Used Java heap.",
+        Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory());
+    metrics.addCounter("heap_allocated_bytes", "Java heap allocation.", process.allocatedBytes());
+  }
+
+  static PrometheusMetrics collectMetrics(ClusterConfig config, NamespaceServerStatus status) {
+    ServerMetrics collector = new ServerMetrics(config, status.id(), status.process());
+    collector.addNamespaceServer(status);
+    return collector.metrics;
+  }
+
+  static PrometheusMetrics collectMetrics(ClusterConfig config, JournalProcessStatus status) {
+    ServerMetrics collector = new ServerMetrics(config, status.id(), status.process());
+    collector.addJournalServer(status);
+    return collector.metrics;
+  }
+
+  private void addNamespaceServer(NamespaceServerStatus status) {
+    for (NamespaceServerStatus.State state : NamespaceServerStatus.State.values()) {
+      metrics.addGauge(
+          "namespace_state",
+          "1 for the current state.",
+          state == status.state(),
+          "state",
+          ServerStates.getStateName(state));
+    }
+    metrics.addCounter(
+        "digest_mismatches",
+        "Differences from the journaled digest.",
+        status.digestMismatchCount());
+    metrics.addCounter(
+        "audit_dropped_entries", "Lost audit log entries.", status.droppedAuditEntryCount());
+    addCalls("read", status.reads());
+    addCalls("change", status.changes());
+    CheckpointInfo checkpoint = status.lastCheckpoint();
+    if (checkpoint != null) {
+      metrics.addGauge(
+          "checkpoint_txid", "Txid of the newest local checkpoint.", checkpoint.txid());
+      metrics.addGauge(
+          "checkpoint_timestamp_seconds",
+          "Time of the newest local checkpoint.",
+          checkpoint.createdMillis() / MILLIS_PER_SECOND);
+    }
+    NamespaceServerStatus.Namespace namespace = status.namespace();
+    if (namespace != null) {
+      addNamespace(namespace);
+      addJournalClient(namespace.journal());
+      addBlocks(namespace.blocks());
+    }
+  }
+
+  private void addCalls(String kind, NamespaceServerStatus.Calls calls) {
+    metrics.addCounter("calls", "Answered client calls.", calls.count(), "kind", kind);
+    metrics.addCounter(
+        "call_errors", "Client calls answered with an error.", calls.errorCount(), "kind", kind);
+    Map.of("p50", calls.p50Micros(), "p99", calls.p99Micros(), "max", calls.maxMicros())
+        .forEach(
+            (statistic, micros) ->
+                metrics.addGauge(
+                    "call_latency_seconds",
+                    "Server-side latency in the last second.",
+                    micros / MICROS_PER_SECOND,
+                    "kind",
+                    kind,
+                    "statistic",
+                    statistic));
+  }
+
+  private void addNamespace(NamespaceServerStatus.Namespace namespace) {
+    metrics.addGauge("applied_txid", "Last applied edit.", namespace.appliedTxid());
+    metrics.addGauge("files", "Files.", namespace.fileCount());
+    metrics.addGauge("directories", "Directories.", namespace.directoryCount());
+    metrics.addGauge(
+        "memory_used_bytes",
+        "Memory of the inode and block tables.",
+        namespace.storeBytes() + namespace.blocks().indexBytes());
+    metrics.addGauge(
+        "memory_limit_bytes",
+        "Limit for the inode and block tables.",
+        namespace.memoryLimitBytes());
+    RpcStatistics rpc = namespace.clientRpc();
+    metrics.addGauge("client_connections", "Open client connections.", rpc.openConnections());
+    metrics.addCounter(
+        "authentication_failures", "Rejected client connections.", rpc.authenticationFailures());
+    metrics.addCounter(
+        "limited_connections", "Connections closed at a limit.", rpc.limitedConnections());
+  }
+
+  private void addJournalClient(JournalStatus journal) {
+    metrics.addGauge("epoch", "Highest known epoch.", journal.epoch());
+    metrics.addGauge(
+        "lag_edits",
+        "Committed edits that are not applied.",
+        Math.max(0, journal.commitTxid() - journal.appliedTxid()));
+    addJournalEvents(journal.eventCounts());
+    JournalStatus.Takeover takeover = journal.lastTakeover();
+    if (takeover != null) {
+      Map.of(
+              "detection",
+              takeover.detectionMicros(),
+              "claim",
+              takeover.claimMicros(),
+              "recovery",
+              takeover.recoveryMicros(),
+              "replay",
+              takeover.replayMicros())
+          .forEach(
+              (phase, micros) ->
+                  metrics.addGauge(
+                      "last_takeover_seconds",
+                      "Phases of this server's last takeover.",
+                      micros / MICROS_PER_SECOND,
+                      "phase",
+                      phase));
+    }
+  }
+
+  private void addBlocks(BlockStatistics blocks) {
+    metrics.addGauge("blocks", "Blocks.", blocks.blockCount());
+    metrics.addGauge(
+        "missing_blocks", "Blocks without a live replica.", blocks.missingBlockCount());
+    metrics.addGauge(
+        "under_replicated_blocks",
+        "Blocks with too few replicas.",
+        blocks.underReplicatedBlockCount());
+    metrics.addGauge(
+        "corrupt_blocks", "Blocks with an invalid replica.", blocks.corruptBlockCount());
+    metrics.addGauge(
+        "storage_capacity_bytes", "Capacity of the live storage nodes.", blocks.capacityBytes());
+    metrics.addGauge(
+        "storage_used_bytes", "Used space on the live storage nodes.", blocks.usedBytes());
+    Map.of(
+            "live",
+            blocks.liveNodeCount(),
+            "stale",
+            blocks.staleNodeCount(),
+            "dead",
+            blocks.deadNodeCount())
+        .forEach(
+            (state, count) ->
+                metrics.addGauge(
+                    "storage_nodes",
+                    "Storage nodes; stale ones are also live.",
+                    count,
+                    "state",
+                    state));
+  }
+
+  private void addJournalServer(JournalProcessStatus status) {
+    metrics.addGauge("journal_voter", "1 if the server votes.", ServerStates.isVoter(status));
+    metrics.addGauge(
+        "journal_disk_error",
+        "1 if a disk error keeps the log closed.",
+        status.diskError() != null);
+    addJournalEvents(status.eventCounts());
+    JournalServerStatus journal = status.journal();
+    if (journal != null) {
+      metrics.addGauge("journal_promised_epoch", "Promised epoch.", journal.promisedEpoch());
+      metrics.addGauge("journal_synced_txid", "End of the durable log.", journal.syncedTxid());
+      metrics.addGauge(
+          "journal_purged_txid", "The log starts after this txid.", journal.purgedTxid());
+      metrics.addGauge("journal_segments", "Segment files.", journal.segmentCount());
+      metrics.addGauge(
+          "journal_damaged_segments", "Segments that await repair.", journal.damagedSegmentCount());
+      metrics.addGauge(
+          "journal_sync_latency_seconds",
+          "Moving average of a write and its sync.",
+          journal.syncLatencyMicros() / MICROS_PER_SECOND);
+    }
+  }
+
+  private void addJournalEvents(Map<JournalEvent, Long> counts) {
+    // Zero counts are exported too: increase() cannot see the first event of a new series.
+    for (JournalEvent event : JournalEvent.values()) {
+      metrics.addCounter(
+          "journal_events",
+          "Infrequent journal protocol events.",
+          counts.getOrDefault(event, 0L),
+          "event",
+          event.name().toLowerCase(Locale.ROOT));
+    }
+  }
+}
