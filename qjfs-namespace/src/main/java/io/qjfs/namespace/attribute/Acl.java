@@ -1,6 +1,6 @@
 package io.qjfs.namespace.attribute;
 
-import io.qjfs.namespace.attribute.AclEntry.Type;
+import io.qjfs.namespace.attribute.AclEntry.EntryType;
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.RemoteError;
 import java.util.List;
@@ -31,7 +31,7 @@ public record Acl(int mode, List<AclEntry> entries) {
         break;
       }
       boolean granted = (entry.access() & (mode >> 3) & access) == access;
-      if (entry.type() == Type.USER) {
+      if (entry.type() == EntryType.USER) {
         if (entry.name().equals(caller.user())) {
           return granted;
         }
@@ -90,7 +90,7 @@ public record Acl(int mode, List<AclEntry> entries) {
 
   /** Keeps only the owner, owning group and other entries, like {@code setfacl -b}. */
   public Acl removeAllEntries() {
-    int groupAccess = new AclEditor(this).getAccess(Type.GROUP);
+    int groupAccess = new AclEditor(this).getAccess(EntryType.GROUP);
     return new Acl((mode & ~0070) | (groupAccess << 3), List.of());
   }
 }

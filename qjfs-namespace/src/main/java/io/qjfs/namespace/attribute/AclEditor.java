@@ -2,7 +2,7 @@ package io.qjfs.namespace.attribute;
 
 import static java.util.Objects.requireNonNull;
 
-import io.qjfs.namespace.attribute.AclEntry.Type;
+import io.qjfs.namespace.attribute.AclEntry.EntryType;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
 import java.util.List;
@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A mutable ACL in which the entries of the mode are explicit. */
 final class AclEditor {
-  private static final List<Type> REQUIRED_TYPES = List.of(Type.USER, Type.GROUP, Type.OTHER);
+  private static final List<EntryType> REQUIRED_TYPES =
+      List.of(EntryType.USER, EntryType.GROUP, EntryType.OTHER);
 
   private final TreeMap<AclEntry, AclEntry> entries = new TreeMap<>(AclEntry.KEY_ORDER);
   private final int specialModeBits;
@@ -22,10 +23,11 @@ final class AclEditor {
     int mode = acl.mode();
     specialModeBits = mode & ~0777;
     acl.entries().forEach(this::putEntry);
-    putEntry(new AclEntry(false, Type.USER, "", (mode >> 6) & 7));
+    putEntry(new AclEntry(false, EntryType.USER, "", (mode >> 6) & 7));
     putEntry(
-        new AclEntry(false, acl.hasAccessEntries() ? Type.MASK : Type.GROUP, "", (mode >> 3) & 7));
-    putEntry(new AclEntry(false, Type.OTHER, "", mode & 7));
+        new AclEntry(
+            false, acl.hasAccessEntries() ? EntryType.MASK : EntryType.GROUP, "", (mode >> 3) & 7));
+    putEntry(new AclEntry(false, EntryType.OTHER, "", mode & 7));
   }
 
   void putEntry(AclEntry entry) {
@@ -38,7 +40,7 @@ final class AclEditor {
       if (!keys.add(entry)) {
         throw createError("duplicate entry for type=" + entry.type() + ", name=" + entry.name());
       }
-      if (entry.isNamed() && (entry.type() == Type.MASK || entry.type() == Type.OTHER)) {
+      if (entry.isNamed() && (entry.type() == EntryType.MASK || entry.type() == EntryType.OTHER)) {
         throw createError("an entry of type=" + entry.type() + " must not have a name");
       }
       putEntry(entry);
@@ -59,7 +61,7 @@ final class AclEditor {
   /** Adds the implied entries to each scope that has a changed entry, and validates the result. */
   Acl completeAcl(List<AclEntry> changedEntries) throws RemoteError {
     for (boolean isDefault : new boolean[] {false, true}) {
-      List<Type> changedTypes =
+      List<EntryType> changedTypes =
           changedEntries.stream()
               .filter(entry -> entry.isDefault() == isDefault)
               .map(AclEntry::type)
@@ -68,7 +70,7 @@ final class AclEditor {
         continue;
       }
       completeRequiredEntries(isDefault);
-      updateMask(isDefault, changedTypes.contains(Type.MASK));
+      updateMask(isDefault, changedTypes.contains(EntryType.MASK));
       int entryCount = getScope(isDefault).size();
       if (entryCount > Acl.MAX_ENTRIES_PER_SCOPE) {
         throw createError(
@@ -79,7 +81,7 @@ final class AclEditor {
   }
 
   private void completeRequiredEntries(boolean isDefault) throws RemoteError {
-    for (Type type : REQUIRED_TYPES) {
+    for (EntryType type : REQUIRED_TYPES) {
       if (findUnnamedEntry(isDefault, type) == null) {
         if (!isDefault) {
           throw createError("the user, group and other entries are required");
@@ -91,12 +93,12 @@ final class AclEditor {
 
   /** Sets the mask to the union of the entries that it limits, unless the caller specified it. */
   private void updateMask(boolean isDefault, boolean maskSpecified) throws RemoteError {
-    boolean hasMask = findUnnamedEntry(isDefault, Type.MASK) != null;
+    boolean hasMask = findUnnamedEntry(isDefault, EntryType.MASK) != null;
     boolean hasNamedEntry = false;
     int union = 0;
     for (AclEntry entry : getScope(isDefault)) {
       hasNamedEntry |= entry.isNamed();
-      if (entry.isNamed() || entry.type() == Type.GROUP) {
+      if (entry.isNamed() || entry.type() == EntryType.GROUP) {
         union |= entry.access();
       }
     }
@@ -104,18 +106,19 @@ final class AclEditor {
       throw createError("named entries require a mask");
     }
     if (!maskSpecified && (hasNamedEntry || hasMask)) {
-      putEntry(new AclEntry(isDefault, Type.MASK, "", union));
+      putEntry(new AclEntry(isDefault, EntryType.MASK, "", union));
     }
   }
 
   Acl toAcl() {
-    Type groupClass = findUnnamedEntry(false, Type.MASK) != null ? Type.MASK : Type.GROUP;
+    EntryType groupClass =
+        findUnnamedEntry(false, EntryType.MASK) != null ? EntryType.MASK : EntryType.GROUP;
     int mode =
         specialModeBits
-            | (getAccess(Type.USER) << 6)
+            | (getAccess(EntryType.USER) << 6)
             | (getAccess(groupClass) << 3)
-            | getAccess(Type.OTHER);
-    List<Type> modeTypes = List.of(Type.USER, groupClass, Type.OTHER);
+            | getAccess(EntryType.OTHER);
+    List<EntryType> modeTypes = List.of(EntryType.USER, groupClass, EntryType.OTHER);
     return new Acl(
         mode,
         entries.values().stream()
@@ -125,11 +128,11 @@ final class AclEditor {
   }
 
   /** Returns the bits of an unnamed entry of the access scope. */
-  int getAccess(Type type) {
+  int getAccess(EntryType type) {
     return requireNonNull(findUnnamedEntry(false, type)).access();
   }
 
-  private @Nullable AclEntry findUnnamedEntry(boolean isDefault, Type type) {
+  private @Nullable AclEntry findUnnamedEntry(boolean isDefault, EntryType type) {
     return entries.get(new AclEntry(isDefault, type, "", 0));
   }
 

@@ -9,9 +9,9 @@ import org.apache.hadoop.hdfs.protocol.proto.AclProtos.AclEntryProto;
  * @param name the user or group; empty for the owner, owning group, mask and other entries
  * @param access read (4), write (2) and execute (1) bits
  */
-public record AclEntry(boolean isDefault, Type type, String name, int access) {
+public record AclEntry(boolean isDefault, EntryType type, String name, int access) {
   /** The ordinals equal the wire numbers and define the canonical order. */
-  public enum Type {
+  public enum EntryType {
     USER,
     GROUP,
     MASK,
@@ -29,7 +29,7 @@ public record AclEntry(boolean isDefault, Type type, String name, int access) {
   public static AclEntry fromMessage(AclEntryProto message) {
     return new AclEntry(
         message.getScope() == AclEntryProto.AclEntryScopeProto.DEFAULT,
-        Type.values()[message.getType().getNumber()],
+        EntryType.values()[message.getType().getNumber()],
         message.getName(),
         message.getPermissions().getNumber());
   }

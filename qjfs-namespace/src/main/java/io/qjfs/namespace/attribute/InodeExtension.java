@@ -36,7 +36,7 @@ public record InodeExtension(Quota quota, List<AclEntry> aclEntries, List<XAttrP
   private static final int SPACE_LIMIT_FIELD = 2;
   private static final int ACL_ENTRY_FIELD = 3;
   private static final int XATTR_FIELD = 4;
-  private static final List<AclEntry.Type> ACL_TYPES = List.of(AclEntry.Type.values());
+  private static final List<AclEntry.EntryType> ACL_TYPES = List.of(AclEntry.EntryType.values());
 
   /** Returns whether the encoded extension has any of {@code flags}. */
   public static boolean hasFlag(byte[] encoded, int flags) {

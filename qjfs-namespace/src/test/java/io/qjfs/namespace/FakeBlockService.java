@@ -1,0 +1,133 @@
+package io.qjfs.namespace;
+
+import static io.qjfs.protocol.ProtoWriter.writeBytesField;
+
+import io.netty.buffer.ByteBuf;
+import io.qjfs.blocks.BlockService;
+import io.qjfs.blocks.BlockStatistics;
+import java.net.InetAddress;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DatanodeStorageReportProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
+import org.apache.hadoop.security.proto.SecurityProtos.TokenProto;
+import org.apache.hadoop.thirdparty.protobuf.ByteString;
+
+/** A block service with one storage node, which holds every block except the unreported ones. */
+final class FakeBlockService implements BlockService {
+  static final String POOL_ID = "BP-test";
+  private static final long[] NODE_KEYS = {-7};
+
+  final Set<Long> unreportedBlockIds = new HashSet<>();
+  final Set<Long> badBlockIds = new HashSet<>();
+
+  @Override
+  public String getBlockPoolId() {
+    return POOL_ID;
+  }
+
+  @Override
+  public long allocateBlockId(long lastBlockId) {
+    return Math.max(lastBlockId + 1, 1L << 34);
+  }
+
+  @Override
+  public long[] chooseTargets(
+      int additionalCount,
+      long blockSize,
+      InetAddress clientAddress,
+      long[] excludedKeys,
+      long[] chosenKeys) {
+    return NODE_KEYS;
+  }
+
+  @Override
+  public boolean writeLocatedBlock(
+      ByteBuf output,
+      int fieldNumber,
+      long blockId,
+      long generationStamp,
+      long length,
+      long offset,
+      InetAddress clientAddress) {
+    writeLocatedBlock(
+        output, fieldNumber, blockId, generationStamp, length, offset, getReplicaNodeKeys(blockId));
+    return !unreportedBlockIds.contains(blockId);
+  }
+
+  @Override
+  public void writeLocatedBlock(
+      ByteBuf output,
+      int fieldNumber,
+      long blockId,
+      long generationStamp,
+      long length,
+      long offset,
+      long[] nodeKeys) {
+    var block =
+        LocatedBlockProto.newBuilder()
+            .setB(
+                ExtendedBlockProto.newBuilder()
+                    .setPoolId(POOL_ID)
+                    .setBlockId(blockId)
+                    .setGenerationStamp(generationStamp)
+                    .setNumBytes(length))
+            .setOffset(offset)
+            .setCorrupt(false)
+            .setBlockToken(
+                TokenProto.newBuilder()
+                    .setIdentifier(ByteString.EMPTY)
+                    .setPassword(ByteString.EMPTY)
+                    .setKind("")
+                    .setService(""));
+    for (long nodeKey : nodeKeys) {
+      block
+          .addLocsBuilder()
+          .getIdBuilder()
+          .setDatanodeUuid("node" + nodeKey)
+          .setIpAddr("")
+          .setHostName("")
+          .setXferPort(0)
+          .setInfoPort(0)
+          .setIpcPort(0);
+    }
+    writeBytesField(output, fieldNumber, block.build().toByteArray());
+  }
+
+  @Override
+  public boolean hasFinalizedReplica(long blockId, long generationStamp, long length) {
+    return !isMissing(blockId);
+  }
+
+  @Override
+  public long[] getReplicaNodeKeys(long blockId) {
+    return isMissing(blockId) ? new long[0] : NODE_KEYS;
+  }
+
+  @Override
+  public void reportBadReplica(long blockId, long generationStamp, long nodeKey) {
+    badBlockIds.add(blockId);
+  }
+
+  @Override
+  public boolean isMissing(long blockId) {
+    return unreportedBlockIds.contains(blockId) || badBlockIds.contains(blockId);
+  }
+
+  @Override
+  public boolean isWarm() {
+    return true;
+  }
+
+  @Override
+  public BlockStatistics getStatistics() {
+    return new BlockStatistics(0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0);
+  }
+
+  @Override
+  public List<DatanodeStorageReportProto> getNodeReports(boolean isLive) {
+    return List.of();
+  }
+}

@@ -1,0 +1,186 @@
+package io.qjfs.namespace;
+
+import static io.qjfs.namespace.NamespaceFixture.ALICE;
+import static io.qjfs.namespace.NamespaceFixture.BOB;
+import static io.qjfs.namespace.NamespaceFixture.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.qjfs.protocol.ErrorType;
+import io.qjfs.store.Inode;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AppendResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.ListCorruptFileBlocksResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.CorruptFileBlocksProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class FileLifecycleTest {
+  private static final String APPEND_BY_BOB = "src: '/file' clientName: 'bob'";
+
+  @AutoClose private final NamespaceFixture namespace = new NamespaceFixture();
+
+  @Test
+  void completeWaitsForReplicaReport() throws Exception {
+    namespace.createFile(ALICE, "/file");
+    ExtendedBlockProto block = namespace.addBlock(ALICE, "/file", null, 10);
+    byte[] request =
+        NamespaceFixture.encodeRequest(
+            "complete", "src: '/file' clientName: 'alice' last {%s}", block);
+    namespace.blocks.unreportedBlockIds.add(block.getBlockId());
+
+    assertThatThrownBy(() -> namespace.callMethod(ALICE, "complete", request, true))
+        .isInstanceOf(NotReadyException.class);
+    assertThat(namespace.callMethod(ALICE, "complete", request, false)).isEqualTo(Outcomes.FALSE);
+    namespace.blocks.unreportedBlockIds.clear();
+    assertThat(namespace.callMethod(ALICE, "complete", request, true)).isEqualTo(Outcomes.TRUE);
+    assertThat(namespace.callMethod(ALICE, "complete", request, true))
+        .as("a resend")
+        .isEqualTo(Outcomes.TRUE);
+  }
+
+  @Test
+  void writerFollowsRenameAndFailsAfterDelete() throws Exception {
+    long fileId = namespace.createFile(ALICE, "/old/file").getFileId();
+    String request = "src: '/old/file' clientName: 'alice' fileId: %d";
+    namespace.callMethod(ALICE, "rename", "src: '/old' dst: '/new'");
+    namespace.createFile(ALICE, "/old/file");
+
+    namespace.callMethod(ALICE, "addBlock", request, fileId);
+
+    assertThat(namespace.getLocations("/new/file", 0, 1).hasLastBlock()).isTrue();
+    assertThat(namespace.getLocations("/old/file", 0, 1).hasLastBlock()).isFalse();
+    namespace.callMethod(ALICE, "delete", "src: '/new' recursive: true");
+    namespace.assertError(ErrorType.FILE_NOT_FOUND, ALICE, "addBlock", request, fileId);
+  }
+
+  @Test
+  void appendRecoversLeaseAfterSoftLimit() throws Exception {
+    long fileId = namespace.createFile(ALICE, "/file").getFileId();
+    ExtendedBlockProto block = namespace.addBlock(ALICE, "/file", null, 10);
+    namespace.advanceSeconds(55);
+    namespace.callMethod(ALICE, "renewLease", "clientName: 'alice'");
+    namespace.advanceSeconds(55);
+    namespace.assertError(ErrorType.ALREADY_BEING_CREATED, BOB, "append", APPEND_BY_BOB);
+
+    namespace.advanceSeconds(10);
+
+    namespace.assertError(ErrorType.RECOVERY_IN_PROGRESS, BOB, "append", APPEND_BY_BOB);
+    namespace.assertError(
+        ErrorType.LEASE_EXPIRED,
+        ALICE,
+        "complete",
+        "src: '/file' clientName: 'alice' last {%s}",
+        block);
+    long recoveryId = getRecoveryId(fileId);
+    commitRecovery(block, recoveryId, 7);
+    ExtendedBlockProto reopened =
+        AppendResponseProto.parseFrom(namespace.callMethod(BOB, "append", APPEND_BY_BOB))
+            .getBlock()
+            .getB();
+    assertThat(reopened)
+        .isEqualTo(block.toBuilder().setGenerationStamp(recoveryId).setNumBytes(7).build());
+  }
+
+  @Test
+  void hardLimitClosesFileAndTakeoverRestartsTimer() throws Exception {
+    namespace.createFile(ALICE, "/file");
+    namespace.advanceSeconds(1100);
+    namespace.methods.becomeActive();
+    namespace.advanceSeconds(1100);
+    assertThat(namespace.isClosed("/file")).isFalse();
+    namespace.advanceSeconds(120);
+    assertThat(namespace.isClosed("/file")).isTrue();
+  }
+
+  @Test
+  void truncationGetsNewRecoveryIdAfterTimeoutAndAfterTakeover() throws Exception {
+    namespace.writeFile(ALICE, "/file", 100, 100, 100);
+    long fileId = namespace.getFileInfo("/file").getFs().getFileId();
+    assertThat(
+            namespace.callMethod(
+                ALICE, "truncate", "src: '/file' newLength: 130 clientName: 'alice'"))
+        .isEqualTo(Outcomes.FALSE);
+    ExtendedBlockProto block = namespace.getLocations("/file", 0, 0).getLastBlock().getB();
+    long firstId = getRecoveryId(fileId);
+    namespace.advanceSeconds(20);
+    namespace.callMethod(BOB, "recoverLease", "src: '/file' clientName: 'bob'");
+    assertThat(getRecoveryId(fileId)).isEqualTo(firstId);
+
+    namespace.advanceSeconds(20);
+    assertThat(getRecoveryId(fileId)).isEqualTo(firstId + 1);
+    namespace.methods.becomeActive();
+    namespace.advanceSeconds(8);
+    assertThat(getRecoveryId(fileId)).isEqualTo(firstId + 2);
+
+    NamespaceFixture.assertError(ErrorType.IO, () -> commitRecovery(block, firstId, 30));
+    commitRecovery(block, firstId + 2, 30);
+    assertThat(namespace.isClosed("/file")).isTrue();
+    assertThat(namespace.getFileInfo("/file").getFs().getLength()).isEqualTo(130);
+  }
+
+  @Test
+  void concatKeepsBlockOrder() throws Exception {
+    for (int index = 1; index <= 7; index++) {
+      namespace.writeFile(ALICE, "/" + index, index);
+    }
+    namespace.callMethod(ALICE, "concat", "trg: '/1' srcs: ['/7', '/2', '/6', '/3', '/5', '/4']");
+
+    assertThat(namespace.getLocations("/1", 0, 100).getBlocksList())
+        .extracting(block -> block.getB().getNumBytes())
+        .containsExactly(1L, 7L, 2L, 6L, 3L, 5L, 4L);
+    assertThat(namespace.getFileInfo("/").getFs().getChildrenNum()).isEqualTo(1);
+  }
+
+  @Test
+  void spaceQuotaReservesFullBlock() throws Exception {
+    namespace.createFile(ALICE, "/project/run/file");
+    namespace.callMethod(
+        ROOT, "setQuota", "path: '/project' namespaceQuota: 10 storagespaceQuota: 300");
+    ExtendedBlockProto first = namespace.addBlock(ALICE, "/project/run/file", null, 51);
+
+    NamespaceFixture.assertError(
+        ErrorType.SPACE_QUOTA_EXCEEDED,
+        () -> namespace.addBlock(ALICE, "/project/run/file", first, 1));
+    namespace.addBlock(ALICE, "/project/run/file", first.toBuilder().setNumBytes(50).build(), 1);
+  }
+
+  @Test
+  void reportedBadBlockAppearsInCorruptFileListing() throws Exception {
+    namespace.writeFile(ALICE, "/a/intact", 10);
+    namespace.writeFile(ALICE, "/a/b/corrupt", 10);
+    namespace.callMethod(
+        ALICE,
+        "reportBadBlocks",
+        "blocks {%s}",
+        namespace.getLocations("/a/b/corrupt", 0, 1).getLastBlock());
+
+    CorruptFileBlocksProto page = listCorruptFiles("");
+
+    assertThat(page.getFilesList()).containsExactly("/a/b/corrupt");
+    assertThat(listCorruptFiles(page.getCookie()).getFilesList()).isEmpty();
+  }
+
+  private CorruptFileBlocksProto listCorruptFiles(String cookie) throws Exception {
+    return ListCorruptFileBlocksResponseProto.parseFrom(
+            namespace.callMethod(ROOT, "listCorruptFileBlocks", "path: '/' cookie: '%s'", cookie))
+        .getCorrupt();
+  }
+
+  private long getRecoveryId(long fileId) {
+    Inode file = new Inode();
+    assertThat(namespace.getView().readOpenFile(fileId, file)).isTrue();
+    return file.getConstruction().recoveryId();
+  }
+
+  private byte[] commitRecovery(ExtendedBlockProto block, long recoveryId, long length)
+      throws Exception {
+    return namespace.callMethod(
+        ROOT,
+        NamespaceFixture.COMMIT_RECOVERY,
+        "block {%s} newGenStamp: %d newLength: %d closeFile: true deleteBlock: false",
+        block,
+        recoveryId,
+        length);
+  }
+}

@@ -1,0 +1,263 @@
+package io.qjfs.namespace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.qjfs.protocol.Caller;
+import io.qjfs.protocol.ErrorType;
+import io.qjfs.protocol.Protocols;
+import io.qjfs.protocol.RemoteError;
+import io.qjfs.store.BlockListener;
+import io.qjfs.store.EditBuilder;
+import io.qjfs.store.InodeAttributes;
+import io.qjfs.store.NamespaceReader;
+import io.qjfs.store.NamespaceStore;
+import io.qjfs.store.NamespaceView;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AddBlockResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.ClientNamenodeProtocol;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CreateResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetBlockLocationsResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFileInfoResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.IsFileClosedResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeProtocolService;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.HdfsFileStatusProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlocksProto;
+import org.apache.hadoop.thirdparty.protobuf.Descriptors.MethodDescriptor;
+import org.apache.hadoop.thirdparty.protobuf.DynamicMessage;
+import org.apache.hadoop.thirdparty.protobuf.TextFormat;
+
+/** Runs client methods on a real store in one thread. Requests are in protobuf text format. */
+final class NamespaceFixture implements AutoCloseable {
+  static final Caller ROOT = Caller.createLocal("root");
+  static final Caller ALICE = Caller.createLocal("alice", "staff");
+  static final Caller BOB = Caller.createLocal("bob", "staff");
+  static final String COMMIT_RECOVERY = "commitBlockSynchronization";
+  static final long BLOCK_SIZE = 100;
+  static final long TIME_MILLIS = 1_800_000_000_000L;
+  static final NamespaceOptions OPTIONS =
+      new NamespaceOptions(
+          "root",
+          "supergroup",
+          3,
+          BLOCK_SIZE,
+          1,
+          20_000,
+          Duration.ofMinutes(1),
+          Duration.ofMinutes(20),
+          Duration.ZERO);
+
+  final FakeBlockService blocks = new FakeBlockService();
+  boolean hasCapacity = true;
+  final ClientMethods methods =
+      new ClientMethods(
+          OPTIONS, blocks, () -> hasCapacity, () -> CompletableFuture.completedFuture(true));
+
+  private final NamespaceStore store =
+      NamespaceStore.createEmpty(
+          1L << 30, BlockListener.NONE, new InodeAttributes("root", "supergroup", 0777, 0, 0));
+  private final NamespaceReader reader = store.newReader();
+  private final CallContext context = methods.newContext();
+  private final EditBuilder edit = new EditBuilder();
+  private long txid;
+
+  static List<String> getClientMethodNames() {
+    return ClientNamenodeProtocol.getDescriptor().getMethods().stream()
+        .map(MethodDescriptor::getName)
+        .toList();
+  }
+
+  static MethodDescriptor getDescriptor(String method) {
+    return (method.equals(COMMIT_RECOVERY)
+            ? DatanodeProtocolService.getDescriptor()
+            : ClientNamenodeProtocol.getDescriptor())
+        .findMethodByName(method);
+  }
+
+  static byte[] encodeRequest(String method, String format, Object... arguments) {
+    var request = DynamicMessage.newBuilder(getDescriptor(method).getInputType());
+    try {
+      TextFormat.merge(format.formatted(arguments), request);
+    } catch (TextFormat.ParseException e) {
+      throw new IllegalArgumentException(e);
+    }
+    return request.build().toByteArray();
+  }
+
+  ClientMethod findMethod(String method) {
+    return methods.find(
+        method.equals(COMMIT_RECOVERY) ? Protocols.DATANODE : Protocols.CLIENT, method);
+  }
+
+  NamespaceView getView() {
+    return store.getLatestView();
+  }
+
+  long getDigest() {
+    return store.getPublishedDigest();
+  }
+
+  byte[] callMethod(Caller caller, String method, String format, Object... arguments)
+      throws Exception {
+    return callMethod(caller, method, encodeRequest(method, format, arguments), false);
+  }
+
+  byte[] callMethod(Caller caller, String method, byte[] request, boolean waitingAllowed)
+      throws RemoteError, NotReadyException {
+    if (findMethod(method) instanceof ChangeMethod changeMethod) {
+      Change change = changeMethod.parse(caller, request);
+      prepareChange(change, waitingAllowed);
+      return commitChange(method, change);
+    }
+    context.reset(reader.begin(), waitingAllowed);
+    try {
+      if (findMethod(method) instanceof AsyncMethod asyncMethod) {
+        return asyncMethod.start(context, caller, request).join();
+      }
+      ByteBuf reply = Unpooled.buffer();
+      ((ReadMethod) findMethod(method)).execute(context, caller, request, reply);
+      return ByteBufUtil.getBytes(reply);
+    } finally {
+      reader.end();
+    }
+  }
+
+  void assertError(
+      ErrorType expected, Caller caller, String method, String format, Object... arguments) {
+    assertError(expected, () -> callMethod(caller, method, format, arguments));
+  }
+
+  static void assertError(ErrorType expected, Callable<?> call) {
+    assertThatThrownBy(call::call)
+        .isInstanceOfSatisfying(
+            RemoteError.class,
+            error ->
+                assertThat(error.getClassName())
+                    .as(error::getMessage)
+                    .isEqualTo(expected.getClassName()));
+  }
+
+  Change parseChange(Caller caller, String method, String format, Object... arguments)
+      throws RemoteError {
+    return ((ChangeMethod) findMethod(method))
+        .parse(caller, encodeRequest(method, format, arguments));
+  }
+
+  void prepareChange(Change change, boolean waitingAllowed) throws NotReadyException {
+    try {
+      change.prepare(context.reset(reader.begin(), waitingAllowed));
+    } finally {
+      reader.end();
+    }
+  }
+
+  byte[] commitChange(String method, Change change) throws RemoteError {
+    ByteBuf reply = Unpooled.buffer();
+    ((ChangeMethod) findMethod(method)).writeReply(applyChange(change), reply);
+    return ByteBufUtil.getBytes(reply);
+  }
+
+  private byte[] applyChange(Change change) throws RemoteError {
+    assertThat(change.getDescription().source()).isNotEmpty();
+    byte[] outcome =
+        change.plan(context.reset(getView(), false), TIME_MILLIS, edit.reset(getView()));
+    store.apply(edit.getPrimitives());
+    store.sealVersion(++txid);
+    store.publish(txid);
+    return outcome;
+  }
+
+  /** Runs the periodic task once per simulated second. */
+  void advanceSeconds(int seconds) throws RemoteError {
+    for (int second = 0; second < seconds; second++) {
+      List<Change> changes =
+          methods.collectBackgroundChanges(context.reset(reader.begin(), false), 1000);
+      reader.end();
+      for (Change change : changes) {
+        applyChange(change);
+      }
+    }
+  }
+
+  void makeDirectory(Caller caller, String path, int mode) throws Exception {
+    callMethod(caller, "mkdirs", "src: '%s' masked { perm: %d } createParent: true", path, mode);
+  }
+
+  /** Creates an open file whose lease holder is the caller's user name. */
+  HdfsFileStatusProto createFile(Caller caller, String path) throws Exception {
+    return CreateResponseProto.parseFrom(
+            callMethod(
+                caller,
+                "create",
+                "src: '%s' masked { perm: 0666 } clientName: '%s' createFlag: 1 createParent: true"
+                    + " replication: 2 blockSize: %d",
+                path,
+                caller.user(),
+                BLOCK_SIZE))
+        .getFs();
+  }
+
+  /** Adds a block, and returns it with the length that the client is assumed to write. */
+  ExtendedBlockProto addBlock(Caller caller, String path, ExtendedBlockProto previous, long length)
+      throws Exception {
+    byte[] reply =
+        callMethod(
+            caller,
+            "addBlock",
+            "src: '%s' clientName: '%s' %s",
+            path,
+            caller.user(),
+            previous == null ? "" : "previous {" + previous + "}");
+    return AddBlockResponseProto.parseFrom(reply).getBlock().getB().toBuilder()
+        .setNumBytes(length)
+        .build();
+  }
+
+  /** Writes and closes a file. Returns its last block. */
+  ExtendedBlockProto writeFile(Caller caller, String path, long... blockLengths) throws Exception {
+    createFile(caller, path);
+    ExtendedBlockProto last = null;
+    for (long length : blockLengths) {
+      last = addBlock(caller, path, last, length);
+    }
+    assertThat(
+            callMethod(
+                caller,
+                "complete",
+                "src: '%s' clientName: '%s' %s",
+                path,
+                caller.user(),
+                last == null ? "" : "last {" + last + "}"))
+        .isEqualTo(Outcomes.TRUE);
+    return last;
+  }
+
+  GetFileInfoResponseProto getFileInfo(String path) throws Exception {
+    return GetFileInfoResponseProto.parseFrom(callMethod(ROOT, "getFileInfo", "src: '%s'", path));
+  }
+
+  LocatedBlocksProto getLocations(String path, long offset, long length) throws Exception {
+    return GetBlockLocationsResponseProto.parseFrom(
+            callMethod(
+                ROOT, "getBlockLocations", "src: '%s' offset: %d length: %d", path, offset, length))
+        .getLocations();
+  }
+
+  boolean isClosed(String path) throws Exception {
+    return IsFileClosedResponseProto.parseFrom(callMethod(ROOT, "isFileClosed", "src: '%s'", path))
+        .getResult();
+  }
+
+  @Override
+  public void close() {
+    reader.close();
+    store.close();
+  }
+}

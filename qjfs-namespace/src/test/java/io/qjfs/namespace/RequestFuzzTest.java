@@ -1,0 +1,147 @@
+package io.qjfs.namespace;
+
+import static io.qjfs.namespace.NamespaceFixture.ALICE;
+import static io.qjfs.namespace.NamespaceFixture.BOB;
+import static io.qjfs.namespace.NamespaceFixture.COMMIT_RECOVERY;
+import static io.qjfs.namespace.NamespaceFixture.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.qjfs.protocol.Caller;
+import io.qjfs.protocol.RemoteError;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import org.apache.hadoop.thirdparty.protobuf.DynamicMessage;
+import org.junit.jupiter.api.Test;
+
+/** Seeded random requests. The property {@code qjfs.fuzz.seeds} raises the number of seeds. */
+class RequestFuzzTest {
+  private static final int SEED_COUNT = Integer.getInteger("qjfs.fuzz.seeds", 6);
+  private static final List<Caller> CALLERS = List.of(ROOT, ALICE, BOB);
+  private static final List<String> WRITE_METHODS =
+      List.of(
+          "create",
+          "addBlock",
+          "addBlock",
+          "complete",
+          "append",
+          "truncate",
+          "concat",
+          "updatePipeline",
+          COMMIT_RECOVERY);
+  private static final List<String> PATH_CHANGES =
+      List.of(
+          "create",
+          "create",
+          "mkdirs",
+          "mkdirs",
+          "delete",
+          "rename",
+          "rename2",
+          "setPermission",
+          "setOwner",
+          "setQuota",
+          "modifyAclEntries",
+          "removeAcl",
+          "setTimes");
+
+  @Test
+  void everyRequestYieldsValidReplyOrRemoteError() throws Exception {
+    Set<String> supported = new TreeSet<>(List.of(COMMIT_RECOVERY));
+    Set<String> succeeded = new TreeSet<>();
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      try (NamespaceFixture namespace = new NamespaceFixture()) {
+        NamespaceFixture.getClientMethodNames().stream()
+            .filter(name -> namespace.findMethod(name) != null)
+            .forEach(supported::add);
+        sendRandomRequests(namespace, seed, List.copyOf(supported), succeeded);
+      }
+    }
+    supported.removeAll(succeeded);
+    assertThat(supported).as("methods that never succeeded").isEmpty();
+  }
+
+  private static void sendRandomRequests(
+      NamespaceFixture namespace, int seed, List<String> methods, Set<String> succeeded)
+      throws Exception {
+    Random random = new Random(seed);
+    RequestGenerator generator = new RequestGenerator(random);
+    for (int step = 0; step < 20_000; step++) {
+      String method = generator.chooseValue(random.nextBoolean() ? WRITE_METHODS : methods);
+      byte[] request = generator.generateRequest(method, namespace.getView());
+      if (random.nextInt(5) == 0) {
+        request = generator.corruptRequest(request);
+      }
+      try {
+        byte[] reply = namespace.callMethod(generator.chooseValue(CALLERS), method, request, false);
+        DynamicMessage.parseFrom(NamespaceFixture.getDescriptor(method).getOutputType(), reply);
+        succeeded.add(method);
+      } catch (RemoteError error) {
+        assertThat(error.getMessage()).isNotBlank();
+      } catch (Exception e) {
+        throw new AssertionError("seed=%d, step=%d, method=%s".formatted(seed, step, method), e);
+      }
+      if (step % 20 == 0) {
+        namespace.advanceSeconds(random.nextInt(100) == 0 ? 1300 : 10);
+        namespace.callMethod(ROOT, "setSafeMode", "action: SAFEMODE_LEAVE");
+        namespace.blocks.badBlockIds.clear();
+      }
+    }
+  }
+
+  /** Compares changes prepared several edits early with the same changes left unprepared. */
+  @Test
+  void outdatedPreparationDoesNotAffectResults() throws Exception {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      RequestGenerator generator = new RequestGenerator(new Random(seed));
+      try (NamespaceFixture prepared = new NamespaceFixture();
+          NamespaceFixture reference = new NamespaceFixture()) {
+        Deque<Runnable> pendingCommits = new ArrayDeque<>();
+        for (int step = 0; step < 5000; step++) {
+          String method = generator.chooseValue(PATH_CHANGES);
+          Caller caller = generator.chooseValue(CALLERS);
+          byte[] request = generator.generateRequest(method, prepared.getView());
+          Change change;
+          try {
+            change = ((ChangeMethod) prepared.findMethod(method)).parse(caller, request);
+          } catch (RemoteError _) {
+            continue;
+          }
+          prepared.prepareChange(change, false);
+          String description = "seed=%d, step=%d, method=%s".formatted(seed, step, method);
+          pendingCommits.add(
+              () -> {
+                assertThat(formatResult(() -> prepared.commitChange(method, change)))
+                    .as(description)
+                    .isEqualTo(
+                        formatResult(
+                            () ->
+                                reference.commitChange(
+                                    method,
+                                    ((ChangeMethod) reference.findMethod(method))
+                                        .parse(caller, request))));
+                assertThat(prepared.getDigest()).as(description).isEqualTo(reference.getDigest());
+              });
+          if (pendingCommits.size() > 10) {
+            pendingCommits.remove().run();
+          }
+        }
+      }
+    }
+  }
+
+  private static String formatResult(Callable<byte[]> call) {
+    try {
+      return HexFormat.of().formatHex(call.call());
+    } catch (RemoteError error) {
+      return error.getClassName() + ": " + error.getMessage();
+    } catch (Exception e) {
+      throw new AssertionError(e);
+    }
+  }
+}
