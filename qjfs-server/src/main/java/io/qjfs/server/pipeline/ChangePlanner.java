@@ -14,7 +14,6 @@ import io.qjfs.store.EditBuilder;
 import io.qjfs.store.NamespaceView;
 import java.nio.ByteBuffer;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +27,7 @@ final class ChangePlanner {
   private final BatchWriter batch;
   private final CallContext context;
   private final EditBuilder edit = new EditBuilder();
-  private final Map<Change, RemoteError> rejectedChanges = new IdentityHashMap<>();
+  private final IdentityHashMap<Change, RemoteError> rejectedChanges = new IdentityHashMap<>();
 
   ChangePlanner(ReplicatedState state, BatchWriter batch, CallContext context) {
     this.state = state;

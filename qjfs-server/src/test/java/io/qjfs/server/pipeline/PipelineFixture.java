@@ -1,0 +1,133 @@
+package io.qjfs.server.pipeline;
+
+import io.qjfs.blocks.BlockManager;
+import io.qjfs.blocks.BlockOptions;
+import io.qjfs.journal.JournalClient;
+import io.qjfs.namespace.ClientMethods;
+import io.qjfs.namespace.NamespaceOptions;
+import io.qjfs.protocol.RpcHandler;
+import io.qjfs.server.retry.RetryLimits;
+import io.qjfs.server.retry.RetryTable;
+import io.qjfs.server.state.EditBatch;
+import io.qjfs.server.state.ReplicatedState;
+import io.qjfs.server.state.StateVersion;
+import io.qjfs.store.InodeAttributes;
+import io.qjfs.store.NamespaceStore;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+
+/** One request pipeline on the test's thread. The test acts as the journal; timers never fire. */
+final class PipelineFixture implements TaskScheduler, PipelineListener, AutoCloseable {
+  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private final BlockManager blocks =
+      new BlockManager(BlockOptions.newBuilder("test").build(), () -> 0, this, Random::new);
+  final ReplicatedState state =
+      new ReplicatedState(
+          NamespaceStore.createEmpty(
+              1 << 26, blocks.getBlockListener(), new InodeAttributes("root", "root", 0755, 0, 0)),
+          new RetryTable(new RetryLimits(4, 16, 1000)));
+  final ClientMethods methods =
+      new ClientMethods(NamespaceOptions.createDefault("root"), blocks, () -> true, () -> null);
+  final RequestPipeline pipeline =
+      new RequestPipeline(state, methods, this, InstantSource.system(), this);
+  final RpcHandler handler = pipeline.createHandler(this, (_, _, _, _) -> {});
+  final List<EditBatch> appendedBatches = new ArrayList<>();
+  long lastTicket;
+  boolean isEligible;
+  int mismatchCount;
+  ServerRole role = new ServerRole.Standby();
+
+  PipelineFixture() {
+    Object journal =
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {JournalClient.class},
+            (_, method, arguments) -> {
+              switch (method.getName()) {
+                case "append" ->
+                    appendedBatches.add(
+                        new EditBatch(
+                            (long) arguments[1], (int) arguments[2], (ByteBuffer) arguments[3]));
+                case "confirm" -> lastTicket = (long) arguments[1];
+                case "setEligible" -> isEligible = (boolean) arguments[0];
+                default -> {}
+              }
+              return null;
+            });
+    pipeline.start((JournalClient) journal, this);
+    runTasks();
+  }
+
+  /** Delivers an epoch-start record and the promotion. */
+  void becomeActive(long epoch) {
+    long txid = state.getCommittedVersion().txid() + 1;
+    pipeline.onEdits(txid, txid, ByteBuffer.allocate(0));
+    pipeline.onActive(epoch, txid);
+    runTasks();
+  }
+
+  FakeCall sendCall(FakeCall call) {
+    handler.handleCall(call);
+    handler.handleReadComplete();
+    runTasks();
+    return call;
+  }
+
+  void commitAppendedBatches() {
+    pipeline.onCommit(((ServerRole.Active) role).epoch(), appendedBatches.getLast().getLastTxid());
+    runTasks();
+  }
+
+  /** Replays the first epoch of writer. */
+  void replayBatches(PipelineFixture writer) {
+    pipeline.onEdits(1, 1, ByteBuffer.allocate(0));
+    writer.appendedBatches.forEach(
+        batch -> pipeline.onEdits(batch.firstTxid(), batch.getLastTxid(), batch.payload()));
+    runTasks();
+  }
+
+  void runTasks() {
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+  }
+
+  @Override
+  public long getTimeNanos() {
+    return 0;
+  }
+
+  @Override
+  public void scheduleTask(Runnable task, long delayNanos) {}
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+  }
+
+  @Override
+  public void onRoleChange(ServerRole newRole) {
+    role = newRole;
+  }
+
+  @Override
+  public void onDigestMismatch(StateVersion localVersion) {
+    mismatchCount++;
+  }
+
+  @Override
+  public void onEditsPurged(long purgedTxid) {
+    throw new AssertionError("Unexpected purge");
+  }
+
+  @Override
+  public void close() {
+    state.close();
+    blocks.close();
+  }
+}

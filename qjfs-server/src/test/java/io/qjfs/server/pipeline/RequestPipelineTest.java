@@ -1,0 +1,188 @@
+package io.qjfs.server.pipeline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.qjfs.namespace.CallContext;
+import io.qjfs.namespace.Change;
+import io.qjfs.namespace.ChangeDescription;
+import io.qjfs.namespace.ChangeMethod;
+import io.qjfs.protocol.ErrorType;
+import io.qjfs.protocol.Protocols;
+import io.qjfs.store.EditBuilder;
+import java.io.IOException;
+import org.apache.hadoop.hdfs.protocol.proto.AclProtos.FsPermissionProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DeleteRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DeleteResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFileInfoRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFileInfoResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.MkdirsRequestProto;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RequestPipelineTest {
+  @AutoClose private final PipelineFixture active = new PipelineFixture();
+  @AutoClose private final PipelineFixture standby = new PipelineFixture();
+
+  /** A defective method whose edit the store rejects. */
+  private record InvalidChange() implements Change {
+    @Override
+    public byte[] plan(CallContext context, long timeMillis, EditBuilder edit) {
+      edit.closeFile(999_999, timeMillis);
+      return new byte[0];
+    }
+
+    @Override
+    public ChangeDescription getDescription() {
+      return new ChangeDescription("invalid");
+    }
+  }
+
+  @BeforeEach
+  void promoteFirstServer() {
+    active.becomeActive(1);
+  }
+
+  @Test
+  void changeIsNeitherAnsweredNorVisibleBeforeItsCommit() throws IOException {
+    FakeCall mkdirs = active.sendCall(createMkdirs(1, "/a"));
+    assertThat(pathExists(active, "/a")).isFalse();
+    assertThat(mkdirs.isAnswered()).isFalse();
+    active.commitAppendedBatches();
+    assertThat(mkdirs.reply).isNotNull();
+    assertThat(pathExists(active, "/a")).isTrue();
+  }
+
+  @Test
+  void readWaitsForARoundSentAfterItArrived() {
+    FakeCall firstRead = active.sendCall(createGetFileInfo("/"));
+    long firstTicket = active.lastTicket;
+    FakeCall secondRead = active.sendCall(createGetFileInfo("/"));
+    assertThat(firstRead.isAnswered()).isFalse();
+    active.pipeline.onConfirm(1, firstTicket);
+    active.pipeline.onStepDown(1, 1, 1);
+    active.runTasks();
+    assertThat(firstRead.reply).isNotEmpty();
+    assertThat(secondRead.error.hasType(ErrorType.STANDBY)).isTrue();
+  }
+
+  @Test
+  void stepDownClosesTheConnectionOfASentEditAndRejectsAnUnsentOne() throws IOException {
+    FakeCall sent = active.sendCall(createMkdirs(1, "/sent"));
+    FakeCall unsent = active.sendCall(createMkdirs(2, "/unsent"));
+    active.pipeline.onStepDown(1, 1, 2);
+    active.runTasks();
+    assertThat(sent.isOpen()).isFalse();
+    assertThat(sent.isAnswered()).isFalse();
+    assertThat(unsent.error.hasType(ErrorType.STANDBY)).isTrue();
+
+    active.becomeActive(2);
+    assertThat(pathExists(active, "/sent")).isFalse();
+    active.sendCall(createMkdirs(1, "/sent"));
+    active.commitAppendedBatches();
+    assertThat(pathExists(active, "/sent")).isTrue();
+  }
+
+  @Test
+  void retryOnTheNextActiveGetsTheOriginalOutcomeEvenOfANoOp() throws IOException {
+    active.sendCall(createDelete(1, "/a"));
+    active.sendCall(createMkdirs(2, "/a"));
+    standby.replayBatches(active);
+    standby.becomeActive(2);
+    FakeCall retry = standby.sendCall(createDelete(1, "/a"));
+    assertThat(retry.isAnswered()).isFalse();
+    standby.commitAppendedBatches();
+    assertThat(DeleteResponseProto.parseFrom(retry.reply).getResult()).isFalse();
+    assertThat(pathExists(standby, "/a")).isTrue();
+  }
+
+  @Test
+  void evictedCallFailsInsteadOfExecutingAgain() throws IOException {
+    active.sendCall(createDelete(1, "/a"));
+    for (int callId = 2; callId <= 6; callId++) {
+      active.sendCall(createMkdirs(callId, "/a"));
+      active.commitAppendedBatches();
+    }
+    FakeCall retry = active.sendCall(createDelete(1, "/a"));
+    active.commitAppendedBatches();
+    assertThat(retry.error).hasMessageContaining("Outcome unknown");
+    assertThat(pathExists(active, "/a")).isTrue();
+    standby.replayBatches(active);
+    assertThat(standby.state.getCommittedVersion()).isEqualTo(active.state.getCommittedVersion());
+  }
+
+  @Test
+  void editThatTheStoreRejectsFailsOnlyItsOwnCall() throws IOException {
+    active.methods.register(
+        Protocols.CLIENT, "invalid", new ChangeMethod((_, _) -> new InvalidChange()));
+    active.sendCall(createMkdirs(1, "/earlier-batch"));
+    active.handler.handleCall(createMkdirs(2, "/same-batch"));
+    FakeCall invalid = active.sendCall(new FakeCall("invalid", 3, new byte[0]));
+    active.commitAppendedBatches();
+    active.commitAppendedBatches();
+    assertThat(invalid.error).hasMessageContaining("Internal server error");
+    assertThat(pathExists(active, "/earlier-batch")).isTrue();
+    assertThat(pathExists(active, "/same-batch")).isTrue();
+    standby.replayBatches(active);
+    assertThat(standby.state.getCommittedVersion()).isEqualTo(active.state.getCommittedVersion());
+  }
+
+  @Test
+  void standbyWithADifferentDigestRefusesPromotion() {
+    active.sendCall(createMkdirs(1, "/a"));
+    // Byte 8 is the low byte of the batch's service time, which is replicated state.
+    active.appendedBatches.getFirst().payload().put(8, (byte) 1);
+    standby.replayBatches(active);
+    standby.becomeActive(2);
+    assertThat(standby.mismatchCount).isEqualTo(1);
+    assertThat(standby.isEligible).isFalse();
+    assertThat(standby.role).isEqualTo(new ServerRole.Standby());
+
+    standby.pipeline.ignoreDigestMismatch();
+    standby.becomeActive(3);
+    assertThat(standby.role).isEqualTo(new ServerRole.Active(3));
+  }
+
+  @Test
+  void candidateHoldsCallsUntilItIsActiveAndAnswersAPing() {
+    assertThat(standby.sendCall(createMkdirs(1, "/a")).error.hasType(ErrorType.STANDBY)).isTrue();
+    standby.pipeline.onActiveSuspected(true);
+    standby.runTasks();
+    FakeCall held = standby.sendCall(createMkdirs(1, "/a"));
+    FakeCall pinged = standby.sendCall(createMkdirs(2, "/b"));
+    standby.handler.handlePing(pinged);
+    assertThat(pinged.error.hasType(ErrorType.RETRIABLE)).isTrue();
+    assertThat(held.isAnswered()).isFalse();
+    standby.becomeActive(1);
+    standby.commitAppendedBatches();
+    assertThat(held.reply).isNotNull();
+  }
+
+  private static boolean pathExists(PipelineFixture server, String path) throws IOException {
+    FakeCall call = server.sendCall(createGetFileInfo(path));
+    server.pipeline.onConfirm(((ServerRole.Active) server.role).epoch(), server.lastTicket);
+    server.runTasks();
+    return GetFileInfoResponseProto.parseFrom(call.reply).hasFs();
+  }
+
+  private static FakeCall createGetFileInfo(String path) {
+    return new FakeCall(
+        "getFileInfo", 0, GetFileInfoRequestProto.newBuilder().setSrc(path).build().toByteArray());
+  }
+
+  private static FakeCall createMkdirs(int callId, String path) {
+    MkdirsRequestProto.Builder request =
+        MkdirsRequestProto.newBuilder().setSrc(path).setCreateParent(true);
+    return new FakeCall(
+        "mkdirs",
+        callId,
+        request.setMasked(FsPermissionProto.newBuilder().setPerm(0755)).build().toByteArray());
+  }
+
+  private static FakeCall createDelete(int callId, String path) {
+    return new FakeCall(
+        "delete",
+        callId,
+        DeleteRequestProto.newBuilder().setSrc(path).setRecursive(true).build().toByteArray());
+  }
+}
