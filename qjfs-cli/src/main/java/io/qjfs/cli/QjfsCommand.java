@@ -1,5 +1,7 @@
 package io.qjfs.cli;
 
+import io.qjfs.bench.BenchCommand;
+import io.qjfs.bench.DemoCommand;
 import io.qjfs.cli.admin.AdminCommand;
 import io.qjfs.cli.admin.BackupCommand;
 import io.qjfs.cli.admin.InspectCommand;
@@ -30,6 +32,7 @@ import picocli.CommandLine.ScopeType;
 public final class QjfsCommand {
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
+          DemoCommand.class,
           ClusterCommand.class,
           HadoopToolCommand.Dfs.class,
           AdminCommand.class,
@@ -45,6 +48,7 @@ public final class QjfsCommand {
           StorageSimCommand.class,
           HadoopToolCommand.DfsAdmin.class,
           HadoopToolCommand.HaAdmin.class,
+          BenchCommand.class,
           CommandLine.HelpCommand.class);
 
   private QjfsCommand() {}

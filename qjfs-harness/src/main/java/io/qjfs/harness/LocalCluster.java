@@ -117,7 +117,8 @@ public final class LocalCluster implements AutoCloseable {
     if (diskFaults != null) {
       environment.putAll(diskFaults.getEnvironment());
     }
-    portRange = startArguments.contains("--base-port") ? null : PortRange.reserveFreeRange();
+    boolean hasBasePort = startArguments.stream().anyMatch(text -> text.startsWith("--base-port"));
+    portRange = hasBasePort ? null : PortRange.reserveFreeRange();
     if (portRange != null) {
       startArguments.addAll(List.of("--base-port", Integer.toString(portRange.getBasePort())));
     }

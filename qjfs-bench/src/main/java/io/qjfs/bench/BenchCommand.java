@@ -1,0 +1,260 @@
+package io.qjfs.bench;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.qjfs.bench.report.ProgressLog;
+import io.qjfs.bench.report.ScenarioResult;
+import io.qjfs.bench.scenario.Scenario;
+import io.qjfs.bench.scenario.ScenarioRunner;
+import io.qjfs.bench.scenario.TargetCluster;
+import io.qjfs.bench.workload.LoadSettings;
+import io.qjfs.bench.workload.Mix;
+import io.qjfs.bench.workload.SiteLoad;
+import io.qjfs.bench.workload.SiteNamespace;
+import io.qjfs.harness.LocalCluster;
+import io.qjfs.storagesim.site.SiteModel;
+import io.qjfs.storagesim.site.SiteParameters;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.apache.hadoop.fs.FileUtil;
+import org.apache.hadoop.net.NetUtils;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code qjfs bench}: starts a cluster, runs scenarios on it and stops it. */
+@Command(
+    name = "bench",
+    description = "Run benchmark scenarios under the site workload, and check every answer.",
+    footer = "%nExample:%n  qjfs bench steady failover-kill --scale 0.01 --json")
+public final class BenchCommand implements Callable<Integer> {
+  /** The exit code of every qjfs command whose check has found a problem. */
+  static final int CHECK_FAILED = 3;
+
+  /** Descriptors for jars, stock clients and the clients of the methods scenario. */
+  private static final int RESERVED_DESCRIPTOR_COUNT = 3000;
+
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "SCENARIO",
+      description = "One of: ${COMPLETION-CANDIDATES}.")
+  List<Scenario> scenarios = new ArrayList<>();
+
+  @Option(
+      names = "--scale",
+      paramLabel = "F",
+      description =
+          "Size of the namespace; 1 is 400 million inodes on 4,000 storage nodes (default: 0.01).")
+  double scale = 0.01;
+
+  @Option(
+      names = "--load",
+      paramLabel = "F",
+      description = "Traffic; 1 is 69,000 operations/s (default: 1).")
+  double load = 1;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Seed of the namespace and the traffic (default: 1).")
+  long seed = 1;
+
+  @Option(
+      names = "--seconds",
+      paramLabel = "N",
+      description = "Duration of each scenario's main phase.")
+  @Nullable Double seconds;
+
+  @Option(
+      names = "--warmup-seconds",
+      paramLabel = "N",
+      description = "Unmeasured load before the first scenario (default: 10).")
+  double warmupSeconds = 10;
+
+  @Option(
+      names = "--mix",
+      split = ",",
+      paramLabel = "MIX",
+      defaultValue = "site",
+      description = "For throughput, overload and flood: site, reads or changes (default: site).")
+  List<Mix> mixes = new ArrayList<>();
+
+  @Option(names = "--json", description = "Print each result as one line of JSON.")
+  boolean json;
+
+  @Option(
+      names = "--output-dir",
+      paramLabel = "DIR",
+      description = "Write latency timelines and plots to DIR.")
+  @Nullable Path outputDirectory;
+
+  @Option(
+      names = "--connections",
+      paramLabel = "N",
+      description = "Client connections (default: 10,000, fewer below load 1).")
+  @Nullable Integer connectionCount;
+
+  @Option(
+      names = "--storage-nodes",
+      paramLabel = "N",
+      description = "Simulated storage nodes (default: 4,000 times the scale).")
+  @Nullable Integer storageNodeCount;
+
+  @Option(
+      names = "--driver-threads",
+      paramLabel = "N",
+      description = "Threads that send the load (default: a quarter of the cores).")
+  int threadCount = LoadSettings.getDefaultThreadCount();
+
+  @Option(
+      names = "--empty-files",
+      description = "Use files without blocks. Implied by a --cluster other than qjfs.")
+  boolean emptyFiles;
+
+  @Option(
+      names = "--write-namespace",
+      description =
+          "Create the namespace through client calls. Implied by a --cluster other than qjfs.")
+  boolean writeNamespace;
+
+  @Mixin ClusterOptions clusterOptions = new ClusterOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    boolean passed =
+        runScenarios(
+            new ProgressLog(System.err),
+            result -> System.out.println(json ? result.formatJson() : result.formatText()));
+    return passed ? 0 : CHECK_FAILED;
+  }
+
+  /** Returns whether every scenario finished without a wrong answer or a failed call. */
+  boolean runScenarios(ProgressLog log, Consumer<ScenarioResult> output) throws IOException {
+    checkOptions();
+    int nodeCount =
+        Objects.requireNonNullElse(storageNodeCount, SiteParameters.getDefaultNodeCount(scale));
+    boolean qjfs = clusterOptions.isQjfs();
+    var model = new SiteModel(new SiteParameters(scale, seed, nodeCount, emptyFiles || !qjfs));
+    var namespace = new SiteNamespace(model, qjfs && !writeNamespace);
+    if (clusterOptions.clientDirectory != null) {
+      List<InetSocketAddress> simulators =
+          clusterOptions.simulators.stream().map(NetUtils::createSocketAddr).toList();
+      return runOnCluster(
+          TargetCluster.openRunning(
+              clusterOptions.clientDirectory, clusterOptions.configFile, simulators),
+          namespace,
+          log,
+          output);
+    }
+    Path directory =
+        clusterOptions.directory != null
+            ? clusterOptions.directory
+            : Files.createTempDirectory("qjfs-bench");
+    log.printEvent(
+        "Starting a cluster for %,d inodes and %,d blocks in %s"
+            .formatted(model.getInodeCount(), model.getBlockCount(), directory));
+    boolean passed = false;
+    try (LocalCluster cluster = startCluster(directory, namespace)) {
+      passed = runOnCluster(TargetCluster.openLocal(cluster, qjfs), namespace, log, output);
+    } finally {
+      if (!passed) {
+        log.printEvent("The cluster's data and logs remain in " + directory);
+      } else if (clusterOptions.directory == null) {
+        FileUtil.fullyDelete(directory.toFile());
+      }
+    }
+    return passed;
+  }
+
+  private void checkOptions() {
+    checkPositive("--load", load);
+    checkPositive("--seconds", Objects.requireNonNullElse(seconds, 1.0));
+    checkPositive("--warmup-seconds", warmupSeconds);
+    checkPositive("--connections", getConnectionCount());
+    checkPositive("--driver-threads", threadCount);
+    scenarios.forEach(clusterOptions::checkSupport);
+    if (clusterOptions.directory != null && Files.exists(clusterOptions.directory)) {
+      throw new IllegalArgumentException("--dir already exists: " + clusterOptions.directory);
+    }
+    if (clusterOptions.clientDirectory != null
+        && clusterOptions.simulators.isEmpty()
+        && !emptyFiles) {
+      throw new IllegalArgumentException(
+          "--client-config needs either --simulator or --empty-files");
+    }
+    long descriptorLimit =
+        ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+            .getMaxFileDescriptorCount();
+    if (getConnectionCount() > descriptorLimit - RESERVED_DESCRIPTOR_COUNT) {
+      throw new IllegalArgumentException(
+          ("%d connections need %d file descriptors, but the limit is %d. Raise it with ulimit -n,"
+               + " lower --connections, or divide the load among several drivers with"
+               + " --client-config.")
+              .formatted(
+                  getConnectionCount(),
+                  getConnectionCount() + RESERVED_DESCRIPTOR_COUNT,
+                  descriptorLimit));
+    }
+  }
+
+  private static void checkPositive(String option, double value) {
+    if (!(value > 0 && Double.isFinite(value))) {
+      throw new IllegalArgumentException(option + " must be a positive number: " + value);
+    }
+  }
+
+  private int getConnectionCount() {
+    return Objects.requireNonNullElse(
+        connectionCount, LoadSettings.getDefaultConnectionCount(load));
+  }
+
+  private LocalCluster startCluster(Path directory, SiteNamespace namespace) {
+    SiteParameters site = namespace.getModel().getParameters();
+    LocalCluster.Builder builder =
+        LocalCluster.newBuilder(directory)
+            .setLauncher(clusterOptions.getLauncherCommand())
+            .setTimeout(TargetCluster.TIMEOUT)
+            .addArguments("--journal-servers=" + clusterOptions.journalServerCount)
+            .addArguments("--storage-nodes=" + (clusterOptions.isQjfs() ? site.nodeCount() : 0))
+            .addArguments(clusterOptions.startArguments.toArray(String[]::new));
+    if (namespace.isGenerated()) {
+      builder.addArguments("--generate-scale=" + scale, "--generate-seed=" + seed);
+      if (site.emptyFiles()) {
+        builder.addArguments("--generate-empty-files");
+      }
+    }
+    if (scenarios.contains(Scenario.SLOW_JOURNAL)) {
+      builder.enableDiskFaults();
+    }
+    return builder.start();
+  }
+
+  private boolean runOnCluster(
+      TargetCluster cluster,
+      SiteNamespace namespace,
+      ProgressLog log,
+      Consumer<ScenarioResult> output)
+      throws IOException {
+    var loadSettings =
+        new LoadSettings(load, getConnectionCount(), threadCount, clusterOptions.isQjfs());
+    var settings =
+        new ScenarioRunner.Settings(
+            mixes, seconds, warmupSeconds, outputDirectory, clusterOptions.getSystemName());
+    try (cluster;
+        SiteLoad siteLoad = cluster.createLoad(namespace, loadSettings)) {
+      var runner = new ScenarioRunner(cluster, siteLoad, log, settings);
+      runner.prepareCluster();
+      scenarios.forEach(scenario -> runner.runScenario(scenario, output));
+      return !runner.hasFailed();
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package io.qjfs.bench;
+
+import io.qjfs.bench.scenario.Scenario;
+import io.qjfs.harness.LocalCluster;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of {@code qjfs bench} that select the cluster. */
+final class ClusterOptions {
+  @Option(
+      names = "--cluster",
+      paramLabel = "CMD",
+      description = "Use another launcher, such as peer/hdfs-cluster.")
+  @Nullable String launcher;
+
+  @Option(
+      names = "--cluster-option",
+      paramLabel = "ARG",
+      description =
+          "Pass an argument to the launcher's start command, as in --cluster-option=--heap=8g."
+              + " Repeatable.")
+  List<String> startArguments = new ArrayList<>();
+
+  @Option(
+      names = "--journal-servers",
+      paramLabel = "N",
+      description = "Number of journal servers (default: 3).")
+  int journalServerCount = 3;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description =
+          "Create the cluster in this new directory and keep it (default: a temporary one).")
+  @Nullable Path directory;
+
+  @Option(
+      names = "--client-config",
+      paramLabel = "DIR",
+      description = "Load a running cluster, whose core-site.xml and hdfs-site.xml are in DIR.")
+  @Nullable Path clientDirectory;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description =
+          "With --client-config: the cluster's configuration file, for digests and standby lag.")
+  @Nullable Path configFile;
+
+  @Option(
+      names = "--simulator",
+      paramLabel = "HOST:PORT",
+      description = "With --client-config: the control address of a storage simulator. Repeatable.")
+  List<String> simulators = new ArrayList<>();
+
+  List<String> getLauncherCommand() {
+    return launcher == null
+        ? List.of(LocalCluster.findQjfsScript().toString(), "cluster")
+        : List.of(launcher.strip().split("\\s+"));
+  }
+
+  /** Returns the launcher's file name without the suffix "-cluster". */
+  String getSystemName() {
+    return launcher == null
+        ? "qjfs"
+        : getLauncherCommand().getFirst().replaceAll("^.*/|-cluster$", "");
+  }
+
+  boolean isQjfs() {
+    return getSystemName().equals("qjfs");
+  }
+
+  /** Throws if this kind of cluster cannot run {@code scenario}. */
+  void checkSupport(Scenario scenario) {
+    if (scenario.getRequirement() != Scenario.Requirement.NONE && clientDirectory != null) {
+      throw new IllegalArgumentException(
+          scenario + " controls the cluster's processes, so it cannot run with --client-config");
+    }
+    if (scenario.getRequirement() == Scenario.Requirement.LOCAL_QJFS && !isQjfs()) {
+      throw new IllegalArgumentException(
+          scenario + " needs qjfs, so it cannot run with --cluster " + launcher);
+    }
+  }
+}

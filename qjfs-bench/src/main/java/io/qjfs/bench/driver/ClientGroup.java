@@ -1,0 +1,153 @@
+package io.qjfs.bench.driver;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.qjfs.common.net.Transport;
+import io.qjfs.protocol.client.RpcClient;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+
+/**
+ * Clients of one kind, divided among workers that each have a thread. One thread controls the
+ * group; the arguments named {@code ...ByWorker} are evaluated on each worker's own thread.
+ */
+public final class ClientGroup implements AutoCloseable {
+  private final EventLoopGroup eventLoops;
+  private final List<Worker> workers;
+  private final List<Function<String, Session>> sessionFactories;
+  private int clientCount;
+
+  private ClientGroup(
+      String name,
+      int workerCount,
+      SplittableRandom random,
+      Function<Worker, Function<String, Session>> sessionFactoryByWorker) {
+    eventLoops = Transport.newEventLoopGroup(name, workerCount);
+    workers =
+        Stream.generate(() -> new Worker(eventLoops.next(), random.split()))
+            .limit(workerCount)
+            .toList();
+    sessionFactories = workers.stream().map(sessionFactoryByWorker).toList();
+  }
+
+  /** Creates asynchronous clients that follow the retry rules in {@code configuration}. */
+  public static ClientGroup createFastGroup(
+      String name, int workerCount, Configuration configuration, SplittableRandom random) {
+    ClientSettings settings = ClientSettings.fromConfiguration(configuration);
+    return new ClientGroup(
+        name,
+        workerCount,
+        random,
+        worker -> {
+          var client = new RpcClient(worker.getEventLoop(), settings.timeouts());
+          return user -> new FastSession(worker, client, settings, user);
+        });
+  }
+
+  /** Creates unmodified Hadoop clients, each with a thread of its own. */
+  public static ClientGroup createStockGroup(
+      String name, Configuration configuration, SplittableRandom random) {
+    return new ClientGroup(
+        name,
+        1,
+        random,
+        worker -> user -> new StockSession(worker.getEventLoop(), configuration, user));
+  }
+
+  public int getClientCount() {
+    return clientCount;
+  }
+
+  public List<EventLoop> getEventLoops() {
+    return workers.stream().map(Worker::getEventLoop).toList();
+  }
+
+  /** Stops the load and replaces every client. Clients connect on their first call. */
+  public void setConnections(Connections connections) {
+    clientCount = connections.count();
+    int workerCount = workers.size();
+    runOnWorkers(
+        (worker, workerIndex) ->
+            worker.replaceSessions(
+                Math.ceilDiv(clientCount - workerIndex, workerCount),
+                index ->
+                    sessionFactories
+                        .get(workerIndex)
+                        .apply(connections.users().apply(index * workerCount + workerIndex)),
+                connections.pipelined(),
+                connections.replacementsPerSecond() / workerCount));
+  }
+
+  /** Replaces the current load by {@code operationsPerSecond} for the whole group. */
+  public void startOpenLoop(
+      IntFunction<Supplier<Operation>> sourceByWorker, double operationsPerSecond) {
+    runOnWorkers(
+        (worker, index) ->
+            worker.startOpenLoop(sourceByWorker.apply(index), operationsPerSecond / clientCount));
+  }
+
+  /** Replaces the current load by {@code depth} concurrent operations for each client. */
+  public void startClosedLoop(
+      IntFunction<Iterator<? extends Operation>> operationsByWorker, int depth) {
+    runOnWorkers((worker, index) -> worker.startClosedLoop(operationsByWorker.apply(index), depth));
+  }
+
+  /** Starts no further operations. Running ones continue. */
+  public void stopLoad() {
+    runOnWorkers((worker, _) -> worker.stopLoad());
+  }
+
+  /** Returns whether every operation finished within {@code timeout}. */
+  public boolean waitUntilIdle(Duration timeout) {
+    var futures = new CompletableFuture<?>[workers.size()];
+    runOnWorkers((worker, index) -> futures[index] = worker.getIdleFuture());
+    return CompletableFuture.allOf(futures)
+        .thenApply(_ -> true)
+        .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
+        .join();
+  }
+
+  /** Returns what was recorded since the previous call. */
+  public Measurement takeMeasurement() {
+    // Allocated here, so that the workers only exchange a reference.
+    Measurement[] measurements =
+        workers.stream().map(_ -> new Measurement()).toArray(Measurement[]::new);
+    runOnWorkers(
+        (worker, index) -> measurements[index] = worker.swapMeasurement(measurements[index]));
+    return Arrays.stream(measurements).reduce(Measurement::addMeasurement).orElseThrow();
+  }
+
+  /** Returns how often the server that answers fast clients has changed. */
+  public int getFailoverCount() {
+    int[] versions = new int[workers.size()];
+    runOnWorkers((worker, index) -> versions[index] = worker.getActiveVersion());
+    return Math.max(0, Arrays.stream(versions).max().orElseThrow() - 1);
+  }
+
+  private void runOnWorkers(BiConsumer<Worker, Integer> action) {
+    var futures = new CompletableFuture<?>[workers.size()];
+    Arrays.setAll(
+        futures,
+        index ->
+            CompletableFuture.runAsync(
+                () -> action.accept(workers.get(index), index), workers.get(index).getEventLoop()));
+    CompletableFuture.allOf(futures).join();
+  }
+
+  @Override
+  public void close() {
+    runOnWorkers((worker, _) -> worker.closeSessions());
+    Transport.shutdownGroup(eventLoops);
+  }
+}

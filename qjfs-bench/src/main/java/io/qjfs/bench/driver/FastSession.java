@@ -1,0 +1,153 @@
+package io.qjfs.bench.driver;
+
+import io.qjfs.protocol.ErrorType;
+import io.qjfs.protocol.ProtoReader;
+import io.qjfs.protocol.Protocols;
+import io.qjfs.protocol.RemoteError;
+import io.qjfs.protocol.client.ClientConnection;
+import io.qjfs.protocol.client.ClientId;
+import io.qjfs.protocol.client.ReplyHandler;
+import io.qjfs.protocol.client.RpcClient;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.NoRouteToHostException;
+import java.net.UnknownHostException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+
+/** An asynchronous client with the retry rules of Hadoop's ConfiguredFailoverProxyProvider. */
+final class FastSession implements Session {
+  private final Worker worker;
+  private final ClientSettings settings;
+  private final ClientIdentity identity;
+  private final ClientId clientId;
+  private final ClientConnection[] connections;
+  private int serverIndex;
+  private int switchCount;
+  private int nextCallId;
+  private boolean closing;
+
+  FastSession(Worker worker, RpcClient client, ClientSettings settings, String user) {
+    this.worker = worker;
+    this.settings = settings;
+    identity = ClientIdentity.createUnique(user);
+    // Not seeded: a second run with the same seed must not hit the retry table entries of the
+    // first.
+    clientId =
+        new ClientId(
+            ThreadLocalRandom.current().nextLong(), ThreadLocalRandom.current().nextLong());
+    connections =
+        settings.servers().stream()
+            .map(address -> client.newConnection(address, Protocols.CLIENT, user))
+            .toArray(ClientConnection[]::new);
+    serverIndex = settings.randomOrder() ? worker.getRandom().nextInt(connections.length) : 0;
+  }
+
+  @Override
+  public void sendCall(Operation operation, Listener listener) {
+    new RetryingCall(operation, listener, nextCallId++ & Integer.MAX_VALUE).sendAttempt();
+  }
+
+  @Override
+  public void closeWhenIdle() {
+    closing = true;
+    for (int index = 0; index < connections.length; index++) {
+      closeIfUnused(index);
+    }
+  }
+
+  /** The stock client waits 10 s, which would double the descriptors during a failover. */
+  private void closeIfUnused(int index) {
+    if ((closing || index != serverIndex) && connections[index].getPendingCallCount() == 0) {
+      connections[index].disconnect();
+    }
+  }
+
+  private final class RetryingCall implements ReplyHandler {
+    private final Operation operation;
+    private final Listener listener;
+    private final int callId;
+    private int retryCount;
+    private int failoverCount;
+    private int attemptServerIndex;
+    private int attemptSwitchCount;
+    private int attemptActiveVersion;
+
+    RetryingCall(Operation operation, Listener listener, int callId) {
+      this.operation = operation;
+      this.listener = listener;
+      this.callId = callId;
+    }
+
+    void sendAttempt() {
+      attemptServerIndex = serverIndex;
+      attemptSwitchCount = switchCount;
+      attemptActiveVersion = worker.getActiveVersion();
+      ClientConnection connection = connections[serverIndex];
+      operation.writeRequest(
+          connection.beginCall(operation.getMethod(), clientId, callId, retryCount), identity);
+      connection.sendCall(this);
+    }
+
+    @Override
+    public void handleReply(ProtoReader reply) {
+      worker.recordActive(attemptServerIndex, attemptActiveVersion);
+      listener.handleReply(reply);
+      closeIfUnused(attemptServerIndex);
+    }
+
+    @Override
+    public void handleError(RemoteError error) {
+      if (error.hasType(ErrorType.STANDBY)) {
+        scheduleRetry(true, failoverCount, error);
+      } else if (error.hasType(ErrorType.RETRIABLE)) {
+        scheduleRetry(false, retryCount, error);
+      } else {
+        listener.handleFailure(error.getClassName() + ": " + error.getMessage());
+      }
+      closeIfUnused(attemptServerIndex);
+    }
+
+    @Override
+    public void handleConnectionFailure(IOException failure) {
+      boolean countsFailovers =
+          failure instanceof ConnectException
+              || failure instanceof EOFException
+              || failure instanceof NoRouteToHostException
+              || failure instanceof UnknownHostException;
+      scheduleRetry(true, countsFailovers ? failoverCount : retryCount, failure);
+    }
+
+    private void scheduleRetry(boolean failover, int backoffIndex, Exception cause) {
+      if (failoverCount >= settings.maximumFailoverCount()
+          || retryCount - failoverCount > settings.maximumRetryCount()) {
+        listener.handleFailure("retryCount=%d, last failure: %s".formatted(retryCount, cause));
+        return;
+      }
+      long delayMillis = settings.computeBackoffMillis(backoffIndex, worker.getRandom());
+      if (delayMillis == 0) {
+        retryCall(failover);
+      } else {
+        worker
+            .getEventLoop()
+            .schedule(() -> retryCall(failover), delayMillis, TimeUnit.MILLISECONDS);
+      }
+    }
+
+    private void retryCall(boolean failover) {
+      retryCount++;
+      worker.getMeasurement().recordRetry();
+      if (failover) {
+        failoverCount++;
+        // Calls that fail together switch servers once.
+        if (switchCount == attemptSwitchCount) {
+          switchCount++;
+          serverIndex = (serverIndex + 1) % connections.length;
+          closeIfUnused(attemptServerIndex);
+        }
+      }
+      sendAttempt();
+    }
+  }
+}

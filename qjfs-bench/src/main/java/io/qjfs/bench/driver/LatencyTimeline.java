@@ -1,0 +1,42 @@
+package io.qjfs.bench.driver;
+
+import java.util.Arrays;
+
+/** The longest latency of the calls that were due in each 10 ms interval. Not thread-safe. */
+public final class LatencyTimeline {
+  public static final long INTERVAL_NANOS = 10_000_000;
+
+  private final long firstInterval = Math.floorDiv(System.nanoTime(), INTERVAL_NANOS);
+  private long[] latencyMicros = new long[256];
+  private int intervalCount;
+
+  /** A call that was due before this timeline began counts toward its first interval. */
+  public void recordLatency(long dueNanos, long micros) {
+    int index = (int) Math.max(0, Math.floorDiv(dueNanos, INTERVAL_NANOS) - firstInterval);
+    if (index >= latencyMicros.length) {
+      latencyMicros = Arrays.copyOf(latencyMicros, 2 * index);
+    }
+    latencyMicros[index] = Math.max(latencyMicros[index], micros);
+    intervalCount = Math.max(intervalCount, index + 1);
+  }
+
+  void addTimeline(LatencyTimeline other) {
+    for (int index = 0; index < other.intervalCount; index++) {
+      recordLatency(other.getStartNanos(index), other.latencyMicros[index]);
+    }
+  }
+
+  public int getIntervalCount() {
+    return intervalCount;
+  }
+
+  /** Returns the {@link System#nanoTime} at which an interval starts. */
+  public long getStartNanos(int index) {
+    return (firstInterval + index) * INTERVAL_NANOS;
+  }
+
+  /** Returns 0 for an interval without calls. */
+  public long getLatencyMicros(int index) {
+    return latencyMicros[index];
+  }
+}

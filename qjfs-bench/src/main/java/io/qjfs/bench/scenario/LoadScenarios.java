@@ -1,0 +1,95 @@
+package io.qjfs.bench.scenario;
+
+import io.qjfs.bench.driver.CallType;
+import io.qjfs.bench.workload.LoadSample;
+import io.qjfs.bench.workload.SiteLoad;
+import io.qjfs.harness.ClusterStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.HdrHistogram.Histogram;
+
+/** Scenarios that measure latency and memory under the site load, without a failover. */
+final class LoadScenarios {
+  private static final Duration SLOW_SYNC_DELAY = Duration.ofMillis(200);
+  private static final int FLOOD_DEPTH = 10_000;
+  private static final int CHURN_ROUND_COUNT = 3;
+
+  private LoadScenarios() {}
+
+  static LoadSample runSteady(ScenarioRun run) throws IOException {
+    var meter = new ResourceMeter(run);
+    run.getLoad().takeSample();
+    ScenarioRun.sleepSeconds(run.getSeconds());
+    LoadSample sample = run.finishLoad();
+    meter.putFigures(sample, run.getResult());
+    for (CallType type : CallType.values()) {
+      Histogram micros = sample.site().getLatencies(type::equals);
+      if (micros.getTotalCount() > 0) {
+        run.printEvent(
+            "%-18s %,9.0f calls/s, p50 %.3f ms, p99 %.3f ms"
+                .formatted(
+                    type.getMethod().getName(),
+                    (double) micros.getTotalCount() / sample.seconds(),
+                    micros.getValueAtPercentile(50) / 1e3,
+                    micros.getValueAtPercentile(99) / 1e3));
+      }
+    }
+    return sample;
+  }
+
+  static LoadSample runSlowJournal(ScenarioRun run) {
+    double healthyMillis = run.measureLoad(run.getSeconds()).site().getChangeMillis(99);
+    String id = run.getCluster().getNodeIds(ClusterStatus.JOURNAL_ROLE).getFirst();
+    long pid = run.getLocal().getPid(id);
+    run.markFault("Delaying every sync of %s by %d ms".formatted(id, SLOW_SYNC_DELAY.toMillis()));
+    run.getLocal().getDiskFaults().setSyncDelay(pid, SLOW_SYNC_DELAY);
+    try {
+      ScenarioRun.sleepSeconds(run.getSeconds());
+      LoadSample sample = run.finishLoad();
+      run.getResult()
+          .putFigure("changeP99Ratio", sample.site().getChangeMillis(99) / healthyMillis);
+      run.getResult().putFigure("healthyChangeP99Ms", healthyMillis);
+      return sample;
+    } finally {
+      run.getLocal().getDiskFaults().setSyncDelay(pid, Duration.ZERO);
+    }
+  }
+
+  static LoadSample runFlood(ScenarioRun run) {
+    run.markFault("One client keeps %,d operations running".formatted(FLOOD_DEPTH));
+    run.getLoad().startFlood(run.getMix(), FLOOD_DEPTH);
+    ScenarioRun.sleepSeconds(run.getSeconds());
+    double operationCount = (double) run.getLoad().stopFlood().getOperationCount();
+    run.getResult()
+        .putFigure(
+            "floodOperationsPerSecond",
+            operationCount / ScenarioRun.getSecondsSince(run.getFaultNanos()));
+    return run.finishLoad();
+  }
+
+  /** Overwrites every file several times, then runs the site load on the result. */
+  static LoadSample runChurn(ScenarioRun run) {
+    SiteLoad load = run.getLoad();
+    load.stopLoad();
+    List<Long> rssBytes = new ArrayList<>(List.of(run.getCluster().getRssBytes()));
+    run.getResult().putValue("rssBytesByRound", rssBytes);
+    long fileCount = 0;
+    for (int round = 1; round <= CHURN_ROUND_COUNT; round++) {
+      fileCount += load.writeFiles().getOperationCount();
+      rssBytes.add(run.getCluster().getRssBytes());
+      run.printEvent(
+          "Replaced every file: round %d, %,d resident bytes".formatted(round, rssBytes.getLast()));
+    }
+    run.getResult()
+        .putFigure(
+            "replacedFilesPerSecond",
+            (double) fileCount / ScenarioRun.getSecondsSince(run.getFaultNanos()));
+    run.getCluster().waitForIncrementalReports();
+    load.takeSample();
+    load.startSiteLoad();
+    ScenarioRun.sleepSeconds(run.getSeconds());
+    return run.finishLoad();
+  }
+}

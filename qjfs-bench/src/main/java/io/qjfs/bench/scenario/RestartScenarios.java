@@ -1,0 +1,53 @@
+package io.qjfs.bench.scenario;
+
+import io.qjfs.bench.workload.LoadSample;
+import io.qjfs.bench.workload.SiteLoad;
+import io.qjfs.harness.ClusterStatus;
+import io.qjfs.storagesim.site.SiteModel;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Scenarios that time how long restarted servers take to become warm. */
+final class RestartScenarios {
+  private static final int PROBE_READ_COUNT = 2000;
+
+  private RestartScenarios() {}
+
+  static LoadSample runRebuildStandby(ScenarioRun run) {
+    String standbyId = run.findStandby();
+    run.getCluster().updatePeakRssBytes();
+    run.getLocal().killNode(standbyId);
+    run.getLocal().wipeNode(standbyId);
+    run.markFault("Starting " + standbyId + " with an empty disk");
+    run.getLocal().startNode(standbyId);
+    run.getCluster().waitUntilHealthy();
+    run.getResult().putFigure("rebuildSeconds", ScenarioRun.getSecondsSince(run.getFaultNanos()));
+    return run.finishLoad();
+  }
+
+  /** The load pauses during the outage, as blocked clients do, and resumes on the cold servers. */
+  static LoadSample runColdStart(ScenarioRun run) {
+    SiteLoad load = run.getLoad();
+    List<String> ids = new ArrayList<>(run.getCluster().getNodeIds(ClusterStatus.NAMESPACE_ROLE));
+    ids.addAll(run.getCluster().getNodeIds(ClusterStatus.JOURNAL_ROLE));
+    load.stopLoad();
+    run.getCluster().updatePeakRssBytes();
+    run.getLocal().killNodes(ids);
+    run.markFault("Starting every server after SIGKILL: " + ids);
+    run.getLocal().startAllNodes();
+    load.getNamespace().setMinimumLocationCount(1);
+    try {
+      load.runReads(PROBE_READ_COUNT);
+    } finally {
+      load.getNamespace().setMinimumLocationCount(SiteModel.REPLICATION);
+    }
+    run.getResult().putFigure("firstReadSeconds", ScenarioRun.getSecondsSince(run.getFaultNanos()));
+    run.getCluster().waitUntilHealthy();
+    load.runReads(PROBE_READ_COUNT);
+    run.getResult().putFigure("startSeconds", ScenarioRun.getSecondsSince(run.getFaultNanos()));
+    load.takeSample();
+    load.startSiteLoad();
+    ScenarioRun.sleepSeconds(run.getSeconds());
+    return run.finishLoad();
+  }
+}

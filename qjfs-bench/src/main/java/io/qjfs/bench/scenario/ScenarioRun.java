@@ -1,0 +1,146 @@
+package io.qjfs.bench.scenario;
+
+import io.qjfs.bench.report.ProgressLog;
+import io.qjfs.bench.report.ScenarioResult;
+import io.qjfs.bench.workload.LoadSample;
+import io.qjfs.bench.workload.Mix;
+import io.qjfs.bench.workload.SiteLoad;
+import io.qjfs.harness.LocalCluster;
+import io.qjfs.harness.Polling;
+import io.qjfs.server.status.NamespaceServerStatus;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/** What one scenario works with. The site load is running when the scenario starts. */
+final class ScenarioRun {
+  private final TargetCluster cluster;
+  private final SiteLoad load;
+  private final ProgressLog log;
+  private final ScenarioResult result;
+  private final Mix mix;
+  private final double seconds;
+  private long faultNanos = System.nanoTime();
+
+  ScenarioRun(
+      TargetCluster cluster,
+      SiteLoad load,
+      ProgressLog log,
+      ScenarioResult result,
+      Mix mix,
+      double seconds) {
+    this.cluster = cluster;
+    this.load = load;
+    this.log = log;
+    this.result = result;
+    this.mix = mix;
+    this.seconds = seconds;
+  }
+
+  static double getSecondsSince(long startNanos) {
+    return (System.nanoTime() - startNanos) / 1e9;
+  }
+
+  /** Runs {@code task} on a new thread. The future completes with its duration in seconds. */
+  static CompletableFuture<Double> startTimedTask(Callable<?> task) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          long startNanos = System.nanoTime();
+          try {
+            task.call();
+          } catch (Exception e) {
+            throw new CompletionException(e);
+          }
+          return getSecondsSince(startNanos);
+        },
+        Thread.ofPlatform().daemon()::start);
+  }
+
+  static void sleepSeconds(double seconds) {
+    Polling.sleepFor(Duration.ofNanos((long) (seconds * 1e9)));
+  }
+
+  TargetCluster getCluster() {
+    return cluster;
+  }
+
+  LocalCluster getLocal() {
+    return cluster.getLocal();
+  }
+
+  ServerAdmin getAdmin() {
+    return cluster.getAdmin();
+  }
+
+  SiteLoad getLoad() {
+    return load;
+  }
+
+  ScenarioResult getResult() {
+    return result;
+  }
+
+  Mix getMix() {
+    return mix;
+  }
+
+  /** Returns the duration of the scenario's main phase. */
+  double getSeconds() {
+    return seconds;
+  }
+
+  long getFaultNanos() {
+    return faultNanos;
+  }
+
+  void printEvent(String event) {
+    log.printEvent(event);
+  }
+
+  /** Prints {@code event} and makes the current time the origin of the latency timeline. */
+  void markFault(String event) {
+    printEvent(event);
+    faultNanos = System.nanoTime();
+  }
+
+  /** Returns the calls that finish during the next {@code periodSeconds}. */
+  LoadSample measureLoad(double periodSeconds) {
+    load.takeSample();
+    sleepSeconds(periodSeconds);
+    return load.takeSample();
+  }
+
+  /** Stops the load, so that the returned sample includes the calls that are still waiting. */
+  LoadSample finishLoad() {
+    load.stopLoad();
+    return load.takeSample();
+  }
+
+  /** Every namespace server must be running. */
+  String findActive() {
+    return cluster.hasAdmin()
+        ? waitForServer(NamespaceServerStatus.State.ACTIVE)
+        : getLocal().waitForActive();
+  }
+
+  /** Every namespace server must be running. */
+  String findStandby() {
+    return cluster.hasAdmin()
+        ? waitForServer(NamespaceServerStatus.State.STANDBY)
+        : getLocal().waitForStandby();
+  }
+
+  private String waitForServer(NamespaceServerStatus.State state) {
+    return Polling.waitForValue(
+            "a server in the state " + state,
+            Duration.ofMinutes(2),
+            () ->
+                getAdmin().getStatuses().stream()
+                    .filter(status -> status.state() == state)
+                    .toList(),
+            statuses -> !statuses.isEmpty())
+        .getFirst()
+        .id();
+  }
+}

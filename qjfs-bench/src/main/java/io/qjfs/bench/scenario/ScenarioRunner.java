@@ -1,0 +1,219 @@
+package io.qjfs.bench.scenario;
+
+import io.qjfs.bench.driver.Measurement;
+import io.qjfs.bench.report.ProgressLog;
+import io.qjfs.bench.report.ScenarioResult;
+import io.qjfs.bench.report.TimelineFiles;
+import io.qjfs.bench.workload.LoadSample;
+import io.qjfs.bench.workload.Mix;
+import io.qjfs.bench.workload.SiteLoad;
+import io.qjfs.common.Failures;
+import io.qjfs.journal.JournalStatus;
+import io.qjfs.server.status.NamespaceServerStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs scenarios one after another on one cluster, and verifies the namespace after each. */
+public final class ScenarioRunner {
+  private static final double REPEATED_WARMUP_SECONDS = 2;
+
+  /**
+   * The settings of all scenarios.
+   *
+   * @param seconds duration of each scenario's main phase, or null for its default
+   * @param warmupSeconds unmeasured load before the first scenario
+   * @param outputDirectory where timelines and plots are written, or null
+   * @param systemName the name of the cluster's software in timelines and plots
+   */
+  public record Settings(
+      List<Mix> mixes,
+      @Nullable Double seconds,
+      double warmupSeconds,
+      @Nullable Path outputDirectory,
+      String systemName) {}
+
+  private final TargetCluster cluster;
+  private final SiteLoad load;
+  private final ProgressLog log;
+  private final Settings settings;
+  private double warmupSeconds;
+  private boolean failed;
+
+  public ScenarioRunner(TargetCluster cluster, SiteLoad load, ProgressLog log, Settings settings) {
+    this.cluster = cluster;
+    this.load = load;
+    this.log = log;
+    this.settings = settings;
+    warmupSeconds = settings.warmupSeconds();
+  }
+
+  /**
+   * Waits for the cluster, writes the namespace unless it was generated, and creates the clients.
+   */
+  public void prepareCluster() throws IOException {
+    cluster.waitUntilHealthy();
+    if (!load.getNamespace().isGenerated()) {
+      log.printEvent(
+          "Writing %,d inodes through client calls"
+              .formatted(load.getNamespace().getModel().getInodeCount()));
+      load.writeDirectories();
+      load.writeFiles();
+      cluster.waitForIncrementalReports();
+    }
+    log.printEvent("The cluster is ready; connecting the clients");
+    load.prepareClients();
+  }
+
+  /** Returns whether a scenario had a wrong answer or a failed call, or could not finish. */
+  public boolean hasFailed() {
+    return failed;
+  }
+
+  /** Passes each result to {@code output}. A failure becomes the result's field {@code error}. */
+  public void runScenario(Scenario scenario, Consumer<ScenarioResult> output) {
+    for (Mix mix : scenario.usesMix() ? settings.mixes() : List.of(Mix.SITE)) {
+      var result = new ScenarioResult(scenario.toString());
+      if (scenario.usesMix()) {
+        result.putValue("mix", mix.name().toLowerCase(Locale.ROOT));
+      }
+      try {
+        measureScenario(scenario, mix, result);
+        verifyNamespace(result);
+      } catch (IOException | RuntimeException e) {
+        failed = true;
+        result.putValue("error", Failures.describeFailure(e));
+      }
+      Measurement errors = load.takeErrors();
+      errors.getErrorSamples().forEach(log::printEvent);
+      failed |= errors.getWrongAnswerCount() + errors.getFailedCallCount() > 0;
+      if (cluster.isLocal()) {
+        result.putValue("peakRssBytes", cluster.updatePeakRssBytes());
+      }
+      result.putValue("wrongAnswers", errors.getWrongAnswerCount());
+      result.putValue("failedCalls", errors.getFailedCallCount());
+      output.accept(result);
+    }
+  }
+
+  private void measureScenario(Scenario scenario, Mix mix, ScenarioResult result)
+      throws IOException {
+    if (failed) {
+      cluster.restoreNodes();
+      load.stopLoad();
+    }
+    cluster.waitUntilHealthy();
+    log.printEvent("%s: the load starts".formatted(scenario));
+    load.startSiteLoad();
+    ScenarioRun.sleepSeconds(warmupSeconds);
+    warmupSeconds = Math.min(warmupSeconds, REPEATED_WARMUP_SECONDS);
+    long startMillis = System.currentTimeMillis();
+    int startFailoverCount = load.getFailoverCount();
+    double seconds =
+        Objects.requireNonNullElse(settings.seconds(), (double) scenario.getDefaultSeconds());
+    var run = new ScenarioRun(cluster, load, log, result, mix, seconds);
+    load.takeSample();
+    LoadSample sample = scenario.getBody().runScenario(run);
+    load.stopLoad();
+    putLatencies(sample, result);
+    // Clients miss a server that takes over from itself, and a restarted server forgets its own.
+    int failoverCount =
+        Math.max(load.getFailoverCount() - startFailoverCount, putTakeovers(startMillis, result));
+    result.putValue("failovers", failoverCount);
+    result.putValue(
+        "falseFailovers", Math.max(0, failoverCount - scenario.getExpectedFailoverCount()));
+    if (settings.outputDirectory() != null) {
+      var files = new TimelineFiles(settings.outputDirectory());
+      files.writeTimeline(
+          scenario.toString(),
+          settings.systemName(),
+          sample.site().getTimeline(),
+          run.getFaultNanos());
+      if (scenario == Scenario.FAILOVER_FREEZE && sample.provider().getCallCount() > 0) {
+        files.writeTimeline(
+            scenario.toString(),
+            settings.systemName() + "-provider",
+            sample.provider().getTimeline(),
+            run.getFaultNanos());
+      }
+    }
+  }
+
+  private static void putLatencies(LoadSample sample, ScenarioResult result) {
+    Measurement calls = sample.site();
+    result.putFigure("stallMs", calls.getMaximumMillis());
+    if (sample.stock().getCallCount() > 0) {
+      result.putFigure("stockStallMs", sample.stock().getMaximumMillis());
+    }
+    if (sample.provider().getCallCount() > 0) {
+      result.putFigure("providerStallMs", sample.provider().getMaximumMillis());
+    }
+    result.putFigure("operationsPerSecond", sample.getOperationsPerSecond());
+    result.putFigure("callsPerSecond", (double) calls.getCallCount() / sample.seconds());
+    result.putFigure("readP50Ms", calls.getReadMillis(50));
+    result.putFigure("readP99Ms", calls.getReadMillis(99));
+    result.putFigure("readP999Ms", calls.getReadMillis(99.9));
+    result.putFigure("readMaxMs", calls.getReadMillis(100));
+    result.putFigure("changeP50Ms", calls.getChangeMillis(50));
+    result.putFigure("changeP99Ms", calls.getChangeMillis(99));
+    result.putFigure("changeP999Ms", calls.getChangeMillis(99.9));
+    result.putFigure("changeMaxMs", calls.getChangeMillis(100));
+    result.putValue("retries", calls.getRetryCount());
+  }
+
+  /** Adds the phases of the first takeover since {@code startMillis}, and returns their number. */
+  private int putTakeovers(long startMillis, ScenarioResult result) throws IOException {
+    if (!cluster.hasAdmin()) {
+      return 0;
+    }
+    List<JournalStatus.Takeover> takeovers =
+        cluster.getAdmin().getStatuses().stream()
+            .flatMap(status -> status.takeovers().stream())
+            .filter(takeover -> takeover.timeMillis() >= startMillis)
+            .sorted(Comparator.comparingLong(NamespaceServerStatus.Takeover::timeMillis))
+            .map(NamespaceServerStatus.Takeover::phases)
+            .toList();
+    for (JournalStatus.Takeover phases : takeovers) {
+      log.printEvent(
+          "Takeover of epoch %d: detection %.1f ms, claim %.1f ms, recovery %.1f ms, replay %.1f ms"
+              .formatted(
+                  phases.epoch(),
+                  phases.detectionMicros() / 1e3,
+                  phases.claimMicros() / 1e3,
+                  phases.recoveryMicros() / 1e3,
+                  phases.replayMicros() / 1e3));
+    }
+    if (!takeovers.isEmpty()) {
+      result.putValue("takeover", takeovers.getFirst());
+    }
+    return takeovers.size();
+  }
+
+  private void verifyNamespace(ScenarioResult result) throws IOException {
+    cluster.waitUntilHealthy();
+    cluster.waitForIncrementalReports();
+    long fileCount = load.verifyChanges();
+    log.printEvent(
+        "Read back the %,d files that the acknowledged changes have left".formatted(fileCount));
+    if (!cluster.hasAdmin()) {
+      return;
+    }
+    List<Long> digests = cluster.getAdmin().getDigestsAtEqualTxid();
+    log.printEvent(
+        "Digests of the namespace servers: " + digests.stream().map(Long::toHexString).toList());
+    boolean equal =
+        Set.copyOf(digests).size() == 1
+            && cluster.getAdmin().getStatuses().stream()
+                .allMatch(status -> status.digestMismatchCount() == 0);
+    result.putValue("digestsEqual", equal);
+    if (!equal) {
+      load.recordWrongAnswer("The digests differ, or a server has reported a mismatch");
+    }
+  }
+}

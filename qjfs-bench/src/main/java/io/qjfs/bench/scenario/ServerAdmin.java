@@ -1,0 +1,114 @@
+package io.qjfs.bench.scenario;
+
+import static java.util.Objects.requireNonNull;
+
+import io.qjfs.common.admin.AdminClient;
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.ServerConfig;
+import io.qjfs.common.tls.TlsIdentity;
+import io.qjfs.harness.Polling;
+import io.qjfs.server.status.AdminApi;
+import io.qjfs.server.status.NamespaceServerStatus;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.JsonNode;
+
+/** The administration endpoints of a qjfs cluster's namespace servers. Thread-safe. */
+final class ServerAdmin {
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(30);
+
+  private final ClusterConfig config;
+  private final AdminClient client;
+
+  ServerAdmin(Path configFile) throws IOException {
+    config = ClusterConfig.load(configFile);
+    client = new AdminClient(TlsIdentity.load(config, ClusterConfig.ADMIN_NAME));
+  }
+
+  List<String> getServerIds() {
+    return config.namespaceServers().stream().map(ServerConfig::id).toList();
+  }
+
+  NamespaceServerStatus getStatus(String id) throws IOException {
+    return client.call(
+        getAddress(id), AdminApi.STATUS_PATH, NamespaceServerStatus.class, STATUS_TIMEOUT);
+  }
+
+  NamespaceServerStatus.Namespace getNamespace(String id) throws IOException {
+    NamespaceServerStatus.Namespace namespace = getStatus(id).namespace();
+    if (namespace == null) {
+      throw new IOException("The server is loading its namespace: id=" + id);
+    }
+    return namespace;
+  }
+
+  /** Returns the status of every server, all of which must be running. */
+  List<NamespaceServerStatus> getStatuses() throws IOException {
+    List<NamespaceServerStatus> statuses = new ArrayList<>();
+    for (String id : getServerIds()) {
+      statuses.add(getStatus(id));
+    }
+    return statuses;
+  }
+
+  void handOver(String activeId) throws IOException {
+    client.call(
+        getAddress(activeId),
+        AdminApi.FAILOVER_PATH,
+        new AdminApi.FailoverRequest(null),
+        AdminApi.FailoverReply.class,
+        COMMAND_TIMEOUT);
+  }
+
+  /** Returns the time in seconds that the server takes to write a checkpoint. */
+  CompletableFuture<Double> startCheckpoint(String id) {
+    return ScenarioRun.startTimedTask(
+        () ->
+            client.call(getAddress(id), AdminApi.CHECKPOINT_PATH, JsonNode.class, COMMAND_TIMEOUT));
+  }
+
+  /** Returns as soon as the server has applied {@code txid}. */
+  void waitForTxid(String id, long txid) throws IOException {
+    long deadlineNanos = System.nanoTime() + COMMAND_TIMEOUT.toNanos();
+    while (getNamespace(id).appliedTxid() < txid) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IOException("Timeout while waiting for txid=%d on id=%s".formatted(txid, id));
+      }
+      Polling.sleepFor(Duration.ofMillis(5));
+    }
+  }
+
+  /**
+   * Returns an upper bound of the time that the standby needs to reach the active's current txid.
+   */
+  double measureLagMillis(String activeId, String standbyId) throws IOException {
+    long txid = getNamespace(activeId).appliedTxid();
+    long startNanos = System.nanoTime();
+    waitForTxid(standbyId, txid);
+    return ScenarioRun.getSecondsSince(startNanos) * 1e3;
+  }
+
+  /** Waits until all servers are at the same txid, and returns their digests. */
+  List<Long> getDigestsAtEqualTxid() {
+    List<NamespaceServerStatus.Namespace> namespaces =
+        Polling.waitForValue(
+            "equal txids on all namespace servers",
+            Duration.ofMinutes(2),
+            () -> getStatuses().stream().map(status -> requireNonNull(status.namespace())).toList(),
+            list ->
+                list.stream()
+                    .allMatch(
+                        namespace -> namespace.appliedTxid() == list.getFirst().appliedTxid()));
+    return namespaces.stream().map(NamespaceServerStatus.Namespace::digest).toList();
+  }
+
+  private InetSocketAddress getAddress(String id) {
+    return config.getNamespaceServer(id).getAdminAddress();
+  }
+}

@@ -1,0 +1,236 @@
+package io.qjfs.bench.scenario;
+
+import static java.util.Objects.requireNonNull;
+
+import io.qjfs.bench.workload.LoadSettings;
+import io.qjfs.bench.workload.SiteLoad;
+import io.qjfs.bench.workload.SiteNamespace;
+import io.qjfs.harness.ClusterStatus;
+import io.qjfs.harness.LocalCluster;
+import io.qjfs.harness.Polling;
+import io.qjfs.harness.StockClients;
+import io.qjfs.server.status.NamespaceServerStatus;
+import io.qjfs.storagesim.SimulatorControl;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.apache.hadoop.conf.Configuration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster under load. Faults need a local cluster, and server-side figures need qjfs; the load
+ * itself needs only a client configuration.
+ */
+public final class TargetCluster implements AutoCloseable {
+  public static final Duration TIMEOUT = Duration.ofMinutes(10);
+
+  private final @Nullable LocalCluster local;
+  private final @Nullable ServerAdmin admin;
+  private final @Nullable SimulatorControl simulator;
+  private final Configuration clientConfiguration;
+  private final List<InetSocketAddress> simulatorAddresses;
+  private final ClusterStatus topology;
+  private long peakRssBytes;
+
+  private TargetCluster(
+      @Nullable LocalCluster local,
+      ClusterStatus topology,
+      Configuration clientConfiguration,
+      @Nullable Path configFile,
+      List<InetSocketAddress> simulatorAddresses)
+      throws IOException {
+    this.local = local;
+    this.topology = topology;
+    this.clientConfiguration = clientConfiguration;
+    this.simulatorAddresses = simulatorAddresses;
+    admin = configFile == null ? null : new ServerAdmin(configFile);
+    simulator = simulatorAddresses.isEmpty() ? null : new SimulatorControl(simulatorAddresses);
+  }
+
+  /** The caller closes {@code cluster} after the returned object. */
+  public static TargetCluster openLocal(LocalCluster cluster, boolean qjfs) throws IOException {
+    ClusterStatus status = cluster.getStatus();
+    List<InetSocketAddress> storageAddresses =
+        status.getNodes(ClusterStatus.STORAGE_ROLE).stream()
+            .map(ClusterStatus.Node::getSocketAddress)
+            .toList();
+    return new TargetCluster(
+        cluster,
+        status,
+        cluster.loadClientConfiguration(),
+        qjfs ? cluster.getDirectory().resolve("qjfs.yaml") : null,
+        qjfs ? storageAddresses : List.of());
+  }
+
+  /** Without {@code configFile}, digests are not compared. */
+  public static TargetCluster openRunning(
+      Path clientDirectory, @Nullable Path configFile, List<InetSocketAddress> simulatorAddresses)
+      throws IOException {
+    return new TargetCluster(
+        null,
+        new ClusterStatus(null, List.of()),
+        StockClients.loadConfiguration(clientDirectory),
+        configFile,
+        simulatorAddresses);
+  }
+
+  public SiteLoad createLoad(SiteNamespace namespace, LoadSettings settings) {
+    return new SiteLoad(namespace, clientConfiguration, simulatorAddresses, settings);
+  }
+
+  boolean isLocal() {
+    return local != null;
+  }
+
+  boolean hasAdmin() {
+    return admin != null;
+  }
+
+  boolean hasSimulator() {
+    return simulator != null;
+  }
+
+  LocalCluster getLocal() {
+    return requireNonNull(local, "The cluster was not started by the benchmark");
+  }
+
+  ServerAdmin getAdmin() {
+    return requireNonNull(admin, "The cluster has no qjfs administration endpoints");
+  }
+
+  SimulatorControl getSimulator() {
+    return requireNonNull(simulator, "The cluster has no storage simulator");
+  }
+
+  List<String> getNodeIds(String role) {
+    return topology.getNodes(role).stream().map(ClusterStatus.Node::id).toList();
+  }
+
+  /** Returns the namespace server and the processes that share its machine: HDFS's ZKFC. */
+  List<String> getColocatedIds(String id) {
+    return topology.nodes().stream()
+        .filter(
+            node ->
+                node.id().equals(id) || node.json().path("namespace_id").asString("").equals(id))
+        .map(ClusterStatus.Node::id)
+        .toList();
+  }
+
+  /** Waits for an active, a warm standby and every pending block report. */
+  void waitUntilHealthy() {
+    // The in-process checks come first, because each status of the launcher starts a process.
+    if (admin != null) {
+      Polling.waitForValue(
+          "an active and warm standbys",
+          TIMEOUT,
+          this::getObstacles,
+          obstacles -> obstacles.isEmpty() || !getStoppedIds().isEmpty());
+    }
+    List<String> stoppedIds = getStoppedIds();
+    if (!stoppedIds.isEmpty()) {
+      throw new IllegalStateException("Processes have exited unexpectedly: " + stoppedIds);
+    }
+    if (simulator != null) {
+      Polling.waitForValue(
+          "full block reports",
+          TIMEOUT,
+          simulator::getStatistics,
+          statistics -> statistics.unreportedSessionCount() == 0);
+    }
+    if (local != null && admin == null) {
+      local.waitUntilHealthy();
+    }
+  }
+
+  private List<String> getObstacles() {
+    try {
+      return getAdmin().getStatuses().stream()
+          .filter(
+              status ->
+                  status.state() != NamespaceServerStatus.State.ACTIVE
+                      && status.state() != NamespaceServerStatus.State.STANDBY)
+          .map(status -> status.id() + ": " + status.takeoverObstacle())
+          .toList();
+    } catch (IOException e) {
+      return List.of(e.toString());
+    }
+  }
+
+  private List<String> getStoppedIds() {
+    return topology.nodes().stream()
+        .map(ClusterStatus.Node::id)
+        .filter(id -> !getLocal().isRunning(id))
+        .toList();
+  }
+
+  /** Waits until the servers have acknowledged every incremental report. */
+  void waitForIncrementalReports() {
+    if (simulator != null) {
+      Polling.waitForValue(
+          "incremental block reports",
+          TIMEOUT,
+          simulator::getStatistics,
+          statistics -> statistics.pendingIncrementalCount() == 0);
+    }
+  }
+
+  /** Resumes or starts every node that a failed scenario may have left frozen or stopped. */
+  void restoreNodes() {
+    for (ClusterStatus.Node node : topology.nodes()) {
+      if (getLocal().isRunning(node.id())) {
+        getLocal().resumeNode(node.id());
+      } else {
+        getLocal().startNode(node.id());
+      }
+    }
+  }
+
+  /** Returns the CPU time of a local node's process, in seconds. */
+  double getCpuSeconds(String id) {
+    return ProcessHandle.of(getLocal().getPid(id)).map(TargetCluster::getCpuSeconds).orElse(0.0);
+  }
+
+  static double getCpuSeconds(ProcessHandle process) {
+    return process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos() / 1e9;
+  }
+
+  /** Returns the resident memory of the largest namespace server. */
+  long getRssBytes() {
+    return readLargestMemoryField("VmRSS:");
+  }
+
+  /** Returns the highest peak of any namespace server so far. Call it before stopping one. */
+  long updatePeakRssBytes() {
+    peakRssBytes = Math.max(peakRssBytes, readLargestMemoryField("VmHWM:"));
+    return peakRssBytes;
+  }
+
+  private long readLargestMemoryField(String prefix) {
+    return getNodeIds(ClusterStatus.NAMESPACE_ROLE).stream()
+        .mapToLong(id -> readMemoryField(id, prefix))
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns 0 if the process has exited. */
+  private long readMemoryField(String id, String prefix) {
+    try {
+      return Files.readAllLines(Path.of("/proc/" + getLocal().getPid(id) + "/status")).stream()
+          .filter(line -> line.startsWith(prefix))
+          .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
+          .sum();
+    } catch (IOException e) {
+      return 0;
+    }
+  }
+
+  @Override
+  public void close() {
+    if (simulator != null) {
+      simulator.close();
+    }
+  }
+}

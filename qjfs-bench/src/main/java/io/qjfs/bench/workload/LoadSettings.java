@@ -1,0 +1,22 @@
+package io.qjfs.bench.workload;
+
+/**
+ * The size of the site's traffic.
+ *
+ * @param load multiplier of the site's rates
+ * @param connectionCount connections of the fast driver
+ * @param threadCount threads of the fast driver
+ * @param providerClients whether additional stock clients use the qjfs failover provider
+ */
+public record LoadSettings(
+    double load, int connectionCount, int threadCount, boolean providerClients) {
+  public static final int SITE_CONNECTION_COUNT = 10_000;
+
+  public static int getDefaultConnectionCount(double load) {
+    return (int) Math.max(1, Math.round(SITE_CONNECTION_COUNT * Math.min(1, load)));
+  }
+
+  public static int getDefaultThreadCount() {
+    return Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 16);
+  }
+}

@@ -1,0 +1,435 @@
+package io.qjfs.bench.workload;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.netty.channel.EventLoop;
+import io.qjfs.bench.driver.ClientGroup;
+import io.qjfs.bench.driver.Connections;
+import io.qjfs.bench.driver.Measurement;
+import io.qjfs.bench.driver.Operation;
+import io.qjfs.harness.StockClients;
+import io.qjfs.storagesim.ReplicaWriter;
+import io.qjfs.storagesim.site.SiteInode;
+import io.qjfs.storagesim.site.SiteModel;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.ipc.Client;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The site's traffic against one cluster: a fast driver, stock clients and provider clients, plus
+ * superuser clients for work outside the site workload. One thread controls it.
+ */
+public final class SiteLoad implements AutoCloseable {
+  /** The parent of every run's directory. The load changes nothing outside it. */
+  public static final String BENCH_DIRECTORY = "/bench";
+
+  public static final int PIPELINED_CONNECTION_COUNT = 256;
+
+  private static final String PROVIDER_CLASS = "io.qjfs.client.QjfsFailoverProxyProvider";
+  private static final String SUPERUSER = System.getProperty("user.name");
+  private static final int STOCK_THREAD_COUNT = 32;
+  private static final int STOCK_OPERATIONS_PER_SECOND = 320;
+  private static final double REPLACEMENTS_PER_CONNECTION_SECOND =
+      50.0 / LoadSettings.SITE_CONNECTION_COUNT;
+  private static final int OUTPUT_DIRECTORY_COUNT = 64;
+  private static final int SITE_LEDGER_FILE_COUNT = 60_000;
+  private static final int MINIMUM_LEDGER_FILE_COUNT = 512;
+  private static final int BULK_DEPTH = 8;
+  private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration PROGRESS_INTERVAL = Duration.ofMinutes(2);
+
+  private final SiteNamespace namespace;
+  private final Configuration configuration;
+  private final List<InetSocketAddress> simulators;
+  private final LoadSettings settings;
+  private final SplittableRandom random;
+  private final String runDirectory;
+  private final List<String> outputDirectories;
+  private final List<Clients> allClients = new ArrayList<>();
+  private final Clients fastClients;
+  private final Clients stockClients;
+  private final Clients providerClients;
+  private final Clients superuserClients;
+  private Measurement errors = new Measurement();
+  private long sampleStartNanos = System.nanoTime();
+
+  /** A group with one generator for each of its workers. */
+  private record Clients(ClientGroup group, List<OperationGenerator> generators) {
+    void startOpenLoop(Mix mix, double operationsPerSecond) {
+      group.startOpenLoop(
+          index -> () -> generators.get(index).newOperation(mix), operationsPerSecond);
+    }
+
+    void startClosedLoop(Function<OperationGenerator, Iterator<Operation>> source, int depth) {
+      group.startClosedLoop(index -> source.apply(generators.get(index)), depth);
+    }
+
+    void startClosedLoop(Mix mix, int depth) {
+      startClosedLoop(
+          generator -> Stream.generate(() -> generator.newOperation(mix)).iterator(), depth);
+    }
+  }
+
+  /** {@code simulators} are the control addresses of the storage simulator's processes. */
+  public SiteLoad(
+      SiteNamespace namespace,
+      Configuration configuration,
+      List<InetSocketAddress> simulators,
+      LoadSettings settings) {
+    this.namespace = namespace;
+    this.configuration = configuration;
+    this.simulators = simulators;
+    this.settings = settings;
+    random = new SplittableRandom(~namespace.getModel().getParameters().seed());
+    // Not seeded, so that several drivers can share a cluster.
+    runDirectory =
+        BENCH_DIRECTORY
+            + "/run-"
+            + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+    outputDirectories =
+        IntStream.range(0, OUTPUT_DIRECTORY_COUNT)
+            .mapToObj(
+                index ->
+                    "%s/sequencing-department-%d/variant-calling-project-%02d/pipeline-output-batch-%02d"
+                        .formatted(getLedgerDirectory(), index % 4, index % 16, index))
+            .toList();
+    int threadCount = Math.min(settings.threadCount(), settings.connectionCount());
+    fastClients =
+        addClients(
+            ClientGroup.createFastGroup("driver", threadCount, configuration, random),
+            (int)
+                Math.max(
+                    MINIMUM_LEDGER_FILE_COUNT,
+                    SITE_LEDGER_FILE_COUNT * Math.min(1, settings.load()) / threadCount));
+    stockClients =
+        addClients(
+            ClientGroup.createStockGroup("stock", configuration, random),
+            MINIMUM_LEDGER_FILE_COUNT);
+    var providerConfiguration = new Configuration(configuration);
+    String nameservice = URI.create(configuration.get("fs.defaultFS")).getHost();
+    providerConfiguration.set("dfs.client.failover.proxy.provider." + nameservice, PROVIDER_CLASS);
+    providerClients =
+        addClients(
+            ClientGroup.createStockGroup("provider", providerConfiguration, random),
+            MINIMUM_LEDGER_FILE_COUNT);
+    superuserClients =
+        addClients(
+            ClientGroup.createFastGroup("superuser", threadCount, configuration, random),
+            SITE_LEDGER_FILE_COUNT);
+  }
+
+  private Clients addClients(ClientGroup group, int ledgerFileCount) {
+    int timeoutMillis = Client.getRpcTimeout(configuration);
+    Duration closeTimeout =
+        Duration.ofMillis(timeoutMillis > 0 ? timeoutMillis : Integer.MAX_VALUE);
+    List<OperationGenerator> generators = new ArrayList<>();
+    for (EventLoop eventLoop : group.getEventLoops()) {
+      var context =
+          new FileWrite.Context(
+              new ReplyChecker(), new ReplicaWriter(eventLoop, simulators), closeTimeout);
+      String workerName = "task%d.%d".formatted(allClients.size(), generators.size());
+      var ledger =
+          new ChangeLedger(
+              namespace.getModel(),
+              context,
+              outputDirectories,
+              workerName,
+              ledgerFileCount,
+              random.split());
+      generators.add(new OperationGenerator(namespace, context, ledger, random.split()));
+    }
+    allClients.add(new Clients(group, generators));
+    return allClients.getLast();
+  }
+
+  public SiteNamespace getNamespace() {
+    return namespace;
+  }
+
+  /** Returns a directory that belongs to this run. The load uses only its child {@code output}. */
+  public String getRunDirectory() {
+    return runDirectory;
+  }
+
+  private String getLedgerDirectory() {
+    return runDirectory + "/output";
+  }
+
+  public DistributedFileSystem openSuperuserFileSystem() throws IOException {
+    return StockClients.openFileSystem(configuration, SUPERUSER);
+  }
+
+  /** Creates the clients, the output directories, and the files that the first changes act on. */
+  public void prepareClients() throws IOException {
+    try (DistributedFileSystem fileSystem = openSuperuserFileSystem()) {
+      for (String directory : outputDirectories) {
+        var path = new org.apache.hadoop.fs.Path(directory);
+        fileSystem.mkdirs(path);
+        fileSystem.setPermission(path, new FsPermission(0777));
+      }
+    }
+    var threads = new Connections(STOCK_THREAD_COUNT, SiteModel::getOwnerName, false, 0);
+    stockClients.group.setConnections(threads);
+    if (settings.providerClients()) {
+      providerClients.group.setConnections(threads);
+    }
+    setPipelined(false);
+    List<Clients> siteClients = List.of(fastClients, stockClients, providerClients);
+    siteClients.forEach(
+        clients ->
+            clients.startClosedLoop(generator -> generator.getLedger().newInitialCreates(), 1));
+    siteClients.forEach(this::finishOperations);
+  }
+
+  /** Replaces the fast driver's clients by 256 pipelining ones, or by the site's. */
+  public void setPipelined(boolean pipelined) {
+    int count = pipelined ? PIPELINED_CONNECTION_COUNT : settings.connectionCount();
+    fastClients.group.setConnections(
+        new Connections(
+            count,
+            index -> SiteModel.getOwnerName(index % SiteModel.OWNER_COUNT),
+            pipelined,
+            pipelined ? 0 : count * REPLACEMENTS_PER_CONNECTION_SECOND));
+  }
+
+  /** Returns the number of the fast driver's clients. */
+  public int getClientCount() {
+    return fastClients.group.getClientCount();
+  }
+
+  /** Starts the site mix at the configured load. */
+  public void startSiteLoad() {
+    startOpenLoop(Mix.SITE, Mix.SITE.getOperationsPerSecond() * settings.load());
+  }
+
+  /** Sets the fast driver's rate. Stock and provider clients add a small fixed rate. */
+  public void startOpenLoop(Mix mix, double operationsPerSecond) {
+    fastClients.startOpenLoop(mix, operationsPerSecond);
+    stockClients.startOpenLoop(mix, STOCK_OPERATIONS_PER_SECOND);
+    providerClients.startOpenLoop(mix, STOCK_OPERATIONS_PER_SECOND);
+  }
+
+  /** Makes each client of the fast driver keep {@code depth} operations running. */
+  public void startClosedLoop(Mix mix, int depth) {
+    fastClients.startClosedLoop(mix, depth);
+  }
+
+  /** Adds one client that keeps {@code depth} operations running, until {@link #stopFlood}. */
+  public void startFlood(Mix mix, int depth) {
+    connectSuperuser(1);
+    superuserClients.startClosedLoop(mix, depth);
+  }
+
+  /** Returns the flooding client's calls. */
+  public Measurement stopFlood() {
+    superuserClients.group.stopLoad();
+    return finishOperations(superuserClients);
+  }
+
+  /** Stops all load and waits for the running operations. */
+  public void stopLoad() {
+    allClients.forEach(clients -> clients.group.stopLoad());
+    for (Clients clients : allClients) {
+      if (!clients.group.waitUntilIdle(DRAIN_TIMEOUT)) {
+        throw new IllegalStateException(
+            "Calls are unanswered %d s after the load stopped"
+                .formatted(DRAIN_TIMEOUT.toSeconds()));
+      }
+    }
+  }
+
+  /** Returns the calls that have finished since the previous sample. */
+  public LoadSample takeSample() {
+    Measurement fast = takeMeasurement(fastClients);
+    long nowNanos = System.nanoTime();
+    double seconds = (nowNanos - sampleStartNanos) / 1e9;
+    sampleStartNanos = nowNanos;
+    Measurement stock = takeMeasurement(stockClients);
+    return new LoadSample(
+        seconds, fast.addMeasurement(stock), stock, takeMeasurement(providerClients));
+  }
+
+  /** Every measurement passes through here, so that no error is dropped with a warm-up sample. */
+  private Measurement takeMeasurement(Clients clients) {
+    Measurement measurement = clients.group.takeMeasurement();
+    errors.addErrors(measurement);
+    return measurement;
+  }
+
+  /** Counts a wrong answer that a scenario has found by itself. */
+  public void recordWrongAnswer(String description) {
+    errors.recordWrongAnswer(description);
+  }
+
+  /** Returns all wrong answers and failed calls since the previous call of this method. */
+  public Measurement takeErrors() {
+    allClients.forEach(this::takeMeasurement);
+    Measurement result = errors;
+    errors = new Measurement();
+    return result;
+  }
+
+  /** Returns how often the server that answers the fast driver has changed. */
+  public int getFailoverCount() {
+    return fastClients.group.getFailoverCount();
+  }
+
+  /**
+   * Reads back every file that the acknowledged changes have left, and checks that no other exists.
+   * The load must be stopped and all incremental reports acknowledged.
+   *
+   * @return the number of files
+   */
+  public long verifyChanges() {
+    connectSuperuser(PIPELINED_CONNECTION_COUNT);
+    allClients.forEach(clients -> clients.startClosedLoop(OperationGenerator::newLedgerReads, 1));
+    allClients.forEach(this::finishOperations);
+    List<ChangeLedger> ledgers =
+        allClients.stream()
+            .flatMap(clients -> clients.generators.stream())
+            .map(OperationGenerator::getLedger)
+            .toList();
+    List<WrittenEntry> entries =
+        ledgers.stream().flatMap(ledger -> ledger.getEntries().stream()).toList();
+    List<WrittenFile> files =
+        entries.stream().flatMap(entry -> entry.getCompleteFiles().stream()).toList();
+    // An aborted operation has an unknown effect, and was already counted as an error.
+    if (ledgers.stream().allMatch(ChangeLedger::isComplete)) {
+      long length = files.stream().mapToLong(WrittenFile::getLength).sum();
+      long directoryCount =
+          countFixedDirectories() + entries.stream().filter(WrittenEntry::isDirectory).count();
+      checkContentSummary(
+          getLedgerDirectory(),
+          new SiteInode.Summary(
+              files.size(), directoryCount, length, length * SiteModel.REPLICATION));
+    }
+    return files.size();
+  }
+
+  /** Counts the ledger directory, the output directories and those between them. */
+  private long countFixedDirectories() {
+    return outputDirectories.stream()
+        .flatMap(
+            directory ->
+                Stream.iterate(
+                    directory,
+                    path -> !path.equals(runDirectory),
+                    path -> path.substring(0, path.lastIndexOf('/'))))
+        .distinct()
+        .count();
+  }
+
+  private void checkContentSummary(String path, SiteInode.Summary expected) {
+    runOperations(1, 1, _ -> new Reads.GetContentSummary(path, expected));
+  }
+
+  /** Creates the site's directories through client calls. */
+  public Measurement writeDirectories() {
+    return writeInodes(1, namespace.getModel().getDirectoryCount() - 1);
+  }
+
+  /** Creates or replaces every file of the site through client calls. The load must be stopped. */
+  public Measurement writeFiles() {
+    return writeInodes(
+        namespace.getModel().getDirectoryCount(), namespace.getModel().getFileCount());
+  }
+
+  private Measurement writeInodes(long firstIndex, long count) {
+    namespace.markRewritten();
+    return runAsSuperuser(
+        PIPELINED_CONNECTION_COUNT,
+        BULK_DEPTH,
+        count,
+        (generator, index) -> generator.newInodeWrite(firstIndex + index));
+  }
+
+  /** Creates {@code count} empty files outside the ledgers. */
+  public Measurement writeEmptyFiles(long count, LongFunction<String> pathByIndex) {
+    return runAsSuperuser(
+        PIPELINED_CONNECTION_COUNT,
+        BULK_DEPTH,
+        count,
+        (generator, index) ->
+            generator.newUntrackedWrite(pathByIndex.apply(index).getBytes(US_ASCII), 0, 0644));
+  }
+
+  /** Runs {@code count} reads of the site workload. */
+  public Measurement runReads(int count) {
+    return runAsSuperuser(
+        PIPELINED_CONNECTION_COUNT, 1, count, (generator, _) -> generator.newOperation(Mix.READS));
+  }
+
+  /** Lists every page of one of the site's directories. */
+  public Measurement listDirectory(long directoryIndex) {
+    return runAsSuperuser(1, 1, 1, (generator, _) -> generator.newFullListing(directoryIndex));
+  }
+
+  /** Runs {@code count} operations as the superuser, one at a time on each of the clients. */
+  public Measurement runOperations(
+      int clientCount, long count, LongFunction<Operation> operationByIndex) {
+    return runAsSuperuser(clientCount, 1, count, (_, index) -> operationByIndex.apply(index));
+  }
+
+  private Measurement runAsSuperuser(
+      int clientCount,
+      int depth,
+      long count,
+      BiFunction<OperationGenerator, Long, @Nullable Operation> factory) {
+    connectSuperuser(clientCount);
+    var nextIndex = new AtomicLong();
+    superuserClients.startClosedLoop(
+        generator ->
+            Stream.generate(nextIndex::getAndIncrement)
+                .takeWhile(index -> index < count)
+                .<Operation>mapMulti(
+                    (index, sink) ->
+                        Optional.ofNullable(factory.apply(generator, index)).ifPresent(sink))
+                .iterator(),
+        depth);
+    return finishOperations(superuserClients);
+  }
+
+  private void connectSuperuser(int clientCount) {
+    if (superuserClients.group.getClientCount() != clientCount) {
+      superuserClients.group.setConnections(new Connections(clientCount, _ -> SUPERUSER, true, 0));
+    }
+  }
+
+  /** Waits for a closed loop of any length, as long as it makes progress. */
+  private Measurement finishOperations(Clients clients) {
+    var total = new Measurement();
+    while (!clients.group.waitUntilIdle(PROGRESS_INTERVAL)) {
+      Measurement period = takeMeasurement(clients);
+      if (period.getOperationCount() == 0) {
+        throw new IllegalStateException(
+            "No operation succeeded in %d s".formatted(PROGRESS_INTERVAL.toSeconds()));
+      }
+      total.addMeasurement(period);
+    }
+    return total.addMeasurement(takeMeasurement(clients));
+  }
+
+  @Override
+  public void close() {
+    allClients.forEach(clients -> clients.group.close());
+  }
+}

@@ -1,0 +1,52 @@
+package io.qjfs.bench.workload;
+
+import io.qjfs.storagesim.site.SiteInode;
+import io.qjfs.storagesim.site.SiteModel;
+
+/** The site's namespace as the cluster is expected to hold it. Thread-safe. */
+public final class SiteNamespace {
+  private final SiteModel model;
+  private volatile boolean generated;
+  private volatile int minimumLocationCount = SiteModel.REPLICATION;
+  private volatile long excludedSubtree = -1;
+
+  /**
+   * With {@code generated} false, client calls create the namespace, so the servers choose its IDs,
+   * owners, times and replica locations.
+   */
+  public SiteNamespace(SiteModel model, boolean generated) {
+    this.model = model;
+    this.generated = generated;
+  }
+
+  public SiteModel getModel() {
+    return model;
+  }
+
+  public boolean isGenerated() {
+    return generated;
+  }
+
+  int getMinimumLocationCount() {
+    return minimumLocationCount;
+  }
+
+  /** Sets how many locations a block must have: fewer than 3 only while initial reports arrive. */
+  public void setMinimumLocationCount(int count) {
+    minimumLocationCount = count;
+  }
+
+  void markRewritten() {
+    generated = false;
+  }
+
+  /** Stops new operations on the model's large subtree, so that it can be deleted. */
+  public void excludeLargeSubtree() {
+    excludedSubtree = model.getLargeSubtree();
+  }
+
+  public boolean isExcluded(SiteInode inode) {
+    long subtree = excludedSubtree;
+    return subtree >= 0 && inode.isInSubtree(subtree);
+  }
+}
