@@ -344,6 +344,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
         liveNodes.size(),
         (int) liveNodes.stream().filter(node -> !node.isResponsive()).count(),
         (int) nodes.stream().filter(StorageNode::isDead).count(),
+        context.registry.getDeclaredDeadCount(),
         (int) liveNodes.stream().filter(node -> !node.getReports().hasReported()).count(),
         reportProcessor.getFullReportCount(),
         liveNodes.stream().mapToLong(node -> node.getUsage().capacityBytes()).sum(),

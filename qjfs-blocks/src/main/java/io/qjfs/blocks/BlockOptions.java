@@ -58,8 +58,7 @@ public record BlockOptions(
     private Duration deadTimeout = Duration.ofMinutes(10);
     private Duration transferTimeout = Duration.ofMinutes(2);
     private int maxTransfersPerNode = 8;
-    private int reportThreadCount =
-        Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
+    private int reportThreadCount = 1;
     private int maxReportLeases = 32;
     private long maxQueuedReportBytes = 512L << 20;
     private long maxDeferredReplicas = 1 << 22;

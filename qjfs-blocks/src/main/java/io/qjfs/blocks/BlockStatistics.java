@@ -10,6 +10,7 @@ package io.qjfs.blocks;
  * @param pendingDeletionCount replicas of deleted blocks that await a deletion command
  * @param deferredReplicaCount reported replicas that await the edit of their block
  * @param staleNodeCount live nodes without a recent heartbeat
+ * @param declaredDeadCount times that a node was declared dead since the start
  * @param unreportedNodeCount live nodes that have sent no full report since they registered
  * @param fullReportCount full reports applied since the start
  * @param indexBytes off-heap memory of the block table
@@ -25,6 +26,7 @@ public record BlockStatistics(
     int liveNodeCount,
     int staleNodeCount,
     int deadNodeCount,
+    long declaredDeadCount,
     int unreportedNodeCount,
     long fullReportCount,
     long capacityBytes,

@@ -26,6 +26,7 @@ final class NodeRegistry {
   private final Map<String, StorageNode> nodesByUuid = new ConcurrentHashMap<>();
   private final Map<String, StorageNode> nodesByEndpoint = new HashMap<>();
   private final AtomicLong membershipVersion = new AtomicLong();
+  private final AtomicLong declaredDeadCount = new AtomicLong();
 
   /** The node with index i is at position i - 1. */
   private volatile StorageNode[] nodes = new StorageNode[INITIAL_CAPACITY];
@@ -205,7 +206,12 @@ final class NodeRegistry {
     }
   }
 
+  long getDeclaredDeadCount() {
+    return declaredDeadCount.get();
+  }
+
   private void declareDead(StorageNode node) {
+    declaredDeadCount.incrementAndGet();
     node.setLiveness(StorageNode.Liveness.DEAD);
     node.getReports().revokeVerification();
     membershipVersion.incrementAndGet();

@@ -17,6 +17,7 @@ import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ReceivedDele
  */
 final class ReportDecoder {
   private static final int STORAGES_FIELD = 3;
+  private static final int DELIMITER_VALUE_COUNT = 3;
   private static final int MAX_VARINT_BYTES = 10;
   private static final int MAX_RECORD_BYTES = 4 * MAX_VARINT_BYTES;
   private static final int WINDOW_BYTES = 8192;
@@ -143,9 +144,10 @@ final class ReportDecoder {
       long length = reader.readVarint();
       addReplica(blockId, reader.readVarint(), length, ReplicaState.FINALIZED, sink);
     }
-    if (reader.hasRemaining()
-        && (reader.readVarint() & reader.readVarint() & reader.readVarint()) != -1) {
-      throw new MalformedMessageException("no delimiter after finalizedCount=" + finalizedCount);
+    for (int i = 0; i < DELIMITER_VALUE_COUNT && reader.hasRemaining(); i++) {
+      if (reader.readVarint() != -1) {
+        throw new MalformedMessageException("no delimiter after finalizedCount=" + finalizedCount);
+      }
     }
     for (long i = 0; i != unfinalizedCount; i++) {
       long blockId = reader.readVarint();

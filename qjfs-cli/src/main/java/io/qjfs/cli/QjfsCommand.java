@@ -6,6 +6,7 @@ import io.qjfs.cli.admin.AdminCommand;
 import io.qjfs.cli.admin.BackupCommand;
 import io.qjfs.cli.admin.InspectCommand;
 import io.qjfs.cli.cluster.ClusterCommand;
+import io.qjfs.cli.cluster.DataNodeCommand;
 import io.qjfs.cli.server.FormatCommand;
 import io.qjfs.cli.server.GenerateNamespaceCommand;
 import io.qjfs.cli.server.RestoreCommand;
@@ -34,6 +35,7 @@ public final class QjfsCommand {
       List.of(
           DemoCommand.class,
           ClusterCommand.class,
+          DataNodeCommand.class,
           HadoopToolCommand.Dfs.class,
           AdminCommand.class,
           CertificatesCommand.class,

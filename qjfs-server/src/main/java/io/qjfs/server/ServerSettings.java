@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import io.qjfs.blocks.BlockOptions;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.NamespaceConfig;
+import io.qjfs.common.config.StorageConfig;
 import io.qjfs.namespace.NamespaceOptions;
 import io.qjfs.server.retry.RetryLimits;
 import java.lang.management.ManagementFactory;
@@ -42,7 +43,16 @@ final class ServerSettings {
   }
 
   static BlockOptions getBlockOptions(ClusterConfig config) {
+    StorageConfig storage = config.storage();
     return BlockOptions.newBuilder(config.clusterId())
+        .setHeartbeatInterval(storage.heartbeatInterval())
+        .setStaleTimeout(storage.staleTimeout())
+        .setDeadTimeout(storage.deadTimeout())
+        .setTransferTimeout(storage.transferTimeout())
+        .setMaxTransfersPerNode(storage.maxTransfersPerNode())
+        .setReportThreadCount(storage.getReportThreadCount())
+        .setMaxReportLeases(storage.maxReportLeases())
+        .setTopology(storage.topology())
         .setAllowedHosts(config.security()::isAllowedStorageNode)
         .build();
   }

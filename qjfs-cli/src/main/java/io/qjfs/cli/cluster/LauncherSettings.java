@@ -18,7 +18,11 @@ import org.jspecify.annotations.Nullable;
  * @param site the generated namespace, or null if the cluster started empty
  */
 record LauncherSettings(
-    int basePort, int storageNodeCount, int simulatorCount, @Nullable SiteParameters site) {
+    int basePort,
+    int storageNodeCount,
+    int simulatorCount,
+    int dataNodeCount,
+    @Nullable SiteParameters site) {
   private static final String FORMAT_VERSION = "1";
 
   static LauncherSettings readFile(Path file) throws IOException {
@@ -32,6 +36,7 @@ record LauncherSettings(
         Integer.parseInt(properties.getProperty("base-port")),
         nodeCount,
         Integer.parseInt(properties.getProperty("simulators")),
+        Integer.parseInt(properties.getProperty("data-nodes", "0")),
         scale == null
             ? null
             : new SiteParameters(
@@ -43,8 +48,8 @@ record LauncherSettings(
 
   void writeFile(Path file) throws IOException {
     String text =
-        "format-version=%s\nbase-port=%d\nstorage-nodes=%d\nsimulators=%d\n"
-            .formatted(FORMAT_VERSION, basePort, storageNodeCount, simulatorCount);
+        "format-version=%s\nbase-port=%d\nstorage-nodes=%d\nsimulators=%d\ndata-nodes=%d\n"
+            .formatted(FORMAT_VERSION, basePort, storageNodeCount, simulatorCount, dataNodeCount);
     if (site != null) {
       text +=
           "scale=%s\nseed=%d\nempty-files=%s\n"

@@ -20,6 +20,7 @@ record LocalNode(
   static final String NAMESPACE_ROLE = "namespace";
   static final String JOURNAL_ROLE = "journal";
   static final String STORAGE_ROLE = "storage";
+  static final String DATA_NODE_ROLE = "datanode";
 
   String getAddress() {
     return LocalTopology.HOST + ":" + port;

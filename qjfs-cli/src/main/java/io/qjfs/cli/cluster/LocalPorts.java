@@ -5,6 +5,7 @@ record LocalPorts(int basePort) {
   static final int MAX_JOURNAL_SERVERS = 7;
   static final int MAX_NAMESPACE_SERVERS = 5;
   static final int MAX_SIMULATORS = 5;
+  static final int MAX_DATA_NODES = 8;
 
   /** Three ports: journal, admin, HTTP. */
   int getJournalServerPort(int index) {
@@ -14,6 +15,11 @@ record LocalPorts(int basePort) {
   /** Four ports: client, storage, admin, HTTP. */
   int getNamespaceServerPort(int index) {
     return basePort + 30 + 4 * index;
+  }
+
+  /** Five ports; see {@link DataNodeCommand}. */
+  int getDataNodePort(int index) {
+    return basePort + 60 + 5 * index;
   }
 
   /** Two ports: control, data. */

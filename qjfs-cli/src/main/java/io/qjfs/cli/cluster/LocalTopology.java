@@ -49,7 +49,36 @@ final class LocalTopology {
     for (int index = 0; index < settings.simulatorCount(); index++) {
       nodes.add(createSimulatorNode(index));
     }
+    for (int index = 0; index < settings.dataNodeCount(); index++) {
+      nodes.add(createDataNode(index));
+    }
     return nodes;
+  }
+
+  private LocalNode createDataNode(int index) throws IOException {
+    String id = "dn" + (index + 1);
+    int port = new LocalPorts(settings.basePort()).getDataNodePort(index);
+    List<String> arguments = new ArrayList<>(List.of("data-node", "--port=" + port));
+    arguments.addAll(getStorageArguments(id));
+    return new LocalNode(
+        id,
+        LocalNode.DATA_NODE_ROLE,
+        port,
+        OptionalInt.of(port + 4),
+        arguments,
+        directory.getProcess(id));
+  }
+
+  /** Returns the arguments that DataNodes and simulators share. */
+  private List<String> getStorageArguments(String id) throws IOException {
+    ClusterConfig nodeConfig = ClusterConfig.load(directory.getConfigFile(), readOverrides(id));
+    List<String> arguments = new ArrayList<>();
+    arguments.add("--dir=" + directory.path().resolve(id).resolve("data"));
+    arguments.add("--heartbeat-millis=" + nodeConfig.storage().heartbeatInterval().toMillis());
+    for (NamespaceServerConfig server : nodeConfig.namespaceServers()) {
+      arguments.add("--namespace-server=" + server.host() + ":" + server.storagePort());
+    }
+    return arguments;
   }
 
   private LocalNode createServerNode(ServerConfig server, String role, int port)
@@ -78,16 +107,12 @@ final class LocalTopology {
         new ArrayList<>(
             List.of(
                 "storage-sim",
-                "--dir=" + directory.path().resolve(id).resolve("data"),
                 "--control-address=" + HOST + ":" + port,
                 "--data-port=" + (port + 1),
                 "--first-node=" + firstNodeIndex,
                 "--hosted-nodes=" + (endNodeIndex - firstNodeIndex)));
     arguments.addAll(settings.getSiteArguments());
-    for (NamespaceServerConfig server :
-        ClusterConfig.load(directory.getConfigFile(), readOverrides(id)).namespaceServers()) {
-      arguments.add("--namespace-server=" + server.host() + ":" + server.storagePort());
-    }
+    arguments.addAll(getStorageArguments(id));
     for (int peerIndex = 0; peerIndex < settings.simulatorCount(); peerIndex++) {
       if (peerIndex != index) {
         arguments.add("--peer=" + HOST + ":" + ports.getSimulatorPort(peerIndex));

@@ -36,6 +36,12 @@ final class StartOptions {
   @Nullable Integer storageNodeCount;
 
   @Option(
+      names = "--data-nodes",
+      paramLabel = "N",
+      description = "Run N Apache DataNodes, which store file data, instead of simulated nodes.")
+  int dataNodeCount;
+
+  @Option(
       names = "--generate-scale",
       paramLabel = "F",
       description = "Start with a generated namespace; 1 is 400 million inodes.")
@@ -59,7 +65,13 @@ final class StartOptions {
   /** Validates the options and returns those that the configuration file does not hold. */
   LauncherSettings createSettings() {
     int nodeCount =
-        Objects.requireNonNullElse(storageNodeCount, SiteParameters.getDefaultNodeCount(scale));
+        Objects.requireNonNullElse(
+            storageNodeCount, dataNodeCount > 0 ? 0 : SiteParameters.getDefaultNodeCount(scale));
+    checkRange("--data-nodes", dataNodeCount, 0, LocalPorts.MAX_DATA_NODES);
+    if (dataNodeCount > 0 && (nodeCount > 0 || scale > 0)) {
+      throw new ConfigException(
+          "--data-nodes cannot be combined with --storage-nodes or --generate-scale");
+    }
     checkRange("--base-port", basePort, 1, 65_436);
     checkRange("--journal-servers", journalServerCount, 1, LocalPorts.MAX_JOURNAL_SERVERS);
     checkRange("--namespace-servers", namespaceServerCount, 1, LocalPorts.MAX_NAMESPACE_SERVERS);
@@ -72,6 +84,7 @@ final class StartOptions {
         basePort,
         nodeCount,
         Math.ceilDiv(nodeCount, nodesPerProcess),
+        dataNodeCount,
         scale == 0 ? null : new SiteParameters(scale, seed, nodeCount, emptyFiles));
   }
 

@@ -31,6 +31,7 @@ public record ClusterConfig(
     SecurityConfig security,
     AuditConfig audit,
     JournalConfig journal,
+    StorageConfig storage,
     CheckpointConfig checkpoint,
     ResourceConfig resources,
     NamespaceConfig namespace) {

@@ -1,0 +1,45 @@
+package io.qjfs.common.config;
+
+import java.time.Duration;
+import java.util.Map;
+
+/**
+ * The {@code storage} section.
+ *
+ * @param heartbeatInterval the storage nodes' {@code dfs.heartbeat.interval}
+ * @param staleTimeout time without a heartbeat after which reads and writes avoid a node
+ * @param deadTimeout time without a heartbeat after which a node's blocks are re-replicated
+ * @param transferTimeout time after which an unfinished re-replication is issued again
+ * @param maxTransfersPerNode concurrent re-replications from one node
+ * @param reportThreads threads for full block reports; 0 selects half of the cores, at most 8
+ * @param maxReportLeases full block reports admitted concurrently
+ * @param topology the rack of each storage node, by IP address or host name
+ */
+public record StorageConfig(
+    @Default("3s") Duration heartbeatInterval,
+    @Default("30s") Duration staleTimeout,
+    @Default("10m") Duration deadTimeout,
+    @Default("2m") Duration transferTimeout,
+    @Default("8") @Range(min = 1, max = 10_000) int maxTransfersPerNode,
+    @Default("0") @Range(max = 256) int reportThreads,
+    @Default("32") @Range(min = 1, max = 1024) int maxReportLeases,
+    Map<String, String> topology) {
+
+  public StorageConfig {
+    if (heartbeatInterval.toMillis() < 1) {
+      throw new InvalidValueException("heartbeat-interval", "expected at least 1ms");
+    }
+    if (staleTimeout.compareTo(heartbeatInterval) <= 0) {
+      throw new InvalidValueException("stale-timeout", "expected more than heartbeat-interval");
+    }
+    if (deadTimeout.compareTo(heartbeatInterval) <= 0) {
+      throw new InvalidValueException("dead-timeout", "expected more than heartbeat-interval");
+    }
+  }
+
+  public int getReportThreadCount() {
+    return reportThreads > 0
+        ? reportThreads
+        : Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
+  }
+}
