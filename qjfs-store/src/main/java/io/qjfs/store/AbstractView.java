@@ -133,11 +133,8 @@ abstract class AbstractView implements NamespaceView {
 
   @Override
   public final void forEachOpenFile(Inode flyweight, InodeVisitor visitor) {
-    for (long inodeId : tables.openFiles.getCandidateIds()) {
-      if (readOpenFile(inodeId, flyweight) && !visitor.visitInode(flyweight)) {
-        return;
-      }
-    }
+    tables.openFiles.forEachCandidateId(
+        id -> !readOpenFile(id, flyweight) || visitor.visitInode(flyweight));
   }
 
   @Override

@@ -216,11 +216,14 @@ final class CheckpointLoader implements NamespaceLoader {
             "An open file has no directory entry");
         cursor.readValue(entry);
         checkCondition(entry.isOpen() && entry.id == inodeId, "An open file has the wrong entry");
+        checkCondition(
+            tables.openFiles.findFile(inodeId, 0) == null, "An open file is defined twice");
         tables.openFiles.putFile(inodeId, file);
       }
     }
     checkCondition(
-        tables.openFiles.getCandidateIds().size() == openEntryCount, "An open file is missing");
+        builders.stream().mapToInt(b -> b.openFiles.size()).sum() == openEntryCount,
+        "An open file is missing");
     tables.openFiles.reclaimRevisions(0);
   }
 

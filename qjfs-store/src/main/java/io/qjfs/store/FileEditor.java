@@ -193,7 +193,7 @@ final class FileEditor {
         oldFile.header().parent(),
         0,
         blocks.totalLength - oldFile.blocks().totalLength,
-        newFile.computeSpaceConsumed() - oldFile.computeSpaceConsumed(),
+        newFile.spaceConsumed() - oldFile.spaceConsumed(),
         0);
     replaceOpenFile(oldFile, newFile);
   }
@@ -211,18 +211,18 @@ final class FileEditor {
     }
     file.construction = null;
     OpenFile openFile = new OpenFile(OpenFile.Header.copyFrom(file), file.blocks.toChain(), null);
-    counters.recordDigest += openFile.computeHash();
+    counters.recordDigest += openFile.hash();
     counters.openFileCount++;
     openFiles.putFile(file.id, openFile);
   }
 
   private void replaceOpenFile(OpenFile oldFile, OpenFile newFile) {
-    counters.recordDigest += newFile.computeHash() - oldFile.computeHash();
+    counters.recordDigest += newFile.hash() - oldFile.hash();
     openFiles.putFile(newFile.header().inodeId(), newFile);
   }
 
   private void removeOpenFile(OpenFile file) {
-    counters.recordDigest -= file.computeHash();
+    counters.recordDigest -= file.hash();
     counters.openFileCount--;
     openFiles.putFile(file.header().inodeId(), null);
   }

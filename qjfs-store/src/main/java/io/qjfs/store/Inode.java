@@ -101,13 +101,13 @@ public final class Inode {
   public long getSpaceConsumed() {
     boolean isComplete = getConstruction() == null;
     long lastLength = isComplete ? 0 : blocks.getLength(blocks.getBlockCount() - 1);
-    return computeSpaceConsumed(attributes, getLength(), isComplete, lastLength);
+    return attributes.getReplication()
+        * computeReservedLength(getLength(), attributes.getBlockSize(), isComplete, lastLength);
   }
 
-  static long computeSpaceConsumed(
-      InodeAttributes attributes, long length, boolean isComplete, long lastBlockLength) {
-    long reservedLength = isComplete ? 0 : attributes.getBlockSize() - lastBlockLength;
-    return (length + reservedLength) * attributes.getReplication();
+  static long computeReservedLength(
+      long length, long blockSize, boolean isComplete, long lastBlockLength) {
+    return isComplete ? length : length - lastBlockLength + blockSize;
   }
 
   public int getBlockCount() {

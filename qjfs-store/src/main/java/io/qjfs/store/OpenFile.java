@@ -2,8 +2,16 @@ package io.qjfs.store;
 
 import org.jspecify.annotations.Nullable;
 
-/** One version of an open file. Immutable. */
-record OpenFile(Header header, BlockChain blocks, @Nullable BlockConstruction construction) {
+/**
+ * One version of an open file. Immutable. It caches its derived values, so that replacing it does
+ * not dereference its attributes or its block state.
+ */
+record OpenFile(
+    Header header,
+    BlockChain blocks,
+    @Nullable BlockConstruction construction,
+    long hash,
+    long spaceConsumed) {
   /** The fields that adding a block leaves unchanged. */
   record Header(
       long inodeId,
@@ -11,6 +19,8 @@ record OpenFile(Header header, BlockChain blocks, @Nullable BlockConstruction co
       byte[] name,
       InodeAttributes attributes,
       int attributesIndex,
+      int replication,
+      long blockSize,
       long modificationTime,
       long accessTime,
       byte[] extension,
@@ -18,12 +28,17 @@ record OpenFile(Header header, BlockChain blocks, @Nullable BlockConstruction co
       byte[] clientMachine,
       long hash) {
     static Header copyFrom(Inode file) {
+      if (file.id == 0) {
+        throw new StoreFormatException("Open file has inode ID 0: name=" + file.name);
+      }
       return new Header(
           file.id,
           file.parent,
           file.name.toArray(),
           file.attributes,
           file.attributesIndex,
+          file.attributes.getReplication(),
+          file.attributes.getBlockSize(),
           file.modificationTime,
           file.accessTime,
           file.extension,
@@ -31,6 +46,17 @@ record OpenFile(Header header, BlockChain blocks, @Nullable BlockConstruction co
           file.clientMachine,
           Digests.hashOpenFileHeader(file));
     }
+  }
+
+  OpenFile(Header header, BlockChain blocks, @Nullable BlockConstruction construction) {
+    this(
+        header,
+        blocks,
+        construction,
+        Digests.hashOpenFile(header.hash, blocks, construction),
+        header.replication
+            * Inode.computeReservedLength(
+                blocks.totalLength, header.blockSize, construction == null, blocks.length));
   }
 
   void copyTo(Inode file) {
@@ -47,14 +73,5 @@ record OpenFile(Header header, BlockChain blocks, @Nullable BlockConstruction co
     file.clientMachine = header.clientMachine;
     file.blocks.setChain(blocks);
     file.construction = construction;
-  }
-
-  long computeHash() {
-    return Digests.hashOpenFile(header.hash, blocks, construction);
-  }
-
-  long computeSpaceConsumed() {
-    return Inode.computeSpaceConsumed(
-        header.attributes, blocks.totalLength, construction == null, blocks.length);
   }
 }

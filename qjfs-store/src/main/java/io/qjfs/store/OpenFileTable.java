@@ -1,8 +1,7 @@
 package io.qjfs.store;
 
 import java.util.ArrayDeque;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Multi-version map from inode ID to open file. The sequencer writes; any thread reads. */
@@ -18,15 +17,20 @@ final class OpenFileTable {
     /** Cleared only when no reader precedes {@code version}. */
     @Nullable Revision older;
 
+    boolean hasNewer;
+
     Revision(long inodeId, long version, @Nullable OpenFile file, @Nullable Revision older) {
       this.inodeId = inodeId;
       this.version = version;
       this.file = file;
       this.older = older;
+      if (older != null) {
+        older.hasNewer = true;
+      }
     }
   }
 
-  private final ConcurrentHashMap<Long, Revision> newestRevisions = new ConcurrentHashMap<>();
+  private final SingleWriterLongMap<Revision> newestRevisions = new SingleWriterLongMap<>();
 
   /** Revisions that some reader may still precede, in version order. */
   private final ArrayDeque<Revision> recentRevisions = new ArrayDeque<>();
@@ -38,27 +42,27 @@ final class OpenFileTable {
   }
 
   @Nullable OpenFile findFile(long inodeId, long version) {
-    Revision revision = newestRevisions.get(inodeId);
+    Revision revision = newestRevisions.getValue(inodeId);
     while (revision != null && revision.version > version) {
       revision = revision.older;
     }
     return revision == null ? null : revision.file;
   }
 
-  /** Returns a live superset of the IDs that are open in any visible version. */
-  Set<Long> getCandidateIds() {
-    return newestRevisions.keySet();
+  /** Visits a superset of the IDs open in any visible version, until the visitor returns false. */
+  void forEachCandidateId(LongPredicate visitor) {
+    newestRevisions.forEachKey(visitor);
   }
 
   /** Sets the file in the latest version. Null removes it. */
   void putFile(long inodeId, @Nullable OpenFile file) {
-    Revision newest = newestRevisions.get(inodeId);
+    Revision newest = newestRevisions.getValue(inodeId);
     if (newest != null && newest.version == latestVersion) {
       newest.file = file;
       return;
     }
     Revision revision = new Revision(inodeId, latestVersion, file, newest);
-    newestRevisions.put(inodeId, revision);
+    newestRevisions.putValue(inodeId, revision);
     recentRevisions.addLast(revision);
   }
 
@@ -68,8 +72,8 @@ final class OpenFileTable {
         && recentRevisions.getFirst().version <= oldestVisibleVersion) {
       Revision revision = recentRevisions.removeFirst();
       revision.older = null;
-      if (revision.file == null) {
-        newestRevisions.remove(revision.inodeId, revision);
+      if (revision.file == null && !revision.hasNewer) {
+        newestRevisions.removeKey(revision.inodeId);
       }
     }
   }
@@ -79,9 +83,10 @@ final class OpenFileTable {
       Revision revision = recentRevisions.removeLast();
       Revision older = revision.older;
       if (older == null || (older.file == null && older.older == null)) {
-        newestRevisions.remove(revision.inodeId);
+        newestRevisions.removeKey(revision.inodeId);
       } else {
-        newestRevisions.put(revision.inodeId, older);
+        older.hasNewer = false;
+        newestRevisions.putValue(revision.inodeId, older);
       }
     }
   }

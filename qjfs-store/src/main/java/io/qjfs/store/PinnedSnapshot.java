@@ -24,12 +24,14 @@ final class PinnedSnapshot implements NamespaceSnapshot {
     this.registry = registry;
     version = registry.getPublished();
     rows = tables.directories.pinRows(version.undoLimit(), directoryLimit);
-    for (long inodeId : tables.openFiles.getCandidateIds()) {
-      OpenFile file = tables.openFiles.findFile(inodeId, version.number());
-      if (file != null) {
-        openFiles.add(file);
-      }
-    }
+    tables.openFiles.forEachCandidateId(
+        inodeId -> {
+          OpenFile file = tables.openFiles.findFile(inodeId, version.number());
+          if (file != null) {
+            openFiles.add(file);
+          }
+          return true;
+        });
   }
 
   @Override

@@ -119,7 +119,7 @@ final class TableBuilder {
     var openFile =
         new OpenFile(OpenFile.Header.copyFrom(file), file.blocks.toChain(), file.construction);
     openFiles.add(openFile);
-    counters.recordDigest += openFile.computeHash();
+    counters.recordDigest += openFile.hash();
     addLengths(file.parent, file.getLength(), file.getSpaceConsumed());
     reportBlocks(file);
   }
