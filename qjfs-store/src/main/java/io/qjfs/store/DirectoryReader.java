@@ -7,6 +7,7 @@ final class DirectoryReader {
 
   private final Tables tables;
   private final TreeCursor cursor;
+  private final NodePrefetcher prefetcher = new NodePrefetcher();
 
   DirectoryReader(Tables tables) {
     this.tables = tables;
@@ -20,8 +21,7 @@ final class DirectoryReader {
       throw new StoreFormatException("Directory does not exist: directory=" + directory);
     }
     int root = DirectoryRow.getRoot(links);
-    result.childCount =
-        root == NodeHeap.NULL ? 0 : InteriorNode.getTotalEntryCount(tables.heap.getAddress(root));
+    result.childCount = root == NodeHeap.NULL ? 0 : countEntries(tables.heap.getAddress(root));
     if (DirectoryRow.hasMetadataEntry(identity)) {
       if (!cursor.seekName(root, EMPTY_NAME)) {
         throw new IllegalStateException("Metadata entry is missing: directory=" + directory);
@@ -40,5 +40,11 @@ final class DirectoryReader {
     result.directory = directory;
     result.parent = DirectoryRow.getParent(links);
     result.modificationTime = modificationTime;
+  }
+
+  private int countEntries(long rootAddress) {
+    // A search of the same node usually follows.
+    prefetcher.prefetchStart(rootAddress);
+    return InteriorNode.getTotalEntryCount(rootAddress);
   }
 }

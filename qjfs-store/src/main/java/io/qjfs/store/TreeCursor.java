@@ -18,6 +18,7 @@ final class TreeCursor {
   int entryIndex;
 
   private final NodeHeap heap;
+  private final NodePrefetcher prefetcher = new NodePrefetcher();
 
   TreeCursor(Tables tables) {
     heap = tables.heap;
@@ -30,8 +31,10 @@ final class TreeCursor {
       return false;
     }
     long address = heap.getAddress(root);
+    prefetcher.prefetchNode(address);
     while (NodeHeader.isInterior(address)) {
       address = moveToChild(address, InteriorNode.findChildIndex(address, name));
+      prefetcher.prefetchNode(address);
     }
     int index = leafReader.findEntry(address, name);
     entryIndex = index < 0 ? ~index : index;
