@@ -13,6 +13,7 @@ final class MultiVersionStore implements NamespaceStore {
   private final Tables tables;
   private final LatestVersion latest;
   private final EditApplier applier;
+  private final EditPrefetcher prefetcher;
   private final ReaderRegistry registry;
   private final SnapshotRetention retention;
   private final ByteWriter pendingPrimitives = new ByteWriter();
@@ -25,18 +26,20 @@ final class MultiVersionStore implements NamespaceStore {
     this.latest = latest;
     tables = latest.tables;
     applier = new EditApplier(latest);
+    prefetcher = new EditPrefetcher(tables);
     registry = new ReaderRegistry(tables, latest.sealVersion(txid));
     retention = new SnapshotRetention(tables, latest.allocator);
   }
 
   @Override
   public NamespaceView getLatestView() {
-    applyPendingPrimitives();
+    applyDeferredPrimitives();
     return latest;
   }
 
   @Override
   public void apply(ByteBuffer primitives) {
+    applyDeferredPrimitives();
     pendingPrimitives.writeBytes(primitives, primitives.position(), primitives.remaining());
     applyPendingPrimitives();
   }
@@ -45,7 +48,7 @@ final class MultiVersionStore implements NamespaceStore {
   public void applyDeferred(ByteBuffer buffer, int offset, int length) {
     pendingPrimitives.writeBytes(buffer, offset, length);
     if (pendingPrimitives.getSize() >= DEFERRED_BATCH_BYTES) {
-      applyPendingPrimitives();
+      applyDeferredPrimitives();
     }
   }
 
@@ -57,7 +60,7 @@ final class MultiVersionStore implements NamespaceStore {
       throw new IllegalArgumentException(
           "Txid decreases: lastTxid=%d, previousTxid=%d".formatted(lastTxid, previousTxid));
     }
-    applyPendingPrimitives();
+    applyDeferredPrimitives();
     Version version = latest.sealVersion(lastTxid);
     unpublishedVersions.addLast(version);
     return version.counters().computeDigest();
@@ -126,13 +129,18 @@ final class MultiVersionStore implements NamespaceStore {
     registry.closeStore();
   }
 
-  private void applyPendingPrimitives() {
+  private void applyDeferredPrimitives() {
     registry.checkOpen();
-    int length = pendingPrimitives.getSize();
-    if (length > 0) {
-      pendingPrimitives.clear();
-      applier.applyPrimitives(pendingPrimitives.getArray(), length);
+    if (pendingPrimitives.getSize() > 0) {
+      prefetcher.prefetchPrimitives(pendingPrimitives.getArray(), pendingPrimitives.getSize());
+      applyPendingPrimitives();
     }
+  }
+
+  private void applyPendingPrimitives() {
+    int length = pendingPrimitives.getSize();
+    pendingPrimitives.clear();
+    applier.applyPrimitives(pendingPrimitives.getArray(), length);
   }
 
   private void publishVersion(Version version) {

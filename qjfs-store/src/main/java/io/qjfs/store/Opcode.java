@@ -25,4 +25,8 @@ final class Opcode {
   static final int RAISE_COUNTERS = 35;
 
   private Opcode() {}
+
+  static boolean startsWithLocation(int opcode) {
+    return opcode >= ADD_DIRECTORY && opcode <= REMOVE;
+  }
 }
