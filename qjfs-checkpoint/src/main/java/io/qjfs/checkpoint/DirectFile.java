@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DirectFile implements RangeSource {
   private static final int TRANSFER_BYTES = 2 << 20;
-  private static final int MAX_CONCURRENT_TRANSFERS = 4;
+  private static final int MAX_CONCURRENT_TRANSFERS = 2;
   private static final byte[] PADDING = new byte[ALIGNMENT_BYTES];
 
   /** Shared by the process, so it also bounds the bytes that a journal sync can queue behind. */

@@ -23,6 +23,9 @@ import org.apache.hadoop.net.StandardSocketFactory;
  * Hadoop's own retry handler resends the pending calls with their client and call IDs.
  */
 public final class QjfsFailoverProxyProvider<T> extends ConfiguredFailoverProxyProvider<T> {
+  /** How long calls wait for a silent server while no other server is active. */
+  public static final String RPC_TIMEOUT_KEY = "qjfs.client.rpc-timeout.ms";
+
   private static final int NO_INDEX = -1;
 
   private int currentIndex;
@@ -54,7 +57,7 @@ public final class QjfsFailoverProxyProvider<T> extends ConfiguredFailoverProxyP
     copy.set(HADOOP_RPC_SOCKET_FACTORY_CLASS_DEFAULT_KEY, MonitoredSocketFactory.class.getName());
     copy.setBoolean("ipc.client.ping", true);
     copy.setInt("ipc.ping.interval", 1000);
-    copy.setInt("ipc.client.rpc-timeout.ms", 2000);
+    copy.setInt("ipc.client.rpc-timeout.ms", configuration.getInt(RPC_TIMEOUT_KEY, 2000));
     copy.setInt("ipc.client.connect.timeout", 1000);
     return copy;
   }

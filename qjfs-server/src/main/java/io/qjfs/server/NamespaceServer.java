@@ -60,6 +60,7 @@ public final class NamespaceServer implements AutoCloseable {
   private volatile String loadObstacle = "it is loading a checkpoint";
 
   private NamespaceServer(ClusterConfig config, NamespaceServerConfig server) throws IOException {
+    ClientSecurity security = new ClientSecurity(config.security(), server);
     resources = ServerResources.open(config, server);
     auditLog = AuditLog.open(config, server.id());
     context =
@@ -67,6 +68,7 @@ public final class NamespaceServer implements AutoCloseable {
             config,
             server,
             resources.identity(),
+            security,
             new FailoverControl(config, server.id(), resources.adminClient()),
             new RebuildRequests(),
             new TakeoverHistory(),

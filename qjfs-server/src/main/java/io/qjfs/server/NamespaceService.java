@@ -14,8 +14,7 @@ import io.qjfs.journal.JournalStatus;
 import io.qjfs.journal.runtime.JournalClientRuntime;
 import io.qjfs.journal.runtime.JournalEndpoint;
 import io.qjfs.namespace.ClientMethods;
-import io.qjfs.protocol.Authentication;
-import io.qjfs.protocol.GroupResolver;
+import io.qjfs.namespace.token.StoreTokenVerifier;
 import io.qjfs.protocol.RpcHandler;
 import io.qjfs.protocol.RpcLimits;
 import io.qjfs.protocol.RpcServer;
@@ -34,7 +33,6 @@ import java.io.IOException;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -98,25 +96,27 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
     EventLoopGroup clientLoops =
         startThreads("client", ServerSettings.getClientThreadCount(config));
     EventLoopGroup storageLoops = startThreads("storage", ServerSettings.STORAGE_THREAD_COUNT);
-    Authentication authentication =
-        Authentication.createSimple(
-            new GroupResolver(config.security().userGroups()), config.security()::isTrustedClient);
+    context
+        .security()
+        .enableTokens(
+            methods,
+            new StoreTokenVerifier(
+                state.getStore().newReader(), InstantSource.system(), this::confirmActive));
     journal = connectJournal();
     journalStatus = callJournal(JournalClient::getStatus);
     storageServer =
         RpcServer.start(
             context.server().getBindAddress(context.server().storagePort()),
             storageLoops,
-            this::createRouter,
-            Authentication.createSimple(
-                new GroupResolver(Map.of()), config.security()::isAllowedStorageNode),
+            eventLoop -> createRouter(eventLoop, false),
+            context.security().getStorageAuthentication(),
             RpcLimits.DEFAULT);
     clientServer =
         RpcServer.start(
             context.server().getBindAddress(context.server().clientPort()),
             clientLoops,
-            this::createRouter,
-            authentication,
+            eventLoop -> createRouter(eventLoop, true),
+            context.security().getClientAuthentication(),
             RpcLimits.DEFAULT);
     pipeline.start(journal.getClient(), journal.getExecutor());
     maintenanceThread.execute(() -> refreshStatus(state.getStore().newReader()));
@@ -240,9 +240,16 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
     return threadGroups.getLast();
   }
 
-  private RpcHandler createRouter(EventLoop eventLoop) {
+  private CompletableFuture<?> confirmActive() {
+    return role instanceof ServerRole.Active(long epoch)
+        ? pipeline.confirmEpoch(epoch)
+        : CompletableFuture.failedFuture(new IllegalStateException("Not active"));
+  }
+
+  private RpcHandler createRouter(EventLoop eventLoop, boolean servesClients) {
     NettyScheduler scheduler = new NettyScheduler(eventLoop);
     return new ProtocolRouter(
+        servesClients,
         scheduler,
         pipeline.createHandler(scheduler, context.observerFactory().get()),
         blocks,

@@ -1,6 +1,7 @@
 package io.qjfs.server;
 
 import io.qjfs.blocks.BlockManager;
+import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.Protocols;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.protocol.RpcCall;
@@ -8,13 +9,22 @@ import io.qjfs.protocol.RpcConnection;
 import io.qjfs.protocol.RpcHandler;
 import java.util.concurrent.Executor;
 
-/** Dispatches the calls of one event loop by protocol. */
+/**
+ * Dispatches the calls of one event loop by protocol.
+ *
+ * @param servesClients false on the storage port, which does not authenticate users
+ */
 record ProtocolRouter(
-    Executor eventLoop, RpcHandler pipeline, BlockManager blocks, HaService haService)
+    boolean servesClients,
+    Executor eventLoop,
+    RpcHandler pipeline,
+    BlockManager blocks,
+    HaService haService)
     implements RpcHandler {
   @Override
   public void handleCall(RpcCall call) {
     try {
+      checkProtocolAllowed(call.getProtocol());
       switch (call.getProtocol()) {
         case Protocols.HA_SERVICE -> haService.handleCall(call, eventLoop);
         case Protocols.DATANODE, Protocols.NAMENODE -> handleStorageCall(call);
@@ -22,6 +32,15 @@ record ProtocolRouter(
       }
     } catch (RemoteError e) {
       call.sendError(e);
+    }
+  }
+
+  private void checkProtocolAllowed(String protocol) throws RemoteError {
+    if (!servesClients
+        && !protocol.equals(Protocols.DATANODE)
+        && !protocol.equals(Protocols.NAMENODE)) {
+      throw new RemoteError(
+          ErrorType.NO_SUCH_PROTOCOL, "The storage port does not serve protocol=" + protocol);
     }
   }
 

@@ -11,6 +11,7 @@ record ServerContext(
     ClusterConfig config,
     NamespaceServerConfig server,
     TlsIdentity identity,
+    ClientSecurity security,
     FailoverControl failoverControl,
     RebuildRequests rebuildRequests,
     TakeoverHistory takeovers,

@@ -1,0 +1,153 @@
+package io.qjfs.namespace.token;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.qjfs.namespace.CallContext;
+import io.qjfs.namespace.Change;
+import io.qjfs.namespace.ChangeMethod;
+import io.qjfs.namespace.ClientMethods;
+import io.qjfs.namespace.NamespaceOptions;
+import io.qjfs.protocol.AuthenticationMethod;
+import io.qjfs.protocol.Caller;
+import io.qjfs.protocol.ErrorType;
+import io.qjfs.protocol.PrincipalMapper;
+import io.qjfs.protocol.Protocols;
+import io.qjfs.protocol.RemoteError;
+import io.qjfs.protocol.TokenVerifier;
+import io.qjfs.store.BlockListener;
+import io.qjfs.store.EditBuilder;
+import io.qjfs.store.InodeAttributes;
+import io.qjfs.store.NamespaceStore;
+import java.net.InetAddress;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.hadoop.security.proto.SecurityProtos.GetDelegationTokenRequestProto;
+import org.apache.hadoop.security.proto.SecurityProtos.GetDelegationTokenResponseProto;
+import org.apache.hadoop.security.proto.SecurityProtos.RenewDelegationTokenRequestProto;
+import org.apache.hadoop.security.proto.SecurityProtos.RenewDelegationTokenResponseProto;
+import org.apache.hadoop.security.proto.SecurityProtos.TokenProto;
+import org.apache.hadoop.thirdparty.protobuf.MessageLite;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class DelegationTokensTest {
+  private static final Caller ALICE =
+      new Caller(
+          "alice", Set.of(), InetAddress.getLoopbackAddress(), AuthenticationMethod.KERBEROS, null);
+
+  @AutoClose
+  private final NamespaceStore store =
+      NamespaceStore.createEmpty(
+          1 << 28, BlockListener.NONE, new InodeAttributes("root", "root", 0755, 0, 0));
+
+  private final ClientMethods methods =
+      new ClientMethods(NamespaceOptions.createDefault("root"), null, () -> true, null);
+  private long timeMillis;
+  private CompletableFuture<?> confirmRound = CompletableFuture.completedFuture(null);
+  private final TokenVerifier verifier =
+      new StoreTokenVerifier(
+          store.newReader(), () -> Instant.ofEpochMilli(timeMillis), () -> confirmRound);
+
+  DelegationTokensTest() {
+    new DelegationTokens(
+            PrincipalMapper.parseRules(List.of(), ""),
+            Duration.ofMillis(100),
+            Duration.ofMillis(250))
+        .registerMethods(methods);
+  }
+
+  private CallContext createContext() {
+    return methods.newContext().reset(store.getLatestView(), false);
+  }
+
+  private byte[] commitChange(Change change) throws RemoteError {
+    EditBuilder edit = new EditBuilder().reset(store.getLatestView());
+    byte[] outcome = change.plan(createContext(), timeMillis, edit);
+    long txid = store.getPublishedTxid() + 1;
+    store.apply(edit.getPrimitives());
+    store.sealVersion(txid);
+    store.publish(txid);
+    return outcome;
+  }
+
+  private byte[] callMethod(String name, MessageLite.Builder request) throws RemoteError {
+    ChangeMethod method = (ChangeMethod) methods.find(Protocols.CLIENT, name);
+    return commitChange(method.parse(ALICE, request.build().toByteArray()));
+  }
+
+  private TokenProto issueToken() throws Exception {
+    var request = GetDelegationTokenRequestProto.newBuilder().setRenewer("alice");
+    return GetDelegationTokenResponseProto.parseFrom(callMethod("getDelegationToken", request))
+        .getToken();
+  }
+
+  private long renewToken(TokenProto token) throws Exception {
+    var request = RenewDelegationTokenRequestProto.newBuilder().setToken(token);
+    return RenewDelegationTokenResponseProto.parseFrom(callMethod("renewDelegationToken", request))
+        .getNewExpiryTime();
+  }
+
+  private void assertRefused(byte[] identifier, ErrorType expectedType) {
+    assertThatThrownBy(() -> verifier.verifyToken(identifier))
+        .isInstanceOfSatisfying(
+            RemoteError.class, error -> assertThat(error.hasType(expectedType)).isTrue());
+  }
+
+  @Test
+  void renewalExtendsATokenUpToItsMaximumLifetime() throws Exception {
+    TokenProto token = issueToken();
+    byte[] identifier = token.getIdentifier().toByteArray();
+    timeMillis = 90;
+    assertThat(renewToken(token)).isEqualTo(190);
+    timeMillis = 180;
+    assertThat(renewToken(token)).isEqualTo(250);
+    timeMillis = 249;
+    assertThat(verifier.verifyToken(identifier).password())
+        .isEqualTo(token.getPassword().toByteArray());
+    timeMillis = 250;
+    assertRefused(identifier, ErrorType.INVALID_TOKEN);
+    assertThatThrownBy(() -> renewToken(token)).hasMessageContaining("expired at");
+  }
+
+  @Test
+  void onlyAConfirmedActiveRefusesAToken() throws Exception {
+    byte[] identifier = issueToken().getIdentifier().toByteArray();
+    confirmRound = CompletableFuture.failedFuture(new IllegalStateException());
+    assertThat(verifier.verifyToken(identifier).user()).isEqualTo("alice");
+    assertRefused(new TokenIdentifier("bob", "", "", 1, 2, 3).toBytes(), ErrorType.STANDBY);
+    timeMillis = 100;
+    assertRefused(identifier, ErrorType.STANDBY);
+  }
+
+  @Test
+  void removalKeepsATokenThatWasRenewedAfterTheScan() throws Exception {
+    TokenProto expired = issueToken();
+    TokenProto renewed = issueToken();
+    List<Change> removals =
+        methods.collectBackgroundChanges(createContext(), TokenExpiry.SCAN_INTERVAL_MILLIS);
+    timeMillis = 90;
+    renewToken(renewed);
+    timeMillis = 110;
+    commitChange(removals.getFirst());
+    assertThat(renewToken(renewed)).isEqualTo(210);
+    assertThatThrownBy(() -> renewToken(expired)).hasMessageContaining("unknown");
+  }
+
+  @Test
+  void refusesMutatedIdentifiers() throws Exception {
+    byte[] identifier = issueToken().getIdentifier().toByteArray();
+    Random random = new Random(1);
+    for (int iteration = 0; iteration < 20_000; iteration++) {
+      byte[] mutated = identifier.clone();
+      mutated[random.nextInt(mutated.length)] ^= (byte) (1 + random.nextInt(255));
+      int length = random.nextBoolean() ? mutated.length : random.nextInt(mutated.length);
+      assertRefused(Arrays.copyOf(mutated, length), ErrorType.INVALID_TOKEN);
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package io.qjfs.systemtests.clients;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.PrivilegedExceptionAction;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.minikdc.MiniKdc;
+import org.apache.hadoop.security.UserGroupInformation;
+
+/** A KDC on loopback. Hadoop's client in this JVM uses Kerberos until the realm is closed. */
+final class KerberosRealm implements AutoCloseable {
+  static final String SERVER_PRINCIPAL = "qjfs/127.0.0.1@EXAMPLE.COM";
+
+  final Path keytab;
+  private final MiniKdc kdc;
+
+  KerberosRealm(Path directory) throws Exception {
+    kdc = new MiniKdc(MiniKdc.createConf(), directory.toFile());
+    kdc.start();
+    keytab = directory.resolve("test.keytab");
+    kdc.createPrincipal(keytab.toFile(), "qjfs/127.0.0.1", "admin", "alice", "hive", "rm/host");
+    Configuration configuration = new Configuration();
+    configuration.set("hadoop.security.authentication", "kerberos");
+    configuration.set("hadoop.security.auth_to_local", "RULE:[1:$1] RULE:[2:$1](rm)s/.*/yarn/");
+    UserGroupInformation.setConfiguration(configuration);
+  }
+
+  UserGroupInformation logIn(String name) throws IOException {
+    return UserGroupInformation.loginUserFromKeytabAndReturnUGI(
+        name + "@EXAMPLE.COM", keytab.toString());
+  }
+
+  static <T> T runAs(UserGroupInformation user, PrivilegedExceptionAction<T> action)
+      throws Exception {
+    return user.doAs(action);
+  }
+
+  @Override
+  public void close() {
+    kdc.stop();
+    System.clearProperty("java.security.krb5.conf");
+    UserGroupInformation.reset();
+    UserGroupInformation.setConfiguration(new Configuration());
+  }
+}
