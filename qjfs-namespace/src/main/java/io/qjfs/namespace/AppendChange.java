@@ -14,6 +14,7 @@ import io.qjfs.store.Inode;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AppendRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AppendResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CreateFlagProto;
+import org.jspecify.annotations.Nullable;
 
 /** {@code append}. */
 final class AppendChange extends PathChange {
@@ -33,15 +34,12 @@ final class AppendChange extends PathChange {
   @Override
   public void prepare(CallContext context) throws NotReadyException {
     context.leaseTimers.renewLease(holder.name());
-    Inode file = lookup.prepare(context);
-    if (file != null && !file.isOpen() && file.getBlockCount() > 0) {
-      waitForReplicas(context, file, file.getBlockCount() - 1);
-    }
+    waitForLocations(context, lookup.prepare(context));
   }
 
-  /** Waits until the holders of a block that is about to be reopened are known. */
-  static void waitForReplicas(CallContext context, Inode file, int index) throws NotReadyException {
-    context.waitUntil(context.blocks.isWarm() && !context.blocks.isMissing(file.getBlockId(index)));
+  /** Waits until the holders of the blocks of {@code file} are known. */
+  static void waitForLocations(CallContext context, @Nullable Inode file) throws NotReadyException {
+    context.waitUntil(file == null || file.getBlockCount() == 0 || context.blocks.isWarm());
   }
 
   /** Returns the holders of a complete block that is about to be reopened. */

@@ -17,6 +17,7 @@ public final class CallContext {
   final BlockService blocks;
   final LeaseTimers leaseTimers;
   final OpenBlockIndex openBlockIndex;
+  final RemovalCheck.SuspendedChecks suspendedChecks;
 
   /** The inode that the call addresses. */
   final Inode inode = new Inode();
@@ -36,11 +37,13 @@ public final class CallContext {
       BlockService blocks,
       LeaseTimers leaseTimers,
       OpenBlockIndex openBlockIndex,
+      RemovalCheck.SuspendedChecks suspendedChecks,
       BooleanSupplier hasCapacity) {
     this.options = options;
     this.blocks = blocks;
     this.leaseTimers = leaseTimers;
     this.openBlockIndex = openBlockIndex;
+    this.suspendedChecks = suspendedChecks;
     this.hasCapacity = hasCapacity;
   }
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.apache.hadoop.ha.proto.HAServiceProtocolProtos.HAServiceStateProto;
 import org.jspecify.annotations.Nullable;
 
 /** The method table of a namespace server, and the soft state that the methods share. */
@@ -23,6 +24,7 @@ public final class ClientMethods {
   private final LeaseTimers leaseTimers = new LeaseTimers();
   private final LeaseMonitor leaseMonitor = new LeaseMonitor();
   private final OpenBlockIndex openBlockIndex = new OpenBlockIndex();
+  private final RemovalCheck.SuspendedChecks suspendedChecks = new RemovalCheck.SuspendedChecks();
   private final Map<String, Map<String, ClientMethod>> methodsByProtocol = new HashMap<>();
   private final List<BackgroundTask> backgroundTasks = new ArrayList<>();
 
@@ -114,19 +116,22 @@ public final class ClientMethods {
     return switch (name) {
       case "saveNamespace" -> find(protocol, name);
       case "setSafeMode" -> SafeMode.findStandbyMethod(request);
+      case "getHAServiceState" -> ClusterMethods.createStateQuery(HAServiceStateProto.STANDBY);
       default -> null;
     };
   }
 
   /** Returns a context for the calls of one thread. */
   public CallContext newContext() {
-    return new CallContext(options, blocks, leaseTimers, openBlockIndex, hasCapacity);
+    return new CallContext(
+        options, blocks, leaseTimers, openBlockIndex, suspendedChecks, hasCapacity);
   }
 
   /** Restarts the lease timers. Call it at takeover, before the first client call. */
   public void becomeActive() {
     leaseTimers.restartTimers();
     leaseMonitor.becomeActive();
+    suspendedChecks.removeAllChecks();
   }
 
   /**

@@ -9,6 +9,7 @@ import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.RemoteError;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.hadoop.ha.proto.HAServiceProtocolProtos.HAServiceStateProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DatanodeReportTypeProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DatanodeStorageReportProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetDatanodeReportRequestProto;
@@ -18,6 +19,7 @@ import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetDat
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFsReplicatedBlockStatsResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFsStatsResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetServerDefaultsResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.HAServiceStateResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.ReportBadBlocksRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ChecksumTypeProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.FsServerDefaultsProto;
@@ -68,6 +70,12 @@ final class ClusterMethods {
     methods.registerRead(
         "reportBadBlocks", (context, _, bytes, _) -> reportBadBlocks(context.blocks, bytes));
     methods.registerRead("listCorruptFileBlocks", CorruptFileListing::listCorruptFileBlocks);
+    methods.registerRead("getHAServiceState", createStateQuery(HAServiceStateProto.ACTIVE));
+  }
+
+  static ReadMethod createStateQuery(HAServiceStateProto state) {
+    return (_, _, _, reply) ->
+        writeMessage(reply, HAServiceStateResponseProto.newBuilder().setState(state).build());
   }
 
   private static GetServerDefaultsResponseProto getServerDefaults(NamespaceOptions options) {

@@ -8,12 +8,11 @@ import io.qjfs.store.Inode;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@code complete}. It waits for the replica reports, because a false result makes the client sleep
- * for 400 ms.
+ * {@code complete}. It waits for a report of the last block, because a false result makes the
+ * client sleep for 400 ms.
  */
 final class CompleteChange extends LeasedFileChange {
   private final @Nullable ClientBlock last;
-  private int reportedBlockCount;
   private boolean isLastReported;
 
   /** The field numbers are those of {@code CompleteRequestProto}. */
@@ -43,15 +42,6 @@ final class CompleteChange extends LeasedFileChange {
     isLastReported =
         context.blocks.hasFinalizedReplica(last.blockId(), last.generationStamp(), last.length());
     context.waitUntil(isLastReported);
-    // After the timeout only the last block counts: an earlier one may have been lost long ago.
-    for (; reportedBlockCount < lastIndex; reportedBlockCount++) {
-      int index = reportedBlockCount;
-      context.waitUntil(
-          context.blocks.hasFinalizedReplica(
-              file.getBlockId(index),
-              file.getBlockGenerationStamp(index),
-              file.getBlockLength(index)));
-    }
   }
 
   @Override

@@ -1,9 +1,12 @@
 package io.qjfs.namespace;
 
+import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.Inode;
 import io.qjfs.store.Summary;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,29 +17,62 @@ import org.jspecify.annotations.Nullable;
 final class RemovalCheck {
   static final int ENTRIES_PER_SLICE = 8192;
 
+  private record Subject(Caller caller, long rootInodeId, long directoryCount) {}
+
+  /** Keeps unfinished checks, because each attempt of a call is a new change. Thread-safe. */
+  static final class SuspendedChecks {
+    private static final int MAX_CHECK_COUNT = 256;
+    private static final long TIMEOUT_MILLIS = 2000;
+
+    private record Suspension(SubtreeAccessCheck check, long timeMillis) {}
+
+    private final Map<Subject, Suspension> suspensions = new HashMap<>();
+
+    private synchronized @Nullable SubtreeAccessCheck removeCheck(Subject subject, long nowMillis) {
+      suspensions.values().removeIf(entry -> nowMillis - entry.timeMillis() > TIMEOUT_MILLIS);
+      Suspension suspension = suspensions.remove(subject);
+      return suspension == null ? null : suspension.check();
+    }
+
+    private synchronized void addCheck(Subject subject, SubtreeAccessCheck check, long nowMillis) {
+      if (suspensions.size() < MAX_CHECK_COUNT) {
+        suspensions.put(subject, new Suspension(check, nowMillis));
+      }
+    }
+
+    synchronized void removeAllChecks() {
+      suspensions.clear();
+    }
+  }
+
   private final PathLookup lookup;
-  private @Nullable SubtreeAccessCheck preparedCheck;
-  private long preparedInodeId;
-  private long preparedDirectoryCount;
+  private @Nullable SubtreeAccessCheck finishedCheck;
+  private @Nullable Subject checkedSubject;
 
   RemovalCheck(PathLookup lookup) {
     this.lookup = lookup;
   }
 
   void prepare(CallContext context, @Nullable Inode root) throws NotReadyException {
-    if (root == null || !SubtreeAccessCheck.isRequired(context, lookup.getCaller(), root)) {
+    if (root == null
+        || !SubtreeAccessCheck.isRequired(context, lookup.getCaller(), root)
+        || Quotas.countNames(context.getView().getSummary(root.getDirectory()))
+            < ENTRIES_PER_SLICE / 2) {
       return;
     }
-    Summary summary = context.getView().getSummary(root.getDirectory());
-    if (Quotas.countNames(summary) < ENTRIES_PER_SLICE / 2) {
-      return;
+    Subject subject = getSubject(context, root);
+    long nowMillis = context.leaseTimers.getTimeMillis();
+    SubtreeAccessCheck check = context.suspendedChecks.removeCheck(subject, nowMillis);
+    if (check == null) {
+      check = new SubtreeAccessCheck(context, lookup, root, true);
     }
-    if (preparedCheck == null || !isPreparedFor(root, summary)) {
-      preparedCheck = new SubtreeAccessCheck(context, lookup, root, true);
-      preparedInodeId = root.getId();
-      preparedDirectoryCount = summary.directoryCount();
+    if (check.checkEntries(context, ENTRIES_PER_SLICE)) {
+      finishedCheck = check;
+      checkedSubject = subject;
+    } else if (context.isWaitingAllowed()) {
+      context.suspendedChecks.addCheck(subject, check, nowMillis);
+      throw new NotReadyException();
     }
-    context.waitUntil(preparedCheck.checkEntries(context, ENTRIES_PER_SLICE));
   }
 
   void checkSubtree(CallContext context, Inode root) throws RemoteError {
@@ -46,10 +82,8 @@ final class RemovalCheck {
     SubtreeAccessCheck check = new SubtreeAccessCheck(context, lookup, root, true);
     if (check.checkEntries(context, ENTRIES_PER_SLICE)) {
       check.throwIfDenied();
-    } else if (preparedCheck != null
-        && preparedCheck.isFinished()
-        && isPreparedFor(root, context.getView().getSummary(root.getDirectory()))) {
-      preparedCheck.throwIfDenied();
+    } else if (finishedCheck != null && getSubject(context, root).equals(checkedSubject)) {
+      finishedCheck.throwIfDenied();
     } else {
       throw new RemoteError(
           ErrorType.IO,
@@ -61,7 +95,8 @@ final class RemovalCheck {
     }
   }
 
-  private boolean isPreparedFor(Inode root, Summary summary) {
-    return root.getId() == preparedInodeId && summary.directoryCount() == preparedDirectoryCount;
+  private Subject getSubject(CallContext context, Inode root) {
+    Summary summary = context.getView().getSummary(root.getDirectory());
+    return new Subject(lookup.getCaller(), root.getId(), summary.directoryCount());
   }
 }

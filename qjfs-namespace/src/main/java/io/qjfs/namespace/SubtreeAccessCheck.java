@@ -51,10 +51,6 @@ final class SubtreeAccessCheck {
     return isFinished;
   }
 
-  boolean isFinished() {
-    return isFinished;
-  }
-
   void throwIfDenied() throws RemoteError {
     if (error != null) {
       throw error;

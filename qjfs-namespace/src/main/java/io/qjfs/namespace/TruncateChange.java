@@ -33,13 +33,7 @@ final class TruncateChange extends PathChange {
 
   @Override
   public void prepare(CallContext context) throws NotReadyException {
-    Inode file = lookup.prepare(context);
-    if (file != null && !file.isOpen() && newLength < file.getLength()) {
-      RetainedBlocks retained = findRetainedBlocks(file);
-      if (retained.excessBytes() > 0) {
-        AppendChange.waitForReplicas(context, file, retained.count() - 1);
-      }
-    }
+    AppendChange.waitForLocations(context, lookup.prepare(context));
   }
 
   @Override

@@ -18,11 +18,7 @@ class CompatibilityDocumentTest {
     try (NamespaceFixture namespace = new NamespaceFixture()) {
       Map<Boolean, List<String>> namesBySupport =
           NamespaceFixture.getClientMethodNames().stream()
-              // The server answers getHAServiceState itself, since it depends on the role.
-              .collect(
-                  Collectors.partitioningBy(
-                      name ->
-                          namespace.findMethod(name) != null || name.equals("getHAServiceState")));
+              .collect(Collectors.partitioningBy(name -> namespace.findMethod(name) != null));
 
       assertThat(findMethodNames(document, "Supported methods"))
           .containsExactlyInAnyOrderElementsOf(namesBySupport.get(true));

@@ -66,8 +66,12 @@ class RemovalCheckTest {
         .hasMessageContaining("did not finish");
   }
 
+  /** Uses another change, since the request pipeline parses each attempt of a call again. */
   private void prepareFirstSlice() {
-    assertThatThrownBy(() -> namespace.prepareChange(deleteByBob, true))
+    assertThatThrownBy(
+            () ->
+                namespace.prepareChange(
+                    namespace.parseChange(BOB, "delete", "src: '/tree' recursive: true"), true))
         .isInstanceOf(NotReadyException.class);
   }
 }
