@@ -31,21 +31,13 @@ final class MaintenanceScenarios {
   static LoadSample runReportStorm(ScenarioRun run) throws IOException {
     SimulatorControl simulator = run.getCluster().getSimulator();
     long replicasBefore = simulator.getStatistics().reportedReplicaCount();
-    int deadNodeCount = 0;
-    CompletableFuture<Double> storm = startReportStorm(run, 0);
-    while (!storm.isDone()) {
-      for (String id : run.getAdmin().getServerIds()) {
-        deadNodeCount =
-            Math.max(deadNodeCount, run.getAdmin().getNamespace(id).blocks().deadNodeCount());
-      }
-      ScenarioRun.sleepSeconds(0.2);
-    }
-    run.getResult().putFigure("stormSeconds", storm.join());
+    long deadBefore = countDeadDeclarations(run);
+    run.getResult().putFigure("stormSeconds", startReportStorm(run, 0).join());
     LoadSample sample = run.finishLoad();
     run.getResult()
         .putValue(
             "reportedReplicas", simulator.getStatistics().reportedReplicaCount() - replicasBefore);
-    run.getResult().putValue("maximumDeadNodes", deadNodeCount);
+    run.getResult().putValue("nodesDeclaredDead", countDeadDeclarations(run) - deadBefore);
     return sample;
   }
 
@@ -64,6 +56,14 @@ final class MaintenanceScenarios {
                   statistics.unreportedSessionCount()
                       <= statistics.runningNodeCount() * stoppedServerCount);
         });
+  }
+
+  private static long countDeadDeclarations(ScenarioRun run) throws IOException {
+    long count = 0;
+    for (String id : run.getAdmin().getServerIds()) {
+      count += run.getAdmin().getNamespace(id).blocks().declaredDeadCount();
+    }
+    return count;
   }
 
   static LoadSample runHeavyOperations(ScenarioRun run) throws IOException {

@@ -69,7 +69,7 @@ final class LocatedBlockReply {
     }
     int limit = reader.beginMessage();
     ReplyChecker.seekMessageField(reader, 1, "datanodeId");
-    reader.beginMessage();
+    int infoLimit = reader.beginMessage();
     ReplyChecker.seekMessageField(reader, 3, "datanodeUuid");
     reader.skipBytes(reader.readLength());
     int nodeIndex = 0;
@@ -83,6 +83,7 @@ final class LocatedBlockReply {
       }
     }
     nodeIndexes[locationCount++] = nodeIndex;
+    reader.endMessage(infoLimit);
     reader.endMessage(limit);
   }
 }
