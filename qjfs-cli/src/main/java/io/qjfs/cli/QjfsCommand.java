@@ -14,6 +14,7 @@ import io.qjfs.cli.server.ServerCommand;
 import io.qjfs.common.Failures;
 import io.qjfs.common.config.ConfigException;
 import io.qjfs.storagesim.StorageSimCommand;
+import io.qjfs.faulttests.FaultTestCommand;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine;
@@ -51,6 +52,7 @@ public final class QjfsCommand {
           HadoopToolCommand.DfsAdmin.class,
           HadoopToolCommand.HaAdmin.class,
           BenchCommand.class,
+          FaultTestCommand.class,
           CommandLine.HelpCommand.class);
 
   private QjfsCommand() {}

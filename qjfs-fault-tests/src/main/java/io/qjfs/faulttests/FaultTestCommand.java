@@ -1,0 +1,265 @@
+package io.qjfs.faulttests;
+
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.faulttests.faults.ClusterProbe;
+import io.qjfs.faulttests.faults.FaultCluster;
+import io.qjfs.faulttests.faults.FaultType;
+import io.qjfs.faulttests.workload.ClusterEndpoints;
+import io.qjfs.faulttests.workload.Workload;
+import io.qjfs.faulttests.workload.WorkloadOptions;
+import io.qjfs.faulttests.workload.WorkloadReport;
+import io.qjfs.harness.Polling;
+import io.qjfs.harness.StockClients;
+import io.qjfs.storagesim.AddressConverter;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.hadoop.fs.FileUtil;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The {@code qjfs fault-test} command. */
+@Command(
+    name = "fault-test",
+    description =
+        "Run concurrent clients while nodes fail, and check their history for linearizability,"
+            + " exactly-once execution and equal digests.",
+    footer = "%nExample:%n  qjfs fault-test --seed 7 --seconds 120")
+public final class FaultTestCommand implements Callable<Integer> {
+  private static final int CHECK_FAILED_EXIT_CODE = 3;
+  private static final int PROGRESS_INTERVAL_SECONDS = 10;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Seed of the faults and operations (default: random).")
+  long seed = ThreadLocalRandom.current().nextInt(1_000_000);
+
+  @Option(names = "--seconds", paramLabel = "N", description = "Duration (default: 60).")
+  int seconds = 60;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description =
+          "New directory for the cluster and the histories (default: temporary; kept on failure).")
+  @Nullable Path directory;
+
+  @Option(
+      names = "--groups",
+      paramLabel = "N",
+      description = "Groups of four clients that share paths (default: 2).")
+  int groupCount = 2;
+
+  @Option(
+      names = "--stock-clients",
+      paramLabel = "N",
+      description = "Groups that include an unmodified Hadoop client (default: 8).")
+  int stockClientCount = 8;
+
+  @Option(
+      names = "--call-delay-micros",
+      paramLabel = "N",
+      description = "Mean delay between a client's operations (default: 0).")
+  int callDelayMicros;
+
+  @Option(
+      names = "--no-repeats",
+      description =
+          "Do not send answered changes again. Apache HDFS would execute most of them twice.")
+  boolean noRepeats;
+
+  @Option(
+      names = "--keep-history",
+      description = "Write every call to DIR/history, not only those of failed checks.")
+  boolean keepHistory;
+
+  @Option(names = "--json", description = "Print the result as one line of JSON.")
+  boolean json;
+
+  @Option(
+      names = "--faults",
+      paramLabel = "FAULT",
+      split = ",",
+      description = "Faults to inject (default: all): ${COMPLETION-CANDIDATES}.")
+  @Nullable List<FaultType> faultTypes;
+
+  @Option(
+      names = "--journal-servers",
+      paramLabel = "N",
+      description = "Number of journal servers (default: 3).")
+  int journalServerCount = 3;
+
+  @Option(
+      names = "--namespace-servers",
+      paramLabel = "N",
+      description = "Number of namespace servers (default: 2).")
+  int namespaceServerCount = 2;
+
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "Set a configuration key of the servers. Repeatable.")
+  List<String> overrides = new ArrayList<>();
+
+  @Option(
+      names = "--client-config",
+      paramLabel = "DIR",
+      description =
+          "Start no cluster and inject no faults: check the running cluster that the Hadoop client"
+              + " configuration in DIR names. Writes below /fault-test.")
+  @Nullable Path clientConfigDirectory;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "With --client-config: the cluster's qjfs.yaml, to compare digests at the end.")
+  @Nullable Path configFile;
+
+  @Option(
+      names = "--storage-sim",
+      paramLabel = "HOST:PORT",
+      converter = AddressConverter.class,
+      description =
+          "With --client-config: control address of a storage simulator. Without one, files get no"
+              + " blocks.")
+  List<InetSocketAddress> simulatorAddresses = new ArrayList<>();
+
+  @Option(
+      names = "--user",
+      paramLabel = "NAME",
+      description = "With --client-config: the cluster's superuser (default: the current user).")
+  String superuser = System.getProperty("user.name");
+
+  @Override
+  public Integer call() throws IOException {
+    boolean isRemote = clientConfigDirectory != null;
+    if (isRemote && (faultTypes != null || !overrides.isEmpty())) {
+      throw new IllegalArgumentException("--faults and --set cannot be used with --client-config");
+    }
+    if (!isRemote && (configFile != null || !simulatorAddresses.isEmpty())) {
+      throw new IllegalArgumentException("--config and --storage-sim need --client-config");
+    }
+    Path outputDirectory =
+        directory == null ? Files.createTempDirectory("qjfs-fault-test") : directory;
+    var options =
+        new WorkloadOptions(
+            seed,
+            groupCount,
+            stockClientCount,
+            Duration.of(callDelayMicros, ChronoUnit.MICROS),
+            !noRepeats,
+            outputDirectory.resolve("history"),
+            keepHistory);
+    printEvent("Starting: seed=%d, directory=%s".formatted(seed, outputDirectory));
+    WorkloadReport report =
+        clientConfigDirectory == null
+            ? testLocalCluster(outputDirectory, options)
+            : testRunningCluster(clientConfigDirectory, options);
+    printReport(report);
+    if (report.hasPassed() && directory == null && !keepHistory) {
+      FileUtil.fullyDelete(outputDirectory.toFile());
+    }
+    return report.hasPassed() ? 0 : CHECK_FAILED_EXIT_CODE;
+  }
+
+  private WorkloadReport testLocalCluster(Path clusterDirectory, WorkloadOptions options)
+      throws IOException {
+    List<String> arguments = new ArrayList<>(FaultCluster.FREQUENT_CHECKPOINTS);
+    overrides.forEach(override -> arguments.add("--set=" + override));
+    var topology =
+        new FaultCluster.Topology(journalServerCount, namespaceServerCount, true, arguments);
+    try (var cluster = new FaultCluster(clusterDirectory, topology);
+        var workload = new Workload(cluster.getEndpoints(), options)) {
+      List<FaultType> types = Objects.requireNonNullElse(faultTypes, List.of(FaultType.values()));
+      try {
+        new FaultSchedule(cluster, workload, types, FaultTestCommand::printEvent)
+            .runEpisodes(seed, Duration.ofSeconds(seconds));
+        return cluster.finishAndCheck(workload);
+      } catch (IllegalStateException e) {
+        workload.addViolation("The cluster did not recover: " + e.getMessage());
+        cluster.findInternalErrors().forEach(workload::addViolation);
+        return workload.getReport();
+      }
+    }
+  }
+
+  private WorkloadReport testRunningCluster(Path clientDirectory, WorkloadOptions options)
+      throws IOException {
+    var endpoints =
+        new ClusterEndpoints(
+            StockClients.loadConfiguration(clientDirectory), superuser, simulatorAddresses);
+    ClusterProbe probe =
+        configFile == null ? null : new ClusterProbe(ClusterConfig.load(configFile));
+    try (var workload = new Workload(endpoints, options)) {
+      for (int elapsed = 0; elapsed < seconds; elapsed += PROGRESS_INTERVAL_SECONDS) {
+        Polling.sleepFor(
+            Duration.ofSeconds(Math.min(PROGRESS_INTERVAL_SECONDS, seconds - elapsed)));
+        WorkloadReport report = workload.getReport();
+        printEvent(
+            "recordedCalls=%d, checkedCalls=%d, failovers=%d, violations=%d"
+                .formatted(
+                    report.recordedCalls(),
+                    report.checkedCalls(),
+                    report.failovers(),
+                    report.violationCount()));
+      }
+      workload.finishAndCheck();
+      if (probe == null) {
+        printEvent("Digests are not compared without --config");
+      } else {
+        probe.compareDigests().forEach(workload::addViolation);
+      }
+      return workload.getReport();
+    }
+  }
+
+  private static void printEvent(String description) {
+    System.err.println(Instant.now().truncatedTo(ChronoUnit.MILLIS) + " " + description);
+  }
+
+  private void printReport(WorkloadReport report) {
+    if (json) {
+      System.out.println(JsonMapper.shared().writeValueAsString(report));
+      return;
+    }
+    report.violations().forEach(violation -> System.out.println("VIOLATION: " + violation));
+    System.out.printf(
+        """
+        Linearizable calls   %d of %d
+        Successful changes   %d
+        Unknown outcomes     %d
+        Repeated changes     %d with the original result, %d expired
+        Missing locations    %d
+        Failovers            %d
+        Longest call         %d ms
+        Failed calls         %d
+        Violations           %d
+        %s (seed %d)
+        """,
+        report.checkedCalls(),
+        report.recordedCalls(),
+        report.acknowledgedChanges(),
+        report.unknownOutcomes(),
+        report.repeatedChanges(),
+        report.expiredRepeats(),
+        report.missingLocations(),
+        report.failovers(),
+        report.longestCallMillis(),
+        report.failedCalls(),
+        report.violationCount(),
+        report.hasPassed() ? "PASSED" : "FAILED",
+        seed);
+  }
+}

@@ -1,0 +1,143 @@
+package io.qjfs.faulttests.faults;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.agrona.CloseHelper;
+
+/**
+ * Forwards loopback connections to one target. A blocked direction behaves like a link that drops
+ * packets: neither bytes nor a close arrive, and both are delivered when it is unblocked.
+ */
+public final class TcpProxy implements AutoCloseable {
+  private static final int BUFFER_BYTES = 64 << 10;
+  private static final int ACCEPT_BACKLOG = 1024;
+
+  /** A direction of every connection. */
+  public enum Direction {
+    TO_TARGET,
+    FROM_TARGET
+  }
+
+  private final ServerSocket listener;
+  private final Supplier<InetSocketAddress> target;
+  private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+  private final Set<Direction> blockedDirections = EnumSet.noneOf(Direction.class);
+
+  /** Listens on a free port. {@code target} is evaluated for each connection. */
+  public TcpProxy(Supplier<InetSocketAddress> target) throws IOException {
+    this.target = target;
+    listener = new ServerSocket(0, ACCEPT_BACKLOG, InetAddress.getLoopbackAddress());
+    startThread(this::acceptConnections);
+  }
+
+  public int getPort() {
+    return listener.getLocalPort();
+  }
+
+  public synchronized void blockDirection(Direction direction) {
+    blockedDirections.add(direction);
+  }
+
+  public synchronized void unblockDirections() {
+    blockedDirections.clear();
+    notifyAll();
+  }
+
+  /** Closes both ends of every connection, and discards the bytes that are in transit. */
+  public void resetConnections() {
+    sockets.forEach(this::closeSocket);
+  }
+
+  @Override
+  public void close() {
+    CloseHelper.quietClose(listener);
+    resetConnections();
+    unblockDirections();
+  }
+
+  private void acceptConnections() {
+    try {
+      while (true) {
+        Socket source = listener.accept();
+        sockets.add(source);
+        startThread(() -> forwardConnection(source));
+      }
+    } catch (IOException e) {
+      close();
+    }
+  }
+
+  private void forwardConnection(Socket source) {
+    var destination = new Socket(Proxy.NO_PROXY);
+    sockets.add(destination);
+    try {
+      // A TCP handshake needs both directions.
+      EnumSet.allOf(Direction.class).forEach(this::waitUntilUnblocked);
+      source.setTcpNoDelay(true);
+      destination.setTcpNoDelay(true);
+      destination.connect(target.get());
+    } catch (IOException e) {
+      closeSocket(source);
+      closeSocket(destination);
+      return;
+    }
+    startThread(() -> copyBytes(destination, source, Direction.FROM_TARGET));
+    copyBytes(source, destination, Direction.TO_TARGET);
+  }
+
+  private void copyBytes(Socket input, Socket output, Direction direction) {
+    byte[] buffer = new byte[BUFFER_BYTES];
+    int length;
+    do {
+      length = readBytes(input, buffer);
+      waitUntilUnblocked(direction);
+    } while (length >= 0 && writeBytes(output, buffer, length));
+    // This ends the opposite direction too, which closes input once it is unblocked.
+    closeSocket(output);
+  }
+
+  private static int readBytes(Socket socket, byte[] buffer) {
+    try {
+      return socket.getInputStream().read(buffer);
+    } catch (IOException e) {
+      return -1;
+    }
+  }
+
+  private static boolean writeBytes(Socket socket, byte[] buffer, int length) {
+    try {
+      socket.getOutputStream().write(buffer, 0, length);
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private synchronized void waitUntilUnblocked(Direction direction) {
+    try {
+      while (blockedDirections.contains(direction)) {
+        wait();
+      }
+    } catch (InterruptedException e) {
+      throw new IllegalStateException("Proxy thread was interrupted: port=" + getPort(), e);
+    }
+  }
+
+  private void closeSocket(Socket socket) {
+    sockets.remove(socket);
+    CloseHelper.quietClose(socket);
+  }
+
+  // Platform threads, so that a busy workload in this JVM does not delay the cluster's traffic.
+  private static void startThread(Runnable task) {
+    Thread.ofPlatform().name("tcp-proxy").daemon().start(task);
+  }
+}

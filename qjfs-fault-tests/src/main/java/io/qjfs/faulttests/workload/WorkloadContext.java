@@ -1,0 +1,77 @@
+package io.qjfs.faulttests.workload;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.qjfs.common.net.Transport;
+import io.qjfs.faulttests.history.NamespaceModel;
+import io.qjfs.protocol.Protocols;
+import io.qjfs.protocol.client.RpcClient;
+import io.qjfs.protocol.client.RpcTimeouts;
+import io.qjfs.storagesim.ReplicaState;
+import io.qjfs.storagesim.ReplicaWriter;
+import io.qjfs.storagesim.site.NodeTopology;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.UUID;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+
+/** What all clients of one workload share. Thread-safe. */
+final class WorkloadContext implements AutoCloseable {
+  private static final int GROUPS_PER_EVENT_LOOP = 64;
+
+  final ClusterEndpoints endpoints;
+  final WorkloadOptions options;
+  final WorkloadStatistics statistics = new WorkloadStatistics();
+
+  /** Independent of the seed, so that several workloads can use one cluster. */
+  final String rootPath =
+      "/fault-test/" + HexFormat.of().toHexDigits(UUID.randomUUID().getLeastSignificantBits());
+
+  volatile boolean finishing;
+
+  private final EventLoopGroup eventLoops;
+  private final EventLoop replicaWriterLoop;
+  private final ReplicaWriter replicaWriter;
+
+  WorkloadContext(ClusterEndpoints endpoints, WorkloadOptions options) {
+    this.endpoints = endpoints;
+    this.options = options;
+    eventLoops =
+        Transport.newEventLoopGroup(
+            "workload", Math.ceilDiv(options.groupCount(), GROUPS_PER_EVENT_LOOP));
+    replicaWriterLoop = eventLoops.next();
+    replicaWriter = new ReplicaWriter(replicaWriterLoop, endpoints.simulatorAddresses());
+  }
+
+  /** Returns a new channel to each namespace server. */
+  List<ServerChannel> openChannels(RpcTimeouts timeouts) {
+    var client = new RpcClient(eventLoops.next(), timeouts);
+    return endpoints.getServerAddresses().values().stream()
+        .map(address -> client.newConnection(address, Protocols.CLIENT, endpoints.superuser()))
+        .map(ServerChannel::new)
+        .toList();
+  }
+
+  /** Tells the simulator that {@code block} was written to all of its targets. */
+  void storeReplicas(LocatedBlock block) {
+    int[] nodeIndexes =
+        Arrays.stream(block.getLocations())
+            .mapToInt(node -> NodeTopology.parseNodeIndex(node.getDatanodeUuid()))
+            .toArray();
+    replicaWriterLoop.execute(
+        () ->
+            replicaWriter.storeReplicas(
+                block.getBlock().getBlockId(),
+                block.getBlock().getGenerationStamp(),
+                NamespaceModel.BLOCK_LENGTH,
+                ReplicaState.FINALIZED,
+                nodeIndexes,
+                nodeIndexes.length));
+  }
+
+  @Override
+  public void close() {
+    Transport.shutdownGroup(eventLoops);
+  }
+}
