@@ -57,8 +57,6 @@ final class FailoverStrategy implements CallStrategy {
     this.channels = channels;
     this.rule = rule;
     this.random = random;
-    // The call ID wraps to 0 early in each run.
-    lastCallId = Integer.MAX_VALUE - random.nextInt(5000);
   }
 
   @Override
@@ -143,7 +141,7 @@ final class FailoverStrategy implements CallStrategy {
   }
 
   private int allocateCallId() {
-    lastCallId = (lastCallId + 1) & Integer.MAX_VALUE;
+    lastCallId = context.allocateCallId();
     return lastCallId;
   }
 }

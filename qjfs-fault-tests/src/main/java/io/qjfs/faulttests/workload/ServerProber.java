@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 import org.apache.hadoop.ipc.StandbyException;
@@ -28,7 +27,7 @@ final class ServerProber {
   private final WorkloadContext context;
   private final List<ServerChannel> channels;
   private final ClientId clientId = ClientId.createRandom();
-  private final AtomicInteger nextCallId = new AtomicInteger();
+
   private final Semaphore permits = new Semaphore(MAXIMUM_PENDING_PROBES);
 
   ServerProber(WorkloadContext context) {
@@ -66,7 +65,7 @@ final class ServerProber {
   private void sendProbe(Round round, Operation operation, int serverIndex) {
     String name = "probe-server" + (serverIndex + 1);
     ClientProtocol server =
-        channels.get(serverIndex).createProxy(clientId, nextCallId.getAndIncrement(), 0);
+        channels.get(serverIndex).createProxy(clientId, context.allocateCallId(), 0);
     long startNanos = System.nanoTime();
     Result result;
     try {

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 
 /** What all clients of one workload share. Thread-safe. */
@@ -30,6 +31,9 @@ final class WorkloadContext implements AutoCloseable {
 
   volatile boolean finishing;
 
+  /** Shared by all clients, as in a JVM of stock clients. It wraps to 0 early in each run. */
+  private final AtomicInteger nextCallId = new AtomicInteger(Integer.MAX_VALUE - 5000);
+
   private final EventLoopGroup eventLoops;
   private final EventLoop replicaWriterLoop;
   private final ReplicaWriter replicaWriter;
@@ -42,6 +46,10 @@ final class WorkloadContext implements AutoCloseable {
             "workload", Math.ceilDiv(options.groupCount(), GROUPS_PER_EVENT_LOOP));
     replicaWriterLoop = eventLoops.next();
     replicaWriter = new ReplicaWriter(replicaWriterLoop, endpoints.simulatorAddresses());
+  }
+
+  int allocateCallId() {
+    return nextCallId.getAndIncrement() & Integer.MAX_VALUE;
   }
 
   /** Returns a new channel to each namespace server. */

@@ -124,14 +124,13 @@ public final class ClientConnection {
   public CompletableFuture<byte[]> submitCall(
       RpcMethod method, ClientId clientId, int callId, int retryCount, byte[] request) {
     var future = new CompletableFuture<byte[]>();
-    client
-        .getEventLoop()
-        .execute(
+    return CompletableFuture.runAsync(
             () -> {
               beginCall(method, clientId, callId, retryCount).writeBytes(request);
               sendCall(new FutureReply(future));
-            });
-    return future;
+            },
+            client.getEventLoop())
+        .thenCompose(_ -> future);
   }
 
   /** Closes the socket and fails the pending calls. A later call opens a new socket. */
