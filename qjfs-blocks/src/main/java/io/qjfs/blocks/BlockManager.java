@@ -228,7 +228,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
   }
 
   @Override
-  public void writeLocatedBlock(
+  public boolean writeLocatedBlock(
       ByteBuf output,
       int fieldNumber,
       long blockId,
@@ -244,6 +244,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
     encoder.encodeBlock(
         context.encodedBlockPoolId, blockId, generationStamp, length, offset, false);
     encoder.writeField(output, fieldNumber);
+    return locations.size() == nodeKeys.length;
   }
 
   /** Returns false if the block is not in the index. */

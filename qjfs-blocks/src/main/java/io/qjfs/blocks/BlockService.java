@@ -49,8 +49,11 @@ public interface BlockService {
       long offset,
       InetAddress clientAddress);
 
-  /** Appends a {@code LocatedBlockProto} field with the registered nodes among {@code nodeKeys}. */
-  void writeLocatedBlock(
+  /**
+   * Appends a {@code LocatedBlockProto} field with the registered nodes among {@code nodeKeys}, and
+   * returns whether those are all of them.
+   */
+  boolean writeLocatedBlock(
       ByteBuf output,
       int fieldNumber,
       long blockId,

@@ -149,7 +149,7 @@ final class AddBlockChange extends LeasedFileChange {
     return outcome;
   }
 
-  static void writeReply(BlockService blocks, byte[] outcome, ByteBuf reply) throws RemoteError {
+  static boolean writeReply(BlockService blocks, byte[] outcome, ByteBuf reply) throws RemoteError {
     ProtoReader reader = Outcomes.openOutcome(outcome, Outcomes.ADD_BLOCK_FORMAT);
     long blockId = reader.readVarint();
     long generationStamp = reader.readVarint();
@@ -159,7 +159,7 @@ final class AddBlockChange extends LeasedFileChange {
     for (int index = 0; index < nodeKeys.length; index++) {
       nodeKeys[index] = keys.getLong();
     }
-    blocks.writeLocatedBlock(
+    return blocks.writeLocatedBlock(
         reply,
         AddBlockResponseProto.BLOCK_FIELD_NUMBER,
         blockId,

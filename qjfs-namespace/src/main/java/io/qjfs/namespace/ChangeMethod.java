@@ -16,7 +16,7 @@ public record ChangeMethod(RequestParser requestParser, ReplyWriter replyWriter)
   /** Expands an outcome to a response message. */
   @FunctionalInterface
   public interface ReplyWriter {
-    void writeReply(byte[] outcome, ByteBuf reply) throws RemoteError;
+    boolean writeReply(byte[] outcome, ByteBuf reply) throws RemoteError;
   }
 
   /** Creates a method whose outcome is the response message itself. */
@@ -32,10 +32,11 @@ public record ChangeMethod(RequestParser requestParser, ReplyWriter replyWriter)
   /**
    * Appends the response message for a result of {@link Change#plan}, on any thread of any server.
    *
+   * @return false if the response omits a storage node that has not yet registered with this server
    * @throws RemoteError if the outcome is an error that accompanies an edit, as when an append
    *     starts a lease recovery
    */
-  public void writeReply(byte[] outcome, ByteBuf reply) throws RemoteError {
-    replyWriter.writeReply(outcome, reply);
+  public boolean writeReply(byte[] outcome, ByteBuf reply) throws RemoteError {
+    return replyWriter.writeReply(outcome, reply);
   }
 }

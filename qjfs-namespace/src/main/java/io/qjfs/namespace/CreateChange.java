@@ -169,7 +169,7 @@ final class CreateChange extends PathChange {
     return valueOffset + value.length;
   }
 
-  static void writeReply(byte[] outcome, ByteBuf reply) throws RemoteError {
+  static boolean writeReply(byte[] outcome, ByteBuf reply) throws RemoteError {
     ProtoReader reader = Outcomes.openOutcome(outcome, Outcomes.CREATE_FORMAT);
     long inodeId = reader.readVarint();
     long timeMillis = reader.readVarint();
@@ -184,5 +184,6 @@ final class CreateChange extends PathChange {
     StatusWriter.writeTimesAndLayout(reply, timeMillis, timeMillis, replication, blockSize);
     StatusWriter.writeIdentity(reply, inodeId, 0, permission);
     endMessage(reply, start);
+    return true;
   }
 }

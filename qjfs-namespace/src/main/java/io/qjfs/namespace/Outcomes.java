@@ -33,9 +33,10 @@ final class Outcomes {
     return ByteBufUtil.getBytes(output);
   }
 
-  static void copyResponse(byte[] outcome, ByteBuf reply) throws RemoteError {
+  static boolean copyResponse(byte[] outcome, ByteBuf reply) throws RemoteError {
     throwIfError(outcome);
     reply.writeBytes(outcome);
+    return true;
   }
 
   /** Returns a reader of the bytes after the format byte. */

@@ -58,7 +58,7 @@ final class FakeBlockService implements BlockService {
   }
 
   @Override
-  public void writeLocatedBlock(
+  public boolean writeLocatedBlock(
       ByteBuf output,
       int fieldNumber,
       long blockId,
@@ -94,6 +94,7 @@ final class FakeBlockService implements BlockService {
           .setIpcPort(0);
     }
     writeBytesField(output, fieldNumber, block.build().toByteArray());
+    return true;
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.qjfs.simulation.fault.FaultSchedule;
 import io.qjfs.simulation.invariant.Invariants;
 import io.qjfs.simulation.invariant.Progress;
 import io.qjfs.simulation.journal.JournalWorkload;
+import io.qjfs.simulation.namespace.NamespaceWorkload;
 import java.io.PrintStream;
 import java.util.HashMap;
 import java.util.Locale;
@@ -30,7 +31,12 @@ public final class Simulation {
     world.countPath("run.namespace_servers_" + namespaceServerCount);
     try (var cluster = new SimulatedCluster(world, journalServerCount, namespaceServerCount)) {
       Invariants invariants = Invariants.install(cluster);
-      cluster.startNodes(new JournalWorkload(cluster, invariants));
+      boolean journalOnly = seed % 2 == 0;
+      world.countPath(journalOnly ? "run.journal_workload" : "run.namespace_workload");
+      cluster.startNodes(
+          journalOnly
+              ? new JournalWorkload(cluster, invariants)
+              : NamespaceWorkload.start(cluster, invariants));
       FaultSchedule.runWithFaults(
           cluster, world.getRandom().nextLong(3 * World.SECOND, 20 * World.SECOND));
       Progress.checkRecovery(cluster);

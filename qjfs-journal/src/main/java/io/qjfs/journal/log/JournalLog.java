@@ -225,6 +225,11 @@ public final class JournalLog {
         cause -> LOG.warn("Cannot delete a purged journal segment: {}", cause.toString()));
   }
 
+  /** Writes the state again, so that damage to an idle server's state file does not persist. */
+  void refreshState() {
+    persistState(() -> {});
+  }
+
   private void persistState(Runnable onDurable) {
     EpochHistory finalHistory = history.selectRange(purgedTxid, finalTxid);
     var state = new PersistentState(promisedEpoch, dataLost, purgedTxid, finalTxid, finalHistory);

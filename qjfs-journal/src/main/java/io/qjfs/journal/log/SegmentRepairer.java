@@ -59,6 +59,7 @@ public final class SegmentRepairer {
     if (passEndTxid < 0) {
       passEndTxid = log.getFinalTxid();
       verifiedTxid = 0;
+      log.refreshState();
     }
     verifiedTxid = Math.max(verifiedTxid, log.getPurgedTxid());
     if (verifiedTxid >= passEndTxid) {

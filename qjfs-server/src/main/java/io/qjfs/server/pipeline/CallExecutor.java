@@ -18,6 +18,8 @@ final class CallExecutor {
   /** Time after which a call proceeds without the replica reports that it waits for. */
   private static final long REPORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  private static final long REGISTRATION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
   private final TaskScheduler eventLoop;
   private final NamespaceReader reader;
   private final CallContext context;
@@ -77,8 +79,13 @@ final class CallExecutor {
     ClientCall call = planned.request().call();
     try {
       byte[] result = Outcomes.decodeResult(call.rpc().getMethod(), planned.outcome());
-      ((ChangeMethod) call.method()).writeReply(result, call.rpc().beginReply());
-      sendReply(call, planned.request().change());
+      if (((ChangeMethod) call.method()).writeReply(result, call.rpc().beginReply())
+          || eventLoop.getTimeNanos() - call.arrivalNanos() >= REPORT_TIMEOUT_NANOS) {
+        sendReply(call, planned.request().change());
+      } else {
+        // A retry has reached a restarted server before the nodes that its original reply names.
+        eventLoop.scheduleTask(() -> sendOutcome(planned), REGISTRATION_POLL_NANOS);
+      }
     } catch (RemoteError e) {
       sendError(call, planned.request().change(), e);
     }

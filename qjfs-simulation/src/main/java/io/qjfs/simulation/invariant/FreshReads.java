@@ -12,7 +12,28 @@ import java.util.Map;
  */
 public final class FreshReads implements ClusterObserver {
   private final Map<Long, Long> firstStaleTickets = new HashMap<>();
+  private final Map<String, Long> visibleVersions = new HashMap<>();
   private long highestWonEpoch;
+
+  /** Records that a client has been shown {@code version} of {@code path}. */
+  public void recordVisibleVersion(String path, long version) {
+    visibleVersions.merge(path, version, Math::max);
+  }
+
+  /** Returns the oldest version that a read which begins now may return. */
+  public long getVisibleVersion(String path) {
+    return visibleVersions.getOrDefault(path, 0L);
+  }
+
+  /** Checks a read's result. Later reads must reflect it too, so it can never be lost. */
+  public void checkRead(String path, long version, long minimumVersion, long startedVersion) {
+    if (version < minimumVersion || version > startedVersion) {
+      throw new AssertionError(
+          "P3: read version=%d of %s, expected=%d..%d"
+              .formatted(version, path, minimumVersion, startedVersion));
+    }
+    recordVisibleVersion(path, version);
+  }
 
   @Override
   public void onMessage(JournalConnection connection, Message message) {

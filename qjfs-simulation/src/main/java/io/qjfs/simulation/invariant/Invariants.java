@@ -2,12 +2,18 @@ package io.qjfs.simulation.invariant;
 
 import io.qjfs.simulation.cluster.SimulatedCluster;
 
-/** The invariants of one run. Workloads report what clients see to the last three. */
-public record Invariants(FreshReads freshReads, SameNamespace sameNamespace) {
+/** The invariants to which a workload reports what clients and storage nodes see. */
+public record Invariants(
+    FreshReads freshReads,
+    ExactlyOnce exactlyOnce,
+    SameNamespace sameNamespace,
+    StorageFencing storageFencing) {
 
-  /** Creates all six invariants and lets them observe {@code cluster}. */
+  /** Creates all invariants and lets them observe {@code cluster}. */
   public static Invariants install(SimulatedCluster cluster) {
-    var invariants = new Invariants(new FreshReads(), new SameNamespace());
+    var invariants =
+        new Invariants(
+            new FreshReads(), new ExactlyOnce(), new SameNamespace(), new StorageFencing());
     cluster.addObserver(new Fencing());
     cluster.addObserver(new NoQuorumNoWrites(cluster.getMajority()));
     cluster.addObserver(new Durability(cluster));

@@ -42,15 +42,12 @@ final class HashingServer implements JournalListener {
   void start() {
     node.createClient(journalThread, sequencer, this);
     node.callClient(client -> client.setEligible(true));
-    loadCheckpoint(workload.localCheckpointTxids.getOrDefault(node, 0L));
+    loadCheckpoint();
     sequencer.execute(this::generateCalls);
   }
 
-  private void loadCheckpoint(long minimumTxid) {
-    Map.Entry<Long, Long> checkpoint = workload.checkpoints.ceilingEntry(minimumTxid);
-    if (checkpoint == null) {
-      throw new AssertionError("P1: no checkpoint covers purgedTxid=" + minimumTxid);
-    }
+  private void loadCheckpoint() {
+    Map.Entry<Long, Long> checkpoint = workload.checkpoints.getLocalCheckpoint(node);
     committed = new Version(checkpoint.getKey(), checkpoint.getValue());
     node.callClient(client -> client.start(checkpoint.getKey()));
   }
@@ -62,11 +59,8 @@ final class HashingServer implements JournalListener {
     if (!workload.loadRunning) {
       return;
     }
-    if (world.drawBoolean(workload.checkpointProbability)) {
-      workload.checkpoints.put(committed.txid(), committed.digest());
-      workload.localCheckpointTxids.put(node, committed.txid());
-      long purgeTxid = committed.txid() - world.getRandom().nextLong(20);
-      node.callClient(client -> client.purge(purgeTxid));
+    if (workload.checkpoints.isCheckpointDue()) {
+      workload.checkpoints.addCheckpoint(node, committed.txid(), committed.digest());
     }
     long epoch = activeEpoch;
     if (epoch > 0) {
@@ -145,7 +139,8 @@ final class HashingServer implements JournalListener {
 
   @Override
   public void onEditsPurged(long purgedTxid) {
-    sequencer.execute(() -> loadCheckpoint(purgedTxid));
+    workload.checkpoints.fetchCheckpoint(node, purgedTxid);
+    sequencer.execute(this::loadCheckpoint);
   }
 
   @Override

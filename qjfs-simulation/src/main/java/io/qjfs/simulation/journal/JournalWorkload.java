@@ -1,5 +1,6 @@
 package io.qjfs.simulation.journal;
 
+import io.qjfs.simulation.cluster.CheckpointStore;
 import io.qjfs.simulation.cluster.NamespaceNode;
 import io.qjfs.simulation.cluster.SimulatedCluster;
 import io.qjfs.simulation.cluster.Workload;
@@ -7,23 +8,17 @@ import io.qjfs.simulation.environment.SimulatedProcess;
 import io.qjfs.simulation.environment.World;
 import io.qjfs.simulation.invariant.Invariants;
 import io.qjfs.simulation.invariant.SameNamespace;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a {@link HashingServer} on each namespace server. Checkpoints are shared and never lost. */
+/** Runs a {@link HashingServer} on each namespace server. */
 public final class JournalWorkload implements Workload {
   final World world;
   final SameNamespace sameNamespace;
   final long maxCallIntervalNanos;
 
-  /** The digest of each checkpoint by txid. */
-  final NavigableMap<Long, Long> checkpoints = new TreeMap<>(Map.of(0L, 0L));
+  /** A checkpoint is the digest at its txid. */
+  final CheckpointStore<Long> checkpoints;
 
-  final Map<NamespaceNode, Long> localCheckpointTxids = new HashMap<>();
-  double checkpointProbability;
   boolean loadRunning = true;
   long acknowledgedCount;
 
@@ -31,7 +26,7 @@ public final class JournalWorkload implements Workload {
     world = cluster.getWorld();
     sameNamespace = invariants.sameNamespace();
     maxCallIntervalNanos = world.drawLogUniform(20 * World.MILLISECOND, 300 * World.MILLISECOND);
-    checkpointProbability = world.drawBoolean(0.5) ? world.getRandom().nextDouble(0.1) : 0;
+    checkpoints = new CheckpointStore<>(world, 0L);
   }
 
   @Override
@@ -41,7 +36,7 @@ public final class JournalWorkload implements Workload {
 
   @Override
   public void wipeServer(NamespaceNode node) {
-    localCheckpointTxids.remove(node);
+    checkpoints.deleteLocalCheckpoint(node);
   }
 
   @Override

@@ -1,0 +1,222 @@
+package io.qjfs.simulation.namespace;
+
+import io.qjfs.blocks.BlockManager;
+import io.qjfs.blocks.BlockOptions;
+import io.qjfs.namespace.ClientMethods;
+import io.qjfs.namespace.NamespaceOptions;
+import io.qjfs.protocol.Protocols;
+import io.qjfs.protocol.RpcHandler;
+import io.qjfs.server.pipeline.BackgroundChanges;
+import io.qjfs.server.pipeline.PipelineListener;
+import io.qjfs.server.pipeline.RequestPipeline;
+import io.qjfs.server.pipeline.ServerRole;
+import io.qjfs.server.pipeline.TaskScheduler;
+import io.qjfs.server.state.ReplicatedState;
+import io.qjfs.server.state.StateLoader;
+import io.qjfs.server.state.StateSnapshot;
+import io.qjfs.server.state.StateVersion;
+import io.qjfs.simulation.cluster.NamespaceNode;
+import io.qjfs.simulation.cluster.SimulatedCluster;
+import io.qjfs.simulation.environment.SimulatedProcess;
+import io.qjfs.simulation.environment.SimulatedThread;
+import io.qjfs.simulation.environment.World;
+import io.qjfs.store.NamespaceStore;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Wires the production namespace server to simulated threads, as NamespaceService does to Netty.
+ */
+final class PipelineServer implements PipelineListener {
+  static final Instant START_TIME = Instant.parse("2030-01-01T00:00:00Z");
+
+  static final long MEMORY_LIMIT_BYTES = 64 << 20;
+  private static final int EVENT_LOOP_COUNT = 2;
+  private static final long MAINTENANCE_NANOS = 50 * World.MILLISECOND;
+  private static final BlockOptions BLOCK_OPTIONS =
+      BlockOptions.newBuilder(SimulatedCluster.CLUSTER_ID)
+          .setHeartbeatInterval(StorageSession.HEARTBEAT_INTERVAL)
+          .setStaleTimeout(Duration.ofSeconds(3))
+          .setDeadTimeout(Duration.ofSeconds(5))
+          .setTransferTimeout(Duration.ofSeconds(2))
+          .setReportThreadCount(1)
+          .setMinReusableSlots(4)
+          .build();
+
+  private record ClientLoop(SimulatedThread thread, RpcHandler handler) {}
+
+  /** Runs {@code afterTask} after each task that is submitted without a delay. */
+  private record ThreadAdapter(SimulatedThread thread, Runnable afterTask)
+      implements TaskScheduler {
+    @Override
+    public void execute(Runnable task) {
+      thread.execute(
+          () -> {
+            task.run();
+            afterTask.run();
+          });
+    }
+
+    @Override
+    public long getTimeNanos() {
+      return thread.getTimeNanos();
+    }
+
+    @Override
+    public void scheduleTask(Runnable task, long delayNanos) {
+      thread.schedule(delayNanos, task);
+    }
+  }
+
+  private final NamespaceWorkload workload;
+  private final World world;
+  private final NamespaceNode node;
+  private final SimulatedProcess process;
+  private final SimulatedThread sequencer;
+  private final SimulatedThread maintenance;
+  private final BlockManager blocks;
+  private final ReplicatedState state;
+  private final ClientMethods methods;
+  private final RequestPipeline pipeline;
+  private final List<ClientLoop> loops = new ArrayList<>();
+  private boolean active;
+
+  PipelineServer(NamespaceWorkload workload, NamespaceNode node, SimulatedProcess process) {
+    this.workload = workload;
+    this.world = workload.world;
+    this.node = node;
+    this.process = process;
+    sequencer = createThread();
+    maintenance = createThread();
+    blocks =
+        new BlockManager(BLOCK_OPTIONS, process::getClockNanos, createThread(), world::getRandom);
+    Map.Entry<Long, Checkpoint> checkpoint = workload.checkpoints.getLocalCheckpoint(node);
+    var loader =
+        new StateLoader(NamespaceStore.newLoader(MEMORY_LIMIT_BYTES, blocks.getBlockListener()));
+    state =
+        checkpoint
+            .getValue()
+            .loadState(loader, checkpoint.getKey(), workload.retryLimits, world.getRandom());
+    blocks.finishLoad(state.getStore().getLatestView().getLastBlockId());
+    methods =
+        new ClientMethods(
+            NamespaceOptions.createDefault(SimulatedCall.CALLER.user()),
+            blocks,
+            () -> true,
+            CompletableFuture::new);
+    pipeline =
+        new RequestPipeline(
+            state,
+            methods,
+            new ThreadAdapter(sequencer, this::checkDigest),
+            () -> START_TIME.plusNanos(world.getTimeNanos()),
+            this);
+  }
+
+  /** Threads differ in speed, so that the order of tasks across threads varies. */
+  private SimulatedThread createThread() {
+    long maxLatencyNanos = world.drawLogUniform(5 * World.MICROSECOND, World.MILLISECOND);
+    return process.createThread(() -> world.getRandom().nextLong(maxLatencyNanos));
+  }
+
+  void start() {
+    for (int index = 0; index < EVENT_LOOP_COUNT; index++) {
+      SimulatedThread thread = createThread();
+      loops.add(
+          new ClientLoop(
+              thread,
+              pipeline.createHandler(new ThreadAdapter(thread, () -> {}), (_, _, _, _) -> {})));
+    }
+    SimulatedThread journalThread = process.createThread();
+    pipeline.start(node.createClient(journalThread, sequencer, pipeline), journalThread);
+    new BackgroundChanges(
+            new ThreadAdapter(maintenance, () -> {}),
+            pipeline,
+            methods,
+            state.getStore().newReader(),
+            () -> active)
+        .start();
+    maintenance.execute(this::runMaintenance);
+    process.addExitHandler(
+        _ -> {
+          blocks.close();
+          state.close();
+        });
+  }
+
+  void receiveCall(String sourceHost, SimulatedCall call) {
+    ClientLoop loop = world.drawElement(loops);
+    process.addExitHandler(
+        closeSockets -> {
+          if (closeSockets) {
+            call.close();
+          }
+        });
+    workload
+        .cluster
+        .getNetwork()
+        .createPipe(sourceHost, node.getId(), loop.thread())
+        .execute(
+            () -> {
+              if (call.getProtocol().equals(Protocols.CLIENT)) {
+                loop.handler().handleCall(call);
+                loop.thread().execute(loop.handler()::handleReadComplete);
+              } else {
+                blocks.handleCall(call, loop.thread());
+              }
+            });
+  }
+
+  private void checkDigest() {
+    StateVersion version = state.getCommittedVersion();
+    workload.invariants.sameNamespace().checkDigest(node, version.txid(), version.digest());
+  }
+
+  private void runMaintenance() {
+    maintenance.schedule(MAINTENANCE_NANOS, this::runMaintenance);
+    blocks.runMaintenance();
+    if (workload.checkpoints.isCheckpointDue()) {
+      // The snapshot stays pinned while edits, step-downs and takeovers go on.
+      CompletableFuture<StateSnapshot> snapshot = pipeline.pinSnapshot();
+      long durationNanos = world.drawLogUniform(World.MILLISECOND, World.SECOND);
+      snapshot.whenComplete(
+          (_, _) -> maintenance.schedule(durationNanos, () -> writeCheckpoint(snapshot.join())));
+    }
+  }
+
+  private void writeCheckpoint(StateSnapshot snapshot) {
+    workload.checkpoints.addCheckpoint(
+        node, snapshot.journaledVersion().txid(), Checkpoint.writeSnapshot(snapshot));
+  }
+
+  @Override
+  public void onRoleChange(ServerRole role) {
+    if (role instanceof ServerRole.Active(long epoch)) {
+      blocks.becomeActive(epoch, () -> pipeline.confirmEpoch(epoch));
+    } else if (active) {
+      blocks.becomeStandby();
+    }
+    active = role instanceof ServerRole.Active;
+  }
+
+  @Override
+  public void onDigestMismatch(StateVersion localVersion) {
+    throw new AssertionError(
+        "P6: %s differs from the journaled digest: %s".formatted(node, localVersion));
+  }
+
+  @Override
+  public void onEditsPurged(long purgedTxid) {
+    workload.checkpoints.fetchCheckpoint(node, purgedTxid);
+    world.schedule(
+        0,
+        () -> {
+          node.kill();
+          node.start();
+        });
+  }
+}

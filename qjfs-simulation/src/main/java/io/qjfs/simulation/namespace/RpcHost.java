@@ -1,0 +1,66 @@
+package io.qjfs.simulation.namespace;
+
+import io.qjfs.simulation.cluster.NamespaceNode;
+import io.qjfs.simulation.environment.SimulatedProcess;
+import io.qjfs.simulation.environment.SimulatedThread;
+import io.qjfs.simulation.environment.World;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/** A machine from which clients or a storage node call namespace servers. */
+final class RpcHost {
+  private final NamespaceWorkload workload;
+  private final String name;
+  private final SimulatedThread thread;
+
+  RpcHost(NamespaceWorkload workload, String name) {
+    this.workload = workload;
+    this.name = name;
+    this.thread = new SimulatedProcess(workload.world).createThread();
+  }
+
+  /**
+   * Calls {@code handler} once: with the reply, or empty after a timeout or a closed connection.
+   */
+  void sendAttempt(
+      NamespaceNode node,
+      Request request,
+      int retryCount,
+      long timeoutNanos,
+      Consumer<Optional<Reply>> handler) {
+    AtomicBoolean finished = new AtomicBoolean();
+    Consumer<Optional<Reply>> finishOnce =
+        reply -> {
+          if (!finished.getAndSet(true)) {
+            workload.world.trace(
+                () ->
+                    "%s > %s %s %s: %s"
+                        .formatted(
+                            name,
+                            node,
+                            request.method(),
+                            request
+                                .message()
+                                .toString()
+                                .replaceAll("(?s)^registration.*?\n}|\\s+", " "),
+                            reply));
+            handler.accept(reply);
+          }
+        };
+    PipelineServer server = workload.findServer(node);
+    if (server == null) {
+      thread.schedule(
+          workload.world.drawLogUniform(World.MILLISECOND, timeoutNanos),
+          () -> finishOnce.accept(Optional.empty()));
+      return;
+    }
+    Executor replyPipe = workload.cluster.getNetwork().createPipe(node.getId(), name, thread);
+    server.receiveCall(
+        name,
+        new SimulatedCall(
+            request, retryCount, reply -> replyPipe.execute(() -> finishOnce.accept(reply))));
+    thread.schedule(timeoutNanos, () -> finishOnce.accept(Optional.empty()));
+  }
+}

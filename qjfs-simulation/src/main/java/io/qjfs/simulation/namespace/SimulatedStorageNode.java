@@ -1,0 +1,110 @@
+package io.qjfs.simulation.namespace;
+
+import io.qjfs.simulation.cluster.NamespaceNode;
+import io.qjfs.simulation.environment.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockCommandProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeCommandProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ReceivedDeletedBlockInfoProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.BlockProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.NNHAStatusHeartbeatProto;
+import org.jspecify.annotations.Nullable;
+
+/** Holds replicas, and chooses the active whose commands it obeys as Hadoop's DataNode does. */
+final class SimulatedStorageNode {
+  private final NamespaceWorkload workload;
+  private final World world;
+  private final String id;
+  private final Map<Long, BlockProto> replicas = new TreeMap<>();
+  private final List<StorageSession> sessions = new ArrayList<>();
+  private @Nullable StorageSession activeSession;
+  private long activeTxid = -1;
+
+  SimulatedStorageNode(NamespaceWorkload workload, String id) {
+    this.workload = workload;
+    this.world = workload.world;
+    this.id = id;
+  }
+
+  /** Starts or restarts the node, which keeps its replicas and forgets the active. */
+  void restart() {
+    sessions.forEach(StorageSession::stop);
+    sessions.clear();
+    activeSession = null;
+    activeTxid = -1;
+    for (NamespaceNode server : workload.cluster.getNamespaceNodes()) {
+      sessions.add(new StorageSession(workload, this, server));
+      sessions.getLast().runNextCall();
+    }
+  }
+
+  String getId() {
+    return id;
+  }
+
+  Map<Long, BlockProto> getReplicas() {
+    return replicas;
+  }
+
+  void storeReplica(BlockProto block) {
+    if (replicas.putIfAbsent(block.getBlockId(), block) == null) {
+      reportReplica(block, ReceivedDeletedBlockInfoProto.BlockStatus.RECEIVED);
+    }
+  }
+
+  void handleHeartbeatReply(StorageSession session, HeartbeatResponseProto reply) {
+    NNHAStatusHeartbeatProto status = reply.getHaStatus();
+    if (status.getState() != NNHAStatusHeartbeatProto.State.ACTIVE) {
+      activeSession = session.equals(activeSession) ? null : activeSession;
+    } else if (session.equals(activeSession) || status.getTxid() > activeTxid) {
+      activeSession = session;
+      activeTxid = status.getTxid();
+    }
+    for (DatanodeCommandProto command : reply.getCmdsList()) {
+      if (command.hasBlkCmd() && session.equals(activeSession)) {
+        executeCommand(command.getBlkCmd());
+      } else if (command.hasBlkCmd()) {
+        world.countPath("storage.command_ignored");
+      }
+    }
+  }
+
+  private void executeCommand(BlockCommandProto command) {
+    for (int index = 0; index < command.getBlocksCount(); index++) {
+      BlockProto replica = replicas.get(command.getBlocks(index).getBlockId());
+      if (replica != null && command.getAction() == BlockCommandProto.Action.INVALIDATE) {
+        deleteReplica(replica);
+      } else if (replica != null) {
+        for (DatanodeInfoProto target : command.getTargets(index).getDatanodesList()) {
+          world.countPath("storage.replica_transferred");
+          world.schedule(
+              world.drawLogUniform(World.MILLISECOND, World.SECOND),
+              () -> workload.getStorageNode(target).storeReplica(replica));
+        }
+      }
+    }
+  }
+
+  private void deleteReplica(BlockProto block) {
+    long blockId = block.getBlockId();
+    world.countPath("storage.replica_deleted");
+    replicas.remove(blockId);
+    reportReplica(block, ReceivedDeletedBlockInfoProto.BlockStatus.DELETED);
+    workload
+        .invariants
+        .storageFencing()
+        .checkDeletion(id, blockId, workload.countReplicas(blockId));
+  }
+
+  private void reportReplica(BlockProto block, ReceivedDeletedBlockInfoProto.BlockStatus status) {
+    world.trace(() -> "%s has %s blockId=%d".formatted(id, status, block.getBlockId()));
+    var change =
+        ReceivedDeletedBlockInfoProto.newBuilder().setBlock(block).setStatus(status).build();
+    sessions.forEach(session -> session.addChange(change));
+  }
+}
