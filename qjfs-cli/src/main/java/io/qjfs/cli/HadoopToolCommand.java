@@ -12,11 +12,11 @@ import org.apache.hadoop.hdfs.tools.DFSHAAdmin;
 import org.apache.hadoop.security.UserGroupInformation;
 import org.apache.hadoop.util.Tool;
 import org.apache.hadoop.util.ToolRunner;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** Runs one of Hadoop's own tools with the cluster's client configuration. */
 abstract class HadoopToolCommand implements Callable<Integer> {
@@ -41,21 +41,17 @@ abstract class HadoopToolCommand implements Callable<Integer> {
   }
 
   /** Passes everything from the first unknown argument on to the tool. */
-  static final class ArgumentPassThrough implements CommandLine.IModelTransformer {
-    @Override
-    public CommandSpec transform(CommandSpec command) {
-      command
-          .parser()
-          .unmatchedOptionsArePositionalParams(true)
-          .stopAtPositional(true)
-          .posixClusteredShortOptionsAllowed(false);
-      return command;
-    }
+  @Spec
+  void configureParser(CommandSpec command) {
+    command
+        .parser()
+        .unmatchedOptionsArePositionalParams(true)
+        .stopAtPositional(true)
+        .posixClusteredShortOptionsAllowed(false);
   }
 
   @Command(
       name = "dfs",
-      modelTransformer = ArgumentPassThrough.class,
       description = "Run Hadoop's file system shell.",
       footer = "%nExample:%n  qjfs dfs --dir /tmp/cluster -ls -h /")
   static final class Dfs extends HadoopToolCommand {
@@ -67,7 +63,6 @@ abstract class HadoopToolCommand implements Callable<Integer> {
 
   @Command(
       name = "dfsadmin",
-      modelTransformer = ArgumentPassThrough.class,
       description = "Run Hadoop's dfsadmin.",
       footer = "%nExample:%n  qjfs dfsadmin -report")
   static final class DfsAdmin extends HadoopToolCommand {
@@ -79,7 +74,6 @@ abstract class HadoopToolCommand implements Callable<Integer> {
 
   @Command(
       name = "haadmin",
-      modelTransformer = ArgumentPassThrough.class,
       description = "Run Hadoop's haadmin.",
       footer = "%nExample:%n  qjfs haadmin -getAllServiceState")
   static final class HaAdmin extends HadoopToolCommand {
