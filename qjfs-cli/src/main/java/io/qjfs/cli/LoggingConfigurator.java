@@ -39,6 +39,10 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     root.setLevel(level.isGreaterOrEqual(Level.INFO) ? level : Level.INFO);
     loggerContext.getLogger("io.qjfs").setLevel(level);
     loggerContext.getLogger("org.apache.hadoop.util.NativeCodeLoader").setLevel(Level.ERROR);
+    // Warns about every retry of a client that several threads share.
+    loggerContext
+        .getLogger("org.apache.hadoop.io.retry.RetryInvocationHandler")
+        .setLevel(Level.ERROR);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 }

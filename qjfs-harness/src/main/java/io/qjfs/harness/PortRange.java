@@ -6,18 +6,21 @@ import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.SocketException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /**
- * A reservation of 100 consecutive free TCP ports on loopback, below the ephemeral range.
+ * A reservation of 100 consecutive free TCP ports on loopback, outside the ephemeral range.
  *
  * <p>A UDP socket on the first port excludes other reservations, also while the cluster is stopped.
  */
 public final class PortRange implements AutoCloseable {
   public static final int PORT_COUNT = 100;
-  private static final int FIRST_PORT = 20_000;
   private static final int RANGE_COUNT = 80;
+  private static final int DEFAULT_FIRST_PORT = 20_000;
+  private static final int FIRST_PORT = chooseFirstPort();
 
   private final DatagramSocket reservation;
   private final int basePort;
@@ -43,6 +46,24 @@ public final class PortRange implements AutoCloseable {
       }
     }
     throw new UncheckedIOException(failure);
+  }
+
+  /** An outgoing connection could take an ephemeral port while the node that owns it restarts. */
+  private static int chooseFirstPort() {
+    try {
+      String[] bounds =
+          Files.readAllLines(Path.of("/proc/sys/net/ipv4/ip_local_port_range"))
+              .getFirst()
+              .split("\t", -1);
+      int totalCount = RANGE_COUNT * PORT_COUNT;
+      int firstPortAbove = Integer.parseInt(bounds[1]) + 1;
+      boolean mayOverlap = Integer.parseInt(bounds[0]) < DEFAULT_FIRST_PORT + totalCount;
+      return mayOverlap && firstPortAbove + totalCount <= 1 << 16
+          ? firstPortAbove
+          : DEFAULT_FIRST_PORT;
+    } catch (IOException e) {
+      return DEFAULT_FIRST_PORT;
+    }
   }
 
   private static boolean isPortFree(int port) {

@@ -3,6 +3,7 @@ package io.qjfs.faulttests.history;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable file or directory tree. Changes copy the path from the root. */
@@ -13,7 +14,6 @@ record ModelNode(
     boolean open,
     List<Long> blockIds,
     Map<String, ModelNode> children) {
-  private static final int OWNER_WRITE_EXECUTE = 0300;
 
   static ModelNode createDirectory(int permission) {
     return new ModelNode(Result.Status.DIRECTORY, permission, 0, false, List.of(), Map.of());
@@ -63,7 +63,7 @@ record ModelNode(
     return false;
   }
 
-  /** Stores {@code node} at {@code path}, creating missing ancestors. Null removes the path. */
+  /** Stores {@code node} at {@code path}, whose parent must exist. Null removes the path. */
   ModelNode withNode(List<String> path, @Nullable ModelNode node) {
     Map<String, ModelNode> newChildren = new HashMap<>(children);
     newChildren.compute(
@@ -71,8 +71,7 @@ record ModelNode(
         (_, child) ->
             path.size() == 1
                 ? node
-                : (child == null ? createDirectory(permission | OWNER_WRITE_EXECUTE) : child)
-                    .withNode(path.subList(1, path.size()), node));
+                : Objects.requireNonNull(child).withNode(path.subList(1, path.size()), node));
     return new ModelNode(fileId, permission, tag, open, blockIds, newChildren);
   }
 }

@@ -21,6 +21,7 @@ public final class NamespaceModel {
   /** Stands for an ID that was allocated by a call without a reply. */
   private static final long UNKNOWN_ID = 0;
 
+  private static final int OWNER_WRITE_EXECUTE = 0300;
   private static final Result ACCESS_DENIED = new Result.Failure("AccessControlException");
   private static final Result ALREADY_EXISTS = new Result.Failure("FileAlreadyExistsException");
   private static final Result BEING_CREATED = new Result.Failure("AlreadyBeingCreatedException");
@@ -148,9 +149,22 @@ public final class NamespaceModel {
     if (root.hasFileAsAncestorOf(path)) {
       return new Transition(root, PARENT_IS_FILE);
     }
-    return createParent || root.hasParentOf(path)
-        ? new Transition(root.withNode(path, node), success)
-        : new Transition(root, FILE_NOT_FOUND);
+    if (!createParent && !root.hasParentOf(path)) {
+      return new Transition(root, FILE_NOT_FOUND);
+    }
+    ModelNode state = root;
+    ModelNode parent = root;
+    for (int depth = 1; depth < path.size(); depth++) {
+      ModelNode ancestor = parent.children().get(path.get(depth - 1));
+      if (ancestor == null) {
+        // Ancestors get the requested permission from mkdirs, and their parent's from create.
+        int permission = node.isDirectory() ? node.permission() : parent.permission();
+        ancestor = ModelNode.createDirectory(permission | OWNER_WRITE_EXECUTE);
+        state = state.withNode(path.subList(0, depth), ancestor);
+      }
+      parent = ancestor;
+    }
+    return new Transition(state.withNode(path, node), success);
   }
 
   private static Transition applyRename(ModelNode root, Operation.Rename rename) {
