@@ -19,7 +19,7 @@ public final class CheckpointTransfer {
   private static final String LIST_PATH = "/checkpoints/list";
   private static final String FETCH_PATH = "/checkpoints/fetch";
   private static final Duration LIST_TIMEOUT = Duration.ofSeconds(5);
-  private static final int COPY_BUFFER_BYTES = 256 << 10;
+  private static final int COPY_BUFFER_BYTES = 1 << 20;
 
   /** A peer that copies or verifies more slowly than this counts as failed. */
   private static final long MIN_FETCH_BYTES_PER_SECOND = 20 << 20;
