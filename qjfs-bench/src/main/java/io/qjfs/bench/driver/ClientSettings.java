@@ -22,6 +22,7 @@ record ClientSettings(
     int maximumFailoverCount,
     int maximumRetryCount) {
 
+  @SuppressWarnings("deprecation") // The stock client derives its timeout from Client.getTimeout.
   static ClientSettings fromConfiguration(Configuration configuration) {
     String nameservice = FileSystem.getDefaultUri(configuration).getHost();
     Map<String, InetSocketAddress> servers =

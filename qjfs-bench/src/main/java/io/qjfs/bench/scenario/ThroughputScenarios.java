@@ -56,7 +56,7 @@ final class ThroughputScenarios {
     for (int step = 0; step < BISECTION_STEP_COUNT; step++) {
       double rate = (lowRate + highRate) / 2;
       // One disturbed probe must not exclude every higher rate.
-      if (probeRate(run, rate) || probeRate(run, rate)) {
+      if (IntStream.range(0, 2).anyMatch(_ -> probeRate(run, rate))) {
         lowRate = rate;
       } else {
         highRate = rate;

@@ -17,7 +17,7 @@ final class Changes {
   private Changes() {}
 
   /** A call on {@link #path} whose result must be true. */
-  private interface BooleanChange extends Operation {
+  interface BooleanChange extends Operation {
     byte[] path();
 
     @Override
