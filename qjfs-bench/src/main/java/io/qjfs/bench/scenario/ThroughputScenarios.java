@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Scenarios that raise the load to the cluster's limit and beyond. */
 final class ThroughputScenarios {
