@@ -4,10 +4,12 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,6 +21,7 @@ import org.slf4j.LoggerFactory;
 final class ServerLoop {
   private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
   private static final long MAX_TICK_MILLIS = 5_000;
+  private static final int CHECKS_PER_SLICE = 128;
   private static final int MAX_WARNINGS_PER_TICK = 5;
   private static final int MAX_WARNING_LENGTH = 500;
 
@@ -186,8 +189,19 @@ final class ServerLoop {
   private void handleTick() {
     timeMillis += tickMillis;
     warningCount = 0;
-    for (ServerConnection connection : List.copyOf(connections)) {
-      connection.handleTick();
+    checkConnections(new ArrayList<>(connections).iterator());
+  }
+
+  /** Works in slices, because a check of thousands of connections would delay their calls. */
+  private void checkConnections(Iterator<ServerConnection> remaining) {
+    for (int count = 0; count < CHECKS_PER_SLICE && remaining.hasNext(); count++) {
+      ServerConnection connection = remaining.next();
+      if (connections.contains(connection)) {
+        connection.handleTick();
+      }
+    }
+    if (remaining.hasNext() && !closed) {
+      eventLoop.schedule(() -> checkConnections(remaining), 1, TimeUnit.MILLISECONDS);
     }
   }
 

@@ -49,6 +49,20 @@ class RpcLimitsTest {
   }
 
   @Test
+  void servesEveryConnectionOfAUserThatExceedsItsReplyBytes() throws Exception {
+    try (TestServer server = new TestServer(RpcLimits.DEFAULT)) {
+      TestClient[] clients = new TestClient[8];
+      for (int index = 0; index < clients.length; index++) {
+        clients[index] = server.connectAs("alice").sendCalls(10, "large");
+      }
+      for (int index = 0; index < 10 * clients.length; index++) {
+        assertThat(clients[index % clients.length].readReply().body())
+            .hasSize(TestServer.LARGE_REPLY_BYTES);
+      }
+    }
+  }
+
+  @Test
   void closesTheLargestConsumerOfTheMemoryBudget() throws Exception {
     try (TestServer server = new TestServer(new RpcLimits(99, 1 << 20, 999, 1 << 19, LONG, LONG))) {
       TestClient small = server.connectAs("alice").sendBytes(encodeCall(1, "hold", new byte[999]));
