@@ -1,0 +1,199 @@
+// Renders status.json. Values enter the document only as text nodes, never as HTML.
+"use strict";
+
+const POLL_INTERVAL_MILLIS = 1000;
+const REQUEST_TIMEOUT_MILLIS = 10000;
+const PLOT_WINDOW_SECONDS = 300;
+const MIN_PLOT_WINDOW_SECONDS = 30;
+const PLOT_HEIGHT = 170;
+const STATE_STYLES = {
+  active: "good", standby: "good", up: "good",
+  unreachable: "bad", diverged: "bad", "disk-error": "bad",
+};
+
+let samples = [];
+
+const getElement = (id) => document.getElementById(id);
+const formatCount = (count) => count.toLocaleString("en-US");
+const formatMicros = (micros) => `${(micros / 1000).toFixed(1)} ms`;
+const formatTime = (millis) => new Date(millis).toLocaleTimeString("en-GB");
+
+function formatBytes(bytes) {
+  const unitIndex = Math.floor(Math.log2(Math.max(bytes, 1)) / 10);
+  const unit = ["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"][unitIndex];
+  return `${(bytes / 1024 ** unitIndex).toFixed(1)} ${unit}`;
+}
+
+function formatAge(ageMillis) {
+  const seconds = Math.max(0, Math.floor(ageMillis / 1000));
+  if (seconds >= 7200) return `${Math.floor(seconds / 3600)} h ago`;
+  return seconds >= 120 ? `${Math.floor(seconds / 60)} min ago` : `${seconds} s ago`;
+}
+
+function createElement(tag, children, className = "") {
+  const element = document.createElement(tag);
+  element.append(...children);
+  if (className) element.className = className;
+  return element;
+}
+
+const createState = (state) => createElement("span", [state], STATE_STYLES[state] ?? "warning");
+
+function renderList(id, lines) {
+  getElement(id).replaceChildren(...lines.map((line) => createElement("li", [line])));
+}
+
+function renderTable(id, headings, rows) {
+  const createRow = (tag, values) => {
+    const cells = values.map((value) => createElement(tag, [value]));
+    if (cells.length < headings.length) cells.at(-1).colSpan = headings.length - cells.length + 1;
+    return createElement("tr", cells);
+  };
+  getElement(id).replaceChildren(createRow("th", headings), ...rows.map((row) => createRow("td", row)));
+}
+
+function getNamespaceCells(status, timeMillis) {
+  if (!status) return [createState("unreachable")];
+  const state = createState(status.state.toLowerCase().replace("_", "-"));
+  const { namespace, loadProgress: progress, lastCheckpoint: checkpoint } = status;
+  if (progress) {
+    const amount = `${formatBytes(progress.completedBytes)} of ${formatBytes(progress.totalBytes)}`;
+    return [state, `${amount} from ${progress.source}, ${progress.remainingSeconds} s left`];
+  }
+  if (!namespace) return [state];
+  const usedBytes = namespace.storeBytes + namespace.blocks.indexBytes;
+  return [
+    state,
+    namespace.journal.epoch,
+    formatCount(namespace.appliedTxid),
+    formatCount(Math.max(0, namespace.journal.commitTxid - namespace.appliedTxid)),
+    `${formatBytes(usedBytes)} of ${formatBytes(namespace.memoryLimitBytes)}`,
+    checkpoint ? formatAge(timeMillis - checkpoint.createdMillis) : "none",
+  ];
+}
+
+function getJournalCells(status) {
+  if (!status) return [createState("unreachable")];
+  if (status.diskError) return [createState("disk-error")];
+  if (!status.journal) return [createState("recovering")];
+  return [
+    createState(status.journal.voter ? "up" : "recovering"),
+    status.journal.promisedEpoch,
+    formatCount(status.journal.syncedTxid),
+    formatCount(status.journal.purgedTxid),
+    formatMicros(status.journal.syncLatencyMicros),
+    formatBytes(status.process.usableDiskBytes),
+  ];
+}
+
+function renderTables(report) {
+  renderTable(
+    "namespace-servers",
+    ["Server", "Host", "State", "Epoch", "Applied txid", "Lag, edits", "Memory", "Checkpoint"],
+    report.namespaceServers.map(({ id, host, status }) =>
+      [id, host, ...getNamespaceCells(status, report.timeMillis)]));
+  renderTable(
+    "journal-servers",
+    ["Server", "Host", "State", "Epoch", "Synced txid", "Purged txid", "Sync latency", "Free disk"],
+    report.journalServers.map(({ id, host, status }) => [id, host, ...getJournalCells(status)]));
+  renderTable(
+    "failovers",
+    ["Time", "New active", "Epoch", "Detection", "Claim", "Recovery", "Replay", "Replayed edits"],
+    report.failovers.map(({ id, timeMillis, phases }) => [
+      formatAge(report.timeMillis - timeMillis), id, phases.epoch,
+      ...[phases.detectionMicros, phases.claimMicros, phases.recoveryMicros, phases.replayMicros]
+        .map(formatMicros),
+      formatCount(phases.replayedEditCount),
+    ]));
+}
+
+function renderTotals(namespace, digestsAgree) {
+  const totals = [["Digests", digestsAgree ? "agree" : "differ", !digestsAgree]];
+  if (namespace) {
+    const { blockCount, missingBlockCount, liveNodeCount, deadNodeCount } = namespace.blocks;
+    const nodeCounts = [liveNodeCount, liveNodeCount + deadNodeCount].map(formatCount);
+    totals.push(
+      ["Files", formatCount(namespace.fileCount)],
+      ["Directories", formatCount(namespace.directoryCount)],
+      ["Blocks", formatCount(blockCount)],
+      ["Missing blocks", formatCount(missingBlockCount), missingBlockCount > 0],
+      ["Live storage nodes", nodeCounts.join(" of "), deadNodeCount > 0]);
+  }
+  getElement("totals").replaceChildren(...totals.map(([label, value, isBad]) =>
+    createElement("div", [createElement("dt", [label]), createElement("dd", [value], isBad ? "bad" : "")])));
+}
+
+function renderReadiness({ canFailOver, summary, obstacles }) {
+  getElement("readiness").className = canFailOver ? "good" : "bad";
+  getElement("summary").textContent = summary;
+  document.title = `qjfs: ${summary}`;
+  renderList("obstacles", obstacles);
+}
+
+// Returns a function that redraws the plot. getValue selects one figure of a kind of call.
+function createPlot(id, getValue) {
+  const container = getElement(id);
+  const gridLine = { stroke: "#8883", width: 1 };
+  const axis = { stroke: "#7a8491", grid: gridLine, ticks: gridLine };
+  const createSeries = (label, stroke) => ({ label, stroke, width: 2, points: { show: false } });
+  const plot = new uPlot({
+    width: container.clientWidth,
+    height: PLOT_HEIGHT,
+    cursor: { drag: { x: false } },
+    legend: { live: false },
+    scales: {
+      x: { range: (_, min, max) => [Math.min(min, max - MIN_PLOT_WINDOW_SECONDS), max] },
+      y: { range: (_, min, max) => [0, Math.max(1, max * 1.1)] },
+    },
+    axes: [
+      { ...axis, size: 30, space: 90, values: (_, ticks) => ticks.map((tick) => formatTime(tick * 1000)) },
+      { ...axis, size: 70 },
+    ],
+    series: [{}, createSeries("Reads", "#2f7de1"), createSeries("Changes", "#e07b1a")],
+  }, [[], [], []], container);
+  new ResizeObserver(() => plot.setSize({ width: container.clientWidth, height: PLOT_HEIGHT }))
+    .observe(container);
+  return () => plot.setData([
+    samples.map((sample) => sample.timeSeconds),
+    ...["reads", "changes"].map((kind) => samples.map(({ active }) => active ? getValue(active[kind]) : null)),
+  ]);
+}
+
+const plotUpdaters = [
+  createPlot("throughput", (calls) => calls.perSecond),
+  createPlot("latency", (calls) => calls.perSecond > 0 ? calls.p99Micros / 1000 : null),
+];
+
+function renderReport(report) {
+  const active = report.namespaceServers.find(({ id }) => id === report.readiness.activeId)?.status;
+  getElement("cluster").textContent = report.clusterId;
+  getElement("updated").textContent = `Updated ${formatTime(report.timeMillis)}`;
+  renderReadiness(report.readiness);
+  renderList("warnings", report.warnings);
+  renderTotals(active?.namespace, report.readiness.digestsAgree);
+  renderTables(report);
+  const timeSeconds = report.timeMillis / 1000;
+  samples = samples.filter((sample) =>
+    sample.timeSeconds < timeSeconds && sample.timeSeconds > timeSeconds - PLOT_WINDOW_SECONDS);
+  samples.push({ timeSeconds, active });
+  plotUpdaters.forEach((updatePlot) => updatePlot());
+}
+
+async function pollStatus() {
+  const main = document.querySelector("main");
+  try {
+    const response = await fetch("status.json", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
+    renderReport(await response.json());
+    main.classList.remove("stale");
+  } catch (error) {
+    main.classList.add("stale");
+    renderReadiness({
+      canFailOver: false,
+      summary: "This server does not answer",
+      obstacles: [error.message, "The figures below are old. Open another namespace server's page."],
+    });
+  }
+  setTimeout(pollStatus, POLL_INTERVAL_MILLIS);
+}
+
+pollStatus();
