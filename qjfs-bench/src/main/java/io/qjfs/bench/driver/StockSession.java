@@ -58,6 +58,10 @@ final class StockSession implements Session {
 
   @Override
   public void sendCall(Operation operation, Listener listener) {
+    if (thread.isShutdown()) {
+      listener.handleFailure("The client is closed");
+      return;
+    }
     ByteBuf request = Unpooled.buffer();
     operation.writeRequest(request, identity);
     CallType type = operation.getCallType();

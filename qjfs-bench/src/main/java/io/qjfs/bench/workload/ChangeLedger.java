@@ -36,6 +36,9 @@ final class ChangeLedger {
   /** With 64 output directories, the busiest 4 receive 71% of the changes. */
   private static final double OUTPUT_DIRECTORY_EXPONENT = 1.5;
 
+  /** A file's addBlock calls are sequential, so thousands would delay each stop of the load. */
+  private static final long MAXIMUM_FILE_LENGTH = 64 * SiteModel.BLOCK_SIZE;
+
   private static final byte[] NO_SUFFIX = new byte[0];
 
   private final SiteModel model;
@@ -55,6 +58,7 @@ final class ChangeLedger {
   private int singleFileCount;
   private int jobCount;
   private int nextNameIndex;
+  private long unassignedBytes;
   private long abortedCount;
   private byte @Nullable [] lastRemovedPath;
 
@@ -85,10 +89,7 @@ final class ChangeLedger {
   }
 
   Operation newCreate() {
-    long length =
-        lengthSample
-            .selectInode(random.nextLong(model.getDirectoryCount(), model.getInodeCount()))
-            .getLength();
+    long length = drawLength();
     WrittenFile file;
     if (singleFileCount < targetFileCount / 2) {
       singleFileCount++;
@@ -104,6 +105,15 @@ final class ChangeLedger {
       file = new WrittenFile(openJob, suffix.getBytes(US_ASCII), length, FILE_PERMISSION);
     }
     return new TrackedOperation(new FileWrite(context, file, false), () -> addFile(file));
+  }
+
+  /** Draws from the site's file lengths. The excess of a very long file goes to the next files. */
+  private long drawLength() {
+    long inodeIndex = random.nextLong(model.getDirectoryCount(), model.getInodeCount());
+    unassignedBytes += lengthSample.selectInode(inodeIndex).getLength();
+    long length = Math.min(unassignedBytes, MAXIMUM_FILE_LENGTH);
+    unassignedBytes -= length;
+    return length;
   }
 
   private void addFile(WrittenFile file) {
