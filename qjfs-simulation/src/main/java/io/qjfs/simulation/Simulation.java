@@ -1,5 +1,6 @@
 package io.qjfs.simulation;
 
+import io.qjfs.simulation.cluster.ClusterSettings;
 import io.qjfs.simulation.cluster.SimulatedCluster;
 import io.qjfs.simulation.environment.World;
 import io.qjfs.simulation.fault.FaultSchedule;
@@ -25,11 +26,10 @@ public final class Simulation {
    */
   public static Map<String, Long> runSeed(long seed, @Nullable PrintStream traceOutput) {
     World world = new World(seed, traceOutput);
-    int journalServerCount = world.drawBoolean(0.65) ? 3 : 5;
-    int namespaceServerCount = world.drawBoolean(0.5) ? 2 : 3;
-    world.countPath("run.journal_servers_" + journalServerCount);
-    world.countPath("run.namespace_servers_" + namespaceServerCount);
-    try (var cluster = new SimulatedCluster(world, journalServerCount, namespaceServerCount)) {
+    ClusterSettings settings = ClusterSettings.drawSettings(world);
+    world.countPath("run.journal_servers_" + settings.journalServerCount());
+    world.countPath("run.namespace_servers_" + settings.namespaceServerCount());
+    try (var cluster = new SimulatedCluster(world, settings)) {
       Invariants invariants = Invariants.install(cluster);
       boolean journalOnly = seed % 2 == 0;
       world.countPath(journalOnly ? "run.journal_workload" : "run.namespace_workload");
@@ -41,7 +41,7 @@ public final class Simulation {
           cluster, world.getRandom().nextLong(3 * World.SECOND, 20 * World.SECOND));
       Progress.checkRecovery(cluster);
       return collectCounts(cluster);
-    } catch (AssertionError | RuntimeException e) {
+    } catch (Error | RuntimeException e) {
       throw new AssertionError(
           "Seed %d failed at %d ms: %s"
               .formatted(seed, world.getTimeNanos() / World.MILLISECOND, e.getMessage()),

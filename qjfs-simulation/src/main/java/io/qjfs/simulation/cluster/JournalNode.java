@@ -29,10 +29,10 @@ public final class JournalNode extends Node implements MarkStore {
   private long diskStalledUntilNanos;
   private boolean dataLost;
 
-  JournalNode(String id, SimulatedCluster cluster) {
+  JournalNode(String id, SimulatedCluster cluster, long maxDiskLatencyNanos) {
     super(id, cluster);
     world = cluster.getWorld();
-    maxDiskLatencyNanos = world.drawLogUniform(200 * World.MICROSECOND, 20 * World.MILLISECOND);
+    this.maxDiskLatencyNanos = maxDiskLatencyNanos;
     disk = new SimulatedDisk(world);
     try {
       StateFile.formatDisk(disk, SimulatedCluster.CLUSTER_ID, 0);

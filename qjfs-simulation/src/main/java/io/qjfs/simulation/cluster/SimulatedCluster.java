@@ -8,7 +8,6 @@ import io.qjfs.journal.protocol.Message;
 import io.qjfs.journal.protocol.MessageCodec;
 import io.qjfs.simulation.environment.SimulatedNetwork;
 import io.qjfs.simulation.environment.World;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -33,27 +32,20 @@ public final class SimulatedCluster implements AutoCloseable {
   private final boolean usesCodec;
   private @Nullable Workload workload;
 
-  /** Creates stopped, formatted nodes. Sizes are tiny, so that every limit is reached often. */
-  public SimulatedCluster(World world, int journalServerCount, int namespaceServerCount) {
+  /** Creates stopped, formatted nodes. */
+  public SimulatedCluster(World world, ClusterSettings settings) {
     this.world = world;
-    network = new SimulatedNetwork(world);
+    network = new SimulatedNetwork(world, settings.maxNetworkLatencyNanos());
     usesCodec = world.drawBoolean(0.1);
-    options =
-        new JournalOptions(
-            JournalOptions.DEFAULTS.leaseTimeout(),
-            Duration.ofMillis(world.drawLogUniform(800, 5000)),
-            Duration.ofMillis(world.drawLogUniform(800, 5000)),
-            Duration.ofMillis(world.drawLogUniform(800, 5000)),
-            Duration.ofSeconds(1),
-            Duration.ofSeconds(2),
-            (int) world.drawLogUniform(256, 8192),
-            (int) world.drawLogUniform(64, 4096),
-            (int) world.drawLogUniform(512, 16384),
-            (int) world.drawLogUniform(1024, 8192));
-    for (int index = 1; index <= journalServerCount; index++) {
-      journalNodes.add(new JournalNode("jn" + index, this));
+    options = settings.options();
+    for (int index = 1; index <= settings.journalServerCount(); index++) {
+      journalNodes.add(
+          new JournalNode(
+              "jn" + index,
+              this,
+              world.drawLogUniform(200 * World.MICROSECOND, settings.maxDiskLatencyNanos())));
     }
-    for (int index = 1; index <= namespaceServerCount; index++) {
+    for (int index = 1; index <= settings.namespaceServerCount(); index++) {
       namespaceNodes.add(new NamespaceNode("ns" + index, this));
     }
   }

@@ -8,16 +8,18 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A directory that loses unsynced changes, fills up, fails syncs and crashes at any operation. */
 public final class SimulatedDisk implements Disk {
   private final World world;
   private final Map<String, FileContent> files = new TreeMap<>();
-  private final Map<String, FileContent> durableFiles = new TreeMap<>();
+  private final NavigableMap<String, FileContent> durableFiles = new TreeMap<>();
   private final List<Consumer<Map<String, FileContent>>> unsyncedEntryChanges = new ArrayList<>();
   private long fullUntilNanos;
   private long failingUntilNanos;
@@ -66,6 +68,12 @@ public final class SimulatedDisk implements Disk {
     SimulatedDisk view = new SimulatedDisk(world);
     durableFiles.forEach((name, content) -> view.files.put(name, content.viewDurable()));
     return view;
+  }
+
+  /** Opens the durable content of the last file whose name sorts at or before {@code name}. */
+  public @Nullable DiskFile openDurableFloor(String name) {
+    Map.Entry<String, FileContent> entry = durableFiles.floorEntry(name);
+    return entry == null ? null : new OpenFile(entry.getValue().viewDurable());
   }
 
   /** Removes a file durably, as a fault. */

@@ -9,6 +9,8 @@ import java.util.concurrent.Executor;
 
 /** Latency and one-way partitions between named hosts. */
 public final class SimulatedNetwork {
+  private static final long RETRANSMISSION_NANOS = 200 * World.MILLISECOND;
+
   /** The state of one direction between two hosts. */
   private static final class Route {
     long blockedUntilNanos;
@@ -18,15 +20,20 @@ public final class SimulatedNetwork {
   private final long maxLatencyNanos;
   private final Map<List<String>, Route> routes = new HashMap<>();
 
-  public SimulatedNetwork(World world) {
+  public SimulatedNetwork(World world, long maxLatencyNanos) {
     this.world = world;
-    this.maxLatencyNanos = world.drawLogUniform(100 * World.MICROSECOND, 10 * World.MILLISECOND);
+    this.maxLatencyNanos = maxLatencyNanos;
   }
 
   /** Holds back what {@code source} sends to {@code target}, as TCP does while it retransmits. */
   public void blockRoute(String source, String target, long untilNanos) {
     Route route = getRoute(source, target);
     route.blockedUntilNanos = Math.max(route.blockedUntilNanos, untilNanos);
+  }
+
+  /** Ends {@link #blockRoute} early. Held packets arrive at their next retransmission. */
+  public void unblockRoute(String source, String target) {
+    getRoute(source, target).blockedUntilNanos = 0;
   }
 
   /** Creates one direction of a connection, which delivers on {@code receiver}. */
@@ -64,7 +71,9 @@ public final class SimulatedNetwork {
       long blockedNanos = route.blockedUntilNanos - world.getTimeNanos();
       if (blockedNanos > 0) {
         world.schedule(
-            blockedNanos + world.getRandom().nextLong(10 * maxLatencyNanos), this::deliverPacket);
+            Math.min(blockedNanos, RETRANSMISSION_NANOS)
+                + world.getRandom().nextLong(10 * maxLatencyNanos),
+            this::deliverPacket);
         return;
       }
       Packet packet = packets.remove();

@@ -70,6 +70,9 @@ public final class SimulatedProcess {
 
   /** Converts a timer's delay. Timers fire early on a fast clock, and on time on a stopped one. */
   long toWorldNanos(long delayNanos) {
-    return (long) (delayNanos / Math.max(1, clockRate));
+    // Code that waits for a deadline sets its timer again and again while the clock is stopped.
+    return clockRate == 0
+        ? Math.max(delayNanos, World.MILLISECOND)
+        : (long) (delayNanos / clockRate);
   }
 }

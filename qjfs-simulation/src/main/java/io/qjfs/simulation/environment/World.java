@@ -17,6 +17,9 @@ public final class World {
   public static final long MILLISECOND = 1_000_000;
   public static final long SECOND = 1_000_000_000;
 
+  /** About a hundred times the events of an average run. */
+  private static final long MAX_EVENTS = 3_000_000;
+
   private record Event(long timeNanos, long sequence, Runnable action)
       implements Comparable<Event> {
     @Override
@@ -54,6 +57,10 @@ public final class World {
 
   /** Runs {@code action} after {@code delayNanos}, outside any simulated process. */
   public void schedule(long delayNanos, Runnable action) {
+    if (eventCount == MAX_EVENTS) {
+      eventCount++;
+      throw new AssertionError("Progress: livelock after eventCount=" + MAX_EVENTS);
+    }
     events.add(new Event(timeNanos + delayNanos, eventCount++, action));
   }
 

@@ -1,7 +1,6 @@
 package io.qjfs.simulation.invariant;
 
 import io.qjfs.journal.JournalServerStatus;
-import io.qjfs.journal.io.Disk;
 import io.qjfs.journal.io.DiskFile;
 import io.qjfs.journal.protocol.Batch;
 import io.qjfs.journal.protocol.LogPosition;
@@ -19,6 +18,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * P1: an acknowledged change is synced on a majority, and every possible claim quorum recovers it.
@@ -34,13 +34,11 @@ final class Durability implements ClusterObserver {
 
   @Override
   public void onCommit(NamespaceNode writer, LogPosition position) {
-    int copyCount = 0;
-    for (JournalNode server : cluster.getJournalNodes()) {
-      copyCount += isDurable(server, 0, position) || server.hasLostData() ? 1 : 0;
-    }
-    if (copyCount < cluster.getMajority()) {
+    // The first test is much cheaper and nearly always suffices.
+    if (!hasMajority(server -> isInSegment(server, position))
+        && !hasMajority(server -> isDurable(server, 0, position) || server.hasLostData())) {
       throw new AssertionError(
-          "P1: %s committed %s with copyCount=%d".formatted(writer, position, copyCount));
+          "P1: %s committed %s before a majority synced it".formatted(writer, position));
     }
     if (position.compareTo(committed) > 0) {
       if (position.txid() <= committed.txid()) {
@@ -84,28 +82,34 @@ final class Durability implements ClusterObserver {
         outdatedVoterCount += status.voter() ? 1 : 0;
       }
     }
+    boolean allOutdated = outdated.size() == cluster.getJournalNodes().size();
     if (outdatedVoterCount >= cluster.getMajority()
-        || outdated.size() == cluster.getJournalNodes().size()) {
+        || (allOutdated && !hasMajority(JournalNode::hasLostData))) {
       throw new AssertionError(
           "P1: the claim quorum %s lacks the committed %s".formatted(outdated, committed));
     }
   }
 
+  private boolean hasMajority(Predicate<JournalNode> condition) {
+    return cluster.getJournalNodes().stream().filter(condition).count() >= cluster.getMajority();
+  }
+
   private static boolean isDurable(JournalNode server, long promisedEpoch, LogPosition position) {
-    Disk disk = server.getDisk().viewDurable();
     try {
-      PersistentState state = StateFile.readState(disk);
-      if (state == null || state.promisedEpoch() < promisedEpoch) {
-        return false;
-      }
-      Long segmentTxid = SegmentFormat.listSegments(disk).floor(position.txid());
-      if (segmentTxid == null || position.txid() <= state.purgedTxid()) {
-        return position.txid() <= state.purgedTxid();
-      }
-      try (DiskFile file = disk.openForReading(SegmentFormat.getFileName(segmentTxid))) {
-        Batch batch = new SegmentScanner(file, 0).seekBatch(position.txid());
-        return batch != null && batch.getEpoch() == position.epoch();
-      }
+      PersistentState state = StateFile.readState(server.getDisk().viewDurable());
+      return state != null
+          && state.promisedEpoch() >= promisedEpoch
+          && (position.txid() <= state.purgedTxid() || isInSegment(server, position));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static boolean isInSegment(JournalNode server, LogPosition position) {
+    try (DiskFile file =
+        server.getDisk().openDurableFloor(SegmentFormat.getFileName(position.txid()))) {
+      Batch batch = file == null ? null : new SegmentScanner(file, 0).seekBatch(position.txid());
+      return batch != null && batch.getEpoch() == position.epoch();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

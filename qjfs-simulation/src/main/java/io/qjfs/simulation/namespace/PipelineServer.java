@@ -83,6 +83,7 @@ final class PipelineServer implements PipelineListener {
   private final ClientMethods methods;
   private final RequestPipeline pipeline;
   private final List<ClientLoop> loops = new ArrayList<>();
+  private final List<StateSnapshot> pinnedSnapshots = new ArrayList<>();
   private boolean active;
 
   PipelineServer(NamespaceWorkload workload, NamespaceNode node, SimulatedProcess process) {
@@ -143,6 +144,7 @@ final class PipelineServer implements PipelineListener {
     maintenance.execute(this::runMaintenance);
     process.addExitHandler(
         _ -> {
+          pinnedSnapshots.forEach(StateSnapshot::close);
           blocks.close();
           state.close();
         });
@@ -182,6 +184,7 @@ final class PipelineServer implements PipelineListener {
     if (workload.checkpoints.isCheckpointDue()) {
       // The snapshot stays pinned while edits, step-downs and takeovers go on.
       CompletableFuture<StateSnapshot> snapshot = pipeline.pinSnapshot();
+      snapshot.thenAccept(pinnedSnapshots::add);
       long durationNanos = world.drawLogUniform(World.MILLISECOND, World.SECOND);
       snapshot.whenComplete(
           (_, _) -> maintenance.schedule(durationNanos, () -> writeCheckpoint(snapshot.join())));
@@ -189,6 +192,7 @@ final class PipelineServer implements PipelineListener {
   }
 
   private void writeCheckpoint(StateSnapshot snapshot) {
+    pinnedSnapshots.remove(snapshot);
     workload.checkpoints.addCheckpoint(
         node, snapshot.journaledVersion().txid(), Checkpoint.writeSnapshot(snapshot));
   }

@@ -1,0 +1,110 @@
+package io.qjfs.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.qjfs.journal.JournalClient;
+import io.qjfs.journal.JournalListener;
+import io.qjfs.simulation.cluster.NamespaceNode;
+import io.qjfs.simulation.environment.SimulatedProcess;
+import io.qjfs.simulation.environment.SimulatedThread;
+import io.qjfs.simulation.environment.World;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** A namespace server that appends only when a test tells it to, and records what it applies. */
+final class ScriptedServer implements JournalListener {
+  final NamespaceNode node;
+  final List<String> appliedEdits = new ArrayList<>();
+  private final NavigableMap<Long, String> uncommittedEdits = new TreeMap<>();
+  long activeEpoch;
+  long confirmedTicket;
+  long purgedTxid;
+  boolean activeSuspected;
+  private long lastTxid;
+
+  ScriptedServer(NamespaceNode node) {
+    this.node = node;
+  }
+
+  void start(SimulatedProcess process) {
+    appliedEdits.clear();
+    uncommittedEdits.clear();
+    process.addExitHandler(_ -> activeEpoch = 0);
+    SimulatedThread sequencer = process.createThread();
+    node.createClient(process.createThread(), sequencer, this);
+    node.callClient(client -> client.start(0));
+    reportProgress(sequencer);
+  }
+
+  private void reportProgress(SimulatedThread sequencer) {
+    node.callClient(JournalClient::reportProgress);
+    sequencer.schedule(100 * World.MILLISECOND, () -> reportProgress(sequencer));
+  }
+
+  void setEligible(boolean eligible) {
+    node.callClient(client -> client.setEligible(eligible));
+  }
+
+  void appendEdit(String edit) {
+    assertThat(isActive()).isTrue();
+    long epoch = activeEpoch;
+    long txid = ++lastTxid;
+    uncommittedEdits.put(txid, edit);
+    node.callClient(client -> client.append(epoch, txid, 1, StandardCharsets.UTF_8.encode(edit)));
+  }
+
+  void requestConfirmation(long ticket) {
+    long epoch = activeEpoch;
+    node.callClient(client -> client.confirm(epoch, ticket));
+  }
+
+  boolean isActive() {
+    return activeEpoch > 0;
+  }
+
+  @Override
+  public void onEdits(long firstTxid, long batchLastTxid, ByteBuffer payload) {
+    if (payload.hasRemaining()) {
+      appliedEdits.add(StandardCharsets.UTF_8.decode(payload).toString());
+    }
+  }
+
+  @Override
+  public void onActive(long epoch, long epochStartTxid) {
+    activeEpoch = epoch;
+    lastTxid = epochStartTxid;
+  }
+
+  @Override
+  public void onCommit(long epoch, long txid) {
+    Map<Long, String> committed = uncommittedEdits.headMap(txid, true);
+    appliedEdits.addAll(committed.values());
+    committed.clear();
+  }
+
+  @Override
+  public void onConfirm(long epoch, long ticket) {
+    confirmedTicket = ticket;
+  }
+
+  @Override
+  public void onStepDown(long epoch, long commitTxid, long lastSentTxid) {
+    activeEpoch = 0;
+    uncommittedEdits.clear();
+  }
+
+  @Override
+  public void onActiveSuspected(boolean suspected) {
+    activeSuspected = suspected;
+  }
+
+  @Override
+  public void onEditsPurged(long txid) {
+    purgedTxid = txid;
+  }
+}
