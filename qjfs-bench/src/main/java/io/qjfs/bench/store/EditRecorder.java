@@ -20,12 +20,12 @@ import java.util.HexFormat;
 import java.util.SplittableRandom;
 
 /**
- * Records edits in the site's proportions while applying them to a store. Half of them go to a few
- * hot directories, and half to uniformly random ones.
+ * Records edits in the site's proportions while applying them to a store. The fraction {@code
+ * hotShare} goes to a few hot directories, and the rest to uniformly random ones.
  */
 final class EditRecorder {
   private static final int MAX_MEAN_EDIT_BYTES = 100;
-  private static final int OPEN_FILE_COUNT = 1000;
+  private static final int OPEN_FILE_COUNT = 200;
   private static final int HOT_DIRECTORY_COUNT = 16;
   private static final double MEAN_BLOCK_COUNT = 2.75;
   private static final byte[] HOLDER = "DFSClient_NONMAPREDUCE_1234567890_1".getBytes(US_ASCII);
@@ -34,6 +34,7 @@ final class EditRecorder {
   private final SplittableRandom random = new SplittableRandom(1);
   private final NamespaceStore store;
   private final NamespaceView view;
+  private final double hotShare;
   private final int directoryCount;
   private final int[] hotDirectories;
   private final BitSet removedDirectories = new BitSet();
@@ -42,8 +43,9 @@ final class EditRecorder {
   private final Inode inode = new Inode();
   private long timeMillis = 1_800_000_000_000L;
 
-  EditRecorder(NamespaceStore store) {
+  EditRecorder(NamespaceStore store, double hotShare) {
     this.store = store;
+    this.hotShare = hotShare;
     view = store.getLatestView();
     directoryCount = (int) view.getSummary(ROOT_DIRECTORY).directoryCount();
     hotDirectories = random.ints(HOT_DIRECTORY_COUNT, 1, directoryCount + 1).toArray();
@@ -134,7 +136,7 @@ final class EditRecorder {
 
   private int selectDirectory() {
     int directory =
-        random.nextBoolean()
+        random.nextDouble() < hotShare
             ? hotDirectories[random.nextInt(HOT_DIRECTORY_COUNT)]
             : 1 + random.nextInt(directoryCount);
     return removedDirectories.get(directory) ? selectDirectory() : directory;

@@ -24,7 +24,8 @@ import java.util.SplittableRandom;
 
 /**
  * Measures memory per inode, checkpoint speed, and CPU time per lookup and per edit on a generated
- * namespace. The one argument is the scale. Every lookup result and digest is checked.
+ * namespace. The arguments are the scale and the share of edits in hot directories. Every lookup
+ * result and digest is checked.
  */
 public final class StoreBenchmark {
   private static final int THREAD_COUNT = Runtime.getRuntime().availableProcessors();
@@ -45,7 +46,7 @@ public final class StoreBenchmark {
   private final ByteBuffer edits;
   private final long expectedDigest;
 
-  private StoreBenchmark(double scale) throws IOException {
+  private StoreBenchmark(double scale, double hotShare) throws IOException {
     SiteModel model = new SiteModel(new SiteParameters(scale, 1));
     NamespaceGenerator.writeChunks(
         model,
@@ -58,7 +59,7 @@ public final class StoreBenchmark {
       System.out.printf(
           "inodes=%d checkpointBytesPerInode=%.2f%n", inodeCount, checkpointBytes / inodeCount);
       printMemory("loaded", store);
-      edits = new EditRecorder(store).recordEdits(EDIT_COUNT);
+      edits = new EditRecorder(store, hotShare).recordEdits(EDIT_COUNT);
       expectedDigest = store.sealVersion(EDIT_COUNT);
       printMemory("edited", store);
     }
@@ -70,7 +71,8 @@ public final class StoreBenchmark {
   }
 
   public static void main(String[] arguments) throws IOException {
-    StoreBenchmark benchmark = new StoreBenchmark(Double.parseDouble(arguments[0]));
+    StoreBenchmark benchmark =
+        new StoreBenchmark(Double.parseDouble(arguments[0]), Double.parseDouble(arguments[1]));
     for (int round = 0; round < ROUND_COUNT; round++) {
       benchmark.runRound();
     }
