@@ -27,6 +27,7 @@
     <module>qjfs-fault-tests</module>
     <module>qjfs-cli</module>
     <module>qjfs-system-tests</module>
+    <module>qjfs-contract-tests</module>
   </modules>
 
   <properties>

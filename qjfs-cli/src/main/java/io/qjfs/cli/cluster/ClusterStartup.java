@@ -21,7 +21,7 @@ final class ClusterStartup {
 
   private ClusterStartup() {}
 
-  /** Returns once there is an active and the simulated storage nodes have reported. */
+  /** Returns once there is an active and the storage nodes have reported. */
   static void waitUntilServing(List<LocalNode> nodes) throws IOException, InterruptedException {
     List<InetSocketAddress> simulatorAddresses =
         nodes.stream()
@@ -35,6 +35,7 @@ final class ClusterStartup {
         LocalClusterStatus status = LocalClusterStatus.probeNodes(nodes);
         checkNoNodeExited(status);
         if (status.findActiveId().isPresent()
+            && areDataNodesUp(status)
             && (simulatorAddresses.isEmpty() || haveNodesReported(status, simulators))) {
           return;
         }
@@ -51,6 +52,15 @@ final class ClusterStartup {
         Thread.sleep(POLL_INTERVAL);
       }
     }
+  }
+
+  private static boolean areDataNodesUp(LocalClusterStatus status) {
+    long startingCount =
+        status.nodes().stream()
+            .filter(node -> node.node().role().equals(LocalNode.DATA_NODE_ROLE))
+            .filter(node -> !node.state().equals("up"))
+            .count();
+    return startingCount <= countFrozenNodes(status, LocalNode.DATA_NODE_ROLE);
   }
 
   private static boolean haveNodesReported(LocalClusterStatus status, SimulatorControl simulators) {

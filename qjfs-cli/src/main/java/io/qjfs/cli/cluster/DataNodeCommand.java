@@ -16,6 +16,7 @@ import java.util.concurrent.Callable;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
+import org.apache.hadoop.util.ExitUtil;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -48,6 +49,9 @@ public final class DataNodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    // The DataNode's threads would keep the process alive after an Error in this one.
+    Thread.currentThread()
+        .setUncaughtExceptionHandler((_, failure) -> ExitUtil.terminate(1, failure));
     DataNode dataNode = DataNode.createDataNode(new String[0], createConfiguration());
     HttpServer readinessServer =
         HttpServer.create(
