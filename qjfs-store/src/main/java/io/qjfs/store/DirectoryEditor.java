@@ -17,6 +17,9 @@ final class DirectoryEditor {
   private final FileEditor files;
   private final Inode scratch = new Inode();
 
+  /** Inodes and blocks that the current primitive may still free. */
+  private int remainingWork;
+
   DirectoryEditor(LatestVersion latest, EntryEditor entries, FileEditor files) {
     this.latest = latest;
     this.entries = entries;
@@ -97,24 +100,24 @@ final class DirectoryEditor {
     summaries.reparentSubtree(directory, NO_DIRECTORY);
     latest.recordDirectoryChange(directory);
     refreshIndexes(directory);
-    freeSubtree(directory, IMMEDIATE_WORK_LIMIT);
+    remainingWork = IMMEDIATE_WORK_LIMIT;
+    freeSubtree(directory);
   }
 
   void freeDetached(int workLimit) {
-    int remainingWork = workLimit;
+    remainingWork = workLimit;
     while (remainingWork > 0 && counters.detachedDirectoryCount > 0) {
-      remainingWork = freeSubtree(latest.directoryNumbers.getLowestDetached(), remainingWork);
+      freeSubtree(latest.directoryNumbers.getLowestDetached());
     }
   }
 
   /**
-   * Frees depth-first from the last name, an order that every server shares, and returns the unused
-   * part of {@code workLimit}. Summaries inside the subtree are no longer maintained.
+   * Frees depth-first from the last name, an order that every server shares, until no work remains.
+   * Summaries inside the subtree are no longer maintained.
    */
-  private int freeSubtree(int root, int workLimit) {
+  private void freeSubtree(int root) {
     // A pending delta must not outlive its directory, whose number may be reused.
     summaries.flushDeltas();
-    int remainingWork = workLimit;
     int directory = root;
     while (remainingWork > 0 && directory != NO_DIRECTORY) {
       if (!entries.findLastEntry(directory, scratch) || scratch.name.length == 0) {
@@ -123,11 +126,15 @@ final class DirectoryEditor {
       } else if (scratch.isDirectory()) {
         directory = scratch.directory;
       } else {
-        files.freeFile(scratch);
-        remainingWork -= 1 + scratch.getBlockCount();
+        entries.removeLastFiles(scratch, this::freeFile);
       }
     }
-    return remainingWork;
+  }
+
+  private boolean freeFile(Inode file) {
+    files.freeFile(file);
+    remainingWork -= 1 + file.getBlockCount();
+    return remainingWork > 0;
   }
 
   /** Frees a detached root, or the last child of its parent. Returns the parent. */

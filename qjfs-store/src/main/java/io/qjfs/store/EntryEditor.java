@@ -70,7 +70,20 @@ final class EntryEditor {
 
   void removeEntry() {
     counters.recordDigest -= currentEntryHash;
-    setRoot(writer.removeEntry());
+    setRoot(writer.removeEntries(1));
+  }
+
+  /**
+   * Removes the entry that {@link #findLastEntry} loaded and the files before it in the same leaf,
+   * with one change to the tree. Stops after a file for which {@code visitor} returns false.
+   */
+  void removeLastFiles(Inode entry, NamespaceView.InodeVisitor visitor) {
+    int removedCount = 0;
+    do {
+      counters.recordDigest -= currentEntryHash;
+      removedCount++;
+    } while (visitor.visitInode(entry) && moveToPreviousFile(entry));
+    setRoot(writer.removeEntries(removedCount));
   }
 
   void moveEntry(Inode entry, int newParent, Name newName) {
@@ -78,6 +91,20 @@ final class EntryEditor {
     entry.parent = newParent;
     entry.name.copyFrom(newName);
     addEntry(entry);
+  }
+
+  private boolean moveToPreviousFile(Inode entry) {
+    if (cursor.entryIndex == 0) {
+      return false;
+    }
+    cursor.entryIndex--;
+    cursor.readName(entry.name);
+    readCurrentValue(entry);
+    if (entry.isDirectory() || entry.name.length == 0) {
+      cursor.entryIndex++;
+      return false;
+    }
+    return true;
   }
 
   private void readCurrentValue(Inode entry) {

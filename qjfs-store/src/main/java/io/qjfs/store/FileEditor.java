@@ -152,12 +152,12 @@ final class FileEditor {
   /** Removes the file that {@link #loadEntry} has just loaded. */
   void removeFile(Inode file) {
     addToSummary(file, -1);
+    entries.removeEntry();
     freeFile(file);
   }
 
-  /** Removes the file at the entry editor's position, leaving the summaries unchanged. */
+  /** Releases the blocks and the open state of a file whose entry is being removed. */
   void freeFile(Inode file) {
-    entries.removeEntry();
     if (file.isOpen()) {
       OpenFile openFile = requireOpenFile(file.id);
       openFile.copyTo(file);

@@ -42,19 +42,20 @@ final class TreeWriter {
     return writeEntry(entry, 1);
   }
 
-  int removeEntry() {
+  /** Removes {@code removedCount} entries of one leaf, starting at the cursor. */
+  int removeEntries(int removedCount) {
     long oldLeaf = heap.getAddress(cursor.leafNode);
-    if (NodeHeader.getSlotCount(oldLeaf) == 1) {
-      releaseOverflowNode(oldLeaf, 0);
+    if (NodeHeader.getSlotCount(oldLeaf) == removedCount) {
+      releaseEntries(oldLeaf, 0, removedCount);
       allocator.releaseNode(cursor.leafNode);
-      return replaceLeaves(1, List.of(), -1);
+      return replaceLeaves(1, List.of(), -removedCount);
     }
     base.readFrom(oldLeaf);
-    int leaf = spliceLeaf(1, Bytes.EMPTY, 0);
+    int leaf = spliceLeaf(removedCount, Bytes.EMPTY, 0);
     if (cursor.depth > 0 && getSizeBytes(leaf) < MERGE_THRESHOLD_BYTES) {
-      return mergeWithSibling(leaf);
+      return mergeWithSibling(leaf, -removedCount);
     }
-    return updateAncestors(cursor.depth - 1, leaf, -1);
+    return updateAncestors(cursor.depth - 1, leaf, -removedCount);
   }
 
   private int writeEntry(Inode entry, int removedCount) {
@@ -70,18 +71,14 @@ final class TreeWriter {
     return replaceLeaves(1, builder.finishLeaves(), 1 - removedCount);
   }
 
-  /** Copies the cursor's leaf with up to one entry removed and up to one inserted. */
+  /** Copies the cursor's leaf with some entries removed and up to one inserted. */
   private int spliceLeaf(int removedCount, byte[] inserted, int insertedLength) {
     long source = heap.getAddress(cursor.leafNode);
     int index = cursor.entryIndex;
     int oldCount = NodeHeader.getSlotCount(source);
     int oldSize = NodeHeader.getSizeBytes(source);
     int insertedCount = insertedLength == 0 ? 0 : 1;
-    int removedLength = 0;
-    if (removedCount != 0) {
-      removedLength = LeafNode.getEntryLength(source, index);
-      releaseOverflowNode(source, index);
-    }
+    int removedLength = releaseEntries(source, index, removedCount);
     int countDelta = insertedCount - removedCount;
     int newSize = oldSize + countDelta + insertedLength - removedLength;
     int node = allocator.allocateNode(newSize, oldCount + countDelta, false);
@@ -110,7 +107,7 @@ final class TreeWriter {
     return node;
   }
 
-  private int mergeWithSibling(int leaf) {
+  private int mergeWithSibling(int leaf, int entryCountDelta) {
     int level = cursor.depth - 1;
     long parent = heap.getAddress(cursor.pathNodes[level]);
     int index = cursor.pathIndexes[level];
@@ -123,9 +120,9 @@ final class TreeWriter {
       moveEntriesToBuilder(leaf);
       moveEntriesToBuilder(InteriorNode.getChild(parent, index + 1));
     } else {
-      return updateAncestors(level, leaf, -1);
+      return updateAncestors(level, leaf, entryCountDelta);
     }
-    return replaceLeaves(2, builder.finishLeaves(), -1);
+    return replaceLeaves(2, builder.finishLeaves(), entryCountDelta);
   }
 
   private boolean isChildWithinSize(long parent, int index, int maxSizeBytes) {
@@ -141,7 +138,7 @@ final class TreeWriter {
     for (int i = 0; i < entryCount; i++) {
       cursor.leafReader.readName(leaf, i, movedEntry.name);
       cursor.leafReader.readValue(leaf, i, movedEntry);
-      releaseOverflowNode(leaf, i);
+      releaseEntries(leaf, i, 1);
       builder.addEntry(movedEntry);
     }
     allocator.releaseNode(node);
@@ -209,11 +206,17 @@ final class TreeWriter {
     return copy;
   }
 
-  private void releaseOverflowNode(long leaf, int index) {
-    int overflowNode = LeafNode.getOverflowNode(leaf, index);
-    if (overflowNode != NodeHeap.NULL) {
-      allocator.releaseNode(overflowNode);
+  /** Releases the overflow nodes of a range of entries, and returns the length of the range. */
+  private int releaseEntries(long leaf, int firstIndex, int entryCount) {
+    int totalLength = 0;
+    for (int index = firstIndex; index < firstIndex + entryCount; index++) {
+      totalLength += LeafNode.getEntryLength(leaf, index);
+      int overflowNode = LeafNode.getOverflowNode(leaf, index);
+      if (overflowNode != NodeHeap.NULL) {
+        allocator.releaseNode(overflowNode);
+      }
     }
+    return totalLength;
   }
 
   private int getSizeBytes(int node) {
