@@ -22,6 +22,7 @@ final class BlockContext {
   final ReplicaPlacement placement;
   final OrphanedReplicas orphans;
   final ReportLeases leases;
+  final DeletionPolicy deletionPolicy = new DeletionPolicy(this);
 
   /** Null on a standby. */
   volatile @Nullable RepairScheduler scheduler;

@@ -6,12 +6,11 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides whether a replica of a live block may be deleted. One instance per epoch. Not
- * thread-safe.
+ * Decides whether a replica of a live block may be deleted. Thread-safe.
  *
- * <p>A deletion relies on <em>survivors</em>: valid finalized replicas that no outstanding command
- * can delete. Their nodes have reported under a lease of this epoch, so they ignore earlier
- * actives, and this active has no unacknowledged deletion for them.
+ * <p>A deletion relies on <em>survivors</em>: valid finalized replicas on nodes that have reported
+ * under a lease of this epoch, and so ignore earlier actives. A replica whose deletion is presumed
+ * lost counts toward the replication, but one survivor must have no outstanding deletion at all.
  */
 final class DeletionPolicy {
   private static final int MAX_OUTSTANDING_DELETIONS = 1 << 20;
@@ -23,27 +22,29 @@ final class DeletionPolicy {
   private record Deletion(int commandCount, long lastSentMillis) {}
 
   private final BlockContext context;
-  private final long epoch;
 
-  /** Ordered by the time of the last command. */
+  /**
+   * Ordered by the time of the last command. Kept across epochs, because a node executes a queued
+   * command whenever its sender is the active.
+   */
   private final Map<ReplicaId, Deletion> outstanding = new LinkedHashMap<>();
 
-  DeletionPolicy(BlockContext context, long epoch) {
+  DeletionPolicy(BlockContext context) {
     this.context = context;
-    this.epoch = epoch;
   }
 
-  boolean hasOutstandingDeletion(BlockRecord block, StorageNode node) {
+  synchronized boolean hasOutstandingDeletion(BlockRecord block, StorageNode node) {
     return outstanding.containsKey(new ReplicaId(node.getIndex(), block.blockId));
   }
 
-  boolean isDeletable(BlockRecord block, Replica candidate) {
+  synchronized boolean isDeletable(BlockRecord block, Replica candidate, long epoch) {
     if (!block.isComplete() || !candidate.isPresent()) {
       return false;
     }
     List<StorageNode> survivors =
-        block.selectNodes(replica -> !replica.equals(candidate) && isSurvivor(block, replica));
-    if (survivors.isEmpty()) {
+        block.selectNodes(
+            replica -> !replica.equals(candidate) && isSurvivor(block, replica, epoch));
+    if (survivors.stream().allMatch(node -> hasOutstandingDeletion(block, node))) {
       return false;
     }
     if (block.isValid(candidate)) {
@@ -59,17 +60,25 @@ final class DeletionPolicy {
         || block.selectNodes(Replica::isPresent).size() >= context.placement.getLiveNodeCount();
   }
 
-  private boolean isSurvivor(BlockRecord block, Replica replica) {
+  private boolean isSurvivor(BlockRecord block, Replica replica, long epoch) {
     // Verification is read first: it is set after the report's omissions have taken effect.
     return replica.node.getReports().isVerifiedIn(epoch)
         && replica.state == ReplicaState.FINALIZED
         && replica.node.isResponsive()
         && block.isReadable(replica)
-        && !hasOutstandingDeletion(block, replica.node);
+        && !hasRecentDeletion(block, replica.node);
+  }
+
+  /** Returns whether a command is outstanding and too recent to be presumed lost. */
+  private boolean hasRecentDeletion(BlockRecord block, StorageNode node) {
+    Deletion deletion = outstanding.get(new ReplicaId(node.getIndex(), block.blockId));
+    return deletion != null
+        && context.clock.getTimeMillis() - deletion.lastSentMillis()
+            <= RESEND_HEARTBEATS * context.options.heartbeatIntervalMillis();
   }
 
   /** Asks the block's unverified holders for the reports that a deletion needs. */
-  void requestVerification(BlockRecord block) {
+  synchronized void requestVerification(BlockRecord block, long epoch) {
     for (StorageNode node : block.selectNodes(block::isReadable)) {
       NodeReportState reports = node.getReports();
       if (!reports.isVerifiedIn(epoch) && reports.hasReported() && !reports.isReportRequired()) {
@@ -79,16 +88,13 @@ final class DeletionPolicy {
   }
 
   /** Records a deletion command. Returns false if it must not be sent now. */
-  boolean tryBeginDeletion(BlockRecord block, Replica replica) {
+  synchronized boolean tryBeginDeletion(BlockRecord block, Replica replica, long epoch) {
     ReplicaId id = new ReplicaId(replica.node.getIndex(), block.blockId);
     Deletion previous = outstanding.get(id);
     long nowMillis = context.clock.getTimeMillis();
-    boolean isDue =
-        previous == null
-            ? outstanding.size() < MAX_OUTSTANDING_DELETIONS
-            : nowMillis - previous.lastSentMillis()
-                > RESEND_HEARTBEATS * context.options.heartbeatIntervalMillis();
-    if (!isDue || !isDeletable(block, replica)) {
+    if ((previous == null && outstanding.size() >= MAX_OUTSTANDING_DELETIONS)
+        || hasRecentDeletion(block, replica.node)
+        || !isDeletable(block, replica, epoch)) {
       return false;
     }
     outstanding.remove(id);
@@ -98,7 +104,7 @@ final class DeletionPolicy {
   }
 
   /** Acknowledges one command, after the replica has been removed from the index. */
-  void finishDeletion(StorageNode node, long blockId) {
+  synchronized void finishDeletion(StorageNode node, long blockId) {
     outstanding.computeIfPresent(
         new ReplicaId(node.getIndex(), blockId),
         (_, deletion) ->
@@ -108,7 +114,7 @@ final class DeletionPolicy {
   }
 
   /** Forgets lost commands. Their nodes hold no survivors until they have reported again. */
-  void expireDeletions() {
+  synchronized void expireDeletions() {
     for (var entries = outstanding.entrySet().iterator(); entries.hasNext(); ) {
       var entry = entries.next();
       if (context.clock.getTimeMillis() - entry.getValue().lastSentMillis() < RETENTION_MILLIS) {

@@ -47,7 +47,7 @@ final class RepairScheduler {
     this.context = context;
     this.epoch = epoch;
     this.confirmer = confirmer;
-    deletionPolicy = new DeletionPolicy(context, epoch);
+    deletionPolicy = context.deletionPolicy;
     recoveries = new PendingRecoveries(context);
   }
 
@@ -75,10 +75,6 @@ final class RepairScheduler {
       transfersByBlock.pollFirstEntry();
     }
     deletionPolicy.expireDeletions();
-  }
-
-  synchronized void recordDeletion(StorageNode node, long blockId) {
-    deletionPolicy.finishDeletion(node, blockId);
   }
 
   /** Proposes a block that needs repair. Returns whether a command could improve it. */
@@ -124,10 +120,10 @@ final class RepairScheduler {
             .thenComparingLong(replica -> replica.node.getUsage().remainingBytes());
     Optional<Replica> choice =
         block.getReplicas().stream()
-            .filter(replica -> deletionPolicy.isDeletable(block, replica))
+            .filter(replica -> deletionPolicy.isDeletable(block, replica, epoch))
             .min(preference);
     if (choice.isEmpty()) {
-      deletionPolicy.requestVerification(block);
+      deletionPolicy.requestVerification(block, epoch);
       return;
     }
     LongHashSet blockIds = getCandidates(choice.get().node).deletions;
@@ -209,7 +205,7 @@ final class RepairScheduler {
     // The lock keeps a concurrent report from changing what the marks of the replicas mean.
     if (context.index.lockBlock(blockId, block)) {
       Replica replica = block.findReplica(node);
-      if (replica != null && deletionPolicy.tryBeginDeletion(block, replica)) {
+      if (replica != null && deletionPolicy.tryBeginDeletion(block, replica, epoch)) {
         commands.addDeletion(blockId, replica.generationStamp);
       }
       context.index.unlockSlot(BlockIds.getSlot(blockId));

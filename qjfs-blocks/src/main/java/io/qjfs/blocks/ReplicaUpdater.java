@@ -85,11 +85,11 @@ final class ReplicaUpdater {
           node, blockId, new NodeReportState.DeferredReplica(state, generationStamp, length));
       return;
     }
-    RepairScheduler scheduler = context.scheduler;
+
     if (!index.lockBlock(blockId, block)) {
       if (state != ReplicaState.DELETED) {
         context.orphans.addReplica(node, blockId, generationStamp);
-      } else if (scheduler == null) {
+      } else if (context.scheduler == null) {
         // The active issues deletions in the order in which this standby has queued them.
         context.orphans.discardReplicas(node, 1);
       }
@@ -97,9 +97,7 @@ final class ReplicaUpdater {
       block.removeReplicas(replica -> replica.node.equals(node));
       index.storeAndUnlock(block);
       context.requestScan();
-      if (scheduler != null) {
-        scheduler.recordDeletion(node, blockId);
-      }
+      context.deletionPolicy.finishDeletion(node, blockId);
     } else {
       updateReplica(block, node, state, generationStamp, length, isFullReport);
       context.commitBlock(block);

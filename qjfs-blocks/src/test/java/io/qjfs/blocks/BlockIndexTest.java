@@ -1,0 +1,124 @@
+package io.qjfs.blocks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.qjfs.blocks.TestNode.StoredReplica;
+import io.qjfs.protocol.RemoteError;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class BlockIndexTest {
+  @Test
+  void distinguishesEveryBitOfLapAndLengthInSlotsBeyondIntRange() {
+    try (TestServer server = new TestServer().finishEmptyLoad()) {
+      TestNode node = new TestNode(0, 0);
+      server.joinNodes(List.of(node));
+      Random random = new Random(1);
+      for (int i = 0; i < 1000; i++) {
+        long blockId =
+            BlockIds.composeId(1 + random.nextLong((1L << (1 + i % 29)) - 1), (5L << 30) + i);
+        long length = random.nextLong(1L << (i % 47));
+        server.listener.onBlockAdded(blockId, 1001, length, 1 + i % 4, null);
+        long aliasId = blockId ^ (1L << random.nextInt(BlockIds.SLOT_BITS, Long.SIZE));
+        server.sendIncrementalReport(
+            node, new StoredReplica(aliasId, 1001, length, ReplicaState.FINALIZED));
+        assertThat(server.manager.isMissing(blockId)).isTrue();
+        server.sendIncrementalReport(
+            node,
+            new StoredReplica(
+                blockId, 1001, length ^ (1L << random.nextInt(47)), ReplicaState.FINALIZED));
+        assertThat(server.manager.isMissing(blockId)).isTrue();
+        server.sendIncrementalReport(
+            node, new StoredReplica(blockId, 1001, length, ReplicaState.FINALIZED));
+        assertThat(server.manager.getReplicaNodeKeys(blockId)).containsExactly(node.key);
+      }
+    }
+  }
+
+  @Test
+  void usesEveryNodeIndexAndReusesThoseOfDeadNodes() {
+    try (TestServer server =
+        new TestServer(options -> options.setDeadTimeout(Duration.ofSeconds(5)))
+            .finishEmptyLoad()) {
+      List<TestNode> nodes = TestNode.createNodes(RowFormat.MAX_NODE_INDEX, 200);
+      for (int i = 0; i < nodes.size(); i++) {
+        nodes.get(i).storeReplica(BlockIds.FIRST_ID + i / 3);
+      }
+      for (int i = 0; i < nodes.size() / 3; i++) {
+        server.addCompleteBlock(BlockIds.FIRST_ID + i, 3);
+      }
+      server.joinNodes(nodes);
+      for (int i = 0; i < nodes.size(); i += 3) {
+        assertThat(server.manager.getReplicaNodeKeys(BlockIds.FIRST_ID + i / 3))
+            .containsExactly(TestServer.getKeys(nodes.subList(i, i + 3)));
+      }
+      TestNode newNode = new TestNode(nodes.size(), 0);
+      newNode.storeReplica(BlockIds.FIRST_ID + 9);
+      assertThat(server.sendCall("registerDatanode", newNode.buildRegistration()).error)
+          .hasMessageContaining("limit=16383");
+      server.advanceSeconds(15);
+      server.joinNodes(List.of(newNode));
+      assertThat(server.getLocations(BlockIds.FIRST_ID)).isEmpty();
+      assertThat(server.getLocations(BlockIds.FIRST_ID + 9)).containsExactly(newNode.uuid);
+    }
+  }
+
+  @Test
+  void allocatesIncreasingIdsInFreeSlotsAndKeepsTableSizeLevel() throws RemoteError {
+    for (int maxUncommittedCount : new int[] {10, 3000}) {
+      try (TestServer server =
+          new TestServer(options -> options.setMinReusableSlots(16)).finishEmptyLoad()) {
+        Random random = new Random(maxUncommittedCount);
+        List<Long> liveIds = new ArrayList<>();
+        Set<Long> usedSlots = new HashSet<>();
+        long committedId = 0;
+        for (int allocationCount = 0; allocationCount < 300_000; ) {
+          List<Long> uncommittedIds = new ArrayList<>();
+          long lastId = committedId;
+          for (int i = random.nextInt(maxUncommittedCount); i > 0; i--, allocationCount++) {
+            long blockId = server.manager.allocateBlockId(lastId);
+            assertThat(blockId).isGreaterThan(lastId);
+            assertThat(usedSlots.add(BlockIds.getSlot(blockId))).isTrue();
+            uncommittedIds.add(blockId);
+            lastId = blockId;
+          }
+          if (random.nextInt(5) == 0) {
+            uncommittedIds.forEach(blockId -> usedSlots.remove(BlockIds.getSlot(blockId)));
+            continue;
+          }
+          uncommittedIds.forEach(blockId -> server.addCompleteBlock(blockId, 3));
+          liveIds.addAll(uncommittedIds);
+          committedId = lastId;
+          while (liveIds.size() > 4000) {
+            Collections.swap(liveIds, random.nextInt(liveIds.size()), liveIds.size() - 1);
+            usedSlots.remove(BlockIds.getSlot(liveIds.getLast()));
+            server.listener.onBlockRemoved(liveIds.removeLast(), 1001);
+          }
+          server.manager.runMaintenance();
+        }
+        assertThat(BlockIds.getLap(committedId)).isGreaterThan(20);
+        assertThat(Collections.max(usedSlots))
+            .isLessThan(4000 + maxUncommittedCount + 2 * BlockTable.PAGE_SLOTS);
+        assertThat(server.manager.getStatistics().blockCount()).isEqualTo(4000);
+      }
+    }
+  }
+
+  @Test
+  void reusesSlotWhoseRemovalIsQueuedAndRejectsSlotInUse() {
+    try (TestServer server = new TestServer().finishEmptyLoad()) {
+      server.addCompleteBlock(BlockIds.composeId(1, 5), 3);
+      server.listener.onBlockRemoved(BlockIds.composeId(1, 5), 1001);
+      server.addCompleteBlock(BlockIds.composeId(2, 5), 3);
+      assertThatThrownBy(() -> server.addCompleteBlock(BlockIds.composeId(3, 5), 3))
+          .hasMessageContaining("slot is in use");
+    }
+  }
+}

@@ -1,0 +1,230 @@
+package io.qjfs.blocks;
+
+import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.qjfs.blocks.TestNode.StoredReplica;
+import io.qjfs.protocol.RemoteError;
+import io.qjfs.store.BlockConstruction;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Measures the block manager without sockets. Arguments: block count, node count, thread count.
+ * Report figures exclude the time to generate the requests.
+ */
+final class BlockManagerBenchmark {
+  private static final int CALL_COUNT = 1_000_000;
+  private static final int ROUND_SIZE = 1000;
+
+  private final TestServer server = new TestServer();
+  private final List<TestNode> nodes;
+  private final int threadCount;
+  private final long blockCount;
+  private long lastBlockId;
+
+  private BlockManagerBenchmark(long blockCount, int nodeCount, int threadCount) {
+    this.blockCount = blockCount / nodeCount * nodeCount;
+    this.threadCount = threadCount;
+    nodes = TestNode.createNodes(nodeCount, Math.max(1, nodeCount / 20));
+    lastBlockId = BlockIds.FIRST_ID + this.blockCount - 1;
+  }
+
+  public static void main(String[] arguments) throws RemoteError {
+    var benchmark =
+        new BlockManagerBenchmark(
+            Long.parseLong(arguments[0]),
+            Integer.parseInt(arguments[1]),
+            Integer.parseInt(arguments[2]));
+    benchmark.measureLoad();
+    benchmark.measureFullReports("initial reports");
+    benchmark.measureFullReports("repeated reports");
+    benchmark.measureScan();
+    for (int run = 0; run < 3; run++) {
+      benchmark.measureCalls();
+    }
+    System.out.println(benchmark.server.manager.getStatistics());
+  }
+
+  private static long computeHash(long value) {
+    return new SplittableRandom(value).nextLong() >>> 1;
+  }
+
+  private static long getLength(long slot) {
+    long hash = computeHash(slot);
+    return hash % 3 == 0 ? hash >>> (36 + (hash & 15)) : 1 << 27;
+  }
+
+  private void runInParallel(long taskCount, LongConsumer task) {
+    AtomicLong nextTask = new AtomicLong();
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      for (int i = 0; i < threadCount; i++) {
+        threads.execute(
+            () -> {
+              for (long index; (index = nextTask.getAndIncrement()) < taskCount; ) {
+                task.accept(index);
+              }
+            });
+      }
+    }
+  }
+
+  private void measureLoad() {
+    long startNanos = System.nanoTime();
+    runInParallel(
+        Math.ceilDiv(blockCount, CALL_COUNT),
+        chunk -> {
+          for (long slot = chunk * CALL_COUNT;
+              slot < Math.min(blockCount, (chunk + 1) * CALL_COUNT);
+              slot++) {
+            server.listener.onBlockAdded(
+                BlockIds.FIRST_ID + slot, INITIAL_GENERATION_STAMP, getLength(slot), 3, null);
+          }
+        });
+    server.manager.finishLoad(lastBlockId);
+    System.out.printf("load: %.2f s%n", (System.nanoTime() - startNanos) / 1e9);
+  }
+
+  /** In every range of nodeCount slots, each node holds three at pseudo-random positions. */
+  private StoredReplica getReplica(long nodeIndex, long replicaIndex) {
+    long range = replicaIndex / 3;
+    long slot =
+        range * nodes.size()
+            + (computeHash(range) / 2 + nodeIndex + replicaIndex % 3 * (nodes.size() / 3))
+                % nodes.size();
+    return new StoredReplica(
+        BlockIds.FIRST_ID + slot,
+        INITIAL_GENERATION_STAMP,
+        getLength(slot),
+        ReplicaState.FINALIZED);
+  }
+
+  private void measureFullReports(String label) {
+    LongAdder elapsedNanos = new LongAdder();
+    // Nodes with adjacent indexes share cache lines, so they must not report together.
+    List<Integer> order = new ArrayList<>(IntStream.range(0, nodes.size()).boxed().toList());
+    Collections.shuffle(order, new Random(1));
+    runInParallel(
+        nodes.size(),
+        position -> {
+          int nodeIndex = order.get((int) position);
+          TestNode node = nodes.get(nodeIndex);
+          server.registerNode(node);
+          var storage =
+              TestNode.encodeStorage(
+                  LongStream.range(0, 3 * blockCount / nodes.size())
+                          .mapToObj(i -> getReplica(nodeIndex, i))
+                      ::iterator,
+                  65_536);
+          byte[] request =
+              node.buildFullReport(server.requestLease(node), 1, 0, 1, storage).toByteArray();
+          long startNanos = System.nanoTime();
+          server.sendCall("blockReport", request);
+          elapsedNanos.add(System.nanoTime() - startNanos);
+        });
+    assertThat(server.manager.getStatistics().replicaCount()).isEqualTo(3 * blockCount);
+    System.out.printf(
+        "%s: %.1f thread-seconds, %.1f ns per replica%n",
+        label, elapsedNanos.sum() / 1e9, elapsedNanos.sum() / (3.0 * blockCount));
+  }
+
+  private void measureScan() {
+    server.addCompleteBlock(++lastBlockId, 3);
+    server.advanceSeconds(12);
+    long startNanos = System.nanoTime();
+    while (server.manager.getStatistics().missingBlockCount() == 0) {
+      server.manager.runMaintenance();
+    }
+    System.out.printf(
+        "scan: %.2f ns per block%n", (System.nanoTime() - startNanos) / (double) blockCount);
+  }
+
+  private interface Operation {
+    void execute(int index) throws RemoteError;
+  }
+
+  private static void measureRound(
+      Map<String, Long> nanosByLabel, String label, Operation operation) throws RemoteError {
+    long startNanos = System.nanoTime();
+    for (int i = 0; i < ROUND_SIZE; i++) {
+      operation.execute(i);
+    }
+    nanosByLabel.merge(label, System.nanoTime() - startNanos, Long::sum);
+  }
+
+  private void measureCalls() throws RemoteError {
+    Map<String, Long> nanos = new LinkedHashMap<>();
+    Map<Long, TestNode> nodesByKey =
+        nodes.stream().collect(Collectors.toMap(node -> node.key, node -> node));
+    SplittableRandom random = new SplittableRandom(lastBlockId);
+    long[][] targets = new long[ROUND_SIZE][];
+    long[] blockIds = new long[ROUND_SIZE];
+    byte[][] reports = new byte[ROUND_SIZE][];
+    long[] noKeys = {};
+    ByteBuf output = Unpooled.buffer();
+    BlockManager manager = server.manager;
+    for (int round = 0; round < CALL_COUNT / ROUND_SIZE; round++) {
+      measureRound(
+          nanos,
+          "chooseTargets",
+          i -> targets[i] = manager.chooseTargets(3, 1, TestServer.LOOPBACK, noKeys, noKeys));
+      measureRound(
+          nanos, "allocate", i -> blockIds[i] = lastBlockId = manager.allocateBlockId(lastBlockId));
+      measureRound(
+          nanos,
+          "added",
+          i ->
+              server.listener.onBlockAdded(
+                  blockIds[i],
+                  INITIAL_GENERATION_STAMP,
+                  0,
+                  3,
+                  BlockConstruction.ofTargets(targets[i])));
+      Arrays.setAll(
+          reports,
+          i ->
+              nodesByKey
+                  .get(targets[i][0])
+                  .buildIncrementalReport(List.of(StoredReplica.createFinalized(blockIds[i])))
+                  .toByteArray());
+      measureRound(
+          nanos, "incrementalReport", i -> server.sendCall("blockReceivedAndDeleted", reports[i]));
+      measureRound(nanos, "completed", i -> server.completeBlock(blockIds[i], 3));
+      measureRound(
+          nanos,
+          "removed",
+          i -> server.listener.onBlockRemoved(blockIds[i], INITIAL_GENERATION_STAMP));
+      measureRound(
+          nanos,
+          "locate",
+          _ ->
+              manager.writeLocatedBlock(
+                  output.clear(),
+                  1,
+                  BlockIds.FIRST_ID + random.nextLong(blockCount),
+                  INITIAL_GENERATION_STAMP,
+                  1,
+                  0,
+                  TestServer.LOOPBACK));
+      manager.runMaintenance();
+    }
+    nanos.replaceAll((_, total) -> total / CALL_COUNT);
+    System.out.println("ns per call: " + nanos);
+  }
+}

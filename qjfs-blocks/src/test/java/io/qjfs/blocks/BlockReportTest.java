@@ -1,0 +1,272 @@
+package io.qjfs.blocks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.qjfs.blocks.TestNode.StoredReplica;
+import io.qjfs.store.BlockConstruction;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class BlockReportTest {
+  private static final long BLOCK = BlockIds.FIRST_ID;
+
+  private final TestServer server =
+      new TestServer(
+              options ->
+                  options
+                      .setMaxReportLeases(2)
+                      .setMaxDeferredReplicas(4)
+                      .setMaxQueuedReportBytes(1000))
+          .finishEmptyLoad();
+  private final List<TestNode> nodes = TestNode.createNodes(3, 2);
+  private final TestNode node = nodes.getFirst();
+
+  @BeforeEach
+  void joinNodes() {
+    server.joinNodes(nodes);
+  }
+
+  @AfterEach
+  void closeServer() {
+    server.close();
+  }
+
+  private void addReportedBlocks(int count) {
+    for (int i = 0; i < count; i++) {
+      server.addCompleteBlock(BLOCK + i, 1);
+      node.storeReplica(BLOCK + i);
+    }
+    server.sendFullReport(node);
+  }
+
+  @Test
+  void dropsOmittedReplicaAtOnceAndNeverRestoresIt() {
+    addReportedBlocks(2);
+    node.replicas.remove(BLOCK);
+    for (int i = 0; i < 3; i++) {
+      server.sendCall("blockReport", node.buildFullReport(0));
+      assertThat(server.getLocations(BLOCK)).isEmpty();
+      assertThat(server.getLocations(BLOCK + 1)).containsExactly(node.uuid);
+    }
+    assertThat(server.requestLease(node)).isZero();
+    server.advanceSeconds(15);
+    server.sendFullReport(node);
+    assertThat(server.getLocations(BLOCK)).isEmpty();
+    assertThat(server.manager.getStatistics().replicaCount()).isOne();
+    assertThat(server.manager.getStatistics().missingBlockCount()).isOne();
+  }
+
+  /** HDFS-2742 and HDFS-14941: every interleaving of four reports with five edits. */
+  @Test
+  void reachesSameStateWhereverReportsFallBetweenEdits() {
+    BlockConstruction open = BlockConstruction.ofTargets(node.key);
+    for (int order = 0; order < 1 << 9; order++) {
+      if (Integer.bitCount(order) != 4) {
+        continue;
+      }
+      long blockId = BLOCK + order;
+      Iterator<Runnable> edits =
+          List.<Runnable>of(
+                  () -> server.listener.onBlockAdded(blockId, 1001, 0, 1, open),
+                  () -> server.listener.onBlockChanged(blockId, 1001, 10, 1, null),
+                  () -> server.listener.onBlockChanged(blockId, 1001, 10, 1, open),
+                  () -> server.listener.onBlockChanged(blockId, 1002, 10, 1, open),
+                  () -> server.listener.onBlockChanged(blockId, 1002, 20, 1, null))
+              .iterator();
+      Iterator<StoredReplica> reports =
+          List.of(
+                  new StoredReplica(blockId, 1001, 0, ReplicaState.UNFINALIZED),
+                      new StoredReplica(blockId, 1001, 10, ReplicaState.FINALIZED),
+                  new StoredReplica(blockId, 1002, 10, ReplicaState.UNFINALIZED),
+                      new StoredReplica(blockId, 1002, 20, ReplicaState.FINALIZED))
+              .iterator();
+      for (int step = 0; step < 9; step++) {
+        if ((order >> step & 1) == 0) {
+          edits.next().run();
+        } else {
+          server.sendIncrementalReport(node, reports.next());
+        }
+      }
+      server.manager.runMaintenance();
+      assertThat(server.manager.hasFinalizedReplica(blockId, 1002, 20))
+          .as("order=%d", order)
+          .isTrue();
+      assertThat(server.manager.isMissing(blockId)).isFalse();
+    }
+    assertThat(server.manager.getStatistics().pendingDeletionCount()).isZero();
+    assertThat(server.manager.getStatistics().deferredReplicaCount()).isZero();
+  }
+
+  /** HDFS-10301. */
+  @Test
+  void keepsReplicasWhenStorageReportsAreDuplicatedAndInterleaved() {
+    addReportedBlocks(3);
+    Random random = new Random(10301);
+    for (int i = 0; i < 500; i++) {
+      int storage = random.nextInt(3);
+      server.sendCall(
+          "blockReport",
+          node.buildFullReport(
+              0,
+              100 + random.nextInt(2),
+              storage,
+              3,
+              TestNode.encodeStorage(List.of(node.replicas.get(BLOCK + storage)), 100)));
+      server.advanceSeconds(1);
+      assertThat(server.manager.getStatistics().replicaCount()).isEqualTo(3);
+    }
+    assertThat(server.manager.getStatistics().fullReportCount()).isGreaterThan(10);
+  }
+
+  /** HDFS-12914. */
+  @Test
+  void limitsLeasesAndAppliesReportWhoseLeaseExpired() {
+    server.addCompleteBlock(BLOCK, 1);
+    node.storeReplica(BLOCK);
+    long expiredLeaseId = server.requestLease(node);
+    assertThat(server.requestLease(nodes.get(1))).isNotZero();
+    assertThat(server.requestLease(nodes.get(2))).isZero();
+    server.advanceSeconds(20);
+    assertThat(server.requestLease(nodes.get(2))).isNotZero();
+    server.sendCall("blockReport", node.buildFullReport(expiredLeaseId));
+    assertThat(server.getLocations(BLOCK)).containsExactly(node.uuid);
+  }
+
+  @Test
+  void answersHeartbeatsAndBoundsQueueWhileWorkersAreBusy() {
+    addReportedBlocks(1);
+    Queue<Runnable> tasks = new ArrayDeque<>();
+    server.workers = tasks::add;
+    FakeCall fullReport = server.sendCall("blockReport", node.buildFullReport(0));
+    FakeCall deletion =
+        server.sendIncrementalReport(
+            node, node.replicas.get(BLOCK).withState(ReplicaState.DELETED));
+    assertThat(server.sendCall("blockReport", nodes.get(1).buildFullReport(0)).error)
+        .hasMessageContaining("Too many block reports");
+    server.sendHeartbeat(node, false);
+    assertThat(fullReport.isCompleted || deletion.isCompleted).isFalse();
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+    assertThat(fullReport.isCompleted && deletion.isCompleted).isTrue();
+    assertThat(server.getLocations(BLOCK)).isEmpty();
+  }
+
+  @Test
+  void requestsAnotherReportAfterDeferredReplicasOverflow() {
+    for (int i = 0; i < 10; i++) {
+      server.sendIncrementalReport(node, node.storeReplica(BLOCK + i));
+    }
+    assertThat(server.manager.getStatistics().deferredReplicaCount()).isEqualTo(4);
+    assertThat(server.sendHeartbeat(node, false).getCmdsList()).isEmpty();
+    for (int i = 0; i < 10; i++) {
+      server.addCompleteBlock(BLOCK + i, 1);
+    }
+    server.advanceSeconds(1);
+    assertThat(server.manager.getStatistics().replicaCount()).isEqualTo(4);
+    assertThat(server.sendHeartbeat(node, false).getCmds(0).hasRegisterCmd()).isTrue();
+    server.joinNodes(List.of(node));
+    assertThat(server.manager.getStatistics().replicaCount()).isEqualTo(10);
+    assertThat(server.sendHeartbeat(node, false).getCmdsList()).isEmpty();
+  }
+
+  @Test
+  void requestsReportWhenStorageDisappears() {
+    node.storageCount = 2;
+    assertThat(server.sendHeartbeat(node, false).getCmdsList()).isEmpty();
+    node.storageCount = 1;
+    assertThat(server.sendHeartbeat(node, false).getCmds(0).hasRegisterCmd()).isTrue();
+  }
+
+  @Test
+  void servesJournaledTargetsUntilTheyFailToReport() {
+    server.addOpenBlock(BLOCK, nodes);
+    assertThat(server.manager.hasFinalizedReplica(BLOCK, 1001, 0)).isFalse();
+    server.sendIncrementalReport(node, node.storeReplica(BLOCK));
+    server.sendFullReport(nodes.get(1));
+    server.completeBlock(BLOCK, 3);
+    assertThat(server.getLocations(BLOCK)).hasSize(3);
+    for (int i = 0; i < 70; i++) {
+      server.advanceSeconds(10);
+      nodes.forEach(each -> server.sendHeartbeat(each, false));
+    }
+    assertThat(server.getLocations(BLOCK)).containsExactly(node.uuid);
+  }
+
+  @Test
+  void holdsReadsAndCommandsUntilInitialReports() {
+    try (TestServer restarted = new TestServer()) {
+      restarted.addCompleteBlock(BLOCK, 2);
+      nodes.forEach(restarted::registerNode);
+      assertThat(restarted.requestLease(node)).isZero();
+      restarted.manager.finishLoad(BLOCK + 1);
+      restarted.becomeActive(1);
+      node.storeReplica(BLOCK);
+      node.storeReplica(BLOCK + 1);
+      restarted.sendFullReport(node);
+      restarted.advanceSeconds(20);
+      assertThat(restarted.isReadyToLocate(BLOCK)).isFalse();
+      assertThat(restarted.sendHeartbeat(node, false).getCmdsList()).isEmpty();
+      restarted.advanceSeconds(45);
+      assertThat(restarted.isReadyToLocate(BLOCK)).isTrue();
+      assertThat(restarted.sendHeartbeat(node, false).getCmdsList()).isNotEmpty();
+    }
+  }
+
+  @Test
+  void showsEveryLocationToReadersDuringConcurrentRegistrationsAndReports() throws Exception {
+    int blockCount = 6;
+    for (int i = 0; i < blockCount; i++) {
+      server.addCompleteBlock(BLOCK + i, 3);
+      for (TestNode each : nodes) {
+        server.sendIncrementalReport(each, each.storeReplica(BLOCK + i));
+      }
+    }
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      CompletableFuture<?> reporters =
+          CompletableFuture.allOf(
+              nodes.stream()
+                  .map(
+                      each ->
+                          CompletableFuture.runAsync(
+                              () -> {
+                                for (int i = 0; i < 20_000; i++) {
+                                  server.registerNode(each);
+                                  server.sendCall("blockReport", each.buildFullReport(0));
+                                }
+                              },
+                              threads))
+                  .toArray(CompletableFuture[]::new));
+      for (int i = 0; !reporters.isDone(); i++) {
+        assertThat(server.getLocations(BLOCK + i % blockCount)).hasSize(3);
+        // Moves the blocks between their rows and the side table.
+        server.completeBlock(BLOCK + i % blockCount, 3 + i / blockCount % 2);
+      }
+      reporters.get();
+    }
+    assertThat(server.manager.getStatistics().replicaCount()).isEqualTo(3 * blockCount);
+  }
+
+  @Test
+  void refusesUnlistedHostsOtherClustersAndUnregisteredNodes() {
+    try (TestServer restricted = new TestServer(options -> options.setAllowedHosts(_ -> false));
+        TestServer other = new TestServer(_ -> BlockOptions.newBuilder("other"))) {
+      assertThat(restricted.sendCall("registerDatanode", node.buildRegistration()).error)
+          .hasMessageContaining("not listed");
+      assertThat(other.sendCall("registerDatanode", node.buildRegistration()).error)
+          .hasMessageContaining("clusterId=other");
+    }
+    TestNode unknown = new TestNode(99, 0);
+    assertThat(server.sendIncrementalReport(unknown).error).hasMessageContaining("must register");
+    assertThat(server.sendHeartbeat(unknown, true).getCmds(0).hasRegisterCmd()).isTrue();
+  }
+}

@@ -1,0 +1,368 @@
+package io.qjfs.blocks;
+
+import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.qjfs.blocks.TestNode.StoredReplica;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockCommandProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeCommandProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.NNHAStatusHeartbeatProto;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Runs three block managers through random failovers, replay lag, restarts, and delayed or lost
+ * reports and commands. Nodes follow the rules of the Apache DataNode and never lose data by
+ * themselves. Set {@code -Dqjfs.seedCount} for a longer run.
+ */
+class ReplicaSafetyTest {
+  @Test
+  void neverDeletesLastReplicaAndConverges() {
+    long liveDeletionCount = 0;
+    int seedCount = Integer.getInteger("qjfs.seedCount", 150);
+    for (int seed = 0; seed < seedCount; seed++) {
+      try (Scenario scenario = new Scenario(seed)) {
+        scenario.runFaults();
+        scenario.checkConvergence();
+        liveDeletionCount += scenario.liveDeletionCount;
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError("Failed with seed=" + seed + ": " + e.getMessage(), e);
+      }
+    }
+    assertThat(liveDeletionCount).isGreaterThan(10L * seedCount);
+  }
+
+  private static final class Server {
+    TestServer process = createProcess();
+    int appliedEditCount;
+
+    static TestServer createProcess() {
+      return new TestServer(
+              options ->
+                  options
+                      .setHeartbeatInterval(Duration.ofSeconds(1))
+                      .setStaleTimeout(Duration.ofSeconds(10))
+                      .setDeadTimeout(Duration.ofSeconds(20))
+                      .setTransferTimeout(Duration.ofSeconds(5))
+                      .setMaxDeferredReplicas(4))
+          .finishEmptyLoad();
+    }
+  }
+
+  private static final class Node {
+    final TestNode storage;
+    final List<Session> sessions = new ArrayList<>();
+    Session activeSession;
+    long activeTxid;
+
+    Node(TestNode storage) {
+      this.storage = storage;
+    }
+
+    void recordChange(StoredReplica replica) {
+      sessions.forEach(session -> session.unreportedChanges.put(replica.blockId(), replica));
+    }
+  }
+
+  /** One node's connection to one server. It sends nothing while it awaits a heartbeat reply. */
+  private static final class Session {
+    final Node node;
+    final Server server;
+    final Map<Long, StoredReplica> unreportedChanges = new TreeMap<>();
+    final Queue<DatanodeCommandProto> commands = new ArrayDeque<>();
+    FakeCall pendingHeartbeat;
+    long leaseId;
+    boolean isReportDue;
+    boolean isPartitioned;
+    boolean isExecutionStalled;
+
+    Session(Node node, Server server) {
+      this.node = node;
+      this.server = server;
+    }
+
+    void exchangeHeartbeat() {
+      if (pendingHeartbeat == null) {
+        pendingHeartbeat =
+            server.process.sendCall(
+                "sendHeartbeat", node.storage.buildHeartbeat(isReportDue && leaseId == 0));
+        return;
+      }
+      HeartbeatResponseProto reply = pendingHeartbeat.parseReply(HeartbeatResponseProto.parser());
+      pendingHeartbeat = null;
+      if (reply.getFullBlockReportLeaseId() != 0) {
+        leaseId = reply.getFullBlockReportLeaseId();
+      }
+      boolean claimsActive =
+          reply.getHaStatus().getState() == NNHAStatusHeartbeatProto.State.ACTIVE;
+      if (claimsActive && reply.getHaStatus().getTxid() > node.activeTxid) {
+        node.activeSession = this;
+        node.activeTxid = reply.getHaStatus().getTxid();
+      } else if (!claimsActive && node.activeSession == this) {
+        node.activeSession = null;
+      }
+      commands.addAll(reply.getCmdsList());
+    }
+
+    void sendReports() {
+      if (pendingHeartbeat != null
+          || server.process.sendCall(
+                      "blockReceivedAndDeleted",
+                      node.storage.buildIncrementalReport(unreportedChanges.values()))
+                  .error
+              != null) {
+        return;
+      }
+      unreportedChanges.clear();
+      if (leaseId != 0) {
+        assertThat(
+                server.process.sendCall("blockReport", node.storage.buildFullReport(leaseId)).error)
+            .isNull();
+        leaseId = 0;
+        isReportDue = false;
+      }
+    }
+
+    void registerNode() {
+      server.process.registerNode(node.storage);
+      leaseId = 0;
+      isReportDue = true;
+    }
+
+    void dropMessages() {
+      pendingHeartbeat = null;
+      commands.clear();
+    }
+  }
+
+  private static final class Scenario implements AutoCloseable {
+    private static final int STEP_COUNT = 20_000;
+
+    final Random random;
+    final List<Server> servers = List.of(new Server(), new Server(), new Server());
+    final List<Node> nodes = TestNode.createNodes(4, 2).stream().map(Node::new).toList();
+    final List<Session> sessions = new ArrayList<>();
+    final List<Consumer<TestServer>> committedEdits = new ArrayList<>();
+    final Map<Long, Integer> replicationByBlock = new TreeMap<>();
+    Server active;
+    long epoch;
+    long nextBlockId = BlockIds.FIRST_ID;
+    int liveDeletionCount;
+
+    Scenario(long seed) {
+      random = new Random(seed);
+      for (Node node : nodes) {
+        servers.forEach(server -> node.sessions.add(new Session(node, server)));
+        sessions.addAll(node.sessions);
+      }
+      promoteServer(servers.getFirst());
+    }
+
+    <T> T chooseElement(List<T> elements) {
+      return elements.get(random.nextInt(elements.size()));
+    }
+
+    void runFaults() {
+      for (int step = 0; step < STEP_COUNT; step++) {
+        Session session = chooseElement(sessions);
+        int choice = random.nextInt(100);
+        if (choice < 2) {
+          injectFault(session);
+        } else if (choice < 4) {
+          changeNamespace();
+        } else if (choice < 8) {
+          session.server.process.advanceSeconds(1);
+        } else if (choice < 10) {
+          applyEdits(session.server, random.nextInt(8));
+        } else if (choice < 30 && !session.isExecutionStalled) {
+          executeCommand(session);
+        } else if (choice < 50 && !session.isPartitioned) {
+          session.sendReports();
+        } else if (!session.isPartitioned) {
+          session.exchangeHeartbeat();
+        }
+      }
+    }
+
+    void injectFault(Session session) {
+      switch (random.nextInt(40)) {
+        case 0, 1 -> promoteServer(session.server);
+        case 2 -> restartServer(session.server);
+        case 3 -> {
+          session.node.activeSession = null;
+          session.node.activeTxid = 0;
+          for (Session each : session.node.sessions) {
+            each.dropMessages();
+            each.unreportedChanges.clear();
+            each.registerNode();
+          }
+        }
+        case 4, 5 -> {
+          if (session.server != active) {
+            session.server.process.manager.becomeStandby();
+          }
+        }
+        case 6, 7 -> session.pendingHeartbeat = null;
+        case 8, 9, 10, 11 -> session.isReportDue = true;
+        default -> {
+          session.isPartitioned = random.nextInt(5) == 0;
+          session.isExecutionStalled = random.nextInt(5) == 0;
+          // Free space decides which excess replica a server prefers to delete.
+          session.node.storage.remainingBytes = random.nextLong(1 << 20, 1 << 30);
+        }
+      }
+    }
+
+    /** The previous active is not told, and learns of it only when a confirm round fails. */
+    void promoteServer(Server server) {
+      applyEdits(server, committedEdits.size());
+      active = server;
+      long claimedEpoch = ++epoch;
+      server.process.manager.becomeActive(
+          claimedEpoch,
+          () ->
+              claimedEpoch == epoch
+                  ? CompletableFuture.completedFuture(null)
+                  : CompletableFuture.failedFuture(new IOException("fenced")));
+    }
+
+    /** A node's command queue is assumed not to outlast a restart; see docs/storage-nodes.md. */
+    void restartServer(Server server) {
+      server.process.close();
+      server.process = Server.createProcess();
+      server.appliedEditCount = 0;
+      sessions.stream().filter(session -> session.server == server).forEach(Session::dropMessages);
+      if (server == active) {
+        promoteServer(chooseElement(servers));
+      }
+    }
+
+    void applyEdits(Server server, int maxCount) {
+      for (int i = 0; i < maxCount && server.appliedEditCount < committedEdits.size(); i++) {
+        committedEdits.get(server.appliedEditCount++).accept(server.process);
+      }
+    }
+
+    void changeNamespace() {
+      int replication = 1 + random.nextInt(3);
+      if (replicationByBlock.size() < 8) {
+        long blockId = nextBlockId++;
+        List<Node> targets =
+            random
+                .ints(0, nodes.size())
+                .distinct()
+                .limit(replication)
+                .mapToObj(nodes::get)
+                .toList();
+        committedEdits.add(
+            server ->
+                server.addOpenBlock(blockId, targets.stream().map(node -> node.storage).toList()));
+        committedEdits.add(server -> server.completeBlock(blockId, replication));
+        targets.forEach(node -> node.recordChange(node.storage.storeReplica(blockId)));
+        replicationByBlock.put(blockId, replication);
+      } else {
+        long blockId = chooseElement(List.copyOf(replicationByBlock.keySet()));
+        if (random.nextInt(10) == 0) {
+          committedEdits.add(
+              server -> server.listener.onBlockRemoved(blockId, INITIAL_GENERATION_STAMP));
+          replicationByBlock.remove(blockId);
+        } else {
+          committedEdits.add(server -> server.completeBlock(blockId, replication));
+          replicationByBlock.put(blockId, replication);
+        }
+      }
+      applyEdits(active, committedEdits.size());
+    }
+
+    void executeCommand(Session session) {
+      DatanodeCommandProto command = session.commands.poll();
+      if (command == null) {
+        return;
+      }
+      if (command.hasRegisterCmd()) {
+        session.registerNode();
+      }
+      Node node = session.node;
+      BlockCommandProto blocks = command.getBlkCmd();
+      for (int i = 0; i < blocks.getBlocksCount() && node.activeSession == session; i++) {
+        long blockId = blocks.getBlocks(i).getBlockId();
+        if (!node.storage.replicas.containsKey(blockId)) {
+          continue;
+        }
+        if (blocks.getAction() == BlockCommandProto.Action.TRANSFER) {
+          blocks
+              .getTargets(i)
+              .getDatanodesList()
+              .forEach(target -> copyReplica(blockId, target.getId().getDatanodeUuid()));
+          continue;
+        }
+        node.recordChange(node.storage.replicas.remove(blockId).withState(ReplicaState.DELETED));
+        if (replicationByBlock.containsKey(blockId)) {
+          liveDeletionCount++;
+          assertThat(findHolders(blockId)).as("replicas of live blockId=%d", blockId).isNotEmpty();
+        }
+      }
+    }
+
+    void copyReplica(long blockId, String targetUuid) {
+      for (Node node : nodes) {
+        if (node.storage.uuid.equals(targetUuid) && !node.storage.replicas.containsKey(blockId)) {
+          node.recordChange(node.storage.storeReplica(blockId));
+        }
+      }
+    }
+
+    List<String> findHolders(long blockId) {
+      return nodes.stream()
+          .filter(node -> node.storage.replicas.containsKey(blockId))
+          .map(node -> node.storage.uuid)
+          .toList();
+    }
+
+    void checkConvergence() {
+      servers.forEach(server -> applyEdits(server, committedEdits.size()));
+      for (int second = 0; second < 120; second++) {
+        servers.forEach(server -> server.process.advanceSeconds(1));
+        for (Session session : sessions) {
+          // One periodic report finds the orphans whose deletion command was lost.
+          session.isReportDue |= second == 10;
+          do {
+            session.exchangeHeartbeat();
+          } while (session.pendingHeartbeat != null);
+          while (!session.commands.isEmpty()) {
+            executeCommand(session);
+          }
+          session.sendReports();
+        }
+      }
+      nodes.forEach(
+          node ->
+              assertThat(node.storage.replicas.keySet()).isSubsetOf(replicationByBlock.keySet()));
+      replicationByBlock.forEach(
+          (blockId, replication) -> {
+            List<String> holders = findHolders(blockId);
+            assertThat(holders).as("holders of blockId=%d", blockId).hasSize(replication);
+            servers.forEach(
+                server ->
+                    assertThat(server.process.getLocations(blockId))
+                        .containsExactlyInAnyOrderElementsOf(holders));
+          });
+    }
+
+    @Override
+    public void close() {
+      servers.forEach(server -> server.process.close());
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package io.qjfs.blocks;
+
+import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.qjfs.protocol.ProtoWriter;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockReceivedAndDeletedRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockReportContextProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockReportRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeRegistrationProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ReceivedDeletedBlockInfoProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.RegisterDatanodeRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.StorageBlockReportProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.StorageReceivedDeletedBlocksProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.BlockKeyProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.ExportedBlockKeysProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.StorageInfoProto;
+import org.apache.hadoop.thirdparty.protobuf.ByteString;
+import org.apache.hadoop.thirdparty.protobuf.MessageLite;
+
+/** The replicas of one storage node, and its requests as Hadoop's generated classes encode them. */
+final class TestNode {
+  static final String CLUSTER_ID = "test";
+  static final String POOL_ID = BlockOptions.newBuilder(CLUSTER_ID).build().getBlockPoolId();
+  static final long BLOCK_LENGTH = 1000;
+
+  record StoredReplica(long blockId, long generationStamp, long length, ReplicaState state) {
+    static StoredReplica createFinalized(long blockId) {
+      return new StoredReplica(
+          blockId, INITIAL_GENERATION_STAMP, BLOCK_LENGTH, ReplicaState.FINALIZED);
+    }
+
+    StoredReplica withState(ReplicaState newState) {
+      return new StoredReplica(blockId, generationStamp, length, newState);
+    }
+  }
+
+  final String uuid;
+  final long key;
+  final TreeMap<Long, StoredReplica> replicas = new TreeMap<>();
+  int storageCount = 1;
+  long remainingBytes = 1L << 40;
+  private final DatanodeRegistrationProto registration;
+  private long lastReportId;
+
+  TestNode(int number, int rackNumber) {
+    this("node-" + number, "node-" + number + ".rack-" + rackNumber);
+  }
+
+  TestNode(String uuid, String hostName) {
+    this.uuid = uuid;
+    key = NodeKeys.computeKey(uuid);
+    registration =
+        DatanodeRegistrationProto.newBuilder()
+            .setDatanodeID(
+                DatanodeIDProto.newBuilder()
+                    .setIpAddr("0.0.0.0")
+                    .setHostName(hostName)
+                    .setDatanodeUuid(uuid)
+                    .setXferPort(1)
+                    .setInfoPort(2)
+                    .setIpcPort(3))
+            .setStorageInfo(
+                StorageInfoProto.newBuilder()
+                    .setLayoutVersion(-57)
+                    .setNamespceID(1)
+                    .setClusterID(CLUSTER_ID)
+                    .setCTime(0))
+            .setKeys(
+                ExportedBlockKeysProto.newBuilder()
+                    .setIsBlockTokenEnabled(false)
+                    .setKeyUpdateInterval(0)
+                    .setTokenLifeTime(0)
+                    .setCurrentKey(BlockKeyProto.newBuilder().setKeyId(0).setExpiryDate(0)))
+            .setSoftwareVersion("3.5.0")
+            .build();
+  }
+
+  static List<TestNode> createNodes(int nodeCount, int rackCount) {
+    return IntStream.range(0, nodeCount).mapToObj(i -> new TestNode(i, i % rackCount)).toList();
+  }
+
+  StoredReplica storeReplica(long blockId) {
+    return storeReplica(StoredReplica.createFinalized(blockId));
+  }
+
+  StoredReplica storeReplica(StoredReplica replica) {
+    replicas.put(replica.blockId(), replica);
+    return replica;
+  }
+
+  MessageLite buildRegistration() {
+    return RegisterDatanodeRequestProto.newBuilder().setRegistration(registration).build();
+  }
+
+  MessageLite buildHeartbeat(boolean requestsLease) {
+    var request =
+        HeartbeatRequestProto.newBuilder()
+            .setRegistration(registration)
+            .setRequestFullBlockReportLease(requestsLease);
+    for (int i = 0; i < storageCount; i++) {
+      request
+          .addReportsBuilder()
+          .setStorageUuid("")
+          .setRemaining(remainingBytes)
+          .getStorageBuilder()
+          .setStorageUuid("storage-" + i);
+    }
+    return request.build();
+  }
+
+  MessageLite buildFullReport(long leaseId) {
+    return buildFullReport(leaseId, ++lastReportId, 0, 1, encodeStorage(replicas.values(), 65_536));
+  }
+
+  MessageLite buildFullReport(
+      long leaseId, long reportId, int rpcIndex, int rpcCount, StorageBlockReportProto storage) {
+    return BlockReportRequestProto.newBuilder()
+        .setRegistration(registration)
+        .setBlockPoolId(POOL_ID)
+        .addReports(storage)
+        .setContext(
+            BlockReportContextProto.newBuilder()
+                .setTotalRpcs(rpcCount)
+                .setCurRpc(rpcIndex)
+                .setId(reportId)
+                .setLeaseId(leaseId))
+        .build();
+  }
+
+  static StorageBlockReportProto encodeStorage(Iterable<StoredReplica> replicas, int chunkBytes) {
+    ByteBuf bytes = Unpooled.buffer();
+    long count = 0;
+    for (StoredReplica replica : replicas) {
+      ProtoWriter.writeVarint(bytes, ProtoWriter.encodeZigZag(replica.blockId()));
+      ProtoWriter.writeVarint(bytes, replica.length());
+      ProtoWriter.writeVarint(bytes, replica.generationStamp());
+      ProtoWriter.writeVarint(bytes, replica.state() == ReplicaState.FINALIZED ? 0 : 1);
+      count++;
+    }
+    var storage = StorageBlockReportProto.newBuilder().setNumberOfBlocks(count);
+    storage.getStorageBuilder().setStorageUuid("storage");
+    for (int offset = 0; offset < bytes.writerIndex(); offset += chunkBytes) {
+      storage.addBlocksBuffers(
+          ByteString.copyFrom(
+              bytes.array(), offset, Math.min(chunkBytes, bytes.writerIndex() - offset)));
+    }
+    return storage.build();
+  }
+
+  MessageLite buildIncrementalReport(Iterable<StoredReplica> entries) {
+    var storage = StorageReceivedDeletedBlocksProto.newBuilder().setStorageUuid("storage");
+    for (StoredReplica entry : entries) {
+      storage
+          .addBlocksBuilder()
+          .setStatus(
+              switch (entry.state()) {
+                case FINALIZED -> ReceivedDeletedBlockInfoProto.BlockStatus.RECEIVED;
+                case DELETED -> ReceivedDeletedBlockInfoProto.BlockStatus.DELETED;
+                default -> ReceivedDeletedBlockInfoProto.BlockStatus.RECEIVING;
+              })
+          .getBlockBuilder()
+          .setBlockId(entry.blockId())
+          .setGenStamp(entry.generationStamp())
+          .setNumBytes(entry.length());
+    }
+    return BlockReceivedAndDeletedRequestProto.newBuilder()
+        .setRegistration(registration)
+        .setBlockPoolId(POOL_ID)
+        .addBlocks(storage)
+        .build();
+  }
+}
