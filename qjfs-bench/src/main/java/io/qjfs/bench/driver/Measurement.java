@@ -17,11 +17,14 @@ public final class Measurement {
   private final Histogram startDelays = createHistogram();
   private final LatencyTimeline timeline = new LatencyTimeline();
   private final List<String> errorSamples = new ArrayList<>();
-  private long maximumMicros;
+  private SlowestCall slowestCall = new SlowestCall(CallType.OTHER_READ, 0, 0);
   private long operationCount;
   private long retryCount;
   private long wrongAnswerCount;
   private long failedCallCount;
+
+  /** The call with the highest latency. */
+  public record SlowestCall(CallType type, long dueNanos, long micros) {}
 
   public Measurement() {
     Arrays.setAll(latencies, _ -> createHistogram());
@@ -39,7 +42,9 @@ public final class Measurement {
     long micros = toMicros(endNanos - dueNanos);
     latencies[type.ordinal()].recordValue(micros);
     timeline.recordLatency(dueNanos, micros);
-    maximumMicros = Math.max(maximumMicros, micros);
+    if (micros > slowestCall.micros()) {
+      slowestCall = new SlowestCall(type, dueNanos, micros);
+    }
   }
 
   void recordStartDelay(long nanos) {
@@ -77,7 +82,9 @@ public final class Measurement {
     }
     startDelays.add(other.startDelays);
     timeline.addTimeline(other.timeline);
-    maximumMicros = Math.max(maximumMicros, other.maximumMicros);
+    if (other.slowestCall.micros() > slowestCall.micros()) {
+      slowestCall = other.slowestCall;
+    }
     operationCount += other.operationCount;
     retryCount += other.retryCount;
     addErrors(other);
@@ -116,7 +123,11 @@ public final class Measurement {
   }
 
   public double getMaximumMillis() {
-    return maximumMicros / 1e3;
+    return slowestCall.micros() / 1e3;
+  }
+
+  public SlowestCall getSlowestCall() {
+    return slowestCall;
   }
 
   public LatencyTimeline getTimeline() {

@@ -122,6 +122,14 @@ public final class ScenarioRunner {
     LoadSample sample = scenario.getBody().runScenario(run);
     load.stopLoad();
     putLatencies(sample, result);
+    Measurement.SlowestCall slowest = sample.site().getSlowestCall();
+    result.putValue(
+        "slowestCall",
+        String.format(
+            Locale.ROOT,
+            "%s due at %+.3f s",
+            slowest.type().getMethod().getName(),
+            (slowest.dueNanos() - run.getFaultNanos()) / 1e9));
     // Clients miss a server that takes over from itself, and a restarted server forgets its own.
     int failoverCount =
         Math.max(load.getFailoverCount() - startFailoverCount, putTakeovers(startMillis, result));
