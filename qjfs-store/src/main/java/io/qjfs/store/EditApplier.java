@@ -5,6 +5,8 @@ package io.qjfs.store;
  * This is the only code that changes a loaded namespace, on the active and on a standby alike.
  */
 final class EditApplier {
+  final DeferredEntries deferredEntries;
+
   private final Tables tables;
   private final Counters counters;
   private final EntryEditor entries;
@@ -19,8 +21,9 @@ final class EditApplier {
     tables = latest.tables;
     counters = latest.counters;
     entries = new EntryEditor(latest);
-    files = new FileEditor(latest, entries);
-    directories = new DirectoryEditor(latest, entries, files);
+    deferredEntries = new DeferredEntries(entries, tables.openFiles);
+    files = new FileEditor(latest, entries, deferredEntries);
+    directories = new DirectoryEditor(latest, entries, files, deferredEntries);
   }
 
   void applyPrimitives(byte[] bytes, int length) {

@@ -9,14 +9,16 @@ import org.jspecify.annotations.Nullable;
 /** Changes files in the latest version, with their summaries, digest and block events. */
 final class FileEditor {
   private final EntryEditor entries;
+  private final DeferredEntries deferredEntries;
   private final OpenFileTable openFiles;
   private final Counters counters;
   private final SummaryBuffer summaries;
   private final BlockEventQueue blockEvents;
   private final Inode scratch = new Inode();
 
-  FileEditor(LatestVersion latest, EntryEditor entries) {
+  FileEditor(LatestVersion latest, EntryEditor entries, DeferredEntries deferredEntries) {
     this.entries = entries;
+    this.deferredEntries = deferredEntries;
     openFiles = latest.tables.openFiles;
     counters = latest.counters;
     summaries = latest.summaries;
@@ -25,7 +27,10 @@ final class FileEditor {
 
   /** Loads the entry with the parent and name of {@code entry}, and all fields of an open file. */
   void loadEntry(Inode entry) {
-    entries.requireEntry(entry);
+    if (!entries.findEntry(entry)) {
+      deferredEntries.flushDirectory(entry.parent);
+      entries.requireEntry(entry);
+    }
     if (entry.isOpen()) {
       requireOpenFile(entry.id).copyTo(entry);
     }
@@ -58,8 +63,8 @@ final class FileEditor {
 
   void addFile(Inode file) {
     file.type = EntryType.OPEN_FILE;
-    entries.addEntry(file);
     addOpenFile(file);
+    deferredEntries.deferEntry(file.id, file.parent);
     summaries.addDelta(file.parent, DirectoryRow.ONE_FILE, 0, 0, 0);
   }
 
@@ -111,13 +116,19 @@ final class FileEditor {
 
   void closeFile(long inodeId, long modificationTime) {
     OpenFile file = requireCompleteOpenFile(inodeId);
-    scratch.parent = file.header().parent();
-    scratch.name.setBytes(file.header().name());
-    entries.requireEntry(scratch);
     file.copyTo(scratch);
+    boolean hasEntry = !deferredEntries.cancelEntry(inodeId);
+    if (hasEntry) {
+      entries.requireEntry(scratch);
+      scratch.blocks.setChain(file.blocks());
+    }
     scratch.type = EntryType.FILE;
     scratch.modificationTime = modificationTime;
-    entries.replaceEntry(scratch);
+    if (hasEntry) {
+      entries.replaceEntry(scratch);
+    } else {
+      entries.addEntry(scratch);
+    }
     removeOpenFile(file);
   }
 

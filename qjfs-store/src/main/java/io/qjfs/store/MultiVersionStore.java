@@ -33,7 +33,7 @@ final class MultiVersionStore implements NamespaceStore {
 
   @Override
   public NamespaceView getLatestView() {
-    applyDeferredPrimitives();
+    finishDeferredWork();
     return latest;
   }
 
@@ -42,6 +42,7 @@ final class MultiVersionStore implements NamespaceStore {
     applyDeferredPrimitives();
     pendingPrimitives.writeBytes(primitives, primitives.position(), primitives.remaining());
     applyPendingPrimitives();
+    applier.deferredEntries.flushAll();
   }
 
   @Override
@@ -60,7 +61,7 @@ final class MultiVersionStore implements NamespaceStore {
       throw new IllegalArgumentException(
           "Txid decreases: lastTxid=%d, previousTxid=%d".formatted(lastTxid, previousTxid));
     }
-    applyDeferredPrimitives();
+    finishDeferredWork();
     Version version = latest.sealVersion(lastTxid);
     unpublishedVersions.addLast(version);
     return version.counters().computeDigest();
@@ -79,6 +80,7 @@ final class MultiVersionStore implements NamespaceStore {
   public void rollback() {
     registry.checkOpen();
     pendingPrimitives.clear();
+    applier.deferredEntries.clear();
     unpublishedVersions.clear();
     publishVersion(latest.rollBackTo(registry.getPublished()));
     reclaimMemory();
@@ -127,6 +129,11 @@ final class MultiVersionStore implements NamespaceStore {
   @Override
   public void close() {
     registry.closeStore();
+  }
+
+  private void finishDeferredWork() {
+    applyDeferredPrimitives();
+    applier.deferredEntries.flushAll();
   }
 
   private void applyDeferredPrimitives() {
