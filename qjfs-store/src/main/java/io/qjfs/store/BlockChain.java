@@ -36,6 +36,11 @@ final class BlockChain {
     return new BlockChain(this, newBlockId, newGenerationStamp, newLength);
   }
 
+  /** Loads the previous block into the cache, and returns a value that depends on the load. */
+  long prefetchPrevious() {
+    return previous == null ? 0 : previous.hash + previous.blockId;
+  }
+
   /** Returns the list without its last block. */
   BlockChain getPrevious() {
     return Objects.requireNonNull(previous, "Block list is empty");

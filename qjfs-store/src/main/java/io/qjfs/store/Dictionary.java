@@ -43,24 +43,39 @@ final class Dictionary<T> implements IntFunction<T> {
 
   /** Returns the index of a key whose {@link Hashing#mixBytes} with seed 0 is {@code hash}. */
   int findIndex(long hash, byte[] bytes, int offset, int length) {
+    int index = findProbableIndex(hash);
+    byte[] key = keys[index];
+    return index != ABSENT && Arrays.equals(key, 0, key.length, bytes, offset, offset + length)
+        ? index
+        : ABSENT;
+  }
+
+  /** Returns the index of the one key whose hash has the same high 40 bits, if any. */
+  int findProbableIndex(long hash) {
     AtomicLongArray table = slots;
     int mask = table.length() - 1;
     for (int i = getHomeSlot(hash, mask); ; i = (i + 1) & mask) {
       long slot = table.getAcquire(i);
-      if (slot == 0) {
-        return ABSENT;
-      }
-      if (((slot ^ hash) & ~INDEX_MASK) == 0) {
-        int index = (int) (slot & INDEX_MASK);
-        byte[] key = keys[index];
-        if (Arrays.equals(key, 0, key.length, bytes, offset, offset + length)) {
-          return index;
-        }
+      if (slot == 0 || ((slot ^ hash) & ~INDEX_MASK) == 0) {
+        return (int) (slot & INDEX_MASK);
       }
     }
   }
 
-  /** Like {@link #findIndex}, but adds an absent key unless the dictionary is full. */
+  /** Loads a hash's slot into the cache and returns it. */
+  long prefetchSlot(long hash) {
+    AtomicLongArray table = slots;
+    return table.getPlain(getHomeSlot(hash, table.length() - 1));
+  }
+
+  int getKeyLength(int index) {
+    return keys[index].length;
+  }
+
+  /**
+   * Like {@link #findIndex}, but adds an absent key unless the dictionary is full or the hash
+   * collides.
+   */
   int internKey(long hash, byte[] bytes, int offset, int length) {
     int index = findIndex(hash, bytes, offset, length);
     return index != ABSENT || isFull ? index : addKey(hash, bytes, offset, length);
@@ -68,7 +83,7 @@ final class Dictionary<T> implements IntFunction<T> {
 
   private synchronized int addKey(long hash, byte[] bytes, int offset, int length) {
     int index = findIndex(hash, bytes, offset, length);
-    if (index != ABSENT || isFull) {
+    if (isFull || findProbableIndex(hash) != ABSENT) {
       return index;
     }
     byte[] key = Arrays.copyOfRange(bytes, offset, offset + length);

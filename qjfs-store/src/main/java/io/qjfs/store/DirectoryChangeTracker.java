@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * Only {@link #toToken} is thread-safe.
  */
 final class DirectoryChangeTracker {
-  private static final int BUCKET_COUNT = 1024;
+  private static final int BUCKET_COUNT = 4096;
   private static final AtomicLong LAST_STORE_NUMBER = new AtomicLong();
 
   /** Distinguishes the tokens of this store from those of a store that it replaces. */

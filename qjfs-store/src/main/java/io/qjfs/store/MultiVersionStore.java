@@ -13,7 +13,8 @@ final class MultiVersionStore implements NamespaceStore {
   private final Tables tables;
   private final LatestVersion latest;
   private final EditApplier applier;
-  private final EditPrefetcher prefetcher;
+  private final NamespacePrefetcher prefetcher;
+  private final EditPrefetcher editPrefetcher;
   private final ReaderRegistry registry;
   private final SnapshotRetention retention;
   private final ByteWriter pendingPrimitives = new ByteWriter();
@@ -26,7 +27,8 @@ final class MultiVersionStore implements NamespaceStore {
     this.latest = latest;
     tables = latest.tables;
     applier = new EditApplier(latest);
-    prefetcher = new EditPrefetcher(tables);
+    prefetcher = new NamespacePrefetcher(tables);
+    editPrefetcher = new EditPrefetcher(prefetcher, tables.directories.getMaxDirectory());
     registry = new ReaderRegistry(tables, latest.sealVersion(txid));
     retention = new SnapshotRetention(tables, latest.allocator);
   }
@@ -35,6 +37,12 @@ final class MultiVersionStore implements NamespaceStore {
   public NamespaceView getLatestView() {
     finishDeferredWork();
     return latest;
+  }
+
+  @Override
+  public NamespacePrefetcher getPrefetcher() {
+    registry.checkOpen();
+    return prefetcher;
   }
 
   @Override
@@ -139,7 +147,7 @@ final class MultiVersionStore implements NamespaceStore {
   private void applyDeferredPrimitives() {
     registry.checkOpen();
     if (pendingPrimitives.getSize() > 0) {
-      prefetcher.prefetchPrimitives(pendingPrimitives.getArray(), pendingPrimitives.getSize());
+      editPrefetcher.prefetchPrimitives(pendingPrimitives.getArray(), pendingPrimitives.getSize());
       applyPendingPrimitives();
     }
   }

@@ -30,6 +30,9 @@ public interface NamespaceStore extends AutoCloseable {
   /** Returns the view that includes every applied edit. It is always the same object. */
   NamespaceView getLatestView();
 
+  /** Returns the prefetcher for changes that are about to be planned on the latest view. */
+  NamespacePrefetcher getPrefetcher();
+
   /**
    * Applies the remaining bytes of {@code primitives}, without changing the buffer's position.
    *

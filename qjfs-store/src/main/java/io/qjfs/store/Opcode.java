@@ -25,8 +25,4 @@ final class Opcode {
   static final int RAISE_COUNTERS = 35;
 
   private Opcode() {}
-
-  static boolean startsWithLocation(int opcode) {
-    return opcode >= ADD_DIRECTORY && opcode <= REMOVE;
-  }
 }

@@ -49,6 +49,10 @@ final class OpenFileTable {
     return revision == null ? null : revision.file;
   }
 
+  long prefetchSlot(long inodeId) {
+    return newestRevisions.prefetchSlot(inodeId);
+  }
+
   /** Visits a superset of the IDs open in any visible version, until the visitor returns false. */
   void forEachCandidateId(LongPredicate visitor) {
     newestRevisions.forEachKey(visitor);

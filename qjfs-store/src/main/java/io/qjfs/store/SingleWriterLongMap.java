@@ -22,10 +22,14 @@ final class SingleWriterLongMap<V> {
       this(new AtomicLongArray(capacity), new AtomicReferenceArray<@Nullable V>(capacity));
     }
 
+    int getHomeSlot(long key) {
+      return (int) ((key * FIBONACCI_MULTIPLIER) >>> Long.numberOfLeadingZeros(keys.length() - 1));
+    }
+
     /** Returns the slot that holds {@code key}, or the empty slot where it belongs. */
     int findSlot(long key) {
       int mask = keys.length() - 1;
-      int slot = (int) ((key * FIBONACCI_MULTIPLIER) >>> Long.numberOfLeadingZeros(mask));
+      int slot = getHomeSlot(key);
       for (long found; (found = keys.getOpaque(slot)) != key && found != EMPTY_KEY; ) {
         slot = (slot + 1) & mask;
       }
@@ -42,6 +46,13 @@ final class SingleWriterLongMap<V> {
     int slot = current.findSlot(key);
     // An empty slot may meanwhile have been taken by another key.
     return current.keys.getOpaque(slot) == key ? current.values.getAcquire(slot) : null;
+  }
+
+  /** Loads a key's slot into the cache, and returns a value that depends on the loads. */
+  long prefetchSlot(long key) {
+    Table<V> current = table;
+    int slot = current.getHomeSlot(key);
+    return current.keys.getPlain(slot) + (current.values.getPlain(slot) == null ? 0 : 1);
   }
 
   void putValue(long key, V value) {
