@@ -9,6 +9,10 @@
   <artifactId>qjfs-system-tests</artifactId>
   <description>Tests against real processes with the stock Hadoop client.</description>
 
+  <properties>
+    <excludedGroups>compatibility</excludedGroups>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.qjfs</groupId>
@@ -37,4 +41,15 @@
       </exclusions>
     </dependency>
   </dependencies>
+
+  <profiles>
+    <!-- Only the tests that need Apache HDFS, large downloads or other programs. -->
+    <profile>
+      <id>compatibility</id>
+      <properties>
+        <groups>compatibility</groups>
+        <excludedGroups/>
+      </properties>
+    </profile>
+  </profiles>
 </project>

@@ -86,6 +86,7 @@ final class LeaseRecovery {
         new BlockConstruction(
             isUnderRecovery(file) ? current.state() : BlockConstruction.State.UNDER_RECOVERY,
             context.getView().getLastGenerationStamp() + 1,
+            current.excessBytes(),
             current.targetKeys());
     int index = file.getBlockCount() - 1;
     edit.updateLastBlock(

@@ -9,6 +9,7 @@ import static io.qjfs.protocol.ProtoWriter.writeVarintField;
 import io.netty.buffer.ByteBuf;
 import io.qjfs.namespace.attribute.InodeExtension;
 import io.qjfs.protocol.Caller;
+import io.qjfs.store.BlockConstruction;
 import io.qjfs.store.Inode;
 import io.qjfs.store.InodeAttributes;
 import org.apache.hadoop.hdfs.protocol.proto.AclProtos.FsPermissionProto;
@@ -50,7 +51,7 @@ final class StatusWriter {
         inode.isDirectory(),
         inode.getNameBuffer(),
         includesName ? inode.getNameLength() : 0,
-        inode.getLength());
+        getReportedLength(inode));
     writeOwnership(output, permission, attributes.getOwnerBytes(), attributes.getGroupBytes());
     writeTimesAndLayout(
         output,
@@ -72,6 +73,14 @@ final class StatusWriter {
     writeIdentity(output, inode.getId(), inode.getChildCount(), permission);
     endMessage(output, start);
     return isReady;
+  }
+
+  /**
+   * Clients such as {@code hdfs dfs -truncate -w} take the new length as the end of a truncation.
+   */
+  private static long getReportedLength(Inode inode) {
+    BlockConstruction construction = inode.getConstruction();
+    return inode.getLength() + (construction == null ? 0 : construction.excessBytes());
   }
 
   static void writeEntry(

@@ -84,6 +84,7 @@ final class TruncateChange extends PathChange {
         new BlockConstruction(
             BlockConstruction.State.UNDER_TRUNCATION,
             context.getView().getLastGenerationStamp() + 1,
+            retained.excessBytes(),
             AppendChange.getReplicaKeys(context, lookup.getPath(), file.getBlockId(index)));
     edit.updateLastBlock(
         file.getId(), file.getBlockGenerationStamp(index), blockLength, truncation);

@@ -198,7 +198,8 @@ final class XattrMethods {
   /** Drops unknown fields, which would be stored without counting toward the size limit. */
   private static XAttrProto copyKnownFields(XAttrProto xattr) {
     var copy = XAttrProto.newBuilder().setNamespace(xattr.getNamespace()).setName(xattr.getName());
-    if (xattr.hasValue()) {
+    // HDFS does not distinguish an empty value from none.
+    if (!xattr.getValue().isEmpty()) {
       copy.setValue(xattr.getValue());
     }
     return copy.build();

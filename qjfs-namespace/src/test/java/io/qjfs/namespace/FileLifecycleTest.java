@@ -114,6 +114,7 @@ class FileLifecycleTest {
     assertThat(getRecoveryId(fileId)).isEqualTo(firstId + 2);
 
     NamespaceFixture.assertError(ErrorType.IO, () -> commitRecovery(block, firstId, 30));
+    assertThat(namespace.getFileInfo("/file").getFs().getLength()).isEqualTo(200);
     commitRecovery(block, firstId + 2, 30);
     assertThat(namespace.isClosed("/file")).isTrue();
     assertThat(namespace.getFileInfo("/file").getFs().getLength()).isEqualTo(130);

@@ -7,9 +7,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param state why the block is not complete
  * @param recoveryId generation stamp that a recovery will assign, or 0
+ * @param excessBytes bytes beyond the recorded length that a truncation will remove, or 0
  * @param targetKeys keys of the storage nodes expected to hold replicas; never modified
  */
-public record BlockConstruction(State state, long recoveryId, long[] targetKeys) {
+public record BlockConstruction(State state, long recoveryId, long excessBytes, long[] targetKeys) {
   private static final State[] STATES = State.values();
 
   /** The ordinals are part of the edit and checkpoint formats. */
@@ -18,6 +19,10 @@ public record BlockConstruction(State state, long recoveryId, long[] targetKeys)
     UNDER_RECOVERY,
     /** Under a recovery that truncates the replicas to the block's recorded length. */
     UNDER_TRUNCATION
+  }
+
+  public BlockConstruction(State state, long recoveryId, long[] targetKeys) {
+    this(state, recoveryId, 0, targetKeys);
   }
 
   /** Returns the state of a block that a client writes to {@code targetKeys}. */
@@ -32,6 +37,7 @@ public record BlockConstruction(State state, long recoveryId, long[] targetKeys)
     }
     output.writeByte(construction.state.ordinal() + 1);
     output.writeVarint(construction.recoveryId);
+    output.writeVarint(construction.excessBytes);
     output.writeVarint(construction.targetKeys.length);
     for (long targetKey : construction.targetKeys) {
       output.writeLong(targetKey);
@@ -44,11 +50,12 @@ public record BlockConstruction(State state, long recoveryId, long[] targetKeys)
       return null;
     }
     long recoveryId = input.readVarint();
+    long excessBytes = input.readVarint();
     long[] targetKeys =
         new long[input.readBoundedInt("targetCount", input.getRemainingBytes() / Long.BYTES)];
     for (int i = 0; i < targetKeys.length; i++) {
       targetKeys[i] = input.readLong();
     }
-    return new BlockConstruction(STATES[stateCode - 1], recoveryId, targetKeys);
+    return new BlockConstruction(STATES[stateCode - 1], recoveryId, excessBytes, targetKeys);
   }
 }

@@ -55,6 +55,9 @@ final class Digests {
     long hash = mixLong(headerHash, blocks.hash);
     if (construction != null) {
       hash = mixLong(mixLong(hash, construction.state().ordinal()), construction.recoveryId());
+      if (construction.excessBytes() != 0) {
+        hash = mixLong(hash, construction.excessBytes());
+      }
       for (long targetKey : construction.targetKeys()) {
         hash = mixLong(hash, targetKey);
       }

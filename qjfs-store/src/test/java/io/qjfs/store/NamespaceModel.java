@@ -92,7 +92,9 @@ final class NamespaceModel {
         ? "complete"
         : construction.state()
             + Arrays.toString(construction.targetKeys())
-            + construction.recoveryId();
+            + construction.recoveryId()
+            + " "
+            + construction.excessBytes();
   }
 
   Map<Long, RecordingBlockListener.State> collectBlocks() {

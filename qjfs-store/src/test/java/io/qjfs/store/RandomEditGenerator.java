@@ -168,7 +168,9 @@ final class RandomEditGenerator {
       edit.closeFile(file.id, time);
     } else if (!file.blocks.isEmpty() && random.nextBoolean()) {
       var state = BlockConstruction.State.values()[random.nextInt(3)];
-      var recovery = new BlockConstruction(state, ++model.lastGenerationStamp, new long[] {7});
+      var recovery =
+          new BlockConstruction(
+              state, ++model.lastGenerationStamp, state.ordinal(), new long[] {7});
       updateLastBlock(file, random.nextLong(BLOCK_SIZE), recovery);
     }
   }

@@ -66,7 +66,12 @@ final class AclEditor {
               .filter(entry -> entry.isDefault() == isDefault)
               .map(AclEntry::type)
               .toList();
-      if (changedTypes.isEmpty() || (isDefault && getScope(true).isEmpty())) {
+      if (changedTypes.isEmpty()) {
+        continue;
+      }
+      if (isDefault && getScope(true).stream().allMatch(entry -> entry.type() == EntryType.MASK)) {
+        // A mask alone does not make a default ACL.
+        clearScope(true);
         continue;
       }
       completeRequiredEntries(isDefault);

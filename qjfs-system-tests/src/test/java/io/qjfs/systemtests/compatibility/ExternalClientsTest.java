@@ -1,0 +1,206 @@
+package io.qjfs.systemtests.compatibility;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.qjfs.harness.Commands;
+import io.qjfs.harness.LocalCluster;
+import io.qjfs.harness.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.hadoop.util.VersionInfo;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Unmodified programs from other projects, across failovers where they support one. */
+@Tag("compatibility")
+class ExternalClientsTest {
+  @TempDir private static Path directory;
+  @AutoClose private static LocalCluster cluster;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster =
+        LocalCluster.newBuilder(directory.resolve("cluster"))
+            .addArguments("--namespace-servers", "3", "--data-nodes", "1")
+            .setConfig("storage.heartbeat-interval", "1s")
+            .start();
+  }
+
+  @BeforeEach
+  void restartKilledServers() {
+    cluster.startAllNodes();
+    cluster.waitUntilHealthy();
+  }
+
+  @Test
+  void haadminReportsStatesAndFailsOver() {
+    String active = cluster.waitForActive();
+    String standby = cluster.waitForStandby();
+    assertThat(runHaadmin("-getServiceState " + active)).isEqualTo("active");
+    assertThat(runHaadmin("-getAllServiceState")).containsOnlyOnce("active").contains("standby");
+    runHaadmin("-checkHealth " + standby);
+
+    runHaadmin("-failover " + active + " " + standby);
+
+    assertThat(runHaadmin("-getServiceState " + standby)).isEqualTo("active");
+    assertThat(runHaadmin("-getServiceState " + active)).isEqualTo("standby");
+  }
+
+  private static String runHaadmin(String arguments) {
+    return LocalCluster.runQjfs(
+            ("haadmin --dir " + cluster.getDirectory() + " " + arguments).split(" "))
+        .getOutputOrThrow()
+        .strip();
+  }
+
+  @Test
+  void throughputBenchmarkRunsEveryRemoteOperation() throws IOException {
+    String version = VersionInfo.getVersion();
+    String classpath =
+        ExternalPrograms.resolveClasspath(
+            directory,
+            "org.apache.hadoop:hadoop-common:" + version,
+            "org.apache.hadoop:hadoop-common:" + version + ":tests",
+            "org.apache.hadoop:hadoop-hdfs-client:" + version,
+            "org.apache.hadoop:hadoop-hdfs:" + version,
+            "org.apache.hadoop:hadoop-hdfs:" + version + ":tests");
+    // The blockReport operation requires that its own simulated nodes are the only ones.
+    try (LocalCluster empty =
+        LocalCluster.newBuilder(directory.resolve("empty"))
+            .addArguments("--storage-nodes", "0")
+            .start()) {
+      for (String operation :
+          List.of(
+              "create -close -files 500",
+              "mkdirs -dirs 500",
+              "open -files 500",
+              "fileStatus -files 500",
+              "append -files 500",
+              "rename -files 500",
+              "delete -files 500",
+              "clean",
+              "blockReport -datanodes 4 -reports 3 -blocksPerReport 30 -blocksPerFile 2 -blockSize"
+                  + " 1m")) {
+        String address = empty.getStatus().getNode(empty.waitForActive()).address();
+        String arguments =
+            "-Dlog4j.configuration=file:src/test/resources/compatibility/log4j.properties "
+                + "org.apache.hadoop.hdfs.server.namenode.NNThroughputBenchmark -fs hdfs://"
+                + address
+                + " -op "
+                + operation;
+        Commands.Result result = ExternalPrograms.runJava(empty, classpath, arguments.split(" "));
+        // Worker threads only log their failures.
+        assertThat(result.getOutputOrThrow() + result.errorOutput())
+            .as(operation)
+            .contains("Ops per sec")
+            .doesNotContain("Exception");
+      }
+    }
+  }
+
+  @Test
+  void hadoop33ClientWorksAcrossKill() throws Exception {
+    String classpath =
+        ExternalPrograms.resolveClasspath(
+            directory,
+            "org.apache.hadoop:hadoop-client-api:3.3.6",
+            "org.apache.hadoop:hadoop-client-runtime:3.3.6");
+    var client =
+        CompletableFuture.supplyAsync(
+            () ->
+                ExternalPrograms.runJava(
+                    cluster,
+                    classpath,
+                    ExternalPrograms.getSourcePath("FileLifecycleClient.java")));
+
+    killActiveOnceCreated("/lifecycle/10", client);
+
+    assertThat(client.get().getOutputOrThrow()).contains("Hadoop 3.3.6 verified 100 files");
+  }
+
+  @Test
+  void goClientWorksBeforeAndAfterKill() throws IOException {
+    String content = "0123456789".repeat(100_000);
+    Path localFile = Files.writeString(directory.resolve("input.txt"), content);
+    runGoClient("mkdir -p /go/a");
+    runGoClient("put " + localFile + " /go/a/file");
+
+    cluster.killNode(cluster.waitForActive());
+
+    assertThat(runGoClient("cat /go/a/file")).isEqualTo(content);
+    runGoClient("mv /go/a/file /go/moved");
+    runGoClient("chmod 640 /go/moved");
+    runGoClient("chown alice:staff /go/moved");
+    runGoClient("touch /go/empty");
+    assertThat(runGoClient("ls -l /go"))
+        .containsPattern("-rw-r----- +alice +staff +1000000 .* moved")
+        .contains("empty");
+    assertThat(runGoClient("du -s /go")).startsWith("1000000");
+    assertThat(runGoClient("checksum /go/moved")).containsPattern("^[0-9a-f]{32} ");
+    assertThat(runGoClient("df")).contains("Available");
+    runGoClient("truncate 0 /go/moved");
+    assertThat(runGoClient("cat /go/moved")).isEmpty();
+    runGoClient("rm -r /go");
+    assertThat(runGoClient("ls /").lines()).doesNotContain("go");
+  }
+
+  /** Runs Debian's hdfs-cli, whose executable is named hdfs. */
+  private static String runGoClient(String arguments) {
+    return Commands.runCommand(
+            List.of(
+                (System.getProperty("qjfs.goClient", "/usr/bin/hdfs") + " " + arguments)
+                    .split(" ")),
+            Map.of("HADOOP_CONF_DIR", cluster.getDirectory().resolve("client").toString()))
+        .getOutputOrThrow();
+  }
+
+  @Test
+  void sparkCommitsPartitionedParquetAcrossTwoKills() throws Exception {
+    String classpath =
+        ExternalPrograms.resolveClasspath(directory, "org.apache.spark:spark-sql_2.13:4.3.0");
+    var job =
+        CompletableFuture.supplyAsync(
+            () ->
+                ExternalPrograms.runJava(
+                    cluster,
+                    classpath,
+                    "--add-opens=java.base/sun.nio.ch=ALL-UNNAMED",
+                    ExternalPrograms.getSourcePath("ParquetJob.java")));
+
+    killActiveOnceCreated("/parquet/_temporary/0/_temporary", job);
+    // The job commit creates the first partition directory, and then renames about 350 files.
+    long killTimeMillis = killActiveOnceCreated("/parquet/part=0", job);
+
+    assertThat(job.get().getOutputOrThrow()).contains("[200000,19999900000,50]");
+    try (var fileSystem = cluster.openFileSystem()) {
+      assertThat(fileSystem.getClient().getFileInfo("/parquet/_SUCCESS").getModificationTime())
+          .as("end of the job commit")
+          .isGreaterThan(killTimeMillis);
+      assertThat(fileSystem.getClient().exists("/parquet/_temporary")).isFalse();
+    }
+  }
+
+  /** Returns the time of the kill. */
+  private static long killActiveOnceCreated(String path, CompletableFuture<Commands.Result> program)
+      throws IOException {
+    try (var fileSystem = cluster.openFileSystem()) {
+      String active = cluster.waitForActive();
+      while (!program.isDone() && !fileSystem.getClient().exists(path)) {
+        Polling.sleepFor(Duration.ofMillis(5));
+      }
+      assertThat(program.getNow(null)).as("result before the kill").isNull();
+      long killTimeMillis = System.currentTimeMillis();
+      cluster.killNode(active);
+      return killTimeMillis;
+    }
+  }
+}
