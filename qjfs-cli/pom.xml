@@ -10,6 +10,11 @@
   <description>The qjfs command, local cluster launcher and distribution.</description>
 
   <dependencies>
+    <!-- First on the class path, so that short commands do not open every jar. -->
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
     <dependency>
       <groupId>io.qjfs</groupId>
       <artifactId>qjfs-server</artifactId>
@@ -41,10 +46,6 @@
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http</artifactId>
       <scope>runtime</scope>
-    </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
     </dependency>
     <dependency>
       <groupId>ch.qos.logback</groupId>

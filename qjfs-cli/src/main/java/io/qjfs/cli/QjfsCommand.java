@@ -58,6 +58,15 @@ public final class QjfsCommand {
   private QjfsCommand() {}
 
   public static void main(String[] arguments) {
+    // After an Error in this thread, other threads must not keep a half-started server alive.
+    Thread.currentThread()
+        .setUncaughtExceptionHandler(
+            (_, error) -> {
+              error.printStackTrace();
+              Runtime.getRuntime().halt(ExitCodes.FAILURE);
+            });
+    // Otherwise picocli searches every jar for Groovy.
+    System.setProperty("picocli.disable.closures", "true");
     System.exit(createCommandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments));
   }
 

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Waits for a starting cluster and reports its progress. */
@@ -21,7 +22,10 @@ final class ClusterStartup {
 
   private ClusterStartup() {}
 
-  /** Returns once there is an active and the storage nodes have reported. */
+  /**
+   * Returns once every node answers, there is an active and the simulated storage nodes have
+   * reported.
+   */
   static void waitUntilServing(List<LocalNode> nodes) throws IOException, InterruptedException {
     List<InetSocketAddress> simulatorAddresses =
         nodes.stream()
@@ -35,7 +39,7 @@ final class ClusterStartup {
         LocalClusterStatus status = LocalClusterStatus.probeNodes(nodes);
         checkNoNodeExited(status);
         if (status.findActiveId().isPresent()
-            && areDataNodesUp(status)
+            && status.nodes().stream().allMatch(ClusterStartup::hasStarted)
             && (simulatorAddresses.isEmpty() || haveNodesReported(status, simulators))) {
           return;
         }
@@ -54,13 +58,10 @@ final class ClusterStartup {
     }
   }
 
-  private static boolean areDataNodesUp(LocalClusterStatus status) {
-    long startingCount =
-        status.nodes().stream()
-            .filter(node -> node.node().role().equals(LocalNode.DATA_NODE_ROLE))
-            .filter(node -> !node.state().equals("up"))
-            .count();
-    return startingCount <= countFrozenNodes(status, LocalNode.DATA_NODE_ROLE);
+  /** A standby may still be loading, and a frozen node is not waited for. */
+  private static boolean hasStarted(LocalClusterStatus.NodeStatus status) {
+    return !Set.of(LocalClusterStatus.UNREACHABLE, "connecting").contains(status.state())
+        || status.node().process().getState() == NodeProcess.State.FROZEN;
   }
 
   private static boolean haveNodesReported(LocalClusterStatus status, SimulatorControl simulators) {

@@ -1,0 +1,100 @@
+package io.qjfs.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+class QjfsCommandTest {
+  private final StringWriter errorOutput = new StringWriter();
+
+  @TempDir Path directory;
+
+  private int runCommand(String... arguments) {
+    return QjfsCommand.createCommandLine(arguments[0])
+        .setErr(new PrintWriter(errorOutput))
+        .execute(arguments);
+  }
+
+  private String writeConfig(String bindHost) throws IOException {
+    return "--config="
+        + Files.writeString(
+            directory.resolve("qjfs.yaml"),
+            """
+            cluster-id: test
+            namespace-servers: [{id: ns1, host: 127.0.0.1, bind-host: %s, data-directory: ns1}]
+            journal-servers: [{id: jn1, host: 127.0.0.1, data-directory: jn1}]
+            """
+                .formatted(bindHost));
+  }
+
+  private static void checkExamples(CommandLine parent) {
+    parent
+        .getSubcommands()
+        .forEach(
+            (name, command) -> {
+              if (!name.equals("help")) {
+                assertThat(command.getUsageMessage())
+                    .containsPattern("(?s)Examples?:.*" + command.getCommandSpec().qualifiedName());
+                checkExamples(command);
+              }
+            });
+  }
+
+  @Test
+  void showsExampleInHelpOfEveryCommand() {
+    checkExamples(QjfsCommand.createCommandLine(""));
+  }
+
+  @Test
+  void refusesSimpleAuthenticationBeyondLoopback() throws IOException {
+    assertThat(runCommand("namespace-server", writeConfig("0.0.0.0"), "--id=ns1"))
+        .isEqualTo(ExitCodes.USAGE);
+    assertThat(errorOutput.toString()).contains("security.trusted-networks").hasLineCount(1);
+  }
+
+  @Test
+  void reportsCertificatesThatExpireSoon() throws IOException {
+    String config = writeConfig("127.0.0.1");
+    assertThat(runCommand("certificates", "generate", config, "--days=29")).isZero();
+    assertThat(runCommand("certificates", "check", config)).isEqualTo(ExitCodes.CHECK_FAILED);
+    assertThat(runCommand("certificates", "generate", config, "--renew")).isZero();
+    assertThat(runCommand("certificates", "check", config, "--json")).isZero();
+  }
+
+  @Test
+  void doesNotOverwriteDataOrClientConfiguration() throws IOException {
+    String config = writeConfig("127.0.0.1");
+    Path file =
+        Files.writeString(
+            Files.createDirectory(directory.resolve("jn1")).resolve("core-site.xml"), "content");
+    assertThat(runCommand("format", config, "--id=ns1", "--id=jn1")).isEqualTo(ExitCodes.FAILURE);
+    assertThat(runCommand("client-config", config, "--output=" + file.getParent()))
+        .isEqualTo(ExitCodes.FAILURE);
+    assertThat(errorOutput.toString()).contains("not empty", "--force");
+    assertThat(file).hasContent("content");
+    assertThat(directory.resolve("ns1")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "--journal-servers=2",
+        "--base-port=65500",
+        "--generate-scale=-1",
+        "--set=journal.unknown=1"
+      })
+  void rejectsInvalidClusterOptionBeforeFormatting(String option) {
+    assertThat(runCommand("cluster", "start", "--dir=" + directory, option))
+        .isEqualTo(ExitCodes.USAGE);
+    assertThat(directory.resolve("qjfs.yaml")).doesNotExist();
+  }
+}
