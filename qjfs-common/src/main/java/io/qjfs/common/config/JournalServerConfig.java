@@ -1,6 +1,5 @@
 package io.qjfs.common.config;
 
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
@@ -16,10 +15,6 @@ public record JournalServerConfig(
     @Default("8480") @Range(min = 1, max = 65535) int httpPort,
     @Default("/var/lib/qjfs/journal") Path dataDirectory)
     implements ServerConfig {
-
-  public InetSocketAddress getJournalAddress() {
-    return new InetSocketAddress(host, journalPort);
-  }
 
   @Override
   public Map<String, Integer> getPorts() {
