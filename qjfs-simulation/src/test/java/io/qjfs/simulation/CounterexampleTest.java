@@ -11,6 +11,7 @@ import io.qjfs.simulation.environment.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -100,6 +101,24 @@ class CounterexampleTest extends ScenarioTestBase {
     runUntil(ns2::isActive);
     assertThat(ns2.appliedEdits).isEmpty();
     assertThat(ns1.appliedEdits).isEmpty();
+  }
+
+  @Test
+  void logWithTheHigherEpochOutranksALongerOne() {
+    storeEditOnJn1Only();
+    IntStream.range(0, 5).forEach(index -> ns1.appendEdit("unacknowledged " + index));
+    runMillis(10);
+    disconnect(ns2, jn1);
+    ns1.node.kill();
+    runUntil(ns2::isActive);
+    List<String> edits = commitEdits(ns2, 1);
+    ns2.node.kill();
+
+    reconnect(ns1, jn2);
+    ns1.node.start();
+    ns1.setEligible(true);
+    runUntil(ns1::isActive);
+    assertThat(ns1.appliedEdits).isEqualTo(edits);
   }
 
   @Test

@@ -77,7 +77,7 @@ final class RetryingClient {
               reply.isPresent() ? "client.retry_after_refusal" : "client.retry_without_reply");
           serverIndex = (attemptedIndex + 1) % servers.size();
           long backoffNanos =
-              world.getRandom().nextLong(1 + Math.min(retryCount, 10) * 30 * World.MILLISECOND);
+              world.getRandom().nextLong(1 + Math.min(retryCount, 10) * 30L * World.MILLISECOND);
           world.schedule(backoffNanos, () -> sendAttempt(request, retryCount + 1, handler));
         });
   }

@@ -63,4 +63,10 @@ final class RpcHost {
             request, retryCount, reply -> replyPipe.execute(() -> finishOnce.accept(reply))));
     thread.schedule(timeoutNanos, () -> finishOnce.accept(Optional.empty()));
   }
+
+  /** Pauses the host, which then runs {@code continuation} before it handles any other reply. */
+  void pauseBefore(Runnable continuation, long durationNanos) {
+    thread.getProcess().pauseUntil(workload.world.getTimeNanos() + durationNanos + 1);
+    workload.world.schedule(durationNanos, continuation);
+  }
 }

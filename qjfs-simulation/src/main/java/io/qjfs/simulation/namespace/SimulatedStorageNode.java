@@ -37,8 +37,9 @@ final class SimulatedStorageNode {
     sessions.clear();
     activeSession = null;
     activeTxid = -1;
+    RpcHost host = new RpcHost(workload, id);
     for (NamespaceNode server : workload.cluster.getNamespaceNodes()) {
-      sessions.add(new StorageSession(workload, this, server));
+      sessions.add(new StorageSession(world, this, host, server));
       sessions.getLast().runNextCall();
     }
   }

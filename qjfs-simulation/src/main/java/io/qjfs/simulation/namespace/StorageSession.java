@@ -37,6 +37,7 @@ final class StorageSession {
   static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(200);
 
   private static final long TIMEOUT_NANOS = 5 * World.SECOND;
+  private static final double PAUSE_PROBABILITY = 0.1;
   private static final double PERIODIC_REPORT_PROBABILITY = 0.03;
 
   private final World world;
@@ -50,11 +51,11 @@ final class StorageSession {
   private boolean fullReportDue;
   private boolean stopped;
 
-  StorageSession(NamespaceWorkload workload, SimulatedStorageNode node, NamespaceNode server) {
-    this.world = workload.world;
+  StorageSession(World world, SimulatedStorageNode node, RpcHost host, NamespaceNode server) {
+    this.world = world;
     this.node = node;
     this.server = server;
-    this.host = new RpcHost(workload, node.getId());
+    this.host = host;
     this.storage = DatanodeStorageProto.newBuilder().setStorageUuid(node.getId()).build();
   }
 
@@ -125,7 +126,7 @@ final class StorageSession {
             .setStorageUuid(node.getId())
             .setStorage(storage)
             .setCapacity(1L << 40)
-            .setRemaining(1L << 40);
+            .setRemaining(world.getRandom().nextLong(1L << 39, 1L << 40));
     sendCall(
         "sendHeartbeat",
         HeartbeatRequestProto.newBuilder()
@@ -139,6 +140,22 @@ final class StorageSession {
 
   private void handleHeartbeatReply(
       DatanodeRegistrationProto identity, HeartbeatResponseProto reply) {
+    if (reply.getCmdsList().stream().anyMatch(DatanodeCommandProto::hasBlkCmd)
+        && world.drawBoolean(PAUSE_PROBABILITY)) {
+      // If a failover happens meanwhile, the node obeys a deposed active.
+      host.pauseBefore(
+          () -> processHeartbeatReply(identity, reply),
+          world.getRandom().nextLong(2 * World.SECOND));
+    } else {
+      processHeartbeatReply(identity, reply);
+    }
+  }
+
+  private void processHeartbeatReply(
+      DatanodeRegistrationProto identity, HeartbeatResponseProto reply) {
+    if (stopped) {
+      return;
+    }
     node.handleHeartbeatReply(this, reply);
     if (reply.getCmdsList().stream()
         .anyMatch(command -> command.getCmdType() == DatanodeCommandProto.Type.RegisterCommand)) {
