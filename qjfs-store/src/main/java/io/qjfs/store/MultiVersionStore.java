@@ -10,6 +10,9 @@ final class MultiVersionStore implements NamespaceStore {
   /** Open files are on the Java heap, at about 500 bytes each. They may use a quarter of it. */
   private static final long MAX_OPEN_FILE_COUNT = Runtime.getRuntime().maxMemory() / 2000;
 
+  /** Leaves an eighth of the address space for snapshots, fragmentation and deletes. */
+  private static final long MAX_NODE_BYTES = NodeHeap.MAX_CAPACITY_BYTES / 8 * 7;
+
   private final Tables tables;
   private final LatestVersion latest;
   private final EditApplier applier;
@@ -97,6 +100,7 @@ final class MultiVersionStore implements NamespaceStore {
   @Override
   public boolean hasCapacity() {
     return latest.getUsedBytes() < tables.memoryLimitBytes
+        && tables.heap.getUsedBytes() < MAX_NODE_BYTES
         && latest.counters.openFileCount < MAX_OPEN_FILE_COUNT;
   }
 

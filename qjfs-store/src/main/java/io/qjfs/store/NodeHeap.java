@@ -18,7 +18,11 @@ import java.util.BitSet;
 final class NodeHeap implements AutoCloseable {
   static final int NULL = 0;
 
-  private static final int MIN_GRANULE_SHIFT = 4;
+  private static final int GRANULE_SHIFT = 4;
+
+  /** What a node reference can address: 64 GiB. */
+  static final long MAX_CAPACITY_BYTES = Integer.toUnsignedLong(-1) << GRANULE_SHIFT;
+
   private static final int EXACT_BIN_COUNT = 128;
   private static final int MAX_CACHED_NODES_PER_SIZE = 1024;
 
@@ -32,7 +36,7 @@ final class NodeHeap implements AutoCloseable {
   private final NativeRegion region;
   private final NativeRegion boundaryBitmap;
   private final long baseAddress;
-  private final int granuleShift;
+
   private final long granuleLimit;
   private final int[][] cachedNodes = new int[EXACT_BIN_COUNT][];
   private final int[] cachedNodeCounts = new int[EXACT_BIN_COUNT];
@@ -42,33 +46,31 @@ final class NodeHeap implements AutoCloseable {
   private long usedGranules;
 
   NodeHeap(long capacityBytes) {
-    granuleShift =
-        Math.max(MIN_GRANULE_SHIFT, Integer.SIZE - Long.numberOfLeadingZeros(capacityBytes));
-    granuleLimit = capacityBytes >>> granuleShift;
-    region = NativeRegion.reserve(capacityBytes + GUARD_BYTES);
+    granuleLimit = Math.min(capacityBytes, MAX_CAPACITY_BYTES) >>> GRANULE_SHIFT;
+    region = NativeRegion.reserve((granuleLimit << GRANULE_SHIFT) + GUARD_BYTES);
     boundaryBitmap = NativeRegion.reserve(granuleLimit / Byte.SIZE + 1);
     baseAddress = region.getAddress();
     Arrays.fill(cachedNodes, NO_NODES);
   }
 
   long getAddress(int node) {
-    return baseAddress + (Integer.toUnsignedLong(node) << granuleShift);
+    return baseAddress + (Integer.toUnsignedLong(node) << GRANULE_SHIFT);
   }
 
   long getUsedBytes() {
-    return usedGranules << granuleShift;
+    return usedGranules << GRANULE_SHIFT;
   }
 
   long getResidentBytes() {
-    return (topGranule << granuleShift) + topGranule / Byte.SIZE;
+    return (topGranule << GRANULE_SHIFT) + topGranule / Byte.SIZE;
   }
 
-  int toGranules(int sizeBytes) {
-    return (sizeBytes + (1 << granuleShift) - 1) >>> granuleShift;
+  static int toGranules(int sizeBytes) {
+    return (sizeBytes + (1 << GRANULE_SHIFT) - 1) >>> GRANULE_SHIFT;
   }
 
-  int toBytes(int granules) {
-    return granules << granuleShift;
+  static int toBytes(int granules) {
+    return granules << GRANULE_SHIFT;
   }
 
   int allocateBytes(int sizeBytes) {
@@ -114,11 +116,11 @@ final class NodeHeap implements AutoCloseable {
     if (topGranule + granules > granuleLimit) {
       throw new IllegalStateException(
           "Namespace address space is exhausted; raise the memory limit: capacityBytes=%d"
-              .formatted(granuleLimit << granuleShift));
+              .formatted(granuleLimit << GRANULE_SHIFT));
     }
     int node = (int) topGranule;
     topGranule += granules;
-    region.pretouchAfter(topGranule << granuleShift);
+    region.pretouchAfter(topGranule << GRANULE_SHIFT);
     boundaryBitmap.pretouchAfter(topGranule / Byte.SIZE);
     return node;
   }
@@ -143,7 +145,7 @@ final class NodeHeap implements AutoCloseable {
     NativeMemory.putInt(address, (int) granules);
     NativeMemory.putInt(address + NEXT_OFFSET, next);
     NativeMemory.putInt(address + PREVIOUS_OFFSET, NULL);
-    NativeMemory.putInt(address + (granules << granuleShift) - Integer.BYTES, (int) granules);
+    NativeMemory.putInt(address + (granules << GRANULE_SHIFT) - Integer.BYTES, (int) granules);
     if (next != NULL) {
       NativeMemory.putInt(getAddress(next) + PREVIOUS_OFFSET, (int) start);
     }

@@ -18,7 +18,7 @@ final class SlabAllocator implements NodeAllocator {
 
   @Override
   public int allocateNode(int sizeBytes, int slotCount, boolean isInterior) {
-    int granules = heap.toGranules(sizeBytes);
+    int granules = NodeHeap.toGranules(sizeBytes);
     if (granules > remainingGranules) {
       allocateSlab(Math.max(sizeBytes, nextSlabBytes));
     }
@@ -33,7 +33,7 @@ final class SlabAllocator implements NodeAllocator {
   void releaseRemainder() {
     if (remainingGranules > 0) {
       synchronized (heap) {
-        heap.freeBytes(nextNode, heap.toBytes(remainingGranules));
+        heap.freeBytes(nextNode, NodeHeap.toBytes(remainingGranules));
       }
       remainingGranules = 0;
     }
@@ -44,7 +44,7 @@ final class SlabAllocator implements NodeAllocator {
     synchronized (heap) {
       nextNode = heap.allocateBytes(slabBytes);
     }
-    remainingGranules = heap.toGranules(slabBytes);
+    remainingGranules = NodeHeap.toGranules(slabBytes);
     nextSlabBytes = Math.min(2 * nextSlabBytes, MAX_SLAB_BYTES);
   }
 }

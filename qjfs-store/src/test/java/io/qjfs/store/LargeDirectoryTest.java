@@ -5,7 +5,6 @@ import static io.qjfs.store.StoreFixtures.DIRECTORY_ATTRIBUTES;
 import static io.qjfs.store.StoreFixtures.FILE_ATTRIBUTES;
 import static io.qjfs.store.StoreFixtures.addClosedFile;
 import static io.qjfs.store.StoreFixtures.commitVersion;
-import static io.qjfs.store.StoreFixtures.createStore;
 import static io.qjfs.store.StoreFixtures.findInode;
 import static io.qjfs.store.StoreFixtures.removeInode;
 import static io.qjfs.store.StoreFixtures.toBytes;
@@ -25,12 +24,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LargeDirectoryTest {
-  @ParameterizedTest(name = "seed={0}")
-  @ValueSource(longs = {1, 2})
-  void matchesSortedMapWhileTreeGrowsAndShrinks(long seed) {
-    Random random = new Random(seed);
+  @ParameterizedTest(name = "unusedGibibytes={0}")
+  @ValueSource(ints = {0, 33})
+  void matchesSortedMapWhileTreeGrowsAndShrinks(int unusedGibibytes) {
+    Random random = new Random(unusedGibibytes);
     var idsByName = new TreeMap<byte[], Long>(Arrays::compare);
-    try (NamespaceStore store = createStore()) {
+    try (NamespaceStore store = createStoreWithOffset(unusedGibibytes)) {
       long emptyBytes = store.getUsedBytes();
       NamespaceView view = store.getLatestView();
       for (int targetCount : new int[] {20_000, 300, 10_000, 0}) {
@@ -100,5 +99,15 @@ class LargeDirectoryTest {
         assertThat(view.getChildCount(ROOT_DIRECTORY)).isEqualTo(childCount - 1);
       }
     }
+  }
+
+  /** Skips part of the address space. After 32 GiB, node references are negative as ints. */
+  private static NamespaceStore createStoreWithOffset(int unusedGibibytes) {
+    Tables tables = new Tables(100L << 30, Tables.MAX_ATTRIBUTES_INDEX);
+    for (int i = 0; i < unusedGibibytes; i++) {
+      tables.heap.allocateBytes(1 << 30);
+    }
+    return CheckpointLoader.loadEmptyNamespace(
+        new CheckpointLoader(tables, BlockListener.NONE), DIRECTORY_ATTRIBUTES);
   }
 }

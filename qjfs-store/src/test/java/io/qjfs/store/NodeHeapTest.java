@@ -12,8 +12,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeHeapTest {
   @Test
@@ -29,8 +27,9 @@ class NodeHeapTest {
           int node = heap.allocateBytes(size);
           var lower = sizesByNode.floorEntry(node);
           Integer higher = sizesByNode.higherKey(node);
-          assertTrue(lower == null || lower.getKey() + heap.toGranules(lower.getValue()) <= node);
-          assertTrue(higher == null || node + heap.toGranules(size) <= higher);
+          assertTrue(
+              lower == null || lower.getKey() + NodeHeap.toGranules(lower.getValue()) <= node);
+          assertTrue(higher == null || node + NodeHeap.toGranules(size) <= higher);
           NativeMemory.putInt(heap.getAddress(node) + size - 4, node);
           sizesByNode.put(node, size);
           nodes.add(node);
@@ -61,14 +60,6 @@ class NodeHeapTest {
         heap.allocateBytes(1000);
       }
       assertThat(heap.getResidentBytes()).isEqualTo(residentBytes);
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {63L << 30, 64L << 30, 200L << 30})
-  void referencesCoverTheWholeCapacity(long capacityBytes) {
-    try (NodeHeap heap = new NodeHeap(capacityBytes)) {
-      assertThat(heap.getAddress(-1) - heap.getAddress(0)).isGreaterThanOrEqualTo(capacityBytes);
     }
   }
 

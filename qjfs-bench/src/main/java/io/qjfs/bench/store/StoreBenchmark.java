@@ -56,8 +56,7 @@ public final class StoreBenchmark {
     try (NamespaceStore store = loadStore()) {
       inodeCount = countInodes(store);
       double checkpointBytes = chunks.stream().mapToDouble(chunk -> chunk.bytes.limit()).sum();
-      System.out.printf(
-          "inodes=%d checkpointBytesPerInode=%.2f%n", inodeCount, checkpointBytes / inodeCount);
+      System.out.printf("checkpointBytesPerInode=%.2f%n", checkpointBytes / inodeCount);
       printMemory("loaded", store);
       edits = new EditRecorder(store, hotShare).recordEdits(EDIT_COUNT);
       expectedDigest = store.sealVersion(EDIT_COUNT);
@@ -163,11 +162,17 @@ public final class StoreBenchmark {
     return inodeCount * 1e3 / (System.nanoTime() - startNanos);
   }
 
-  private static void printMemory(String phase, NamespaceStore store) {
-    double count = (double) countInodes(store);
+  static void printMemory(String phase, NamespaceStore store) {
+    long count = countInodes(store);
     System.out.printf(
-        "%s: usedBytesPerInode=%.2f residentBytesPerInode=%.2f%n",
-        phase, store.getUsedBytes() / count, store.getResidentBytes() / count);
+        "%s: inodes=%d blocks=%d residentGiB=%.2f usedBytesPerInode=%.2f"
+            + " residentBytesPerInode=%.2f%n",
+        phase,
+        count,
+        store.getLatestView().getBlockCount(),
+        store.getResidentBytes() / (double) (1 << 30),
+        store.getUsedBytes() / (double) count,
+        store.getResidentBytes() / (double) count);
   }
 
   private static long countInodes(NamespaceStore store) {

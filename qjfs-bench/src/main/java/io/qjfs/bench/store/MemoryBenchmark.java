@@ -1,0 +1,151 @@
+package io.qjfs.bench.store;
+
+import static io.qjfs.store.EditBuilder.NO_EXTENSION;
+import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
+import static io.qjfs.store.NamespaceView.ROOT_DIRECTORY;
+
+import io.qjfs.bench.generator.NamespaceGenerator;
+import io.qjfs.storagesim.site.SiteModel;
+import io.qjfs.storagesim.site.SiteParameters;
+import io.qjfs.store.BlockListener;
+import io.qjfs.store.EditBuilder;
+import io.qjfs.store.Inode;
+import io.qjfs.store.NamespaceStore;
+import io.qjfs.store.NamespaceView;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * Measures the store's memory for a generated namespace: loaded from a checkpoint, built through
+ * edits, and after each round of replacing as many random files as it has. The arguments are the
+ * scale and the number of rounds; with 0 rounds it only loads.
+ */
+public final class MemoryBenchmark {
+  private static final long MEMORY_LIMIT_BYTES = 64L << 30;
+  private static final int EDITS_PER_VERSION = 8;
+  private static final int CREATES_PER_SECOND = 4500;
+  private static final long START_TIME_MILLIS = 1_800_000_000_000L;
+  private static final byte[] EMPTY = new byte[0];
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final EditBuilder edit = new EditBuilder();
+  private final Inode inode = new Inode();
+  private final NamespaceStore store;
+  private final NamespaceView view;
+  private long txid;
+  private long replacementCount;
+
+  /** Advances as a real allocator would. IDs may repeat, which only a block index would notice. */
+  private long nextBlockId;
+
+  private MemoryBenchmark(NamespaceStore store) {
+    this.store = store;
+    view = store.getLatestView();
+    edit.reset(view);
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    SiteModel model = new SiteModel(new SiteParameters(Double.parseDouble(arguments[0]), 1));
+    int roundCount = Integer.parseInt(arguments[1]);
+    try (var loader = NamespaceStore.newLoader(MEMORY_LIMIT_BYTES, BlockListener.NONE)) {
+      NamespaceGenerator.writeChunks(model, loader);
+      try (var loaded = loader.finishLoad(0, Runtime.getRuntime().availableProcessors())) {
+        StoreBenchmark.printMemory("loaded", loaded);
+        if (roundCount > 0) {
+          measureEditedCopy(loaded.getLatestView(), roundCount);
+        }
+      }
+    }
+  }
+
+  private static void measureEditedCopy(NamespaceView source, int roundCount) {
+    Inode root = new Inode();
+    source.readDirectory(ROOT_DIRECTORY, root);
+    try (NamespaceStore store =
+        NamespaceStore.createEmpty(MEMORY_LIMIT_BYTES, BlockListener.NONE, root.getAttributes())) {
+      var benchmark = new MemoryBenchmark(store);
+      benchmark.copyDirectory(source, ROOT_DIRECTORY, ROOT_DIRECTORY);
+      StoreBenchmark.printMemory("built", store);
+      benchmark.nextBlockId = source.getLastBlockId() + 1;
+      for (int round = 1; round <= roundCount; round++) {
+        benchmark.replaceFiles();
+        StoreBenchmark.printMemory("round" + round, store);
+      }
+    }
+  }
+
+  private void copyDirectory(NamespaceView source, int sourceDirectory, int directory) {
+    List<byte[]> names = listNames(source, sourceDirectory);
+    Collections.shuffle(names, random);
+    for (byte[] name : names) {
+      source.lookup(sourceDirectory, name, inode);
+      long time = inode.getModificationTime();
+      if (inode.isDirectory()) {
+        int child =
+            edit.addDirectory(
+                directory, name, inode.getId(), inode.getAttributes(), time, NO_EXTENSION);
+        applyEdit();
+        copyDirectory(source, inode.getDirectory(), child);
+      } else {
+        writeFile(directory, inode.getId(), time, 0);
+      }
+    }
+  }
+
+  /**
+   * Uses several passes, so that the files of one directory end up with unrelated IDs and times.
+   */
+  private void replaceFiles() {
+    int passCount = 4;
+    long directoryCount = view.getSummary(ROOT_DIRECTORY).directoryCount();
+    for (long step = 0; step < passCount * directoryCount; step++) {
+      int directory = (int) (ROOT_DIRECTORY + step % directoryCount);
+      for (byte[] name : listNames(view, directory)) {
+        if (random.nextInt(passCount) == 0
+            && view.lookup(directory, name, inode)
+            && !inode.isDirectory()) {
+          long time = START_TIME_MILLIS + replacementCount++ * 1000 / CREATES_PER_SECOND;
+          long blockIdOffset = inode.getBlockCount() == 0 ? 0 : nextBlockId - inode.getBlockId(0);
+          nextBlockId += inode.getBlockCount();
+          edit.remove(inode, time);
+          writeFile(directory, view.getLastInodeId() + 1, time, blockIdOffset);
+        }
+      }
+    }
+  }
+
+  /**
+   * Writes a copy of {@code inode}, keeping the gaps between its block IDs and between its times.
+   */
+  private void writeFile(int directory, long id, long time, long blockIdOffset) {
+    byte[] name = inode.getName();
+    long accessTime = time + inode.getAccessTime() - inode.getModificationTime();
+    edit.addFile(
+        directory, name, id, inode.getAttributes(), accessTime, NO_EXTENSION, EMPTY, EMPTY);
+    applyEdit();
+    for (int i = 0; i < inode.getBlockCount(); i++) {
+      long blockId = inode.getBlockId(i) + blockIdOffset;
+      edit.appendBlock(id, blockId, INITIAL_GENERATION_STAMP, inode.getBlockLength(i), null);
+    }
+    edit.closeFile(id, time);
+    applyEdit();
+  }
+
+  private List<byte[]> listNames(NamespaceView source, int directory) {
+    List<byte[]> names = new ArrayList<>();
+    source.list(directory, EMPTY, inode, child -> names.add(child.getName()));
+    return names;
+  }
+
+  private void applyEdit() {
+    store.apply(edit.getPrimitives());
+    edit.reset(view);
+    if (++txid % EDITS_PER_VERSION == 0) {
+      store.sealVersion(txid);
+      store.publish(txid);
+    }
+  }
+}
