@@ -89,6 +89,8 @@ public final class RpcServer implements AutoCloseable {
             .option(UnixChannelOption.SO_REUSEPORT, true)
             // Netty sets TCP_NODELAY on every epoll socket; a second system call is redundant.
             .childOption(ChannelOption.TCP_NODELAY, null)
+            // If the process dies, a reset is cheaper than an orderly close for both peers.
+            .childOption(ChannelOption.SO_LINGER, 0)
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
                   @Override
@@ -102,6 +104,7 @@ public final class RpcServer implements AutoCloseable {
         close();
         throw createBindException(address, bound.cause());
       }
+      Transport.closeFirstAtExit(bound.channel());
       listeners.add(bound.channel());
     }
   }

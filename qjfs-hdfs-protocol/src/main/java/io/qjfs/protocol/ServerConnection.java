@@ -441,7 +441,11 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Rpc
   public void close() {
     flushReplies();
     releaseResources();
-    channel.close();
+    if (channel.isOpen()) {
+      // Unlike a reset, an orderly close delivers the replies that the kernel has accepted.
+      channel.config().setSoLinger(-1);
+      channel.close();
+    }
   }
 
   private void releaseResources() {

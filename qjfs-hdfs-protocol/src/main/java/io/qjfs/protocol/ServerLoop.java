@@ -86,6 +86,7 @@ final class ServerLoop {
         counters.limitedConnections.increment();
         logClose("client=" + channel.remoteAddress(), "maxConnections=" + limits.maxConnections());
       }
+      channel.config().setSoLinger(-1);
       channel.close();
       return;
     }

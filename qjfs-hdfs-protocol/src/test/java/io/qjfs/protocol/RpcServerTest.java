@@ -10,7 +10,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.EOFException;
 import java.net.InetAddress;
+import java.net.SocketException;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Random;
@@ -170,6 +172,14 @@ class RpcServerTest {
   }
 
   @Test
+  void releasesItsPortAtClose() throws Exception {
+    try (TestServer first = new TestServer(RpcLimits.DEFAULT)) {
+      first.server.close();
+      assertThatThrownBy(first::connect).isInstanceOf(SocketException.class);
+    }
+  }
+
+  @Test
   void servesOtherClientsAfterMutatedStreams() throws Exception {
     Random random = new Random(2);
     byte[] valid =
@@ -183,7 +193,12 @@ class RpcServerTest {
       for (int iteration = 0; iteration < 1500; iteration++) {
         try (TestClient client = server.connect().sendBytes(CodecTest.mutateBytes(valid, random))) {
           client.socket.shutdownOutput();
-          client.socket.getInputStream().readAllBytes();
+          assertThatThrownBy(
+                  () -> {
+                    client.socket.getInputStream().readAllBytes();
+                    client.readReply();
+                  })
+              .isInstanceOfAny(EOFException.class, SocketException.class);
         }
       }
       assertThat(healthy.sendCalls(1, "echo").readReply().body()).isEmpty();

@@ -1,14 +1,19 @@
 package io.qjfs.common.net;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.UnixChannel;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import io.qjfs.common.Libc;
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -19,6 +24,10 @@ public final class Transport {
   private static final int ACCEPT_BACKLOG = 65_535;
 
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+  private static final int F_DUPFD_CLOEXEC = 1030;
+  private static final int MAX_DESCRIPTOR_TABLE_SIZE = 1 << 18;
+  private static final int HIGH_DESCRIPTOR_COUNT = 256;
 
   private Transport() {}
 
@@ -51,6 +60,22 @@ public final class Transport {
         .option(ChannelOption.SO_REUSEADDR, true)
         .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
         .childOption(ChannelOption.TCP_NODELAY, true);
+  }
+
+  /**
+   * Makes the kernel close this socket before the client connections if the process is killed.
+   * Linux releases sockets from the highest descriptor down, which takes 150 ms for 10,000, so this
+   * holds a duplicate near the descriptor limit. That also grows the descriptor table now; each
+   * later doubling would block accept for about 25 ms. See journal/reconnection.md.
+   */
+  public static void closeFirstAtExit(Channel channel) {
+    var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    int limit = (int) Math.min(system.getMaxFileDescriptorCount(), MAX_DESCRIPTOR_TABLE_SIZE);
+    int descriptor = ((UnixChannel) channel).fd().intValue();
+    int duplicate = Libc.fcntl(descriptor, F_DUPFD_CLOEXEC, limit - HIGH_DESCRIPTOR_COUNT);
+    if (duplicate >= 0) {
+      channel.closeFuture().addListener(_ -> Libc.close(duplicate));
+    }
   }
 
   /** Closes the group's channels and waits for its threads. Not callable from those threads. */

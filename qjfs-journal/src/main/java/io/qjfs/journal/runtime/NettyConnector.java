@@ -74,6 +74,8 @@ final class NettyConnector implements Connector {
             new ChannelInitializer<Channel>() {
               @Override
               protected void initChannel(Channel channel) {
+                // The lease ends, and a takeover starts, when this socket closes.
+                Transport.closeFirstAtExit(channel);
                 connection.initializeChannel(channel, sslContext);
               }
             })

@@ -1,0 +1,54 @@
+package io.qjfs.common;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+
+/** File descriptor functions of the C library, under their C names. Each returns -1 on failure. */
+public final class Libc {
+  private static final Linker.Option VARIADIC = Linker.Option.firstVariadicArg(2);
+  private static final MethodHandle OPEN =
+      linkFunction("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT), VARIADIC);
+  private static final MethodHandle FCNTL =
+      linkFunction(
+          "fcntl", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT), VARIADIC);
+  private static final MethodHandle CLOSE =
+      linkFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+
+  private Libc() {}
+
+  public static int open(Path file, int flags) {
+    try (Arena arena = Arena.ofConfined()) {
+      return invokeFunction(OPEN, arena.allocateFrom(file.toString()), flags);
+    }
+  }
+
+  public static int fcntl(int descriptor, int command, int argument) {
+    return invokeFunction(FCNTL, descriptor, command, argument);
+  }
+
+  public static int close(int descriptor) {
+    return invokeFunction(CLOSE, descriptor);
+  }
+
+  /** Returns a handle for any function of the C library. */
+  @SuppressWarnings("restricted")
+  public static MethodHandle linkFunction(
+      String name, FunctionDescriptor signature, Linker.Option... options) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);
+  }
+
+  private static int invokeFunction(MethodHandle function, Object... arguments) {
+    try {
+      return (int) function.invokeWithArguments(arguments);
+    } catch (Throwable e) {
+      throw new IllegalStateException("Native call failed: " + function, e);
+    }
+  }
+}
