@@ -5,7 +5,6 @@ import io.qjfs.namespace.CallContext;
 import io.qjfs.namespace.Change;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
-import io.qjfs.protocol.RpcCall;
 import io.qjfs.server.retry.RetryLookup;
 import io.qjfs.server.retry.RetryTable;
 import io.qjfs.server.state.BatchWriter;
@@ -36,14 +35,15 @@ final class ChangePlanner {
   }
 
   /**
-   * Returns the outcome of the call. A duplicate gets an empty edit: its commit proves that the
-   * original has committed, and that a majority accepted this epoch after the duplicate arrived.
+   * Returns the outcome of the call. A duplicate whose original was still queued gets an empty
+   * edit: its commit proves that the original has committed, and that a majority accepted this
+   * epoch after the duplicate arrived.
    */
   byte[] planCall(PendingChange.FromClient request, long timeMillis) {
-    int callId = request.call().rpc().getCallId();
+    int callId = request.callId();
     return switch (state.getRetryTable().findCall(request.clientKey(), callId)) {
       case RetryLookup.Absent.NEW_CALL -> executeCall(request, timeMillis);
-      case RetryLookup.Recorded(byte[] outcome) -> addEmptyEdit(outcome);
+      case RetryLookup.Recorded(byte[] outcome, _) -> addEmptyEdit(outcome);
       case RetryLookup.Absent.POSSIBLY_EVICTED ->
           refuseCall(
               ErrorType.IO,
@@ -78,17 +78,16 @@ final class ChangePlanner {
   }
 
   private byte[] executeCall(PendingChange.FromClient request, long timeMillis) {
-    RpcCall rpc = request.call().rpc();
     byte[] outcome;
     ByteBuffer primitives;
     try {
-      outcome = Outcomes.encodeResult(rpc.getMethod(), planEdit(request.change(), timeMillis));
+      outcome = Outcomes.encodeResult(request.methodName(), planEdit(request.change(), timeMillis));
       primitives = edit.getPrimitives();
     } catch (RemoteError error) {
       outcome = Outcomes.encodeError(error);
       primitives = NO_PRIMITIVES;
     }
-    batch.addCallEdit(request.clientKey(), rpc.getCallId(), outcome, primitives);
+    batch.addCallEdit(request.clientKey(), request.callId(), outcome, primitives);
     return outcome;
   }
 

@@ -1,6 +1,7 @@
 package io.qjfs.server.pipeline;
 
 import io.qjfs.namespace.CallContext;
+import io.qjfs.server.retry.RetryLookup;
 import io.qjfs.server.state.BatchWriter;
 import io.qjfs.server.state.EditBatch;
 import io.qjfs.server.state.ReplicatedState;
@@ -27,18 +28,27 @@ final class ChangeQueue {
 
   private static final int MAX_UNCOMMITTED_BYTES = 4 << 20;
 
+  /** Queue length from which the calls of closed connections are removed. */
+  private static final int MIN_PURGE_THRESHOLD = 16_384;
+
   private record UncommittedBatch(EditBatch batch, List<PlannedCall> calls) {}
 
+  private final long epoch;
   private final ReplicatedState state;
   private final InstantSource clock;
   private final Consumer<EditBatch> journalAppender;
   private final BatchWriter batchWriter;
   private final ChangePlanner planner;
 
-  /** Bounded by the RPC server's limit on outstanding calls. */
+  /** Bounded by the RPC server's limit on the outstanding calls of open connections. */
   private final ArrayDeque<PendingChange> queuedChanges = new ArrayDeque<>();
 
   private final ArrayDeque<UncommittedBatch> uncommittedBatches = new ArrayDeque<>();
+
+  /** Retries whose originals are in uncommittedBatches. */
+  private final List<PendingChange> waitingRetries = new ArrayList<>();
+
+  private int purgeThreshold = MIN_PURGE_THRESHOLD;
   private long uncommittedBytes;
   private long unrecordedServiceMillis;
 
@@ -46,10 +56,12 @@ final class ChangeQueue {
   private boolean needsRollback;
 
   ChangeQueue(
+      long epoch,
       ReplicatedState state,
       CallContext context,
       InstantSource clock,
       Consumer<EditBatch> journalAppender) {
+    this.epoch = epoch;
     this.state = state;
     this.clock = clock;
     this.journalAppender = journalAppender;
@@ -58,7 +70,38 @@ final class ChangeQueue {
   }
 
   void addChanges(List<? extends PendingChange> changes) {
-    queuedChanges.addAll(changes);
+    for (PendingChange pending : changes) {
+      if (!(pending instanceof PendingChange.FromClient request && handleRetry(request))) {
+        queuedChanges.add(pending);
+      }
+    }
+    if (queuedChanges.size() >= purgeThreshold) {
+      queuedChanges.removeIf(ChangeQueue::isAbandoned);
+      purgeThreshold = Math.max(MIN_PURGE_THRESHOLD, 2 * queuedChanges.size());
+    }
+  }
+
+  /**
+   * Returns whether the call is a retry whose original has an outcome. Such a call needs no commit
+   * of its own, so it is answered even while commits take longer than the client's timeout.
+   */
+  private boolean handleRetry(PendingChange.FromClient request) {
+    if (!request.isRetry()
+        || !(state.getRetryTable().findCall(request.clientKey(), request.callId())
+            instanceof RetryLookup.Recorded original)) {
+      return false;
+    }
+    if (original.isCommitted()) {
+      request.handler().submitRetryHit(new PlannedCall(request, original.outcome()), epoch);
+    } else {
+      waitingRetries.add(request);
+    }
+    return true;
+  }
+
+  private static boolean isAbandoned(PendingChange pending) {
+    return pending instanceof PendingChange.FromClient request
+        && !request.call().rpc().isConnectionOpen();
   }
 
   void addServiceTime(long millis) {
@@ -126,6 +169,11 @@ final class ChangeQueue {
       }
     }
     callsByHandler.forEach(RequestHandler::submitReplies);
+    if (!waitingRetries.isEmpty()) {
+      List<PendingChange> retries = List.copyOf(waitingRetries);
+      waitingRetries.clear();
+      addChanges(retries);
+    }
   }
 
   /**
@@ -144,6 +192,7 @@ final class ChangeQueue {
       }
     }
     queuedChanges.forEach(ChangeQueue::returnChange);
+    waitingRetries.forEach(ChangeQueue::returnChange);
   }
 
   /** Passes a change that had no effect back to its handler, which holds or rejects it. */

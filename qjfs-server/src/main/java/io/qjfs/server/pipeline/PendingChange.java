@@ -7,8 +7,18 @@ import io.qjfs.server.retry.ClientKey;
 sealed interface PendingChange {
   Change change();
 
-  /** A client's change. The result goes back to the handler that submitted it. */
-  record FromClient(Change change, ClientCall call, ClientKey clientKey, RequestHandler handler)
+  /**
+   * A client's change. The result goes back to the handler that submitted it. The call's fields are
+   * repeated here, because each further object that the sequencer reads is a cache miss.
+   */
+  record FromClient(
+      Change change,
+      ClientCall call,
+      ClientKey clientKey,
+      int callId,
+      String methodName,
+      boolean isRetry,
+      RequestHandler handler)
       implements PendingChange {}
 
   /** A change of the server itself, such as a lease expiry. It has no reply. */

@@ -114,6 +114,19 @@ final class RequestHandler implements RpcHandler {
     eventLoop.execute(() -> committedCalls.forEach(executor::sendOutcome));
   }
 
+  /** Sends a committed outcome again, after a confirm round like any read. */
+  void submitRetryHit(PlannedCall retry, long epoch) {
+    journal.submitConfirm(
+        epoch,
+        isConfirmed -> {
+          if (isConfirmed) {
+            submitReplies(List.of(retry));
+          } else {
+            submitRedispatch(retry.request().call());
+          }
+        });
+  }
+
   void submitRedispatch(ClientCall call) {
     eventLoop.execute(() -> redispatchCalls(List.of(call)));
   }
@@ -144,7 +157,15 @@ final class RequestHandler implements RpcHandler {
         RpcCall rpc = call.rpc();
         ClientKey key =
             ClientKey.of(rpc.getClientIdHigh(), rpc.getClientIdLow(), rpc.getCaller().user());
-        newChanges.add(new PendingChange.FromClient(change, call, key, this));
+        newChanges.add(
+            new PendingChange.FromClient(
+                change,
+                call,
+                key,
+                rpc.getCallId(),
+                rpc.getMethod(),
+                rpc.getRetryCount() != 0,
+                this));
       }
     } catch (NotReadyException e) {
       waitForReports(call, nowNanos);

@@ -95,6 +95,7 @@ final class Sequencer {
     }
     changeQueue =
         new ChangeQueue(
+            epoch,
             state,
             methods.newContext(),
             clock,

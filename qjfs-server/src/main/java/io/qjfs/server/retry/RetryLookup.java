@@ -2,8 +2,8 @@ package io.qjfs.server.retry;
 
 /** What the retry table knows about one call. */
 public sealed interface RetryLookup {
-  /** The call has an outcome, which is possibly not committed yet. */
-  record Recorded(byte[] outcome) implements RetryLookup {}
+  /** The call has an outcome. */
+  record Recorded(byte[] outcome, boolean isCommitted) implements RetryLookup {}
 
   /** The call has no outcome in the table. */
   enum Absent implements RetryLookup {

@@ -3,9 +3,6 @@ package io.qjfs.server.retry;
 import io.qjfs.common.ChunkSink;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Committed state of the retry table, written as the chunks that {@link RetryTableLoader} reads.
@@ -24,15 +21,12 @@ public final class RetrySnapshot implements AutoCloseable {
   private static final int MAX_CHUNK_BYTES = 4 << 20;
 
   private final RetryTable.Counters counters;
-  private final List<@Nullable ClientRecord> clients;
+  private final ClientTable clients;
   private final OutcomeLog log;
   private final Runnable releaseAction;
 
   RetrySnapshot(
-      RetryTable.Counters counters,
-      List<@Nullable ClientRecord> clients,
-      OutcomeLog log,
-      Runnable releaseAction) {
+      RetryTable.Counters counters, ClientTable clients, OutcomeLog log, Runnable releaseAction) {
     this.counters = counters;
     this.clients = clients;
     this.log = log;
@@ -42,7 +36,9 @@ public final class RetrySnapshot implements AutoCloseable {
   /** Writes every chunk and returns the digest, recomputed from the records written. */
   public long writeChunks(ChunkSink sink) throws IOException {
     long totalBytes =
-        (clients.size() + 1L) * CLIENT_BYTES + counters.endPosition() - counters.startPosition();
+        (clients.getClientCount() + 1L) * CLIENT_BYTES
+            + counters.endPosition()
+            - counters.startPosition();
     ByteBuffer chunk = ByteBuffer.allocate((int) Math.min(totalBytes, MAX_CHUNK_BYTES));
     chunk.putLong(counters.firstOrdinal()).putLong(counters.serviceMillis());
     flushChunk(sink, COUNTERS_CHUNK, chunk);
@@ -52,11 +48,10 @@ public final class RetrySnapshot implements AutoCloseable {
 
   private long writeClients(ChunkSink sink, ByteBuffer chunk) throws IOException {
     long digestSum = 0;
-    for (int index = 0; index < clients.size(); index++) {
-      ClientRecord client = clients.get(index);
-      if (client == null) {
-        continue;
-      }
+    for (int index = clients.findUsedIndex(0);
+        index >= 0;
+        index = clients.findUsedIndex(index + 1)) {
+      ClientRecord client = clients.getRecord(index);
       if (chunk.remaining() < CLIENT_BYTES) {
         flushChunk(sink, CLIENTS_CHUNK, chunk);
       }
@@ -84,7 +79,7 @@ public final class RetrySnapshot implements AutoCloseable {
       int clientIndex = log.getClientIndex(position);
       chunk.putInt(clientIndex).putLong(log.getSequence(position)).putChar((char) length);
       log.copyOutcome(position, chunk);
-      ClientRecord client = Objects.requireNonNull(clients.get(clientIndex));
+      ClientRecord client = clients.getRecord(clientIndex);
       digestSum += RetryTable.computeEntryDigest(log, position, client, ordinal);
       position = log.getEntryEnd(position);
     }

@@ -22,7 +22,15 @@ public final class RetryTable {
 
   private static final long INITIAL_COUNTERS_HASH = Hashes.combine(Hashes.combine(0, 0), 0);
 
-  private record ClientUndo(int clientIndex, @Nullable ClientRecord previous) {}
+  private record ClientUndo(int clientIndex, @Nullable ClientRecord previous) {
+    void restoreRecord(ClientTable table) {
+      if (previous == null) {
+        table.removeRecord(clientIndex);
+      } else {
+        table.putRecord(clientIndex, previous);
+      }
+    }
+  }
 
   private record Savepoint(Counters counters, List<ClientUndo> clientUndos) {}
 
@@ -94,7 +102,7 @@ public final class RetryTable {
       if (log.getSequence(position) == sequence && log.getClientIndex(position) == clientIndex) {
         byte[] outcome = new byte[log.getOutcomeLength(position)];
         log.copyOutcome(position, ByteBuffer.wrap(outcome));
-        return new RetryLookup.Recorded(outcome);
+        return new RetryLookup.Recorded(outcome, position < getCommittedCounters().endPosition());
       }
     }
     return sequence <= client.evictedSequence()
@@ -105,15 +113,14 @@ public final class RetryTable {
   /** Records the outcome that occupies length bytes of source at offset. */
   public void recordOutcome(ClientKey key, int callId, ByteBuffer source, int offset, int length) {
     int clientIndex = clients.findIndex(key);
-    ClientRecord client;
     if (clientIndex < 0) {
       clientIndex = clients.findFreeIndex();
-      client = ClientRecord.create(key, callId);
-    } else {
-      client = clients.getRecord(clientIndex);
+      recordUndo(clientIndex, true);
+      clients.putRecord(clientIndex, ClientRecord.create(key, callId));
     }
+    ClientRecord client = clients.getRecord(clientIndex);
     long sequence = client.toSequence(callId);
-    setClient(clientIndex, client.addOutcome(sequence));
+    updateClient(clientIndex, client.addOutcome(sequence));
     indexEntry(log.append(clientIndex, sequence, source, offset, length), client, sequence);
   }
 
@@ -144,7 +151,7 @@ public final class RetryTable {
     int clientIndex = log.getClientIndex(position);
     ClientRecord client = clients.getRecord(clientIndex);
     outcomeDigest -= computeEntryDigest(log, position, client, firstOrdinal++);
-    setClient(clientIndex, client.evictOutcome(log.getSequence(position), serviceMillis));
+    updateClient(clientIndex, client.evictOutcome(log.getSequence(position), serviceMillis));
     startPosition = log.getEntryEnd(position);
   }
 
@@ -156,7 +163,10 @@ public final class RetryTable {
       ClientRecord client = clients.getRecord(index);
       if (client.evictedSequence() != ClientRecord.NO_SEQUENCE
           && client.evictionServiceMillis() < cutoffServiceMillis) {
-        setClient(index, client.outcomeCount() == 0 ? null : client.clearEvictedSequence());
+        updateClient(index, client.clearEvictedSequence());
+        if (client.outcomeCount() == 0) {
+          clients.removeRecord(index);
+        }
       }
     }
   }
@@ -184,7 +194,7 @@ public final class RetryTable {
             previousPosition;
       }
     }
-    getClientUndos().forEach(undo -> clients.setRecord(undo.clientIndex(), undo.previous()));
+    getClientUndos().forEach(undo -> undo.restoreRecord(clients));
     savepoints.clear();
     log.truncate(committed.endPosition());
     startPosition = committed.startPosition();
@@ -196,8 +206,8 @@ public final class RetryTable {
 
   /** Captures the committed state for a checkpoint, which another thread then writes. */
   public RetrySnapshot pinSnapshot() {
-    List<@Nullable ClientRecord> records = clients.copyRecords();
-    getClientUndos().forEach(undo -> records.set(undo.clientIndex(), undo.previous()));
+    ClientTable records = clients.copyTable();
+    getClientUndos().forEach(undo -> undo.restoreRecord(records));
     openSnapshotCount.incrementAndGet();
     return new RetrySnapshot(
         getCommittedCounters(), records, log.createReadView(), openSnapshotCount::decrementAndGet);
@@ -246,9 +256,14 @@ public final class RetryTable {
     return (int) hash & (buckets.length - 1);
   }
 
-  private void setClient(int clientIndex, @Nullable ClientRecord record) {
-    ClientRecord previous = clients.setRecord(clientIndex, record);
+  private void updateClient(int clientIndex, ClientRecord record) {
+    recordUndo(clientIndex, false);
+    clients.putRecord(clientIndex, record);
+  }
+
+  private void recordUndo(int clientIndex, boolean isNewClient) {
     if (!savepoints.isEmpty()) {
+      ClientRecord previous = isNewClient ? null : clients.getRecord(clientIndex);
       savepoints.getLast().clientUndos().add(new ClientUndo(clientIndex, previous));
     }
   }

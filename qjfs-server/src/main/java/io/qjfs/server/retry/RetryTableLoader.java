@@ -10,7 +10,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 
 /** Rebuilds a retry table from checkpoint chunks, which arrive on many threads in any order. */
 public final class RetryTableLoader implements ChunkSink {
-  private static final int MAX_CLIENT_INDEX = 1 << 24;
+  private static final int MAX_CLIENT_INDEX = RetryLimits.DEFAULT.maxClientCount();
 
   private final ClientTable clients = new ClientTable();
   private final Map<Long, OutcomeLog> logsByFirstOrdinal = new ConcurrentSkipListMap<>();
@@ -55,7 +55,7 @@ public final class RetryTableLoader implements ChunkSink {
     while (chunk.hasRemaining()) {
       int index = Objects.checkIndex(chunk.getInt(), MAX_CLIENT_INDEX);
       ClientKey key = ClientKey.readFrom(chunk);
-      clients.setRecord(
+      clients.putRecord(
           index,
           new ClientRecord(
               key,

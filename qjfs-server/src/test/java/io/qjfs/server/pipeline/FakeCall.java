@@ -56,7 +56,7 @@ final class FakeCall implements RpcCall, RpcConnection {
 
   @Override
   public int getRetryCount() {
-    return 0;
+    return -1;
   }
 
   @Override

@@ -91,9 +91,24 @@ class RequestPipelineTest {
     standby.becomeActive(2);
     FakeCall retry = standby.sendCall(createDelete(1, "/a"));
     assertThat(retry.isAnswered()).isFalse();
-    standby.commitAppendedBatches();
+    standby.pipeline.onConfirm(2, standby.lastTicket);
+    standby.runTasks();
     assertThat(DeleteResponseProto.parseFrom(retry.reply).getResult()).isFalse();
     assertThat(pathExists(standby, "/a")).isTrue();
+  }
+
+  @Test
+  void retryWaitsForItsOriginalAndNeedsNoCommitOfItsOwn() {
+    active.sendCall(createMkdirs(1, "/a"));
+    FakeCall retry = active.sendCall(createMkdirs(1, "/a"));
+    active.pipeline.onConfirm(1, active.lastTicket);
+    active.runTasks();
+    assertThat(retry.isAnswered()).isFalse();
+    active.commitAppendedBatches();
+    active.pipeline.onConfirm(1, active.lastTicket);
+    active.runTasks();
+    assertThat(retry.reply).isNotNull();
+    assertThat(active.appendedBatches).hasSize(1);
   }
 
   @Test
