@@ -13,6 +13,7 @@ import io.qjfs.store.BlockConstruction;
 import io.qjfs.store.EditBuilder;
 import io.qjfs.store.Inode;
 import io.qjfs.store.InodeAttributes;
+import io.qjfs.store.NamespacePrefetcher;
 import io.qjfs.store.NamespaceView;
 import java.nio.ByteBuffer;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AddBlockRequestProto;
@@ -73,6 +74,11 @@ final class AddBlockChange extends LeasedFileChange {
         leasedFile.caller().remoteAddress(),
         excludedKeys,
         NO_NODES);
+  }
+
+  @Override
+  public void addPrefetchHints(NamespacePrefetcher prefetcher) {
+    prefetcher.addOpenFile(leasedFile.fileId(), false);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.qjfs.namespace;
 
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.EditBuilder;
+import io.qjfs.store.NamespacePrefetcher;
 
 /** One parsed mutation. It passes from an event loop to the sequencer. */
 public interface Change {
@@ -10,6 +11,9 @@ public interface Change {
    * errors: {@link #plan} does, so that they are journaled. Background changes need no such call.
    */
   default void prepare(CallContext context) throws NotReadyException {}
+
+  /** Names what {@link #plan} will read, so that the cache misses of a group of changes overlap. */
+  default void addPrefetchHints(NamespacePrefetcher prefetcher) {}
 
   /**
    * Adds the primitives of this change to {@code edit}. Runs on the sequencer with the latest view.

@@ -5,6 +5,7 @@ import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.EditBuilder;
 import io.qjfs.store.Inode;
+import io.qjfs.store.NamespacePrefetcher;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,11 @@ final class CompleteChange extends LeasedFileChange {
     isLastReported =
         context.blocks.hasFinalizedReplica(last.blockId(), last.generationStamp(), last.length());
     context.waitUntil(isLastReported);
+  }
+
+  @Override
+  public void addPrefetchHints(NamespacePrefetcher prefetcher) {
+    prefetcher.addOpenFile(leasedFile.fileId(), true);
   }
 
   @Override

@@ -14,6 +14,7 @@ import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.EditBuilder;
 import io.qjfs.store.Inode;
 import io.qjfs.store.InodeAttributes;
+import io.qjfs.store.NamespacePrefetcher;
 import java.util.Arrays;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CreateFlagProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CreateResponseProto;
@@ -61,6 +62,14 @@ final class CreateChange extends PathChange {
       getAttributes(InodeCreator.computeInheritance(lookup, mode, false).mode());
     }
     context.leaseTimers.renewLease(holder.name());
+  }
+
+  @Override
+  public void addPrefetchHints(NamespacePrefetcher prefetcher) {
+    super.addPrefetchHints(prefetcher);
+    if (cachedAttributes != null) {
+      prefetcher.addAttributes(cachedAttributes);
+    }
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.qjfs.namespace;
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.EditBuilder;
+import io.qjfs.store.NamespacePrefetcher;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,11 @@ abstract class PathChange extends GuardedChange {
   @Override
   public void prepare(CallContext context) throws NotReadyException {
     lookup.prepare(context);
+  }
+
+  @Override
+  public void addPrefetchHints(NamespacePrefetcher prefetcher) {
+    lookup.addPrefetchHint(prefetcher);
   }
 
   @Override

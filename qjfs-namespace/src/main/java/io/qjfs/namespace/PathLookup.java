@@ -9,6 +9,7 @@ import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.EditBuilder;
 import io.qjfs.store.Inode;
 import io.qjfs.store.InodeAttributes;
+import io.qjfs.store.NamespacePrefetcher;
 import io.qjfs.store.NamespaceView;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,15 @@ final class PathLookup {
     Inode inode = resolvePath(context, context.inode);
     preparedVersion = context.getView().getVersion();
     return traversalError == null ? inode : null;
+  }
+
+  /** Adds the first name that {@link #resolvePath} will look up after {@link #prepare}. */
+  void addPrefetchHint(NamespacePrefetcher prefetcher) {
+    if (preparedVersion != 0 && path.getDepth() > 0) {
+      int depth = ancestorDepth + 1;
+      prefetcher.addLocation(
+          getAncestor(), path.getBytes(), path.getNameOffset(depth), path.getNameLength(depth));
+    }
   }
 
   /** Loads the inode into {@code result}, or returns null. Defers {@link #checkTraversal}. */

@@ -7,6 +7,7 @@ import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.EditBuilder;
 import io.qjfs.store.Inode;
+import io.qjfs.store.NamespacePrefetcher;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.Rename2RequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.RenameRequestProto;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
@@ -29,6 +30,12 @@ abstract class RenameChange extends PathChange {
 
   static Change parseRename2(Caller caller, byte[] request) throws RemoteError {
     return new Rename2(caller, parseMessage(Rename2RequestProto.parser(), request));
+  }
+
+  @Override
+  public void addPrefetchHints(NamespacePrefetcher prefetcher) {
+    super.addPrefetchHints(prefetcher);
+    destination.addPrefetchHint(prefetcher);
   }
 
   @Override

@@ -42,11 +42,18 @@ import org.junit.jupiter.api.Test;
  */
 class MethodBenchmark {
   private static final int BATCH_SIZE = 64;
-  private static final int ROUND_COUNT = 3000;
+  private static final int WARMUP_ROUND_COUNT = 2000;
+  private static final int ROUND_COUNT = WARMUP_ROUND_COUNT + 300;
   private static final int FILE_COUNT = 500_000;
   private static final Caller CALLER = NamespaceFixture.ALICE;
   private static final com.sun.management.ThreadMXBean THREADS =
       (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+  private enum Variant {
+    UNPREPARED,
+    PREPARED,
+    PREFETCHED
+  }
 
   private interface Stage {
     void runCall(int index) throws Exception;
@@ -66,6 +73,7 @@ class MethodBenchmark {
   private final EditBuilder edit = new EditBuilder();
   private final Map<String, List<Long>> nanosByStage = new TreeMap<>();
   private final Map<String, Long> bytesByStage = new HashMap<>();
+  private byte[] evictionBuffer = {};
   private long txid;
 
   @Test
@@ -77,19 +85,20 @@ class MethodBenchmark {
             IntStream.range(first, first + BATCH_SIZE)
                 .mapToObj(MethodBenchmark::formatPath)
                 .toList(),
-            true);
+            Variant.PREFETCHED);
       }
       Random random = new Random(1);
       for (int round = 0; round < ROUND_COUNT; round++) {
-        if (round == ROUND_COUNT / 2) {
+        if (round == WARMUP_ROUND_COUNT) {
+          evictionBuffer = new byte[Integer.getInteger("qjfs.evictionMebibytes", 128) << 20];
           nanosByStage.clear();
         }
-        boolean prepares = round % 2 == 0;
+        Variant variant = Variant.values()[round % 3];
         List<String> paths = generatePaths(random, ".new");
-        writeFiles(paths, prepares);
+        writeFiles(paths, variant);
         runChanges(
             "rename",
-            prepares,
+            variant,
             index ->
                 RenameRequestProto.newBuilder()
                     .setSrc(paths.get(index))
@@ -97,7 +106,7 @@ class MethodBenchmark {
                     .build());
         runChanges(
             "delete",
-            prepares,
+            variant,
             index ->
                 DeleteRequestProto.newBuilder()
                     .setSrc(paths.get(index) + "2")
@@ -132,10 +141,10 @@ class MethodBenchmark {
     return path.toString();
   }
 
-  private void writeFiles(List<String> paths, boolean prepares) throws Exception {
+  private void writeFiles(List<String> paths, Variant variant) throws Exception {
     runChanges(
         "mkdirs",
-        true,
+        variant,
         index ->
             MkdirsRequestProto.newBuilder()
                 .setSrc(paths.get(index).substring(0, paths.get(index).lastIndexOf('/')))
@@ -147,7 +156,7 @@ class MethodBenchmark {
     String holder = "DFSClient_NONMAPREDUCE_123456789_1";
     runChanges(
         "create",
-        prepares,
+        variant,
         index ->
             CreateRequestProto.newBuilder()
                 .setSrc(paths.get(index))
@@ -160,7 +169,7 @@ class MethodBenchmark {
                 .build());
     runChanges(
         "addBlock",
-        true,
+        variant,
         index ->
             AddBlockRequestProto.newBuilder()
                 .setSrc(paths.get(index))
@@ -169,7 +178,7 @@ class MethodBenchmark {
                 .build());
     runChanges(
         "complete",
-        true,
+        variant,
         index ->
             CompleteRequestProto.newBuilder()
                 .setSrc(paths.get(index))
@@ -185,8 +194,7 @@ class MethodBenchmark {
   }
 
   private void runChanges(
-      String name, boolean prepares, Function<Integer, MessageLite> createRequest)
-      throws Exception {
+      String name, Variant variant, Function<Integer, MessageLite> createRequest) throws Exception {
     List<byte[]> requests =
         IntStream.range(0, BATCH_SIZE)
             .boxed()
@@ -197,15 +205,26 @@ class MethodBenchmark {
     Change[] changes = new Change[BATCH_SIZE];
     measureStage(
         name + " parse", index -> changes[index] = method.parse(CALLER, requests.get(index)));
-    if (prepares) {
+    // Without preparation, complete would not check the replica and so would not close the file.
+    if (variant != Variant.UNPREPARED || name.equals("complete")) {
       context.reset(reader.begin(), false);
       measureStage(name + " prepare", index -> changes[index].prepare(context));
       reader.end();
     }
+    // The real sequencer runs on another core, so the earlier stages must not warm its cache.
+    for (int index = 0; index < evictionBuffer.length; index += 64) {
+      evictionBuffer[index]++;
+    }
     NamespaceView latest = store.getLatestView();
     measureStage(
-        name + (prepares ? " plan+apply" : " plan+apply, unprepared"),
+        name + " sequencer " + variant,
         index -> {
+          if (index == 0 && variant == Variant.PREFETCHED) {
+            for (Change change : changes) {
+              change.addPrefetchHints(store.getPrefetcher());
+            }
+            store.getPrefetcher().prefetchAll();
+          }
           changes[index].plan(
               context.reset(latest, false),
               NamespaceFixture.TIME_MILLIS + txid,

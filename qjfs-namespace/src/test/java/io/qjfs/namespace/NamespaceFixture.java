@@ -166,6 +166,8 @@ final class NamespaceFixture implements AutoCloseable {
 
   private byte[] applyChange(Change change) throws RemoteError {
     assertThat(change.getDescription().source()).isNotEmpty();
+    change.addPrefetchHints(store.getPrefetcher());
+    store.getPrefetcher().prefetchAll();
     byte[] outcome =
         change.plan(context.reset(getView(), false), TIME_MILLIS, edit.reset(getView()));
     store.apply(edit.getPrimitives());

@@ -5,9 +5,11 @@ import io.qjfs.server.retry.RetryLookup;
 import io.qjfs.server.state.BatchWriter;
 import io.qjfs.server.state.EditBatch;
 import io.qjfs.server.state.ReplicatedState;
+import io.qjfs.store.NamespacePrefetcher;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,7 @@ final class ChangeQueue {
   private static final int MAX_BATCH_EDITS = 128;
 
   private static final int MAX_BATCH_BYTES = 1 << 20;
+  private static final int PREFETCH_GROUP_SIZE = 32;
 
   /** With this many batches uncommitted, changes accumulate until they fill a batch. */
   private static final int MAX_PARTIAL_BATCHES = 4;
@@ -129,7 +132,11 @@ final class ChangeQueue {
     long timeMillis = clock.millis();
     List<PlannedCall> calls = new ArrayList<>();
     int editCount = 0;
+    Iterator<PendingChange> prefetchCursor = queuedChanges.iterator();
     for (PendingChange pending : queuedChanges) {
+      if (editCount % PREFETCH_GROUP_SIZE == 0) {
+        prefetchGroup(prefetchCursor);
+      }
       try {
         switch (pending) {
           case PendingChange.FromClient request ->
@@ -154,6 +161,14 @@ final class ChangeQueue {
     uncommittedBatches.add(new UncommittedBatch(batch, calls));
     uncommittedBytes += batch.payload().capacity();
     journalAppender.accept(batch);
+  }
+
+  private void prefetchGroup(Iterator<PendingChange> changes) {
+    NamespacePrefetcher prefetcher = state.getStore().getPrefetcher();
+    for (int count = 0; count < PREFETCH_GROUP_SIZE && changes.hasNext(); count++) {
+      changes.next().change().addPrefetchHints(prefetcher);
+    }
+    prefetcher.prefetchAll();
   }
 
   /** Publishes the batches through txid, and only then releases their replies. */
