@@ -31,6 +31,12 @@ final class BlockMaintenance {
     scanner = new IndexScanner(context);
   }
 
+  /** Returns whether a running node may not yet have noticed that this server has started. */
+  boolean isAwaitingRegistrations() {
+    return context.clock.getTimeMillis() - loadEndMillis
+        <= JOIN_TIMEOUT_HEARTBEATS * context.options.heartbeatIntervalMillis();
+  }
+
   boolean isWarm() {
     return isWarm;
   }

@@ -244,7 +244,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
     encoder.encodeBlock(
         context.encodedBlockPoolId, blockId, generationStamp, length, offset, false);
     encoder.writeField(output, fieldNumber);
-    return locations.size() == nodeKeys.length;
+    return locations.size() == nodeKeys.length || !maintenance.isAwaitingRegistrations();
   }
 
   /** Returns false if the block is not in the index. */

@@ -51,7 +51,7 @@ public interface BlockService {
 
   /**
    * Appends a {@code LocatedBlockProto} field with the registered nodes among {@code nodeKeys}, and
-   * returns whether those are all of them.
+   * returns false if it omits one that may still register because this server has just started.
    */
   boolean writeLocatedBlock(
       ByteBuf output,

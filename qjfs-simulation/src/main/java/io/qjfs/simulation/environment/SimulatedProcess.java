@@ -73,6 +73,6 @@ public final class SimulatedProcess {
     // Code that waits for a deadline sets its timer again and again while the clock is stopped.
     return clockRate == 0
         ? Math.max(delayNanos, World.MILLISECOND)
-        : (long) (delayNanos / clockRate);
+        : (long) Math.ceil(delayNanos / clockRate);
   }
 }

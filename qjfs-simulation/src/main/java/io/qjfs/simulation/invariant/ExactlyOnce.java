@@ -12,6 +12,7 @@ public final class ExactlyOnce {
   public static final String OUTCOME_UNKNOWN = "Outcome unknown";
 
   private final Map<Integer, String> firstReplies = new HashMap<>();
+  private final Map<Integer, Integer> targetCounts = new HashMap<>();
 
   /**
    * Checks a final reply.
@@ -30,6 +31,18 @@ public final class ExactlyOnce {
     String expected = firstReplies.computeIfAbsent(changeIndex, _ -> reply);
     if (!reply.equals(expected)) {
       throw new AssertionError("P4: a retry got reply=%s, expected=%s".formatted(reply, expected));
+    }
+  }
+
+  /**
+   * Checks the targets of a new block. Addresses are not replicated, so a retry may omit a node
+   * that never registered with the answering server, but only after that server has waited for it.
+   */
+  public void checkTargetCount(int changeIndex, int targetCount, boolean fromNewServer) {
+    int expected = targetCounts.merge(changeIndex, targetCount, Math::max);
+    if (fromNewServer && targetCount < expected) {
+      throw new AssertionError(
+          "P4: a retry got targetCount=%d, expected=%d".formatted(targetCount, expected));
     }
   }
 

@@ -94,7 +94,7 @@ final class FileWriterClient {
             .build();
     located.getLocsList().forEach(target -> workload.getStorageNode(target).storeReplica(replica));
     workload.invariants.storageFencing().addLiveBlock(block.getBlockId());
-    return Step.COMPLETE;
+    return located.getLocsCount() == 0 ? Step.CREATE : Step.COMPLETE;
   }
 
   private void changeClosedFile(Runnable onDone) {

@@ -16,7 +16,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AddBlockResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link PipelineServer} on each namespace server, with clients and storage nodes. */
@@ -98,13 +100,20 @@ public final class NamespaceWorkload implements Workload {
     return startedChangeCount++;
   }
 
-  void checkReply(int changeIndex, Reply reply) {
+  void checkReply(int changeIndex, String method, Reply reply) {
+    String outcome = reply.toString();
+    if (method.equals("addBlock") && reply.error() == null) {
+      LocatedBlockProto located = reply.parseResponse(AddBlockResponseProto.parser()).getBlock();
+      invariants
+          .exactlyOnce()
+          .checkTargetCount(changeIndex, located.getLocsCount(), reply.fromNewServer());
+      outcome = located.getB().toString();
+    }
     // Each other client may have had one earlier change in flight.
     int laterChangeCount = startedChangeCount - changeIndex + DIRECTORY_COUNT + FILE_WRITER_COUNT;
     invariants
         .exactlyOnce()
-        .checkReply(
-            changeIndex, reply.toString(), laterChangeCount > retryLimits.maxOutcomeCount());
+        .checkReply(changeIndex, outcome, laterChangeCount > retryLimits.maxOutcomeCount());
     world.countPath(reply.isOutcomeUnknown() ? "client.outcome_evicted" : "client.change_checked");
     acknowledgedCount++;
   }

@@ -76,6 +76,7 @@ final class PipelineServer implements PipelineListener {
   private final World world;
   private final NamespaceNode node;
   private final SimulatedProcess process;
+  private final long startNanos;
   private final SimulatedThread sequencer;
   private final SimulatedThread maintenance;
   private final BlockManager blocks;
@@ -91,6 +92,7 @@ final class PipelineServer implements PipelineListener {
     this.world = workload.world;
     this.node = node;
     this.process = process;
+    startNanos = process.getClockNanos();
     sequencer = createThread();
     maintenance = createThread();
     blocks =
@@ -148,6 +150,10 @@ final class PipelineServer implements PipelineListener {
           blocks.close();
           state.close();
         });
+  }
+
+  boolean isNew() {
+    return process.getClockNanos() - startNanos < 3 * StorageSession.HEARTBEAT_INTERVAL.toNanos();
   }
 
   void receiveCall(String sourceHost, SimulatedCall call) {

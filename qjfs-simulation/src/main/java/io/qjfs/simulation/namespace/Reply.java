@@ -9,8 +9,12 @@ import org.apache.hadoop.thirdparty.protobuf.InvalidProtocolBufferException;
 import org.apache.hadoop.thirdparty.protobuf.Parser;
 import org.jspecify.annotations.Nullable;
 
-/** The response message or the error of a call. */
-record Reply(ByteString response, @Nullable RemoteError error) {
+/**
+ * The response message or the error of a call.
+ *
+ * @param fromNewServer whether the server was still waiting for storage nodes to register
+ */
+record Reply(ByteString response, @Nullable RemoteError error, boolean fromNewServer) {
   boolean isRetriable() {
     return error != null
         && (error.hasType(ErrorType.STANDBY) || error.hasType(ErrorType.RETRIABLE));

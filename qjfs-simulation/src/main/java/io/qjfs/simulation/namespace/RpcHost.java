@@ -60,7 +60,10 @@ final class RpcHost {
     server.receiveCall(
         name,
         new SimulatedCall(
-            request, retryCount, reply -> replyPipe.execute(() -> finishOnce.accept(reply))));
+            server,
+            request,
+            retryCount,
+            reply -> replyPipe.execute(() -> finishOnce.accept(reply))));
     thread.schedule(timeoutNanos, () -> finishOnce.accept(Optional.empty()));
   }
 

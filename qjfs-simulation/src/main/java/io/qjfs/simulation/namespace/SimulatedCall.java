@@ -17,6 +17,7 @@ import org.apache.hadoop.thirdparty.protobuf.ByteString;
 final class SimulatedCall implements RpcCall, RpcConnection {
   static final Caller CALLER = Caller.createLocal("root");
 
+  private final PipelineServer server;
   private final Request request;
   private final int retryCount;
   private final Consumer<Optional<Reply>> replyHandler;
@@ -25,7 +26,12 @@ final class SimulatedCall implements RpcCall, RpcConnection {
   private boolean completed;
 
   /** The handler receives an empty reply if the server closes the connection. */
-  SimulatedCall(Request request, int retryCount, Consumer<Optional<Reply>> replyHandler) {
+  SimulatedCall(
+      PipelineServer server,
+      Request request,
+      int retryCount,
+      Consumer<Optional<Reply>> replyHandler) {
+    this.server = server;
     this.request = request;
     this.retryCount = retryCount;
     this.replyHandler = replyHandler;
@@ -38,12 +44,12 @@ final class SimulatedCall implements RpcCall, RpcConnection {
 
   @Override
   public void sendReply() {
-    completeCall(new Reply(ByteString.copyFrom(response.nioBuffer()), null));
+    completeCall(new Reply(ByteString.copyFrom(response.nioBuffer()), null, server.isNew()));
   }
 
   @Override
   public void sendError(RemoteError error) {
-    completeCall(new Reply(ByteString.EMPTY, error));
+    completeCall(new Reply(ByteString.EMPTY, error, server.isNew()));
   }
 
   private void completeCall(Reply reply) {
