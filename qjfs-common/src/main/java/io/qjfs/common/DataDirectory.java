@@ -1,8 +1,10 @@
 package io.qjfs.common;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStream;
+import java.io.StringReader;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
@@ -11,10 +13,12 @@ import java.nio.file.StandardOpenOption;
 import java.util.Properties;
 import java.util.Set;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.slf4j.LoggerFactory;
 
 /**
  * A server's data directory, locked against other processes until it is closed. Its {@code VERSION}
- * file records the format version, the cluster ID and the server ID.
+ * file records the format version, the cluster ID, the server ID and their checksum.
  */
 public final class DataDirectory implements Closeable {
   private static final int FORMAT_VERSION = 1;
@@ -65,15 +69,7 @@ public final class DataDirectory implements Closeable {
       if (!tryLock(lockChannel)) {
         throw new IOException("Data directory %s is locked by another process".formatted(path));
       }
-      if (Files.exists(versionFile)) {
-        checkVersionFile(versionFile, clusterId, serverId);
-      } else {
-        PrivateFiles.writeFile(
-            versionFile,
-            "format-version=%d\ncluster-id=%s\nserver-id=%s\n"
-                .formatted(FORMAT_VERSION, clusterId, serverId));
-        PrivateFiles.syncDirectory(path.resolve(".."));
-      }
+      checkOrWriteVersionFile(versionFile, clusterId, serverId);
       return new DataDirectory(path, lockChannel);
     } catch (IOException | RuntimeException e) {
       lockChannel.close();
@@ -107,12 +103,33 @@ public final class DataDirectory implements Closeable {
     }
   }
 
-  private static void checkVersionFile(Path file, String clusterId, String serverId)
+  /** Either the properties or their checksum identify the owner, so damage to one is repaired. */
+  private static void checkOrWriteVersionFile(Path file, String clusterId, String serverId)
+      throws IOException {
+    String properties =
+        "format-version=%d\ncluster-id=%s\nserver-id=%s\n"
+            .formatted(FORMAT_VERSION, clusterId, serverId);
+    CRC32C checksum = new CRC32C();
+    checksum.update(properties.getBytes(ISO_8859_1));
+    String checksumLine = "checksum=%08x\n".formatted(checksum.getValue());
+    if (Files.exists(file)) {
+      String content = Files.readString(file, ISO_8859_1);
+      if (content.equals(properties + checksumLine)) {
+        return;
+      }
+      if (!content.startsWith(properties) && !content.endsWith(checksumLine)) {
+        checkProperties(file, content, clusterId, serverId);
+      }
+      LoggerFactory.getLogger(DataDirectory.class).warn("Rewriting the damaged file {}", file);
+    }
+    PrivateFiles.writeFile(file, properties + checksumLine);
+    PrivateFiles.syncDirectory(file.resolveSibling(".."));
+  }
+
+  private static void checkProperties(Path file, String content, String clusterId, String serverId)
       throws IOException {
     Properties properties = new Properties();
-    try (InputStream input = Files.newInputStream(file)) {
-      properties.load(input);
-    }
+    properties.load(new StringReader(content));
     checkProperty(
         file,
         properties,

@@ -37,6 +37,22 @@ class DataDirectoryTest {
   }
 
   @Test
+  void repairsAFlippedBitInEveryByteOfTheVersionFile() throws IOException {
+    DataDirectory.format(path, "cluster", "ns1").close();
+    Path versionFile = path.resolve("VERSION");
+    byte[] content = Files.readAllBytes(versionFile);
+    for (int offset = 0; offset < content.length; offset++) {
+      byte[] damaged = content.clone();
+      damaged[offset] ^= (byte) (1 << (offset % Byte.SIZE));
+      Files.write(versionFile, damaged);
+      assertThatThrownBy(() -> DataDirectory.open(path, "other", "ns1"))
+          .isInstanceOf(IOException.class);
+      DataDirectory.open(path, "cluster", "ns1").close();
+      assertThat(versionFile).hasBinaryContent(content);
+    }
+  }
+
+  @Test
   void refusesOtherClusterOtherServerAndNewerFormat() throws IOException {
     DataDirectory.format(path, "cluster", "ns1").close();
     assertThatThrownBy(() -> DataDirectory.open(path, "other", "ns1"))
@@ -44,7 +60,11 @@ class DataDirectoryTest {
     assertThatThrownBy(() -> DataDirectory.open(path, "cluster", "ns2"))
         .hasMessageContaining("another server");
     Path versionFile = path.resolve("VERSION");
-    Files.writeString(versionFile, Files.readString(versionFile).replace("version=1", "version=2"));
+    Files.writeString(
+        versionFile,
+        Files.readString(versionFile)
+            .replace("version=1", "version=2")
+            .replaceAll("checksum=.*", "checksum=00000000"));
     assertThatThrownBy(() -> DataDirectory.open(path, "cluster", "ns1"))
         .hasMessageContaining("format-version=2");
   }
