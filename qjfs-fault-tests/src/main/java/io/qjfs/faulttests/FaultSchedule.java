@@ -1,8 +1,5 @@
 package io.qjfs.faulttests;
 
-import static java.util.Objects.requireNonNull;
-
-import io.qjfs.faulttests.faults.ClusterProbe;
 import io.qjfs.faulttests.faults.FaultCluster;
 import io.qjfs.faulttests.faults.FaultInjector;
 import io.qjfs.faulttests.faults.FaultType;
@@ -20,7 +17,7 @@ import java.util.function.Consumer;
  * phases; each phase injects up to three faults and removes them, so that the next one interrupts
  * the recovery. An episode has at most one fault that loses data.
  */
-public final class FaultSchedule {
+final class FaultSchedule {
   private static final int MAXIMUM_FAULTS_PER_PHASE = 3;
   private static final int MAXIMUM_FAULT_GAP_MILLIS = 800;
   private static final int MAXIMUM_FAULT_DURATION_MILLIS = 3000;
@@ -29,16 +26,15 @@ public final class FaultSchedule {
   private final FaultCluster cluster;
   private final Workload workload;
   private final Consumer<String> eventLog;
-  private final ClusterProbe probe;
+
   private final List<FaultType> types;
   private boolean episodeHasDataLoss;
 
-  public FaultSchedule(
+  FaultSchedule(
       FaultCluster cluster,
       Workload workload,
       Collection<FaultType> types,
-      Consumer<String> eventLog)
-      throws IOException {
+      Consumer<String> eventLog) {
     this.cluster = cluster;
     this.workload = workload;
     this.eventLog = eventLog;
@@ -47,15 +43,14 @@ public final class FaultSchedule {
     if (this.types.size() < types.size()) {
       eventLog.accept("Skipping slow, failing and full disks: they need the C compiler cc");
     }
-    probe = new ClusterProbe(cluster.getConfig());
   }
 
   /** Starts episodes for {@code duration}, and returns with a healthy cluster. */
-  public void runEpisodes(long seed, Duration duration) throws IOException {
+  void runEpisodes(long seed, Duration duration) throws IOException {
     long deadlineNanos = System.nanoTime() + duration.toNanos();
     var random = new SplittableRandom(seed);
     while (true) {
-      String activeId = requireNonNull(cluster.waitUntilHealthy().active());
+      String activeId = cluster.waitUntilHealthy().activeId();
       workload.waitForChanges(CHANGES_BETWEEN_EPISODES);
       if (System.nanoTime() - deadlineNanos > 0 || workload.getReport().violationCount() > 0) {
         return;
@@ -65,7 +60,7 @@ public final class FaultSchedule {
               .formatted(activeId, workload.getReport().recordedCalls()));
       episodeHasDataLoss = false;
       do {
-        runPhase(new FaultInjector(cluster, probe, random.split(), activeId));
+        runPhase(new FaultInjector(cluster, random.split(), activeId));
       } while (random.nextInt(3) == 0);
     }
   }

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * The hosted nodes whose indexes are congruent modulo {@link #SHARD_COUNT}. They share one event
@@ -25,13 +24,16 @@ final class NodeShard implements Closeable {
   static final int SHARD_COUNT = 16;
 
   private final RpcClient rpcClient;
-  private final Supplier<PeerOperations> peers;
+  private final CompletableFuture<PeerOperations> peers;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<SimulatedNode> changedNodes = new ArrayList<>();
   private final ReplicaLog log;
 
   NodeShard(
-      SimulatorContext context, int shardIndex, EventLoop eventLoop, Supplier<PeerOperations> peers)
+      SimulatorContext context,
+      int shardIndex,
+      EventLoop eventLoop,
+      CompletableFuture<PeerOperations> peers)
       throws IOException {
     this.peers = peers;
     rpcClient = new RpcClient(eventLoop, RpcTimeouts.STOCK_DEFAULTS);
@@ -51,8 +53,9 @@ final class NodeShard implements Closeable {
     return rpcClient;
   }
 
-  PeerOperations getPeers() {
-    return peers.get();
+  /** Completes once the control port is bound. */
+  CompletableFuture<PeerOperations> getPeers() {
+    return peers;
   }
 
   ReplicaLog getLog() {

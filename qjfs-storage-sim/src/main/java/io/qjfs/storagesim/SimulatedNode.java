@@ -155,7 +155,7 @@ final class SimulatedNode {
       for (RecoveringBlockProto block : command.getRecoveryCmd().getBlocksList()) {
         shard
             .getPeers()
-            .recoverBlock(block)
+            .thenCompose(peers -> peers.recoverBlock(block))
             .thenAcceptAsync(this::commitRecovery, shard.getRpcClient().getEventLoop());
       }
     }
@@ -193,7 +193,7 @@ final class SimulatedNode {
             command.getTargets(position).getDatanodesList().stream()
                 .mapToInt(target -> NodeTopology.parseNodeIndex(target.getId().getDatanodeUuid()))
                 .toArray();
-        shard.getPeers().transferReplica(replica, targets);
+        shard.getPeers().thenAccept(peers -> peers.transferReplica(replica, targets));
         context.transferredReplicaCount.add(targets.length);
       }
     }

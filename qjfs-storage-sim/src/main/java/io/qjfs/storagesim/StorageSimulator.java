@@ -64,10 +64,12 @@ public final class StorageSimulator implements AutoCloseable {
     var peers = new CompletableFuture<PeerOperations>();
     List<NodeShard> shards = new ArrayList<>();
     for (int shardIndex = 0; shardIndex < NodeShard.SHARD_COUNT; shardIndex++) {
-      shards.add(new NodeShard(context, shardIndex, eventLoops.next(), peers::join));
+      shards.add(new NodeShard(context, shardIndex, eventLoops.next(), peers));
       resources.addLast(shards.getLast());
     }
 
+    // Before the control port opens, because a stopped node ignores written replicas.
+    shards.forEach(shard -> shard.visitNodes(SimulatedNode::startNode).join());
     RpcServer controlServer =
         RpcServer.start(
             options.addresses().control(),
@@ -81,7 +83,6 @@ public final class StorageSimulator implements AutoCloseable {
     peers.complete(new PeerOperations(eventLoops.next(), controlAddresses));
     resources.push(peers.join());
 
-    shards.forEach(shard -> shard.visitNodes(SimulatedNode::startNode).join());
     resources.push(() -> shards.forEach(shard -> shard.visitNodes(SimulatedNode::stopNode).join()));
     return controlServer.getAddress();
   }

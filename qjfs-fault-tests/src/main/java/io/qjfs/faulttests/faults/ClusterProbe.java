@@ -9,14 +9,22 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /** Calls the administration endpoints of a local or remote cluster. */
 public final class ClusterProbe {
-  private static final Duration CALL_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration VERIFY_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(2);
+
+  /** The namespace servers of a healthy cluster. */
+  public record Roles(String activeId, List<String> standbyIds) {}
 
   private final ClusterConfig config;
   private final AdminClient client;
@@ -27,11 +35,41 @@ public final class ClusterProbe {
   }
 
   public JsonNode getStatus(String serverId) throws IOException {
-    return callServer(serverId, "/status", CALL_TIMEOUT);
+    return callServer(serverId, "/status", STATUS_TIMEOUT);
   }
 
   public JsonNode callServer(String serverId, String path, Duration timeout) throws IOException {
     return client.call(config.getServer(serverId).getAdminAddress(), path, JsonNode.class, timeout);
+  }
+
+  /** Returns each server's state in lower case; a journal server is a voter or recovering. */
+  public Map<String, String> getStates() throws IOException {
+    Map<String, String> states = new TreeMap<>();
+    for (ServerConfig server : config.journalServers()) {
+      boolean isVoter = getStatus(server.id()).at("/journal/voter").asBoolean(false);
+      states.put(server.id(), isVoter ? "voter" : "recovering");
+    }
+    getNamespaceStatuses()
+        .forEach(
+            (id, status) ->
+                states.put(id, status.required("state").asString().toLowerCase(Locale.ROOT)));
+    return states;
+  }
+
+  /** Returns the roles if one server is active and each other one is a standby or a voter. */
+  public static Optional<Roles> findHealthyRoles(Map<String, String> states) {
+    Map<String, List<String>> idsByState =
+        states.entrySet().stream()
+            .collect(
+                Collectors.groupingBy(
+                    Map.Entry::getValue,
+                    Collectors.mapping(Map.Entry::getKey, Collectors.toList())));
+    List<String> activeIds = idsByState.getOrDefault("active", List.of());
+    return activeIds.size() == 1
+            && Set.of("active", "standby", "voter").containsAll(idsByState.keySet())
+        ? Optional.of(
+            new Roles(activeIds.getFirst(), idsByState.getOrDefault("standby", List.of())))
+        : Optional.empty();
   }
 
   /**
@@ -58,7 +96,7 @@ public final class ClusterProbe {
       violations.add("Digests differ at one txid: " + statuses);
     }
     for (Map.Entry<String, JsonNode> entry : statuses.entrySet()) {
-      JsonNode reply = callServer(entry.getKey(), "/verify", CALL_TIMEOUT);
+      JsonNode reply = callServer(entry.getKey(), "/verify", VERIFY_TIMEOUT);
       int mismatchCount = entry.getValue().required("digestMismatchCount").asInt();
       if (mismatchCount > 0
           || !reply.required("journaledDigest").equals(reply.required("recomputedDigest"))) {

@@ -9,6 +9,7 @@ import io.qjfs.harness.DiskFaults;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
@@ -37,6 +39,7 @@ public final class FaultCluster implements AutoCloseable {
           "--set=checkpoint.retained-edits=2000");
 
   private static final Duration FREEZE_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
   private static final Pattern INTERNAL_ERROR =
       Pattern.compile("[Ii]nternal error|digest differs|OutOfMemoryError");
 
@@ -58,6 +61,8 @@ public final class FaultCluster implements AutoCloseable {
   private final boolean hasDiskFaults = DiskFaults.isSupported();
   private final ClusterNetwork network;
   private final LocalCluster processes;
+  private final ClusterProbe probe;
+  private final List<InetSocketAddress> simulatorAddresses;
   private final Set<String> stoppedIds = new TreeSet<>();
   private final Set<String> frozenIds = new HashSet<>();
   private @Nullable ClusterConfig config;
@@ -86,6 +91,15 @@ public final class FaultCluster implements AutoCloseable {
       network.close();
       throw e;
     }
+    probe = new ClusterProbe(getConfig());
+    simulatorAddresses =
+        processes.getStatus().getNodes(ClusterStatus.STORAGE_ROLE).stream()
+            .map(ClusterStatus.Node::getSocketAddress)
+            .toList();
+  }
+
+  public ClusterProbe getProbe() {
+    return probe;
   }
 
   public LocalCluster getProcesses() {
@@ -133,11 +147,7 @@ public final class FaultCluster implements AutoCloseable {
     Configuration configuration = processes.loadClientConfiguration();
     network.routeClients(configuration);
     return new ClusterEndpoints(
-        configuration,
-        getConfig().namespace().getSuperuser(),
-        processes.getStatus().getNodes(ClusterStatus.STORAGE_ROLE).stream()
-            .map(ClusterStatus.Node::getSocketAddress)
-            .toList());
+        configuration, getConfig().namespace().getSuperuser(), simulatorAddresses);
   }
 
   /** Sends SIGKILL to all of {@code ids} at once. */
@@ -238,21 +248,24 @@ public final class FaultCluster implements AutoCloseable {
     stoppedIds.clear();
   }
 
-  /** Waits until every node serves, votes or is ready to take over. */
-  public ClusterStatus waitUntilHealthy() {
-    ClusterStatus status =
-        processes.waitForStatus(
-            "a healthy cluster", current -> current.isHealthy() || !findExitedIds().isEmpty());
+  /** Waits until every server serves, votes or is ready to take over. */
+  public ClusterProbe.Roles waitUntilHealthy() {
+    Map<String, String> states =
+        Polling.waitForValue(
+            "a healthy cluster in " + directory,
+            RECOVERY_TIMEOUT,
+            () -> findExitedIds().isEmpty() ? probe.getStates() : Map.<String, String>of(),
+            current -> current.isEmpty() || ClusterProbe.findHealthyRoles(current).isPresent());
     checkNoUnexpectedExit();
-    return status;
+    return ClusterProbe.findHealthyRoles(states).orElseThrow();
   }
 
   /**
    * Ends {@code workload} on this healthy cluster and checks its history, the digests and the logs.
    */
-  public WorkloadReport finishAndCheck(Workload workload) throws IOException {
+  public WorkloadReport finishAndCheck(Workload workload) {
     workload.finishAndCheck();
-    new ClusterProbe(getConfig()).compareDigests().forEach(workload::addViolation);
+    probe.compareDigests().forEach(workload::addViolation);
     findInternalErrors().forEach(workload::addViolation);
     return workload.getReport();
   }

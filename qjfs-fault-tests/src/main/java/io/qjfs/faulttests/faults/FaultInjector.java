@@ -15,8 +15,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** Injects faults at random nodes. Half of those with one target affect {@code activeId}. */
-public record FaultInjector(
-    FaultCluster cluster, ClusterProbe probe, RandomGenerator random, String activeId) {
+public record FaultInjector(FaultCluster cluster, RandomGenerator random, String activeId) {
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration REPLY_LOSS_DURATION = Duration.ofMillis(100);
 
@@ -79,7 +78,9 @@ public record FaultInjector(
 
   private String requestHandover() {
     try {
-      return activeId + " " + probe.callServer(activeId, "/failover", HANDOVER_TIMEOUT);
+      return activeId
+          + " "
+          + cluster.getProbe().callServer(activeId, "/failover", HANDOVER_TIMEOUT);
     } catch (IOException e) {
       // Another fault may have stopped the active or its standby.
       return activeId + " did not hand over: " + e.getMessage();
