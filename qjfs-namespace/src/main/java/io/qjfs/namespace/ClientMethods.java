@@ -23,6 +23,7 @@ public final class ClientMethods {
   private final BooleanSupplier hasCapacity;
   private final LeaseTimers leaseTimers = new LeaseTimers();
   private final LeaseMonitor leaseMonitor = new LeaseMonitor();
+  private final TrashEmptier trashEmptier = new TrashEmptier();
   private final OpenBlockIndex openBlockIndex = new OpenBlockIndex();
   private final RemovalCheck.SuspendedChecks suspendedChecks = new RemovalCheck.SuspendedChecks();
   private final Map<String, Map<String, ClientMethod>> methodsByProtocol = new HashMap<>();
@@ -144,6 +145,7 @@ public final class ClientMethods {
   public List<Change> collectBackgroundChanges(CallContext context, long elapsedMillis) {
     leaseTimers.advanceTime(elapsedMillis);
     List<Change> changes = new ArrayList<>(leaseMonitor.collectRecoveries(context));
+    changes.addAll(trashEmptier.collectChanges(context));
     if (context.getView().hasDetachedDirectories()) {
       changes.add(new FreeDetachedChange());
     }

@@ -52,7 +52,7 @@ final class NamespaceFixture implements AutoCloseable {
           20_000,
           Duration.ofMinutes(1),
           Duration.ofMinutes(20),
-          Duration.ZERO);
+          Duration.ofHours(1));
 
   final FakeBlockService blocks = new FakeBlockService();
   boolean hasCapacity = true;
@@ -67,6 +67,7 @@ final class NamespaceFixture implements AutoCloseable {
   private final CallContext context = methods.newContext();
   private final EditBuilder edit = new EditBuilder();
   private long txid;
+  private long timeMillis = TIME_MILLIS;
 
   static List<String> getClientMethodNames() {
     return ClientNamenodeProtocol.getDescriptor().getMethods().stream()
@@ -169,7 +170,7 @@ final class NamespaceFixture implements AutoCloseable {
     change.addPrefetchHints(store.getPrefetcher());
     store.getPrefetcher().prefetchAll();
     byte[] outcome =
-        change.plan(context.reset(getView(), false), TIME_MILLIS, edit.reset(getView()));
+        change.plan(context.reset(getView(), false), timeMillis, edit.reset(getView()));
     store.apply(edit.getPrimitives());
     store.sealVersion(++txid);
     store.publish(txid);
@@ -179,6 +180,7 @@ final class NamespaceFixture implements AutoCloseable {
   /** Runs the periodic task once per simulated second. */
   void advanceSeconds(int seconds) throws RemoteError {
     for (int second = 0; second < seconds; second++) {
+      timeMillis += 1000;
       List<Change> changes =
           methods.collectBackgroundChanges(context.reset(reader.begin(), false), 1000);
       reader.end();

@@ -1,0 +1,136 @@
+package io.qjfs.namespace;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.qjfs.store.EditBuilder;
+import io.qjfs.store.Inode;
+import io.qjfs.store.NamespaceView;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maintains each {@code /user/NAME/.Trash} as HDFS does: once per trash interval it renames {@code
+ * Current} to a timestamp, and it deletes the timestamps older than the interval. Not thread-safe.
+ */
+final class TrashEmptier {
+  private static final byte[] HOME_ROOT_NAME = "user".getBytes(UTF_8);
+  private static final byte[] TRASH_NAME = ".Trash".getBytes(UTF_8);
+  private static final byte[] CURRENT_NAME = "Current".getBytes(UTF_8);
+  private static final int SCANS_PER_INTERVAL = 10;
+  private static final int USERS_PER_CALL = 64;
+  private static final int ENTRIES_PER_CHANGE = 64;
+
+  /** In local time, because {@code hdfs dfs -expunge} parses the same names that way. */
+  static final DateTimeFormatter NAME_FORMAT =
+      DateTimeFormatter.ofPattern("yyMMddHHmmss", Locale.ROOT).withZone(ZoneId.systemDefault());
+
+  private long lastScanMillis;
+  private byte[] lastUserName = {};
+
+  /** Returns the changes for the next users of the current scan, if one is due. */
+  List<Change> collectChanges(CallContext context) {
+    long intervalMillis = context.options.trashInterval().toMillis();
+    long nowMillis = context.leaseTimers.getTimeMillis();
+    NamespaceView view = context.getView();
+    if (intervalMillis == 0
+        || nowMillis - lastScanMillis < intervalMillis / SCANS_PER_INTERVAL
+        || !view.lookup(NamespaceView.ROOT_DIRECTORY, HOME_ROOT_NAME, context.inode)
+        || !context.inode.isDirectory()) {
+      return List.of();
+    }
+    List<Change> changes = new ArrayList<>();
+    int[] userCount = {0};
+    int remainingCount =
+        view.list(
+            context.inode.getDirectory(),
+            lastUserName,
+            context.scratchInode,
+            home -> {
+              lastUserName = home.getName();
+              if (findTrash(context, lastUserName) != NamespaceView.NO_DIRECTORY) {
+                changes.add(new EmptyTrashChange(lastUserName));
+              }
+              return ++userCount[0] < USERS_PER_CALL;
+            });
+    if (remainingCount == 0) {
+      lastScanMillis = nowMillis;
+      lastUserName = new byte[0];
+    }
+    return List.copyOf(changes);
+  }
+
+  /** Returns the user's trash directory if it exists and is not empty. */
+  private static int findTrash(CallContext context, byte[] userName) {
+    int directory = NamespaceView.ROOT_DIRECTORY;
+    for (byte[] name : List.of(HOME_ROOT_NAME, userName, TRASH_NAME)) {
+      if (!context.getView().lookup(directory, name, context.inode)
+          || context.inode.getChildCount() == 0) {
+        return NamespaceView.NO_DIRECTORY;
+      }
+      directory = context.inode.getDirectory();
+    }
+    return directory;
+  }
+
+  private static @Nullable Instant parseTimestamp(Inode entry) {
+    try {
+      return entry.isDirectory()
+          ? NAME_FORMAT.parse(new String(entry.getName(), UTF_8), Instant::from)
+          : null;
+    } catch (DateTimeParseException _) {
+      return null;
+    }
+  }
+
+  private static final class EmptyTrashChange extends GuardedChange {
+    private final byte[] userName;
+
+    EmptyTrashChange(byte[] userName) {
+      this.userName = userName;
+    }
+
+    @Override
+    byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) {
+      int trash = findTrash(context, userName);
+      if (trash == NamespaceView.NO_DIRECTORY) {
+        return Outcomes.EMPTY;
+      }
+      NamespaceView view = context.getView();
+      Instant now = Instant.ofEpochMilli(timeMillis);
+      Instant cutoff = now.minus(context.options.trashInterval());
+      boolean[] hasRecentTimestamp = {false};
+      int[] entryCount = {0};
+      view.list(
+          trash,
+          new byte[0],
+          context.scratchInode,
+          entry -> {
+            Instant timestamp = parseTimestamp(entry);
+            if (timestamp != null && timestamp.isBefore(cutoff)) {
+              edit.remove(entry, timeMillis);
+            } else if (timestamp != null && !timestamp.isAfter(now)) {
+              hasRecentTimestamp[0] = true;
+            }
+            return ++entryCount[0] < ENTRIES_PER_CHANGE;
+          });
+      byte[] newName = NAME_FORMAT.format(now).getBytes(UTF_8);
+      if (!hasRecentTimestamp[0]
+          && !view.lookup(trash, newName, context.inode)
+          && view.lookup(trash, CURRENT_NAME, context.inode)) {
+        edit.move(context.inode, trash, newName, timeMillis);
+      }
+      return Outcomes.EMPTY;
+    }
+
+    @Override
+    public ChangeDescription getDescription() {
+      return new ChangeDescription("/user/" + new String(userName, UTF_8) + "/.Trash");
+    }
+  }
+}
