@@ -65,6 +65,18 @@ final class BlockIndex implements AutoCloseable {
         + highLengths.getValue(slot);
   }
 
+  /** Like {@link BlockTable#prefetchRows}, including the overflow columns. */
+  void prefetchBlocks(long[] blockIds, int firstIndex, int count, long[] addresses) {
+    long sum = table.prefetchRows(blockIds, firstIndex, count, addresses);
+    if (highLaps.getBytesPerSlot() + highLengths.getBytesPerSlot() > 0) {
+      for (int i = 0; i < count; i++) {
+        sum += prefetchBlock(blockIds[firstIndex + i]);
+      }
+    }
+    // Storing the sum keeps the loads from being optimized away.
+    addresses[0] = sum;
+  }
+
   /** Like {@link #readSlot}, but returns false unless the slot holds {@code blockId}. */
   boolean readBlock(long blockId, BlockRecord block) {
     long slot = BlockIds.getSlot(blockId);

@@ -198,7 +198,7 @@ final class BlockRecord {
     }
     for (int i = 0; i < replicaCount; i++) {
       Replica replica = replicas[i];
-      if (replica.isOmitted()) {
+      if (replica.node.isOmittedMark(replica.mark)) {
         long stamp = Math.min(replica.generationStamp, generationStamp);
         markReplica(replica.node).setContent(ReplicaState.EXPECTED, stamp, 0);
       }

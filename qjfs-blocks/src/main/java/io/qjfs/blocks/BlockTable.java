@@ -1,5 +1,6 @@
 package io.qjfs.blocks;
 
+import io.qjfs.common.memory.NativeMemory;
 import io.qjfs.common.memory.NativeRegion;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -32,14 +33,14 @@ final class BlockTable implements AutoCloseable {
   private static final long LOCK_BIT = Long.MIN_VALUE;
   private static final int MAX_SPIN_COUNT = 200;
   private static final long LOCK_BACKOFF_NANOS = 20_000;
-  private static final VarHandle LONG = ValueLayout.JAVA_LONG.varHandle();
+
   private static final VarHandle INT = ValueLayout.JAVA_INT.varHandle();
 
   private final NativeRegion rowRegion =
       NativeRegion.reserve(getWordOffset(BlockIds.SLOT_COUNT + PAGE_SLOTS));
   private final NativeRegion pageRegion =
       NativeRegion.reserve(getPageOffset(BlockIds.SLOT_COUNT + PAGE_SLOTS));
-  private final MemorySegment rows = rowRegion.getSegment();
+  private final long rowAddress = rowRegion.getAddress();
   private final MemorySegment pageCounts = pageRegion.getSegment();
   private final AtomicLong slotLimit = new AtomicLong();
   private final LongAdder usedSlotCount = new LongAdder();
@@ -58,42 +59,64 @@ final class BlockTable implements AutoCloseable {
   }
 
   long getWord(long wordOffset) {
-    return (long) LONG.getAcquire(rows, wordOffset);
+    long word = NativeMemory.getLong(rowAddress + wordOffset);
+    VarHandle.acquireFence();
+    return word;
+  }
+
+  /**
+   * Loads the rows of {@code count} blocks and returns an unspecified value. The loop of loads is
+   * minimal, because the processor overlaps only the misses within its instruction window.
+   *
+   * @param addresses overwritten; at least {@code count} elements
+   */
+  long prefetchRows(long[] blockIds, int firstIndex, int count, long[] addresses) {
+    long limit = getSlotLimit();
+    for (int i = 0; i < count; i++) {
+      addresses[i] =
+          rowAddress + getWordOffset(Math.min(BlockIds.getSlot(blockIds[firstIndex + i]), limit));
+    }
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += NativeMemory.getLong(addresses[i]);
+    }
+    return sum;
   }
 
   long getExtension(long wordOffset) {
-    long extensions = (long) LONG.get(rows, wordOffset | EXTENSIONS_OFFSET);
+    long extensions = NativeMemory.getLong(rowAddress + (wordOffset | EXTENSIONS_OFFSET));
     return (extensions >>> getExtensionShift(wordOffset)) & EXTENSION_MASK;
   }
 
   /** Requires the row's lock. */
   void setWord(long wordOffset, long word) {
-    LONG.setRelease(rows, wordOffset, word);
+    VarHandle.releaseFence();
+    NativeMemory.putLong(rowAddress + wordOffset, word);
   }
 
   /** Requires the row's lock. */
   void setExtension(long wordOffset, long extension) {
-    long offset = wordOffset | EXTENSIONS_OFFSET;
+    long address = rowAddress + (wordOffset | EXTENSIONS_OFFSET);
     int shift = getExtensionShift(wordOffset);
-    long otherBits = (long) LONG.get(rows, offset) & ~(EXTENSION_MASK << shift);
-    LONG.setOpaque(rows, offset, otherBits | (extension << shift));
+    long otherBits = NativeMemory.getLong(address) & ~(EXTENSION_MASK << shift);
+    NativeMemory.putLong(address, otherBits | (extension << shift));
   }
 
   /** Not reentrant. A thread holds at most one row lock. */
   void lockRow(long wordOffset) {
-    long offset = wordOffset | EXTENSIONS_OFFSET;
-    if (!tryLock(offset)) {
-      awaitLock(offset);
+    long address = rowAddress + (wordOffset | EXTENSIONS_OFFSET);
+    if (!tryLock(address)) {
+      awaitLock(address);
     }
   }
 
-  private boolean tryLock(long offset) {
-    long unlocked = (long) LONG.getOpaque(rows, offset) & ~LOCK_BIT;
-    return LONG.compareAndSet(rows, offset, unlocked, unlocked | LOCK_BIT);
+  private boolean tryLock(long address) {
+    long unlocked = NativeMemory.getLong(address) & ~LOCK_BIT;
+    return NativeMemory.compareAndSetLong(address, unlocked, unlocked | LOCK_BIT);
   }
 
-  private void awaitLock(long offset) {
-    for (long attempt = 0; !tryLock(offset); attempt++) {
+  private void awaitLock(long address) {
+    for (long attempt = 0; !tryLock(address); attempt++) {
       if (attempt < MAX_SPIN_COUNT) {
         Thread.onSpinWait();
       } else {
@@ -103,8 +126,9 @@ final class BlockTable implements AutoCloseable {
   }
 
   void unlockRow(long wordOffset) {
-    long offset = wordOffset | EXTENSIONS_OFFSET;
-    LONG.setRelease(rows, offset, (long) LONG.get(rows, offset) & ~LOCK_BIT);
+    long address = rowAddress + (wordOffset | EXTENSIONS_OFFSET);
+    VarHandle.releaseFence();
+    NativeMemory.putLong(address, NativeMemory.getLong(address) & ~LOCK_BIT);
   }
 
   /** Returns a page boundary above every slot that has been used. */

@@ -8,6 +8,7 @@ import io.qjfs.protocol.RemoteError;
 import io.qjfs.protocol.RpcCall;
 import java.net.InetAddress;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeRegistrationProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ErrorReportRequestProto;
@@ -46,6 +47,9 @@ final class DatanodeService {
   private final BlockContext context;
   private final ReportProcessor reportProcessor;
   private final ReplicaUpdater updater;
+
+  /** The low bits of the txid. After a STANDBY reply, a node requires a strictly higher txid. */
+  private final AtomicInteger claimSequence = new AtomicInteger();
 
   DatanodeService(BlockContext context, ReportProcessor reportProcessor, ReplicaUpdater updater) {
     this.context = context;
@@ -154,11 +158,16 @@ final class DatanodeService {
     RepairScheduler scheduler = context.scheduler;
     long epoch = scheduler == null ? StorageNode.NO_EPOCH : scheduler.getEpoch();
     StorageNode node = findNode(request.getRegistration(), call);
-    if (node != null) {
-      recordHeartbeat(node, request);
+    if (node == null) {
+      long key = NodeKeys.computeKey(request.getRegistration().getDatanodeID().getDatanodeUuid());
+      // The node may have queued commands of this server's previous process.
+      requestRegistration(call, context.registry.findOrAddNode(key), StorageNode.NO_EPOCH);
+      return;
     }
-    if (node == null || (!request.getRequestFullBlockReportLease() && tryRequestReport(node))) {
-      sendHeartbeatReply(call, epoch, 0, NodeCommands::writeRegisterCommand);
+    recordHeartbeat(node, request);
+    if (node.getBarrier().blocksEpoch(epoch)
+        || (!request.getRequestFullBlockReportLease() && tryRequestReport(node))) {
+      requestRegistration(call, node, epoch);
       return;
     }
     // A report can detect omissions only after the scan has removed those of the previous report.
@@ -190,12 +199,24 @@ final class DatanodeService {
             eventLoop);
   }
 
+  private void requestRegistration(RpcCall call, @Nullable StorageNode node, long epoch) {
+    claimSequence.incrementAndGet();
+    boolean isBlocked = node != null && node.getBarrier().blocksEpoch(epoch);
+    boolean isDue = node == null || node.getBarrier().trySendRegisterCommand();
+    sendHeartbeatReply(
+        call,
+        isBlocked ? StorageNode.NO_EPOCH : epoch,
+        0,
+        isDue ? NodeCommands::writeRegisterCommand : _ -> {});
+  }
+
   private void recordHeartbeat(StorageNode node, HeartbeatRequestProto request) {
     NodeUsage usage = NodeUsage.fromHeartbeat(request);
     if (usage.hasLostStorage(node.getUsage())) {
       handleStorageLoss(node);
     }
     node.setUsage(usage);
+    node.getReports().recordHeartbeat();
     context.registry.recordContact(node);
   }
 
@@ -215,16 +236,17 @@ final class DatanodeService {
         && context.leases.tryRequestReport();
   }
 
-  private static void sendHeartbeatReply(
+  private void sendHeartbeatReply(
       RpcCall call, long epoch, long leaseId, Consumer<ByteBuf> commandWriter) {
     boolean isActive = epoch != StorageNode.NO_EPOCH;
+    long txid = (epoch << EPOCH_SHIFT) | Integer.toUnsignedLong(claimSequence.get());
     NNHAStatusHeartbeatProto.Builder status =
         NNHAStatusHeartbeatProto.newBuilder()
             .setState(
                 isActive
                     ? NNHAStatusHeartbeatProto.State.ACTIVE
                     : NNHAStatusHeartbeatProto.State.STANDBY)
-            .setTxid(isActive ? epoch << EPOCH_SHIFT : 0);
+            .setTxid(isActive ? txid : 0);
     ByteBuf reply = call.beginReply();
     commandWriter.accept(reply);
     ProtoMessages.writeMessage(

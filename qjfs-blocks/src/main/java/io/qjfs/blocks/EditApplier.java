@@ -20,6 +20,7 @@ final class EditApplier implements BlockListener {
   private final LongAdder requiredReplicaCount = new LongAdder();
   private final BlockRecord sequencerBlock = new BlockRecord();
   private final BlockRecord removedBlock = new BlockRecord();
+  private final long[] prefetchAddresses = new long[ReplicaBatch.CAPACITY];
 
   EditApplier(BlockContext context) {
     this.context = context;
@@ -155,9 +156,7 @@ final class EditApplier implements BlockListener {
     long[] blockIds = removals.takeBlocks();
     for (int start = 0; start < blockIds.length; start += ReplicaBatch.CAPACITY) {
       int end = Math.min(blockIds.length, start + ReplicaBatch.CAPACITY);
-      for (int i = start; i < end; i++) {
-        removedBlock.length += index.prefetchBlock(blockIds[i]);
-      }
+      index.prefetchBlocks(blockIds, start, end - start, prefetchAddresses);
       for (int i = start; i < end; i++) {
         removeBlock(blockIds[i], removedBlock);
       }

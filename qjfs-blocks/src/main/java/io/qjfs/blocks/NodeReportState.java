@@ -27,6 +27,7 @@ final class NodeReportState {
   private long leaseId;
   private long leaseEpoch = StorageNode.NO_EPOCH;
   private volatile long verifiedEpoch = StorageNode.NO_EPOCH;
+  private volatile int heartbeatsSinceReport;
   private volatile boolean hasReported;
   private volatile boolean isReportRequired;
 
@@ -83,6 +84,18 @@ final class NodeReportState {
     isReportRequired = false;
   }
 
+  synchronized void recordHeartbeat() {
+    heartbeatsSinceReport = Math.min(2, heartbeatsSinceReport + 1);
+  }
+
+  /**
+   * Returns whether the changes made during the last full report have been reported. A node sends
+   * its pending incremental reports between two heartbeats.
+   */
+  boolean hasSentLaterChanges() {
+    return heartbeatsSinceReport == 2;
+  }
+
   synchronized void recordLease(long newLeaseId, long epoch) {
     leaseId = newLeaseId;
     leaseEpoch = epoch;
@@ -113,6 +126,7 @@ final class NodeReportState {
       return false;
     }
     partialReport = null;
+    heartbeatsSinceReport = 0;
     node.omitUnmarkedReplicas();
     if (leaseId != 0 && leaseId == header.leaseId()) {
       verifiedEpoch = report.isExact() ? leaseEpoch : StorageNode.NO_EPOCH;

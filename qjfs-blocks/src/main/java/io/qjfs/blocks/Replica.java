@@ -23,7 +23,9 @@ final class Replica {
 
   /** Returns whether the node's last full report omitted this replica. */
   boolean isOmitted() {
-    return node.isOmittedMark(mark);
+    // A target may have received the block after it created the report.
+    return node.isOmittedMark(mark)
+        && (state != ReplicaState.EXPECTED || node.getReports().hasSentLaterChanges());
   }
 
   boolean isPresent() {

@@ -2,13 +2,14 @@ package io.qjfs.blocks;
 
 /** Consecutive entries of a block report, decoded together so that their cache misses overlap. */
 final class ReplicaBatch {
-  static final int CAPACITY = 64;
+  static final int CAPACITY = 256;
 
   private static final ReplicaState[] STATES = ReplicaState.values();
 
   final long[] blockIds = new long[CAPACITY];
   final long[] generationStamps = new long[CAPACITY];
   final long[] lengths = new long[CAPACITY];
+  final long[] prefetchAddresses = new long[CAPACITY];
   int count;
 
   /** Ordinals, because storing a reference costs a garbage collector barrier. */

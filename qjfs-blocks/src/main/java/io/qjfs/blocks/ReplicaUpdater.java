@@ -27,12 +27,7 @@ final class ReplicaUpdater {
   }
 
   void applyBatch(StorageNode node, ReplicaBatch batch, boolean isFullReport, BlockRecord block) {
-    long prefetchSum = 0;
-    for (int i = 0; i < batch.count; i++) {
-      prefetchSum += index.prefetchBlock(batch.blockIds[i]);
-    }
-    // Storing the sum keeps the loads from being optimized away.
-    block.length = prefetchSum;
+    index.prefetchBlocks(batch.blockIds, 0, batch.count, batch.prefetchAddresses);
     int mark = node.getCurrentMark();
     int code = RowFormat.encodeReplica(node.getIndex(), mark, true);
     int addedCount = 0;

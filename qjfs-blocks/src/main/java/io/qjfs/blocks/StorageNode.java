@@ -32,6 +32,7 @@ final class StorageNode {
   private final int index;
   private final NodeReportState reports = new NodeReportState();
   private final DeletionQueue deletions = new DeletionQueue();
+  private final CommandBarrier barrier = new CommandBarrier();
   private volatile long key;
   private volatile long evenReplicaCount;
   private volatile long oddReplicaCount;
@@ -65,6 +66,10 @@ final class StorageNode {
 
   DeletionQueue getDeletions() {
     return deletions;
+  }
+
+  CommandBarrier getBarrier() {
+    return barrier;
   }
 
   void setLiveness(Liveness liveness) {

@@ -203,6 +203,19 @@ class BlockReportTest {
   }
 
   @Test
+  void keepsTargetThatWasWrittenAfterItCreatedFullReport() {
+    server.addOpenBlock(BLOCK, nodes);
+    server.completeBlock(BLOCK, 3);
+    nodes.forEach(server::sendFullReport);
+    server.advanceSeconds(15);
+    assertThat(server.getLocations(BLOCK)).hasSize(3);
+    nodes.forEach(each -> server.sendHeartbeat(each, false));
+    server.sendIncrementalReport(node, node.storeReplica(BLOCK));
+    nodes.forEach(each -> server.sendHeartbeat(each, false));
+    assertThat(server.getLocations(BLOCK)).containsExactly(node.uuid);
+  }
+
+  @Test
   void holdsReadsAndCommandsUntilInitialReports() {
     try (TestServer restarted = new TestServer()) {
       restarted.addCompleteBlock(BLOCK, 2);

@@ -190,6 +190,34 @@ class NodeCommandTest {
   }
 
   @Test
+  void drainsCommandQueueOfNodeBeforeAnnouncingLaterEpoch() {
+    node.remainingBytes = 1;
+    server.sendHeartbeat(node, false);
+    addBlock(BLOCK, 1, 0, 1);
+    assertThat(collectCommands(nodes)).containsOnlyKeys(node.uuid);
+    server.becomeActive(3);
+    assertThat(server.sendHeartbeat(nodes.get(1), false).getHaStatus().getTxid())
+        .isEqualTo(3L << 32);
+    HeartbeatResponseProto reply = server.sendHeartbeat(node, false);
+    assertThat(reply.getHaStatus().getState()).isEqualTo(NNHAStatusHeartbeatProto.State.STANDBY);
+    assertThat(reply.getCmds(0).hasRegisterCmd()).isTrue();
+    server.registerNode(node);
+    assertThat(server.sendHeartbeat(node, false).getHaStatus().getTxid() >> 32).isEqualTo(3);
+  }
+
+  @Test
+  void neverReliesOnReplicaWithUnacknowledgedDeletion() {
+    node.remainingBytes = 1;
+    server.sendHeartbeat(node, false);
+    addBlock(BLOCK, 1, 0, 1);
+    assertThat(collectCommands(nodes)).containsOnlyKeys(node.uuid);
+    server.manager.reportBadReplica(BLOCK, 1001, nodes.get(1).key);
+    for (int i = 0; i < 5; i++) {
+      assertThat(collectCommands(nodes).values()).allMatch(DatanodeCommandProto::hasRegisterCmd);
+    }
+  }
+
+  @Test
   void ignoresOwnPause() {
     server.timeNanos += TimeUnit.HOURS.toNanos(1);
     server.advanceSeconds(1);

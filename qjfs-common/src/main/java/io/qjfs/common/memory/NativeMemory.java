@@ -5,6 +5,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
 
 /**
  * Plain little-endian loads and stores at absolute addresses inside a {@link NativeRegion}.
@@ -22,6 +23,9 @@ public final class NativeMemory {
       ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
   private static final ValueLayout.OfLong LONG =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
+
+  private static final VarHandle ALIGNED_LONG =
+      ValueLayout.JAVA_LONG.withOrder(LITTLE_ENDIAN).varHandle();
 
   private NativeMemory() {}
 
@@ -59,6 +63,11 @@ public final class NativeMemory {
 
   public static void putLong(long address, long value) {
     ADDRESS_SPACE.set(LONG, address, value);
+  }
+
+  /** Atomic, with volatile ordering. {@code address} must be a multiple of 8. */
+  public static boolean compareAndSetLong(long address, long expected, long value) {
+    return ALIGNED_LONG.compareAndSet(ADDRESS_SPACE, address, expected, value);
   }
 
   public static void getBytes(long address, byte[] target, int offset, int length) {
