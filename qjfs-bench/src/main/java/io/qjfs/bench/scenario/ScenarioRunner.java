@@ -209,6 +209,7 @@ public final class ScenarioRunner {
     long fileCount = load.verifyChanges();
     log.printEvent(
         "Read back the %,d files that the acknowledged changes have left".formatted(fileCount));
+    result.putValue("relocatedBlocks", cluster.takeRelocatedCount());
     if (!cluster.hasAdmin()) {
       return;
     }

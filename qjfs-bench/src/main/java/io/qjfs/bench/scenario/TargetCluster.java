@@ -11,12 +11,17 @@ import io.qjfs.harness.Polling;
 import io.qjfs.harness.StockClients;
 import io.qjfs.server.status.NamespaceServerStatus;
 import io.qjfs.storagesim.SimulatorControl;
+import io.qjfs.storagesim.StoredReplica;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.apache.hadoop.conf.Configuration;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +38,7 @@ public final class TargetCluster implements AutoCloseable {
   private final Configuration clientConfiguration;
   private final List<InetSocketAddress> simulatorAddresses;
   private final ClusterStatus topology;
+  private final AtomicLong relocatedCount = new AtomicLong();
   private long peakRssBytes;
 
   private TargetCluster(
@@ -78,7 +84,24 @@ public final class TargetCluster implements AutoCloseable {
   }
 
   public SiteLoad createLoad(SiteNamespace namespace, LoadSettings settings) {
-    return new SiteLoad(namespace, clientConfiguration, simulatorAddresses, settings);
+    return new SiteLoad(
+        namespace, clientConfiguration, simulatorAddresses, this::findReplicaNodes, settings);
+  }
+
+  private Set<Integer> findReplicaNodes(long blockId) {
+    relocatedCount.incrementAndGet();
+    try {
+      return getSimulator().findReplicas(blockId).stream()
+          .map(StoredReplica::nodeIndex)
+          .collect(Collectors.toSet());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns how many blocks in replies had a new location since the previous call. */
+  long takeRelocatedCount() {
+    return relocatedCount.getAndSet(0);
   }
 
   boolean isLocal() {

@@ -12,7 +12,9 @@ final class LocatedBlockReply {
   /** A simulated node's UUID ends with its index in this many decimal digits. */
   private static final int NODE_INDEX_DIGIT_COUNT = 6;
 
-  final int[] nodeIndexes = new int[SiteModel.REPLICATION];
+  /** A block has excess replicas for a while if a report arrives after its re-replication. */
+  final int[] nodeIndexes = new int[2 * SiteModel.REPLICATION];
+
   int locationCount;
   long blockId;
   long generationStamp;

@@ -9,6 +9,8 @@ import io.qjfs.bench.driver.WrongAnswerException;
 import io.qjfs.protocol.ProtoReader;
 import io.qjfs.storagesim.site.SiteInode;
 import java.util.Arrays;
+import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -22,6 +24,13 @@ final class ReplyChecker {
   private final FileStatusReply status = new FileStatusReply();
   private final LocatedBlockReply block = new LocatedBlockReply();
   private final byte[] name = new byte[SiteInode.MAXIMUM_NAME_LENGTH];
+
+  private final LongFunction<Set<Integer>> replicaNodesByBlock;
+
+  /** {@code replicaNodesByBlock} may block; it is called only for an unexpected location. */
+  ReplyChecker(LongFunction<Set<Integer>> replicaNodesByBlock) {
+    this.replicaNodesByBlock = replicaNodesByBlock;
+  }
 
   static void checkValue(String field, long expected, long actual) {
     if (expected != actual && expected != ExpectedInode.UNKNOWN) {
@@ -140,15 +149,17 @@ final class ReplyChecker {
     checkValue("blockOffset", offset, block.fileOffset);
     checkValue("blockLength", Math.min(BLOCK_SIZE, fileLength - offset), block.length);
     checkValue("corrupt", 0, block.corrupt ? 1 : 0);
-    int matchCount = 0;
+    int unmatchedMask = (1 << block.locationCount) - 1;
     for (int replicaIndex = 0; replicaIndex < REPLICATION; replicaIndex++) {
       int node = expected.getReplicaNode(blockIndex, replicaIndex);
       for (int index = 0; index < block.locationCount; index++) {
-        matchCount += node == block.nodeIndexes[index] || node == ExpectedInode.UNKNOWN ? 1 : 0;
+        if (node == block.nodeIndexes[index] || node == ExpectedInode.UNKNOWN) {
+          unmatchedMask &= ~(1 << index);
+        }
       }
     }
-    if (matchCount < block.locationCount
-        || block.locationCount < expected.getMinimumLocationCount()) {
+    if (block.locationCount < expected.getMinimumLocationCount()
+        || (unmatchedMask != 0 && !areReplicasStored(unmatchedMask))) {
       throw new WrongAnswerException(
           "locations of block " + block.blockId,
           IntStream.range(0, REPLICATION)
@@ -156,6 +167,15 @@ final class ReplyChecker {
               .toList(),
           Arrays.toString(Arrays.copyOf(block.nodeIndexes, block.locationCount)));
     }
+  }
+
+  /** A location other than the original ones is correct if the block was re-replicated to it. */
+  private boolean areReplicasStored(int locationMask) {
+    Set<Integer> nodes = replicaNodesByBlock.apply(block.blockId);
+    return IntStream.range(0, block.locationCount)
+        .allMatch(
+            index ->
+                (locationMask & (1 << index)) == 0 || nodes.contains(block.nodeIndexes[index]));
   }
 
   /** Checks the page that starts at {@code firstPosition}, and returns the position after it. */

@@ -20,6 +20,7 @@ import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
@@ -60,6 +61,7 @@ public final class SiteLoad implements AutoCloseable {
   private final SiteNamespace namespace;
   private final Configuration configuration;
   private final List<InetSocketAddress> simulators;
+  private final LongFunction<Set<Integer>> replicaNodesByBlock;
   private final LoadSettings settings;
   private final SplittableRandom random;
   private final String runDirectory;
@@ -89,15 +91,20 @@ public final class SiteLoad implements AutoCloseable {
     }
   }
 
-  /** {@code simulators} are the control addresses of the storage simulator's processes. */
+  /**
+   * {@code simulators} are the control addresses of the storage simulator's processes, and {@code
+   * replicaNodesByBlock} asks them which nodes store a block.
+   */
   public SiteLoad(
       SiteNamespace namespace,
       Configuration configuration,
       List<InetSocketAddress> simulators,
+      LongFunction<Set<Integer>> replicaNodesByBlock,
       LoadSettings settings) {
     this.namespace = namespace;
     this.configuration = configuration;
     this.simulators = simulators;
+    this.replicaNodesByBlock = replicaNodesByBlock;
     this.settings = settings;
     random = new SplittableRandom(~namespace.getModel().getParameters().seed());
     // Not seeded, so that several drivers can share a cluster.
@@ -145,7 +152,9 @@ public final class SiteLoad implements AutoCloseable {
     for (EventLoop eventLoop : group.getEventLoops()) {
       var context =
           new FileWrite.Context(
-              new ReplyChecker(), new ReplicaWriter(eventLoop, simulators), closeTimeout);
+              new ReplyChecker(replicaNodesByBlock),
+              new ReplicaWriter(eventLoop, simulators),
+              closeTimeout);
       String workerName = "task%d.%d".formatted(allClients.size(), generators.size());
       var ledger =
           new ChangeLedger(

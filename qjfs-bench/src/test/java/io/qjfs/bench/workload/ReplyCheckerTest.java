@@ -13,6 +13,7 @@ import io.qjfs.storagesim.site.NodeTopology;
 import io.qjfs.storagesim.site.SiteInode;
 import io.qjfs.storagesim.site.SiteModel;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -37,9 +38,12 @@ import org.junit.jupiter.api.Test;
 
 /** The checks accept replies that Hadoop encodes from the model, and reject each corruption. */
 class ReplyCheckerTest {
+  /** A node to which every block was re-replicated. */
+  private static final int COPY_NODE = 998;
+
   private final SiteModel model = new SiteModel(0.0001, 7);
   private final SiteNamespace namespace = new SiteNamespace(model, true);
-  private final ReplyChecker checker = new ReplyChecker();
+  private final ReplyChecker checker = new ReplyChecker(_ -> Set.of(COPY_NODE));
 
   @Test
   void checksEveryFieldOfAStatus() {
@@ -73,6 +77,11 @@ class ReplyCheckerTest {
     LocatedBlockProto block = located.getBlocks(1);
     Function<LocatedBlockProto.Builder, Message.Builder> replaceBlock =
         replacement -> located.toBuilder().setBlocks(1, replacement);
+    checker.checkBlockLocations(
+        encodeReply(
+            replaceBlock.apply(
+                block.toBuilder().setLocs(2, PBHelperClient.convert(createNode(COPY_NODE))))),
+        file);
     assertAcceptsOnlyFirst(
         reply -> checker.checkBlockLocations(reply, file),
         located.toBuilder(),
