@@ -1,6 +1,8 @@
 package io.qjfs.bench.driver;
 
 import java.util.Arrays;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 
 /** The longest latency of the calls that were due in each 10 ms interval. Not thread-safe. */
 public final class LatencyTimeline {
@@ -24,6 +26,16 @@ public final class LatencyTimeline {
     for (int index = 0; index < other.intervalCount; index++) {
       recordLatency(other.getStartNanos(index), other.latencyMicros[index]);
     }
+  }
+
+  /** Returns the longest latency in the intervals whose start time satisfies {@code filter}. */
+  public double getMaximumMillis(LongPredicate filter) {
+    return IntStream.range(0, intervalCount)
+            .filter(index -> filter.test(getStartNanos(index)))
+            .mapToLong(index -> latencyMicros[index])
+            .max()
+            .orElse(0)
+        / 1e3;
   }
 
   public int getIntervalCount() {

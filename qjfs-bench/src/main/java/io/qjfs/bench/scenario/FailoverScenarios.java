@@ -1,5 +1,6 @@
 package io.qjfs.bench.scenario;
 
+import io.qjfs.bench.driver.LatencyTimeline;
 import io.qjfs.bench.report.ScenarioResult;
 import io.qjfs.bench.workload.LoadSample;
 import io.qjfs.harness.ClusterStatus;
@@ -101,16 +102,18 @@ final class FailoverScenarios {
 
   private static LoadSample finishFailover(
       ScenarioRun run, String formerActiveId, LoadSample takeover) {
+    long rejoinNanos = System.nanoTime();
     run.getCluster().waitUntilHealthy();
     run.findStandby();
     run.printEvent(formerActiveId + " is a warm standby");
     LoadSample rejoin = run.finishLoad();
-    double takeoverStallMillis = takeover.site().getMaximumMillis();
+
     LoadSample total = takeover.appendSample(rejoin);
     ScenarioResult result = run.getResult();
     result.putFigure("stallMs", total.site().getMaximumMillis());
-    result.putFigure("takeoverStallMs", takeoverStallMillis);
-    result.putFigure("rejoinStallMs", rejoin.site().getMaximumMillis());
+    LatencyTimeline timeline = total.site().getTimeline();
+    result.putFigure("takeoverStallMs", timeline.getMaximumMillis(due -> due - rejoinNanos < 0));
+    result.putFigure("rejoinStallMs", timeline.getMaximumMillis(due -> due - rejoinNanos >= 0));
     result.putFigure("rejoinSeconds", rejoin.seconds());
     return total;
   }

@@ -121,15 +121,7 @@ public final class ScenarioRunner {
     load.takeSample();
     LoadSample sample = scenario.getBody().runScenario(run);
     load.stopLoad();
-    putLatencies(sample, result);
-    Measurement.SlowestCall slowest = sample.site().getSlowestCall();
-    result.putValue(
-        "slowestCall",
-        String.format(
-            Locale.ROOT,
-            "%s due at %+.3f s",
-            slowest.type().getMethod().getName(),
-            (slowest.dueNanos() - run.getFaultNanos()) / 1e9));
+    putLatencies(sample, run.getFaultNanos(), result);
     // Clients miss a server that takes over from itself, and a restarted server forgets its own.
     int failoverCount =
         Math.max(load.getFailoverCount() - startFailoverCount, putTakeovers(startMillis, result));
@@ -153,8 +145,12 @@ public final class ScenarioRunner {
     }
   }
 
-  private static void putLatencies(LoadSample sample, ScenarioResult result) {
+  private static void putLatencies(LoadSample sample, long faultNanos, ScenarioResult result) {
     Measurement calls = sample.site();
+    result.putFigure("operationsPerSecond", sample.getOperationsPerSecond());
+    if (calls.getCallCount() == 0) {
+      return;
+    }
     result.putFigure("stallMs", calls.getMaximumMillis());
     if (sample.stock().getCallCount() > 0) {
       result.putFigure("stockStallMs", sample.stock().getMaximumMillis());
@@ -162,7 +158,6 @@ public final class ScenarioRunner {
     if (sample.provider().getCallCount() > 0) {
       result.putFigure("providerStallMs", sample.provider().getMaximumMillis());
     }
-    result.putFigure("operationsPerSecond", sample.getOperationsPerSecond());
     result.putFigure("callsPerSecond", (double) calls.getCallCount() / sample.seconds());
     result.putFigure("readP50Ms", calls.getReadMillis(50));
     result.putFigure("readP99Ms", calls.getReadMillis(99));
@@ -173,6 +168,14 @@ public final class ScenarioRunner {
     result.putFigure("changeP999Ms", calls.getChangeMillis(99.9));
     result.putFigure("changeMaxMs", calls.getChangeMillis(100));
     result.putValue("retries", calls.getRetryCount());
+    Measurement.SlowestCall slowest = calls.getSlowestCall();
+    result.putValue(
+        "slowestCall",
+        String.format(
+            Locale.ROOT,
+            "%s due at %+.3f s",
+            slowest.type().getMethod().getName(),
+            (slowest.dueNanos() - faultNanos) / 1e9));
   }
 
   /** Adds the phases of the first takeover since {@code startMillis}, and returns their number. */

@@ -1,5 +1,6 @@
 package io.qjfs.bench.scenario;
 
+import io.qjfs.bench.driver.Measurement;
 import io.qjfs.bench.workload.LoadSample;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ final class ThroughputScenarios {
   private static final int INCREMENTAL_REPORT_INTERVAL_MILLIS = 5;
   private static final double PROBE_SECONDS = 2;
   private static final double SETTLE_SECONDS = 0.5;
+  private static final double RECOVERY_SECONDS = 15;
   private static final int BISECTION_STEP_COUNT = 5;
   private static final int MAXIMUM_HOLD_ATTEMPTS = 12;
   private static final double RATE_REDUCTION = 0.9;
@@ -70,7 +72,9 @@ final class ThroughputScenarios {
         return sample.get();
       }
     }
-    throw new IllegalStateException("No rate above %.0f operations/s held".formatted(rate));
+    run.printEvent("No rate above %.0f operations/s held".formatted(rate));
+    return new LoadSample(
+        run.getSeconds(), new Measurement(), new Measurement(), new Measurement());
   }
 
   /** Returns the highest closed-loop rate, whatever its latency. */
@@ -143,9 +147,10 @@ final class ThroughputScenarios {
     return Optional.of(sample);
   }
 
-  /** Returns false once the slow calls exceed 1% of all that {@code totalSeconds} will have. */
+  /** Returns false once the slow calls exceed 1% even if none follows for RECOVERY_SECONDS. */
   private static boolean canMeetP99(LoadSample sample, double totalSeconds) {
-    double percentile = 100 - totalSeconds / sample.seconds();
+    double percentile =
+        100 - Math.min(totalSeconds, sample.seconds() + RECOVERY_SECONDS) / sample.seconds();
     return percentile <= 0
         || sample.site().getLatencies(_ -> true).getValueAtPercentile(percentile)
             <= MAXIMUM_P99_MILLIS * 1e3;
