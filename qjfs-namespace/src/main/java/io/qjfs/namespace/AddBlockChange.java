@@ -103,8 +103,13 @@ final class AddBlockChange extends LeasedFileChange {
       offset += previous.length() - file.getBlockLength(lastIndex);
     }
     long spaceConsumed = (offset + attributes.getBlockSize()) * attributes.getReplication();
-    Quotas.checkFileGrowth(
-        context, file, leasedFile.path(), spaceConsumed - file.getSpaceConsumed());
+    try {
+      Quotas.checkFileGrowth(
+          context, file, leasedFile.path(), spaceConsumed - file.getSpaceConsumed());
+    } catch (RemoteError error) {
+      // As in HDFS, the previous block is committed although no new one is allocated.
+      return Outcomes.encodeError(error);
+    }
     long blockId = context.blocks.allocateBlockId(context.getView().getLastBlockId());
     long generationStamp = NamespaceView.INITIAL_GENERATION_STAMP;
     edit.appendBlock(

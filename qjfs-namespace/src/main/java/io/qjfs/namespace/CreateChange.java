@@ -92,6 +92,7 @@ final class CreateChange extends PathChange {
     if (existing == null) {
       InodeCreator.checkNewNames(context, lookup);
     } else {
+      Quotas.checkOverwrite(context, lookup);
       edit.remove(existing, timeMillis);
     }
     return addFile(context, timeMillis, edit);

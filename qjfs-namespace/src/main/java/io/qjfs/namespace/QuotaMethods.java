@@ -4,6 +4,7 @@ import static io.qjfs.protocol.ProtoMessages.parseMessage;
 import static io.qjfs.protocol.ProtoMessages.writeMessage;
 
 import io.netty.buffer.ByteBuf;
+import io.qjfs.namespace.SubtreeAccessCheck.Purpose;
 import io.qjfs.namespace.attribute.InodeExtension;
 import io.qjfs.namespace.attribute.Quota;
 import io.qjfs.protocol.Caller;
@@ -75,7 +76,9 @@ final class QuotaMethods {
   private static void getContentSummary(
       CallContext context, Caller caller, byte[] bytes, ByteBuf reply) throws RemoteError {
     var request = parseMessage(GetContentSummaryRequestProto.parser(), bytes);
-    Inode inode = getReadableSubtree(context, new PathLookup(caller, request.getPathBytes()));
+    Inode inode =
+        getReadableSubtree(
+            context, Purpose.CONTENT_SUMMARY, new PathLookup(caller, request.getPathBytes()));
     Summary usage = Quotas.summarizeInode(context.getView(), inode);
     Quota quota = getReportedQuota(inode);
     var summary =
@@ -93,7 +96,9 @@ final class QuotaMethods {
   private static void getQuotaUsage(CallContext context, Caller caller, byte[] bytes, ByteBuf reply)
       throws RemoteError {
     var request = parseMessage(GetQuotaUsageRequestProto.parser(), bytes);
-    Inode inode = getReadableSubtree(context, new PathLookup(caller, request.getPathBytes()));
+    Inode inode =
+        getReadableSubtree(
+            context, Purpose.QUOTA_USAGE, new PathLookup(caller, request.getPathBytes()));
     Summary summary = Quotas.summarizeInode(context.getView(), inode);
     Quota quota = getReportedQuota(inode);
     var usage =
@@ -105,11 +110,11 @@ final class QuotaMethods {
     writeMessage(reply, GetQuotaUsageResponseProto.newBuilder().setUsage(usage).build());
   }
 
-  private static Inode getReadableSubtree(CallContext context, PathLookup lookup)
+  private static Inode getReadableSubtree(CallContext context, Purpose purpose, PathLookup lookup)
       throws RemoteError {
     Inode inode = lookup.getInode(context, 0);
     if (SubtreeAccessCheck.isRequired(context, lookup.getCaller(), inode)) {
-      SubtreeAccessCheck check = new SubtreeAccessCheck(context, lookup, inode, false);
+      SubtreeAccessCheck check = new SubtreeAccessCheck(context, lookup, inode, purpose);
       check.checkEntries(context, CHECKED_ENTRY_LIMIT);
       check.throwIfDenied();
     }

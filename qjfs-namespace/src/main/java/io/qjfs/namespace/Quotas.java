@@ -12,12 +12,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks that growth stays within the quota of each directory above an inode. */
 final class Quotas {
+  private record Growth(long removedNames, long addedNames, long addedSpace) {}
+
   private Quotas() {}
 
   /** Checks growth at a resolved path. */
   static void checkGrowth(CallContext context, PathLookup lookup, long nameDelta, long spaceDelta)
       throws RemoteError {
-    checkAncestors(context, lookup, 0, nameDelta, spaceDelta);
+    checkAncestors(context, lookup, 0, new Growth(0, nameDelta, spaceDelta));
+  }
+
+  /** Checks an overwrite, which fails if a name quota is already exceeded. */
+  static void checkOverwrite(CallContext context, PathLookup lookup) throws RemoteError {
+    checkAncestors(context, lookup, 0, new Growth(1, 1, 0));
   }
 
   /** Checks a rename. It changes the usage only of directories below the common ancestor. */
@@ -40,7 +47,7 @@ final class Quotas {
     Summary usage = summarizeInode(context.getView(), moved);
     long nameDelta = countNames(usage) - (replaced == null ? 0 : 1);
     long spaceDelta = usage.spaceConsumed() - (replaced == null ? 0 : replaced.getSpaceConsumed());
-    checkAncestors(context, destination, firstDepth, nameDelta, spaceDelta);
+    checkAncestors(context, destination, firstDepth, new Growth(0, nameDelta, spaceDelta));
   }
 
   /** Checks growth of a file that was found by inode ID. {@code path} serves only the message. */
@@ -50,13 +57,13 @@ final class Quotas {
     for (int directory = view.findAncestorWithExtension(file.getParent());
         directory != NamespaceView.NO_DIRECTORY;
         directory = view.findAncestorWithExtension(view.getParent(directory))) {
-      checkDirectory(context, directory, 0, spaceDelta, () -> "a directory above " + path);
+      checkDirectory(
+          context, directory, new Growth(0, 0, spaceDelta), () -> "a directory above " + path);
     }
   }
 
   private static void checkAncestors(
-      CallContext context, PathLookup lookup, int firstDepth, long nameDelta, long spaceDelta)
-      throws RemoteError {
+      CallContext context, PathLookup lookup, int firstDepth, Growth growth) throws RemoteError {
     if (!lookup.hasQuota()) {
       return;
     }
@@ -65,15 +72,13 @@ final class Quotas {
       checkDirectory(
           context,
           lookup.getDirectory(depth),
-          nameDelta,
-          spaceDelta,
+          growth,
           () -> lookup.getPath().formatPrefix(prefixDepth));
     }
   }
 
   private static void checkDirectory(
-      CallContext context, int directory, long nameDelta, long spaceDelta, Supplier<String> name)
-      throws RemoteError {
+      CallContext context, int directory, Growth growth, Supplier<String> name) throws RemoteError {
     context.getView().readDirectory(directory, context.scratchInode);
     byte[] extension = context.scratchInode.getExtension();
     if (!InodeExtension.hasFlag(extension, InodeExtension.HAS_QUOTA)) {
@@ -81,17 +86,19 @@ final class Quotas {
     }
     Quota quota = InodeExtension.decodeQuota(extension);
     Summary usage = context.getView().getSummary(directory);
-    if (exceedsLimit(quota.nameLimit(), countNames(usage), nameDelta)) {
+    long nameCount = countNames(usage) - growth.removedNames();
+    if (exceedsLimit(quota.nameLimit(), nameCount, growth.addedNames())) {
       throw new RemoteError(
           ErrorType.NAME_QUOTA_EXCEEDED,
           "The name quota of %s is exceeded: quota=%d, nameCount=%d"
-              .formatted(name.get(), quota.nameLimit(), countNames(usage) + nameDelta));
+              .formatted(name.get(), quota.nameLimit(), nameCount + growth.addedNames()));
     }
-    if (exceedsLimit(quota.spaceLimit(), usage.spaceConsumed(), spaceDelta)) {
+    if (exceedsLimit(quota.spaceLimit(), usage.spaceConsumed(), growth.addedSpace())) {
       throw new RemoteError(
           ErrorType.SPACE_QUOTA_EXCEEDED,
           "The space quota of %s is exceeded: quota=%d, spaceConsumed=%d"
-              .formatted(name.get(), quota.spaceLimit(), usage.spaceConsumed() + spaceDelta));
+              .formatted(
+                  name.get(), quota.spaceLimit(), usage.spaceConsumed() + growth.addedSpace()));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.qjfs.namespace;
 
+import io.qjfs.namespace.SubtreeAccessCheck.Purpose;
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
@@ -64,7 +65,7 @@ final class RemovalCheck {
     long nowMillis = context.leaseTimers.getTimeMillis();
     SubtreeAccessCheck check = context.suspendedChecks.removeCheck(subject, nowMillis);
     if (check == null) {
-      check = new SubtreeAccessCheck(context, lookup, root, true);
+      check = new SubtreeAccessCheck(context, lookup, root, Purpose.REMOVAL);
     }
     if (check.checkEntries(context, ENTRIES_PER_SLICE)) {
       finishedCheck = check;
@@ -79,7 +80,7 @@ final class RemovalCheck {
     if (!SubtreeAccessCheck.isRequired(context, lookup.getCaller(), root)) {
       return;
     }
-    SubtreeAccessCheck check = new SubtreeAccessCheck(context, lookup, root, true);
+    SubtreeAccessCheck check = new SubtreeAccessCheck(context, lookup, root, Purpose.REMOVAL);
     if (check.checkEntries(context, ENTRIES_PER_SLICE)) {
       check.throwIfDenied();
     } else if (finishedCheck != null && getSubject(context, root).equals(checkedSubject)) {

@@ -14,23 +14,27 @@ import org.jspecify.annotations.Nullable;
  * the caller owns entirely, which the store decides in constant time.
  */
 final class SubtreeAccessCheck {
+  enum Purpose {
+    /** Needs full access to each non-empty directory, and obeys sticky bits. */
+    REMOVAL,
+    /** Needs read and execute access to each directory. */
+    CONTENT_SUMMARY,
+    /** Like a content summary, but HDFS also applies sticky bits. */
+    QUOTA_USAGE
+  }
+
   private final Caller caller;
-  private final boolean isRemoval;
+  private final Purpose purpose;
   private final int access;
   private final SubtreeWalker walker;
   private boolean isFinished;
   private @Nullable RemoteError error;
 
-  /**
-   * Starts a check of the directory {@code root}.
-   *
-   * @param isRemoval true to require full access to non-empty directories and apply sticky bits;
-   *     false to require read and execute access to every directory
-   */
-  SubtreeAccessCheck(CallContext context, PathLookup lookup, Inode root, boolean isRemoval) {
-    this.isRemoval = isRemoval;
+  /** Starts a check of the directory {@code root}. */
+  SubtreeAccessCheck(CallContext context, PathLookup lookup, Inode root, Purpose purpose) {
+    this.purpose = purpose;
     caller = lookup.getCaller();
-    access = isRemoval ? Permissions.ALL : Permissions.READ | Permissions.EXECUTE;
+    access = purpose == Purpose.REMOVAL ? Permissions.ALL : Permissions.READ | Permissions.EXECUTE;
     walker = new SubtreeWalker(lookup.getPath(), root);
     isFinished =
         checkDirectory(context.getView(), root, lookup.getPath()::toString) != Action.DESCEND;
@@ -58,9 +62,7 @@ final class SubtreeAccessCheck {
   }
 
   private Action checkEntry(NamespaceView view, InodeAttributes parent, Inode entry) {
-    if (isRemoval
-        && Permissions.restrictsRemoval(caller, parent)
-        && !Permissions.isOwner(caller, entry.getAttributes())) {
+    if (requiresOwnedChildren(parent) && !Permissions.isOwner(caller, entry.getAttributes())) {
       error = Permissions.createStickyBitError(caller, walker.formatPath(entry));
       return Action.STOP;
     }
@@ -69,10 +71,14 @@ final class SubtreeAccessCheck {
         : Action.CONTINUE;
   }
 
+  private boolean requiresOwnedChildren(InodeAttributes directory) {
+    return purpose != Purpose.CONTENT_SUMMARY && Permissions.restrictsRemoval(caller, directory);
+  }
+
   private Action checkDirectory(NamespaceView view, Inode directory, Supplier<String> path) {
     InodeAttributes attributes = directory.getAttributes();
     boolean isEmpty = directory.getChildCount() == 0;
-    if (!(isRemoval && isEmpty)
+    if (!(purpose == Purpose.REMOVAL && isEmpty)
         && !Permissions.grantsAccess(caller, attributes, directory.getExtension(), access)) {
       error = Permissions.createAccessError(caller, access, path.get(), attributes, true);
       return Action.STOP;
@@ -81,7 +87,7 @@ final class SubtreeAccessCheck {
       return Action.CONTINUE;
     }
     boolean needsListing =
-        (isRemoval && Permissions.restrictsRemoval(caller, attributes))
+        requiresOwnedChildren(attributes)
             || view.getSummary(directory.getDirectory()).directoryCount() > 1;
     return needsListing ? Action.DESCEND : Action.CONTINUE;
   }

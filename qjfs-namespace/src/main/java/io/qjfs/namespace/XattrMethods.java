@@ -147,12 +147,8 @@ final class XattrMethods {
   private static void listXattrs(CallContext context, Caller caller, byte[] bytes, ByteBuf reply)
       throws RemoteError {
     var request = parseMessage(ListXAttrsRequestProto.parser(), bytes);
-    var response = ListXAttrsResponseProto.newBuilder();
-    for (XAttrProto xattr :
-        getVisibleXattrs(context, new PathLookup(caller, request.getSrcBytes()))) {
-      response.addXAttrs(xattr.toBuilder().clearValue());
-    }
-    writeMessage(reply, response.build());
+    var xattrs = getVisibleXattrs(context, new PathLookup(caller, request.getSrcBytes()));
+    writeMessage(reply, ListXAttrsResponseProto.newBuilder().addAllXAttrs(xattrs).build());
   }
 
   private static List<XAttrProto> getVisibleXattrs(CallContext context, PathLookup lookup)

@@ -143,7 +143,10 @@ class FileLifecycleTest {
     NamespaceFixture.assertError(
         ErrorType.SPACE_QUOTA_EXCEEDED,
         () -> namespace.addBlock(ALICE, "/project/run/file", first, 1));
-    namespace.addBlock(ALICE, "/project/run/file", first.toBuilder().setNumBytes(50).build(), 1);
+    assertThat(namespace.getFileInfo("/project/run/file").getFs().getLength()).isEqualTo(51);
+    namespace.callMethod(
+        ROOT, "setQuota", "path: '/project' namespaceQuota: 10 storagespaceQuota: 302");
+    namespace.addBlock(ALICE, "/project/run/file", first, 1);
   }
 
   @Test

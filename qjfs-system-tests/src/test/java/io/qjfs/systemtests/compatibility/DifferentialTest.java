@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class DifferentialTest {
   private static final int OPERATIONS_PER_SEED = 500;
   private static final int OPERATIONS_PER_TREE_COMPARISON = 10;
-  private static final int MAX_DIRECTORY_ENTRIES = 7;
+  private static final int MAX_DIRECTORY_ENTRIES = 5;
   private static final Map<String, Map<String, Integer>> OUTCOME_COUNTS = new TreeMap<>();
 
   @TempDir private static Path directory;
@@ -107,7 +107,9 @@ class DifferentialTest {
         recentOperations.add("%n%.900s -> %s".formatted(operation, outcome));
         if (operation.name().matches("mkdirs|create")
             && outcome.matches("(NSQuota|PathComponent|HadoopIllegal).*")) {
-          removePartialParents(qjfs, hdfs);
+          // A documented difference: HDFS keeps the new parents and loses the overwritten file.
+          removeExtraInode(hdfs, qjfs, true);
+          removeExtraInode(qjfs, hdfs, false);
         }
         if (step % OPERATIONS_PER_TREE_COMPARISON == 0) {
           tree = hdfs.listTree();
@@ -129,17 +131,17 @@ class DifferentialTest {
     assertThat(actual).as("%s", description).hasSameSizeAs(expected);
   }
 
-  /** Compensates for a documented difference: HDFS keeps the parents of a failed creation. */
-  private static void removePartialParents(ComparedSystem qjfs, ComparedSystem hdfs)
-      throws IOException {
-    var qjfsProtocol = qjfs.getProtocol(ComparedSystem.SUPERUSER);
-    var hdfsProtocol = hdfs.getProtocol(ComparedSystem.SUPERUSER);
-    for (TreeEntry entry : hdfs.listTree()) {
+  /** Deletes the first file or directory that only {@code system} has. */
+  private static void removeExtraInode(
+      ComparedSystem system, ComparedSystem other, boolean isDirectory) throws IOException {
+    var protocol = system.getProtocol(ComparedSystem.SUPERUSER);
+    var otherProtocol = other.getProtocol(ComparedSystem.SUPERUSER);
+    for (TreeEntry entry : system.listTree()) {
       String path = entry.path();
-      if (entry.isDirectory() && qjfsProtocol.getFileInfo(path) == null) {
+      if (entry.isDirectory() == isDirectory && otherProtocol.getFileInfo(path) == null) {
         String parent = path.substring(0, path.lastIndexOf('/') + 1);
-        hdfsProtocol.delete(path, true);
-        hdfsProtocol.setTimes(parent, qjfsProtocol.getFileInfo(parent).getModificationTime(), -1);
+        protocol.delete(path, true);
+        protocol.setTimes(parent, otherProtocol.getFileInfo(parent).getModificationTime(), -1);
         return;
       }
     }
