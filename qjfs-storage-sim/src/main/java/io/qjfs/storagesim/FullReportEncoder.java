@@ -7,6 +7,7 @@ import io.qjfs.storagesim.site.SiteModel;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /** Writes the {@code numberOfBlocks} and {@code blocksBuffers} fields of one storage's report. */
@@ -27,6 +28,11 @@ final class FullReportEncoder {
       Long.expand(SiteModel.GENERATION_STAMP, VARINT_PAYLOAD_BITS) | 0x80;
 
   private static final int GENERATED_SUFFIX_BYTES = 3;
+
+  /** Generated IDs are between 2^34 and 2^35, so their zigzag varints have one size. */
+  private static final int GENERATED_ID_BYTES = 6;
+
+  private static final long GENERATED_ID_CONTINUATION_BITS = 0x80_8080_8080L;
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -75,22 +81,15 @@ final class FullReportEncoder {
   }
 
   private void encodeGeneratedRange(long[] blockIds, int[] lengths, int start, int end) {
-    long nextWrittenId = getNextWrittenId();
-    int offset = chunkLength;
-    for (int index = start; index < end; index++) {
-      if (blockIds[index] > nextWrittenId) {
-        chunkLength = offset;
-        encodeWrittenThrough(blockIds[index]);
-        nextWrittenId = getNextWrittenId();
-        offset = chunkLength;
-      }
-      offset = putShortVarint(offset, ProtoWriter.encodeZigZag(blockIds[index]));
-      offset = putShortVarint(offset, lengths[index]);
-      LONGS.set(chunk, offset, GENERATED_SUFFIX);
-      offset += GENERATED_SUFFIX_BYTES;
+    int runStart = start;
+    while (runStart < end) {
+      encodeWrittenThrough(blockIds[runStart]);
+      // A written replica never has the ID of a remaining generated one.
+      int runEnd = -Arrays.binarySearch(blockIds, runStart, end, getNextWrittenId()) - 1;
+      chunkLength = putGeneratedReplicas(blockIds, lengths, runStart, runEnd, chunk, chunkLength);
+      flushFullChunk();
+      runStart = runEnd;
     }
-    chunkLength = offset;
-    flushFullChunk();
   }
 
   private long getNextWrittenId() {
@@ -108,12 +107,25 @@ final class FullReportEncoder {
     }
   }
 
-  /** Stores a value below 2^56 with one 8-byte write and no branch. Returns the end offset. */
-  private int putShortVarint(int offset, long value) {
-    long groups = Long.expand(value, VARINT_PAYLOAD_BITS);
-    int lastByteShift = (Long.SIZE - 1 - Long.numberOfLeadingZeros(groups | 1)) & -Byte.SIZE;
-    LONGS.set(chunk, offset, groups | (~VARINT_PAYLOAD_BITS & ((1L << lastByteShift) - 1)));
-    return offset + (lastByteShift >>> 3) + 1;
+  /** Stores each replica with two 8-byte writes and no branch. Returns the end offset. */
+  private static int putGeneratedReplicas(
+      long[] blockIds, int[] lengths, int start, int end, byte[] chunk, int startOffset) {
+    int offset = startOffset;
+    for (int index = start; index < end; index++) {
+      LONGS.set(
+          chunk,
+          offset,
+          Long.expand(blockIds[index] << 1, VARINT_PAYLOAD_BITS) | GENERATED_ID_CONTINUATION_BITS);
+      long groups = Long.expand(lengths[index], VARINT_PAYLOAD_BITS);
+      int lastByteShift = (Long.SIZE - 1 - Long.numberOfLeadingZeros(groups)) & -Byte.SIZE;
+      long length = groups | (~VARINT_PAYLOAD_BITS & ((1L << lastByteShift) - 1));
+      LONGS.set(
+          chunk,
+          offset + GENERATED_ID_BYTES,
+          length | (GENERATED_SUFFIX << (lastByteShift + Byte.SIZE)));
+      offset += GENERATED_ID_BYTES + (lastByteShift >>> 3) + 1 + GENERATED_SUFFIX_BYTES;
+    }
+    return offset;
   }
 
   private void flushFullChunk() {

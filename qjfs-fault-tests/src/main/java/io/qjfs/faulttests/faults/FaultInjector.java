@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 /** Injects faults at random nodes. Half of those with one target affect {@code activeId}. */
 public record FaultInjector(FaultCluster cluster, RandomGenerator random, String activeId) {
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration ISOLATION_DURATION = Duration.ofSeconds(2);
   private static final Duration REPLY_LOSS_DURATION = Duration.ofMillis(100);
 
   /** Injects one fault and returns a description of its targets. */
@@ -46,6 +47,7 @@ public record FaultInjector(FaultCluster cluster, RandomGenerator random, String
         yield server + " from " + peers;
       }
       case ONE_WAY_PARTITION -> blockOneDirection(server);
+      case ISOLATED_ACTIVE -> isolateActive();
       case LOST_REPLIES -> {
         cluster.getNetwork().blockTraffic(activeId, CLIENTS);
         Polling.sleepFor(REPLY_LOSS_DURATION);
@@ -85,6 +87,15 @@ public record FaultInjector(FaultCluster cluster, RandomGenerator random, String
       // Another fault may have stopped the active or its standby.
       return activeId + " did not hand over: " + e.getMessage();
     }
+  }
+
+  /** The last appends arrive without an acknowledgement, so the successor may commit them. */
+  private String isolateActive() {
+    cluster.getJournalIds().forEach(id -> cluster.getNetwork().blockTraffic(id, activeId));
+    Polling.sleepFor(REPLY_LOSS_DURATION);
+    cluster.getNetwork().partitionNode(activeId, cluster.getJournalIds());
+    Polling.sleepFor(ISOLATION_DURATION);
+    return activeId;
   }
 
   private String blockOneDirection(String server) {

@@ -18,6 +18,8 @@ public enum FaultType {
   PARTITION,
   /** One server can only send or only receive. */
   ONE_WAY_PARTITION,
+  /** The active hears no journal server until it has timed out, but still hears its clients. */
+  ISOLATED_ACTIVE,
   /** Replies to clients are discarded, and then their connections are reset. */
   LOST_REPLIES,
   /** The connections of one server are reset. */

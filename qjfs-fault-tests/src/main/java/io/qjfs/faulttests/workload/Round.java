@@ -11,9 +11,15 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 
 /** All calls on one directory, which is the unit of checking. Thread-safe. */
 final class Round {
+  /** Each probing change that is pending or has an unknown outcome can double the search. */
+  private static final int MAXIMUM_UNRESOLVED_PROBES = 4;
+
+  final Semaphore changeProbePermits = new Semaphore(MAXIMUM_UNRESOLVED_PROBES);
+
   private final WorkloadContext context;
   private final String directory;
   private final List<Call> calls = new ArrayList<>();

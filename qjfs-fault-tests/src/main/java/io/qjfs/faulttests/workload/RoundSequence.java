@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class RoundSequence {
   private static final int OPERATIONS_PER_ROUND = 400;
 
-  /** Each pending probe can double the checker's search. */
-  private static final int PROBES_PER_ROUND = 4;
+  /** Keeps probes from ending rounds while no client can proceed. */
+  private static final int PROBES_PER_ROUND = 200;
 
   private static final int RETAINED_ROUND_COUNT = 16;
 

@@ -45,14 +45,16 @@ final class ServerProber {
       if (round == null) {
         continue;
       }
-      Operation operation =
-          new OperationGenerator(random, round.getDirectory()).generateOperation();
+      Operation operation = chooseOperation(round, random);
       int serverIndex = random.nextInt(channels.size());
       permits.acquire();
       executor.execute(
           () -> {
             try {
-              sendProbe(round, operation, serverIndex);
+              if (sendProbe(round, operation, serverIndex)
+                  && !(operation instanceof Operation.Read)) {
+                round.changeProbePermits.release();
+              }
             } finally {
               rounds.releaseRound(round);
               permits.release();
@@ -62,7 +64,15 @@ final class ServerProber {
     permits.acquire(MAXIMUM_PENDING_PROBES);
   }
 
-  private void sendProbe(Round round, Operation operation, int serverIndex) {
+  private static Operation chooseOperation(Round round, RandomGenerator random) {
+    Operation operation = new OperationGenerator(random, round.getDirectory()).generateOperation();
+    return operation instanceof Operation.Read || round.changeProbePermits.tryAcquire()
+        ? operation
+        : new Operation.GetListing(List.of(round.getDirectory()));
+  }
+
+  /** Returns whether the outcome is known. */
+  private boolean sendProbe(Round round, Operation operation, int serverIndex) {
     String name = "probe-server" + (serverIndex + 1);
     ClientProtocol server =
         channels.get(serverIndex).createProxy(clientId, context.allocateCallId(), 0);
@@ -72,10 +82,11 @@ final class ServerProber {
       result = new OperationExecutor(context, name).executeOperation(server, operation);
     } catch (StandbyException | ConnectException e) {
       // The call must have no effect, so the history has to be linearizable without it.
-      return;
+      return true;
     } catch (IOException e) {
       result = Result.UNKNOWN;
     }
     round.recordCall(new Call(name, operation, result, startNanos, System.nanoTime()));
+    return !result.equals(Result.UNKNOWN);
   }
 }

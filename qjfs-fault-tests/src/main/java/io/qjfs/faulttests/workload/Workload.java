@@ -28,6 +28,9 @@ public final class Workload implements AutoCloseable {
   /** The read timeout of the shipped client configuration, with pings added. */
   private static final RpcTimeouts TIMEOUTS = new RpcTimeouts(1000, 500, 1000);
 
+  /** Long enough to receive what an isolated active answers when it steps down. */
+  private static final RpcTimeouts NEW_CALL_ID_TIMEOUTS = new RpcTimeouts(1000, 10_000, 10_000);
+
   private static final int CLIENTS_PER_GROUP = 4;
   private static final int GROUPS_PER_CONNECTION = 32;
   private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(2);
@@ -121,7 +124,9 @@ public final class Workload implements AutoCloseable {
       for (int index = 0; index < CLIENTS_PER_GROUP; index++) {
         // The clients of a group use different connections, and so different server threads.
         if (index == channelsByClient.size()) {
-          channelsByClient.add(context.openChannels(TIMEOUTS));
+          channelsByClient.add(
+              context.openChannels(
+                  getRetryRule(index) == RetryRule.SAME_CALL_ID ? TIMEOUTS : NEW_CALL_ID_TIMEOUTS));
         }
         WorkloadClient client = createClient(group, index, channelsByClient.get(index));
         firstClientByGroup.putIfAbsent(rounds, client);
@@ -141,13 +146,17 @@ public final class Workload implements AutoCloseable {
     boolean isStock = index == 0 && group < context.options.stockClientCount();
     String name = "group" + group + (isStock ? "-stock" : "-client" + index);
     var executor = new OperationExecutor(context, name);
-    RetryRule rule =
-        index == CLIENTS_PER_GROUP - 1 ? RetryRule.NEW_CALL_ID : RetryRule.SAME_CALL_ID;
+
     CallStrategy strategy =
         isStock
             ? operation -> executor.executeOperation(getStockProxy(), operation)
-            : new FailoverStrategy(context, executor, channels, rule, random.split());
+            : new FailoverStrategy(
+                context, executor, channels, getRetryRule(index), random.split());
     return new WorkloadClient(context, name, strategy, random.split());
+  }
+
+  private static RetryRule getRetryRule(int clientIndex) {
+    return clientIndex == CLIENTS_PER_GROUP - 1 ? RetryRule.NEW_CALL_ID : RetryRule.SAME_CALL_ID;
   }
 
   private ClientProtocol getStockProxy() {

@@ -16,9 +16,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
 /** Scenarios of known defects in Apache HDFS. */
+@Order(1) // LongFailureTest runs concurrently with the first classes.
 class HdfsRegressionTest extends SharedClusterFixture {
   /** HDFS-17710. Only jn3 stores the last edits, and the next epoch is recovered without it. */
   @Test

@@ -44,8 +44,9 @@ import org.junit.jupiter.api.parallel.Execution;
 
 /**
  * Three failures of large clusters, at their real durations and with default settings. They run
- * concurrently, because they mostly wait.
+ * concurrently with each other and with the other named fault tests, because they mostly wait.
  */
+@Execution(CONCURRENT)
 class LongFailureTest {
   private static final Topology DEFAULT_TOPOLOGY = new Topology(3, 2, true, List.of());
   private static final Duration CALL_DELAY = Duration.ofMillis(10);
@@ -54,7 +55,6 @@ class LongFailureTest {
   java.nio.file.Path directory;
 
   @Test
-  @Execution(CONCURRENT)
   void journalServerWith200MillisecondStallsDoesNotStallTheActive() throws IOException {
     assumeTrue(DiskFaults.isSupported(), "Disk faults need a C compiler");
     Duration stall = Duration.ofMillis(200);
@@ -77,7 +77,6 @@ class LongFailureTest {
 
   /** Also HDFS-6089. */
   @Test
-  @Execution(CONCURRENT)
   void activeThatWakesAfter40SecondsChangesNothingAndAnswersNoStaleRead() throws Exception {
     EventLoopGroup eventLoops = Transport.newEventLoopGroup("pinned-client", 1);
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -129,7 +128,6 @@ class LongFailureTest {
 
   /** Also HDFS-15323. */
   @Test
-  @Execution(CONCURRENT)
   void standby800000EditsBehindTakesOverWhile4000NodesReport() throws IOException {
     int editsPerSecond = 9000;
     int seconds = 90;

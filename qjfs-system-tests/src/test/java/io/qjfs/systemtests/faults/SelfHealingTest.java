@@ -1,5 +1,6 @@
 package io.qjfs.systemtests.faults;
 
+import static io.qjfs.faulttests.faults.ClusterNetwork.STORAGE;
 import static io.qjfs.faulttests.faults.DiskDamage.CHECKPOINT_PREFIX;
 import static io.qjfs.faulttests.faults.DiskDamage.SEGMENT_PREFIX;
 import static io.qjfs.harness.DiskFaults.EIO;
@@ -16,10 +17,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 
 /** Damage and crashes from which the cluster recovers without an operator. */
+@Order(1) // LongFailureTest runs concurrently with the first classes.
 class SelfHealingTest extends SharedClusterFixture {
   private final SplittableRandom random = new SplittableRandom(1);
 
@@ -123,7 +126,7 @@ class SelfHealingTest extends SharedClusterFixture {
             DiskDamage.listFiles(getDataDirectory(standby), CHECKPOINT_PREFIX).stream()
                 .anyMatch(file -> file.toString().endsWith(".tmp")));
     long epoch = readStatusField("jn3", "/journal/promisedEpoch");
-    cluster.killNodes(cluster.getNodeIds());
+    killAllNodesAndStartStorage();
 
     cluster.removeFaults();
     delaySyncs(cluster.getJournalIds(), Duration.ofMillis(300));
@@ -138,7 +141,7 @@ class SelfHealingTest extends SharedClusterFixture {
     // jn1 purges first; jn3 is still syncing its new purge point.
     delaySyncs(List.of("jn3"), Duration.ofMillis(300));
     waitForPurge("jn1", readStatusField("jn1", "/journal/purgedTxid") + 1);
-    cluster.killNodes(cluster.getNodeIds());
+    killAllNodesAndStartStorage();
     cluster.getNodeIds().reversed().forEach(cluster::startNode);
   }
 
@@ -200,6 +203,13 @@ class SelfHealingTest extends SharedClusterFixture {
     cluster.waitUntilHealthy();
     cluster.freezeNode(active);
     workload.waitForChanges(100);
+  }
+
+  /** An active waits only 9 s for storage nodes before it returns blocks without locations. */
+  private static void killAllNodesAndStartStorage() {
+    cluster.killNodes(cluster.getNodeIds());
+    cluster.startNode(STORAGE);
+    cluster.getProcesses().waitForState(STORAGE, "up");
   }
 
   private void restartStoppedNodes() {

@@ -11,7 +11,6 @@ import io.qjfs.harness.Polling;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -38,9 +37,10 @@ abstract class SharedClusterFixture {
   @BeforeAll
   static void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
       throws IOException {
-    List<String> arguments = new ArrayList<>(FaultCluster.FREQUENT_CHECKPOINTS);
-    arguments.add("--set=storage.heartbeat-interval=200ms");
-    cluster = new FaultCluster(directory, new FaultCluster.Topology(3, 2, true, arguments));
+
+    cluster =
+        new FaultCluster(
+            directory, new FaultCluster.Topology(3, 2, true, FaultCluster.FREQUENT_CHECKPOINTS));
     probe = cluster.getProbe();
   }
 
