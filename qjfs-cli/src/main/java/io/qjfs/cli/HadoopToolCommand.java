@@ -1,6 +1,10 @@
 package io.qjfs.cli;
 
+import io.qjfs.common.Failures;
 import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.NamespaceServerConfig;
+import java.io.IOException;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -20,6 +24,8 @@ import picocli.CommandLine.Spec;
 
 /** Runs one of Hadoop's own tools with the cluster's client configuration. */
 abstract class HadoopToolCommand implements Callable<Integer> {
+  private static final int CONNECT_TIMEOUT_MILLIS = 2000;
+
   @Mixin private ConfigOptions configOptions = new ConfigOptions();
 
   @Parameters(
@@ -32,12 +38,29 @@ abstract class HadoopToolCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     ClusterConfig config = configOptions.loadConfig();
+    // The client retries silently for minutes, which looks like a hang.
+    Thread.ofPlatform().daemon().start(() -> warnIfUnreachable(config));
     Configuration configuration = new HdfsConfiguration();
     ClientConfigFiles.getCoreProperties(config).forEach(configuration::set);
     ClientConfigFiles.getHdfsProperties(config).forEach(configuration::set);
     UserGroupInformation.setConfiguration(configuration);
     return ToolRunner.run(
         configuration, createTool(configuration), arguments.toArray(String[]::new));
+  }
+
+  private static void warnIfUnreachable(ClusterConfig config) {
+    List<String> failures = new ArrayList<>();
+    for (NamespaceServerConfig server : config.namespaceServers()) {
+      try (Socket socket = new Socket()) {
+        socket.connect(server.getClientAddress(), CONNECT_TIMEOUT_MILLIS);
+        return;
+      } catch (IOException e) {
+        failures.add(server.id() + ": " + Failures.describeFailure(e));
+      }
+    }
+    System.err.println(
+        "qjfs: no namespace server is reachable; calls are retried. "
+            + String.join("; ", failures));
   }
 
   /** Passes everything from the first unknown argument on to the tool. */

@@ -6,10 +6,13 @@ import io.qjfs.common.admin.AdminClient;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.ServerConfig;
 import io.qjfs.common.tls.TlsIdentity;
+import io.qjfs.journal.runtime.JournalServerRuntime;
 import io.qjfs.server.monitor.ClusterReporter;
 import io.qjfs.server.monitor.ServerReport;
 import io.qjfs.server.status.JournalProcessStatus;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -31,11 +34,19 @@ final class NewServerOptions {
     return configOptions.loadConfig();
   }
 
-  /** Throws if a data directory is not empty or a running journal server has had a writer. */
+  /** Throws if a data directory is not empty, or there is evidence that the cluster is not new. */
   List<ServerConfig> selectNewServers(ClusterConfig config) throws IOException {
     List<ServerConfig> servers = serverIds.stream().map(config::getServer).toList();
     for (ServerConfig server : servers) {
       DataDirectory.checkEmpty(server.dataDirectory());
+      Path markFile =
+          JournalServerRuntime.getMarkFile(
+              config.journal().markDirectory(), config.clusterId(), server.id());
+      if (Files.exists(markFile)) {
+        throw new IOException(
+            "Server %s has already run on this machine. After a disk replacement, start it without formatting. If the old cluster is gone for good, delete %s."
+                .formatted(server.id(), markFile));
+      }
     }
     // A formatted journal server claims to have lost nothing, which is false for a replacement.
     AdminClient client = new AdminClient(TlsIdentity.load(config, servers.getFirst().id()));

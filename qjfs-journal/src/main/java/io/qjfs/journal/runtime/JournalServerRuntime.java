@@ -59,9 +59,7 @@ public final class JournalServerRuntime implements AutoCloseable {
       Consumer<Throwable> fatalErrorHandler)
       throws IOException {
     Disk disk = DirectoryDisk.create(directory);
-    MarkStore markStore =
-        MappedMarkStore.open(
-            markDirectory.resolve("qjfs-%s-%s.mark".formatted(clusterId, serverId)));
+    MarkStore markStore = MappedMarkStore.open(getMarkFile(markDirectory, clusterId, serverId));
     EventLoopScheduler scheduler = new EventLoopScheduler("journal-server", fatalErrorHandler);
     var executors =
         new DiskExecutors(
@@ -121,6 +119,11 @@ public final class JournalServerRuntime implements AutoCloseable {
   }
 
   /** Closes the port and the log, and waits for the disk threads. */
+  /** Returns the file in which a server keeps its mark. */
+  public static Path getMarkFile(Path markDirectory, String clusterId, String serverId) {
+    return markDirectory.resolve("qjfs-%s-%s.mark".formatted(clusterId, serverId));
+  }
+
   @Override
   public void close() {
     scheduler.execute(server::stop);

@@ -8,6 +8,7 @@ import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.harness.Commands;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
+import io.qjfs.journal.runtime.JournalServerRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,8 +81,11 @@ class RunbookTest {
       // The new machine has the old one's host name, an empty disk and no mark.
       cluster.killNode("jn2");
       cluster.wipeNode("jn2");
+      assertThat(tryCommand("format", "--id=jn2").errorOutput())
+          .contains("already run on this machine");
       Files.delete(
-          config.journal().markDirectory().resolve("qjfs-" + config.clusterId() + "-jn2.mark"));
+          JournalServerRuntime.getMarkFile(
+              config.journal().markDirectory(), config.clusterId(), "jn2"));
       assertThat(tryCommand("format", "--id=jn2").errorOutput()).contains("already in use");
       cluster.startNode("jn2");
       runCommand("admin", "status", "--wait=120");
