@@ -277,7 +277,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
         locations.add(location);
         if (replica.node.isResponsive()) {
           Collections.swap(locations, responsiveCount, locations.size() - 1);
-          if (location.address().equals(clientAddress)) {
+          if (location.hasAddress(clientAddress)) {
             Collections.swap(locations, 0, responsiveCount);
           }
           responsiveCount++;

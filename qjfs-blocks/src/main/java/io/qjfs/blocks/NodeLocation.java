@@ -12,7 +12,8 @@ import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
  * @param info ID and rack, as clients and other nodes receive them
  * @param encodedInfo {@code info} in wire format
  */
-record NodeLocation(InetAddress address, String rack, DatanodeInfoProto info, byte[] encodedInfo) {
+record NodeLocation(
+    InetAddress address, int addressHash, String rack, DatanodeInfoProto info, byte[] encodedInfo) {
   private static final String DEFAULT_RACK = "/default-rack";
   private static final String RACK_LABEL_PREFIX = "rack-";
 
@@ -30,7 +31,12 @@ record NodeLocation(InetAddress address, String rack, DatanodeInfoProto info, by
     }
     String rack = (name.startsWith("/") ? name : "/" + name).intern();
     DatanodeInfoProto info = DatanodeInfoProto.newBuilder().setId(id).setLocation(rack).build();
-    return new NodeLocation(address, rack, info, info.toByteArray());
+    return new NodeLocation(address, address.hashCode(), rack, info, info.toByteArray());
+  }
+
+  /** Compares the hashes first, which saves two cache misses. */
+  boolean hasAddress(InetAddress other) {
+    return addressHash == other.hashCode() && address.equals(other);
   }
 
   /** Returns a value that two running nodes never share. */

@@ -1,8 +1,6 @@
 package io.qjfs.blocks;
 
-import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
 
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -28,27 +26,42 @@ final class ReplicaUpdater {
 
   void applyBatch(StorageNode node, ReplicaBatch batch, boolean isFullReport, BlockRecord block) {
     index.prefetchBlocks(batch.blockIds, 0, batch.count, batch.prefetchAddresses);
+    NodeReportState reports = node.getReports();
+    for (int i = 0; i < batch.count; i++) {
+      // A deferred entry must not overwrite a later report of the same block.
+      i = applyStandardReplicas(node, batch, i, reports.minDeferredBlockId);
+      if (i < batch.count) {
+        long blockId = batch.blockIds[i];
+        if (blockId >= reports.minDeferredBlockId
+            && reports.deferredReplicas.remove(blockId) != null) {
+          deferredCount.decrementAndGet();
+        }
+        applyReplica(
+            node,
+            blockId,
+            batch.getState(i),
+            batch.generationStamps[i],
+            batch.lengths[i],
+            isFullReport,
+            block);
+      }
+    }
+  }
+
+  /** Runs the fast path from {@code firstIndex}, and returns the first index that it skipped. */
+  private int applyStandardReplicas(
+      StorageNode node, ReplicaBatch batch, int firstIndex, long blockIdLimit) {
     int mark = node.getCurrentMark();
     int code = RowFormat.encodeReplica(node.getIndex(), mark, true);
     int addedCount = 0;
     int remarkedCount = 0;
-    Map<Long, NodeReportState.DeferredReplica> deferred = node.getReports().deferredReplicas;
-    for (int i = 0; i < batch.count; i++) {
-      long blockId = batch.blockIds[i];
-      long generationStamp = batch.generationStamps[i];
-      ReplicaState state = batch.getState(i);
-      if (!deferred.isEmpty()
-          && blockId >= node.getReports().minDeferredBlockId
-          && deferred.remove(blockId) != null) {
-        deferredCount.decrementAndGet();
-      }
-      int previousCode =
-          state == ReplicaState.FINALIZED && generationStamp == INITIAL_GENERATION_STAMP
-              ? index.tryMarkFinalized(blockId, batch.lengths[i], code)
-              : BlockIndex.NOT_APPLIED;
+    int i = firstIndex;
+    for (; i < batch.count && batch.isStandard(i) && batch.blockIds[i] < blockIdLimit; i++) {
+      int previousCode = index.tryMarkFinalized(batch.blockIds[i], batch.lengths[i], code);
       if (previousCode == BlockIndex.NOT_APPLIED) {
-        applyReplica(node, blockId, state, generationStamp, batch.lengths[i], isFullReport, block);
-      } else if (previousCode == 0) {
+        break;
+      }
+      if (previousCode == 0) {
         addedCount++;
       } else {
         remarkedCount += RowFormat.getMark(previousCode) ^ mark;
@@ -61,6 +74,7 @@ final class ReplicaUpdater {
     if (addedCount > 0) {
       context.requestScan();
     }
+    return i;
   }
 
   private void applyReplica(
@@ -94,6 +108,10 @@ final class ReplicaUpdater {
       context.requestScan();
       context.deletionPolicy.finishDeletion(node, blockId);
     } else {
+      if (block.needsRepair()) {
+        // The counts of unhealthy blocks may change.
+        context.requestScan();
+      }
       updateReplica(block, node, state, generationStamp, length, isFullReport);
       context.commitBlock(block);
     }

@@ -2,6 +2,7 @@ package io.qjfs.blocks;
 
 import static io.qjfs.protocol.ProtoReader.LENGTH_DELIMITED;
 import static io.qjfs.protocol.ProtoReader.VARINT;
+import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
 
 import io.qjfs.protocol.MalformedMessageException;
 import io.qjfs.protocol.ProtoReader;
@@ -22,6 +23,12 @@ final class ReportDecoder {
   private static final int MAX_RECORD_BYTES = 4 * MAX_VARINT_BYTES;
   private static final int WINDOW_BYTES = 8192;
   private static final long CONTINUATION_BITS = 0x8080_8080_8080_8080L;
+
+  /** The varints of the initial generation stamp and the finalized state, little-endian. */
+  private static final long STANDARD_SUFFIX = 0x00_07E9;
+
+  private static final long SUFFIX_MASK = 0xFF_FFFF;
+  private static final int SUFFIX_BYTES = 3;
 
   // The protocol reserves the higher bits of these two values.
   private static final long LENGTH_MASK = (1L << 48) - 1;
@@ -105,28 +112,66 @@ final class ReportDecoder {
   /** Decodes the records that start before {@code endPosition} and returns their number. */
   private int decodeRecords(int endPosition, Consumer<ReplicaBatch> sink) {
     int recordCount = 0;
-    for (; windowPosition < endPosition; recordCount++) {
-      long zigZagId = readWindowVarint();
-      long length = readWindowVarint() & LENGTH_MASK;
-      long generationStamp = readWindowVarint();
-      ReplicaState state = convertFullReportState(readWindowVarint());
-      addReplica((zigZagId >>> 1) ^ -(zigZagId & 1), generationStamp, length, state, sink);
+    while (windowPosition < endPosition) {
+      int previousCount = batch.count;
+      decodeStandardRecords(endPosition);
+      if (batch.count == previousCount) {
+        long blockId = decodeZigZag(readWindowVarint());
+        long length = readWindowVarint() & LENGTH_MASK;
+        long generationStamp = readWindowVarint();
+        batch.addReplica(
+            blockId, generationStamp, length, convertFullReportState(readWindowVarint()));
+      }
+      recordCount += batch.count - previousCount;
+      if (batch.count == ReplicaBatch.CAPACITY) {
+        flushBatch(sink);
+      }
     }
     return recordCount;
   }
 
-  /** Reads up to eight bytes without a branch per byte, since the sizes of lengths vary. */
-  private long readWindowVarint() {
-    long bytes = (long) LITTLE_ENDIAN_LONG.get(window, windowPosition);
-    long terminators = ~bytes & CONTINUATION_BITS;
-    if (terminators == 0) {
-      return readLongWindowVarint();
+  /**
+   * Decodes finalized replicas with the initial stamp, up to the first other record. Needs no
+   * branch per byte, which the varying sizes of lengths would make unpredictable.
+   */
+  private void decodeStandardRecords(int endPosition) {
+    int position = windowPosition;
+    while (position < endPosition && batch.count < ReplicaBatch.CAPACITY) {
+      long idBytes = (long) LITTLE_ENDIAN_LONG.get(window, position);
+      int idSize = getVarintSize(idBytes);
+      long lengthBytes = (long) LITTLE_ENDIAN_LONG.get(window, position + idSize);
+      int lengthSize = getVarintSize(lengthBytes);
+      long suffix = (long) LITTLE_ENDIAN_LONG.get(window, position + idSize + lengthSize);
+      if (idSize > Long.BYTES
+          || lengthSize > Long.BYTES
+          || (suffix & SUFFIX_MASK) != STANDARD_SUFFIX) {
+        break;
+      }
+      batch.addReplica(
+          decodeZigZag(getVarintValue(idBytes)),
+          INITIAL_GENERATION_STAMP,
+          getVarintValue(lengthBytes) & LENGTH_MASK,
+          ReplicaState.FINALIZED);
+      position += idSize + lengthSize + SUFFIX_BYTES;
     }
-    windowPosition += (Long.numberOfTrailingZeros(terminators) + 1) >>> 3;
+    windowPosition = position;
+  }
+
+  /** Returns 9 if the varint does not end within {@code bytes}. */
+  private static int getVarintSize(long bytes) {
+    return (Long.numberOfTrailingZeros(~bytes & CONTINUATION_BITS) >>> 3) + 1;
+  }
+
+  private static long getVarintValue(long bytes) {
+    long terminators = ~bytes & CONTINUATION_BITS;
     return Long.compress(bytes & (terminators ^ (terminators - 1)), ~CONTINUATION_BITS);
   }
 
-  private long readLongWindowVarint() {
+  private static long decodeZigZag(long value) {
+    return (value >>> 1) ^ -(value & 1);
+  }
+
+  private long readWindowVarint() {
     ProtoReader reader = new ProtoReader();
     reader.reset(window, windowPosition, MAX_VARINT_BYTES);
     long value = reader.readVarint();
