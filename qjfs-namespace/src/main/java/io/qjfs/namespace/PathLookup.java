@@ -54,12 +54,10 @@ final class PathLookup {
     return traversalError == null ? inode : null;
   }
 
-  /** Adds the first name that {@link #resolvePath} will look up after {@link #prepare}. */
+  /** Adds the first directory that {@link #resolvePath} will search after {@link #prepare}. */
   void addPrefetchHint(NamespacePrefetcher prefetcher) {
     if (preparedVersion != 0 && path.getDepth() > 0) {
-      int depth = ancestorDepth + 1;
-      prefetcher.addLocation(
-          getAncestor(), path.getBytes(), path.getNameOffset(depth), path.getNameLength(depth));
+      prefetcher.addDirectory(getAncestor());
     }
   }
 

@@ -41,8 +41,7 @@ final class EditPrefetcher {
   }
 
   private void readLocation() {
-    int directory = operands.readBoundedInt("directory", maxDirectory);
-    int length = operands.readByte();
-    prefetcher.addLocation(directory, operands.getArray(), operands.skipBytes(length), length);
+    prefetcher.addDirectory(operands.readBoundedInt("directory", maxDirectory));
+    operands.skipBytes(operands.readByte());
   }
 }

@@ -10,15 +10,12 @@ public final class NamespacePrefetcher {
 
   private final Tables tables;
   private final NodePrefetcher nodePrefetcher = new NodePrefetcher();
-  private final ByteWriter names = new ByteWriter();
-  private final Name name = new Name();
   private final int[] directories = new int[GROUP_SIZE];
-  private final int[] nodes = new int[GROUP_SIZE];
-  private final int[] nameOffsets = new int[GROUP_SIZE + 1];
+  private final int[] roots = new int[GROUP_SIZE];
   private final long[] inodeIds = new long[GROUP_SIZE];
   private final boolean[] closingFlags = new boolean[GROUP_SIZE];
   private final long[] attributesHashes = new long[GROUP_SIZE];
-  private int locationCount;
+  private int directoryCount;
   private int openFileCount;
   private int attributesCount;
 
@@ -29,13 +26,11 @@ public final class NamespacePrefetcher {
     this.tables = tables;
   }
 
-  /** Adds a name that will be looked up, added or removed. */
-  public void addLocation(int directory, byte[] bytes, int offset, int length) {
-    names.writeBytes(bytes, offset, Math.min(length, Name.MAX_LENGTH));
-    directories[locationCount++] = directory;
-    nameOffsets[locationCount] = names.getSize();
-    if (locationCount == GROUP_SIZE) {
-      prefetchLocations();
+  /** Adds a directory in which a name will be looked up, added or removed. */
+  public void addDirectory(int directory) {
+    directories[directoryCount++] = directory;
+    if (directoryCount == GROUP_SIZE) {
+      prefetchDirectories();
     }
   }
 
@@ -64,7 +59,7 @@ public final class NamespacePrefetcher {
   public void prefetchAll() {
     prefetchOpenFiles();
     prefetchAttributes();
-    prefetchLocations();
+    prefetchDirectories();
   }
 
   private void prefetchOpenFiles() {
@@ -89,8 +84,7 @@ public final class NamespacePrefetcher {
     }
     for (int i = 0; i < fileCount; i++) {
       if (closingFlags[i]) {
-        OpenFile.Header header = files[i].header();
-        addLocation(header.parent(), header.name(), 0, header.name().length);
+        addDirectory(files[i].header().parent());
       }
     }
     loadedSum += sum;
@@ -112,35 +106,15 @@ public final class NamespacePrefetcher {
     attributesCount = 0;
   }
 
-  private void prefetchLocations() {
-    for (int i = 0; i < locationCount; i++) {
-      nodes[i] = tables.directories.getRoot(directories[i]);
+  /** Stops at the root node: descending costs more than it saves (journal/store-speed.md). */
+  private void prefetchDirectories() {
+    for (int i = 0; i < directoryCount; i++) {
+      roots[i] = tables.directories.getRoot(directories[i]);
     }
-    // The null node is readable and has a size of zero, so these loops need no branch for it.
-    do {
-      for (int i = 0; i < locationCount; i++) {
-        nodePrefetcher.prefetchStart(tables.heap.getAddress(nodes[i]));
-      }
-      for (int i = 0; i < locationCount; i++) {
-        nodePrefetcher.prefetchRemainder(tables.heap.getAddress(nodes[i]));
-      }
-    } while (descendOneLevel());
-    locationCount = 0;
-    names.clear();
-  }
-
-  /** Returns whether any search has reached a further node. */
-  private boolean descendOneLevel() {
-    boolean hasDescended = false;
-    for (int i = 0; i < locationCount; i++) {
-      long address = tables.heap.getAddress(nodes[i]);
-      nodes[i] = NodeHeap.NULL;
-      if (NodeHeader.isInterior(address)) {
-        name.setBytes(names.getArray(), nameOffsets[i], nameOffsets[i + 1] - nameOffsets[i]);
-        nodes[i] = InteriorNode.getChild(address, InteriorNode.findChildIndex(address, name));
-        hasDescended = true;
-      }
+    // The null node is readable, so this loop needs no branch for an empty directory.
+    for (int i = 0; i < directoryCount; i++) {
+      nodePrefetcher.prefetchStart(tables.heap.getAddress(roots[i]));
     }
-    return hasDescended;
+    directoryCount = 0;
   }
 }

@@ -19,6 +19,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.qjfs.common.ChunkSink;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -70,6 +71,30 @@ class NamespaceStoreTest {
     assertThat(editCount).isEqualTo(19);
     assertThat(listener.blocks).isEmpty();
     assertThat(view.getOpenFileCount()).isZero();
+  }
+
+  @Test
+  void summariesStayExactWhenDirectoryMovesWithPendingDeltas() {
+    int[] parents = {
+      addDirectory(store, ROOT_DIRECTORY, "a"), addDirectory(store, ROOT_DIRECTORY, "b")
+    };
+    int moved = addDirectory(store, parents[0], "moved");
+    List<Integer> others = new ArrayList<>();
+    // Covers every fill level of the summary buffer at the time of the move.
+    for (int round = 1; round <= 150; round++) {
+      view.getSummary(ROOT_DIRECTORY);
+      addClosedFile(store, moved, "file" + round, 0);
+      for (int other : others) {
+        addClosedFile(store, other, "file" + round, 0);
+      }
+      int source = parents[(round + 1) % 2];
+      int target = parents[round % 2];
+      applyEdit(
+          store, edit -> edit.move(findInode(store, source, "moved"), target, toBytes("moved"), 1));
+      assertEquals(0, view.getSummary(source).fileCount());
+      assertEquals(round, view.getSummary(target).fileCount());
+      others.add(addDirectory(store, ROOT_DIRECTORY, "other" + round));
+    }
   }
 
   @Test
