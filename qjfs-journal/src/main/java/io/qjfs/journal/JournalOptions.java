@@ -19,7 +19,7 @@ import java.util.function.UnaryOperator;
  * @param segmentBytes preallocated size of a segment file
  * @param cacheBytes committed batches that a journal server keeps in memory
  * @param windowBytes limit of unsynced bytes per stream and of unapplied bytes on a standby
- * @param readBytes size at which a reply to a tail request is cut
+ * @param readBytes size at which a message with tailed or fetched batches is cut
  */
 public record JournalOptions(
     Duration leaseTimeout,
@@ -47,12 +47,12 @@ public record JournalOptions(
           32 << 20,
           4 << 20,
           16 << 20,
-          2 << 20);
+          448 << 10);
 
   public JournalOptions {
     if (leaseTimeout.toMillis() < MIN_LEASE_MILLIS) {
       throw new IllegalArgumentException(
-          "journal.leaseTimeout must be at least %d ms, but is %d ms"
+          "journal.lease-timeout must be at least %d ms, but is %d ms"
               .formatted(MIN_LEASE_MILLIS, leaseTimeout.toMillis()));
     }
   }

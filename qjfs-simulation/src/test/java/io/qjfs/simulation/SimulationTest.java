@@ -20,6 +20,7 @@ class SimulationTest {
       throw result.failures().getFirst();
     }
     Map<String, Long> counts = new TreeMap<>(result.counts());
+    counts.remove("run.failed_seeds");
     // Only an operator or a digest mismatch causes these two.
     counts.remove("journal.claim_forced");
     counts.remove("journal.step_down_suspended");

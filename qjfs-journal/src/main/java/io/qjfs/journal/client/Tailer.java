@@ -110,6 +110,9 @@ final class Tailer {
     link.advanceCommit(edits.commitTxid());
     if (edits.batches().isEmpty()) {
       failedRequests.put(link, new Request(edits.afterTxid(), clock.getNanos()));
+    } else if (edits.continued()) {
+      pendingRequests.put(
+          link, new Request(edits.batches().getLast().getLastTxid(), clock.getNanos()));
     }
     if (!running || edits.afterTxid() > receivedTxid) {
       return;

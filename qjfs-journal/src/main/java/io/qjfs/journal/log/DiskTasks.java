@@ -44,7 +44,12 @@ final class DiskTasks {
     submitQuery(executors.background(), query, _ -> onSuccess.run(), onFailure);
   }
 
-  /** Drops all later completions. */
+  /** Runs {@code task} on the state machine after a delay. */
+  void schedule(long delayNanos, Runnable task) {
+    scheduler.schedule(delayNanos, () -> runUnlessCancelled(task));
+  }
+
+  /** Drops all later completions and scheduled tasks. */
   void cancelCompletions() {
     cancelled = true;
   }
@@ -63,11 +68,12 @@ final class DiskTasks {
   }
 
   private void postCompletion(Runnable completion) {
-    scheduler.execute(
-        () -> {
-          if (!cancelled) {
-            completion.run();
-          }
-        });
+    scheduler.execute(() -> runUnlessCancelled(completion));
+  }
+
+  private void runUnlessCancelled(Runnable task) {
+    if (!cancelled) {
+      task.run();
+    }
   }
 }

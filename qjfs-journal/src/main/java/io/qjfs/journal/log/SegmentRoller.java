@@ -2,6 +2,7 @@ package io.qjfs.journal.log;
 
 import io.qjfs.journal.protocol.Batch;
 import io.qjfs.journal.storage.SegmentFormat;
+import java.nio.ByteBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -9,12 +10,18 @@ import org.slf4j.LoggerFactory;
 final class SegmentRoller {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentRoller.class);
 
+  private static final int ZERO_FILL_STEP_BYTES = 256 << 10;
+
+  /** Separates the steps while the spare is ahead of the open segment, so appends meet few. */
+  private static final long ZERO_FILL_DELAY_NANOS = 10_000_000;
+
   private enum SpareState {
     ABSENT,
     BUSY,
     READY
   }
 
+  private final ByteBuffer zeros;
   private final DiskTasks tasks;
   private final WriteQueue queue;
   private final int segmentBytes;
@@ -24,6 +31,7 @@ final class SegmentRoller {
   private long usedBytes;
 
   SegmentRoller(DiskTasks tasks, WriteQueue queue, int segmentBytes) {
+    this.zeros = ByteBuffer.allocate(Math.min(segmentBytes / 2, ZERO_FILL_STEP_BYTES));
     this.tasks = tasks;
     this.queue = queue;
     this.segmentBytes = segmentBytes;
@@ -70,9 +78,20 @@ final class SegmentRoller {
 
   private void prepareSpare() {
     spareState = SpareState.BUSY;
+    extendSpare(0);
+  }
+
+  private void extendSpare(long offset) {
+    if (offset >= segmentBytes) {
+      spareState = SpareState.READY;
+      return;
+    }
     tasks.submitMaintenance(
-        maintenance -> maintenance.prepareSpare(segmentBytes),
-        () -> spareState = SpareState.READY,
+        maintenance -> maintenance.extendSpare(zeros.duplicate(), offset),
+        () ->
+            tasks.schedule(
+                offset < 2 * usedBytes ? 0 : ZERO_FILL_DELAY_NANOS,
+                () -> extendSpare(offset + zeros.capacity())),
         cause -> {
           LOG.warn("Cannot preallocate a journal segment: {}", cause.toString());
           spareState = SpareState.ABSENT;

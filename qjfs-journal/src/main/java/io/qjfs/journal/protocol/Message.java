@@ -80,9 +80,14 @@ public sealed interface Message {
   /** Ends the stream and reserves the lease for {@code successorId}. */
   record Release(long epoch, long commitTxid, String successorId) implements WriterRequest {}
 
-  /** Lets the server push one {@link Edits} message, once it has committed batches to send. */
+  /** Lets the server push a bounded run of {@link Edits}, once it has committed batches. */
   record Tail(long afterTxid) implements Message {}
 
-  /** Committed batches after {@code afterTxid}; empty if they are purged or damaged. */
-  record Edits(long afterTxid, long commitTxid, List<Batch> batches) implements Message {}
+  /**
+   * Committed batches after {@code afterTxid}; empty if they are purged or damaged.
+   *
+   * @param continued whether another message follows for the same {@link Tail} request
+   */
+  record Edits(long afterTxid, long commitTxid, boolean continued, List<Batch> batches)
+      implements Message {}
 }

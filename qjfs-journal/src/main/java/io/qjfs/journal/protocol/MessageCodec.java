@@ -109,7 +109,7 @@ public final class MessageCodec {
       case Message.Tail tail -> output.writeByte(TAIL).writeLong(tail.afterTxid());
       case Message.Edits edits -> {
         output.writeByte(EDITS).writeLong(edits.afterTxid()).writeLong(edits.commitTxid());
-        writeBatches(output, edits.batches());
+        writeBatches(output.writeBoolean(edits.continued()), edits.batches());
       }
     }
   }
@@ -167,7 +167,9 @@ public final class MessageCodec {
       case REPAIR -> new Message.Repair(input.readLong(), readBatches(input));
       case RELEASE -> new Message.Release(input.readLong(), input.readLong(), readString(input));
       case TAIL -> new Message.Tail(input.readLong());
-      case EDITS -> new Message.Edits(input.readLong(), input.readLong(), readBatches(input));
+      case EDITS ->
+          new Message.Edits(
+              input.readLong(), input.readLong(), input.readBoolean(), readBatches(input));
       default -> throw new JournalFormatException("Unknown journal message: type=" + type);
     };
   }

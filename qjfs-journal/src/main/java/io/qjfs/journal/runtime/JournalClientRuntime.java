@@ -40,6 +40,7 @@ public final class JournalClientRuntime implements AutoCloseable {
     List<String> serverIds = servers.stream().map(JournalEndpoint::id).toList();
     client = new QuorumJournalClient(clusterId, clientId, serverIds, environment, listener);
     scheduler.execute(client::connectServers);
+    scheduler.createWorker("journal-warmup").execute(TakeoverWarmup::runTakeovers);
   }
 
   /** Returns the client, which may be called only on {@link #getExecutor}. */

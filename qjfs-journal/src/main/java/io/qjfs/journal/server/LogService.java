@@ -27,6 +27,9 @@ final class LogService {
   /** A connection is closed after this many confirm timeouts of silence. */
   private static final int IDLE_TIMEOUT_FACTOR = 60;
 
+  /** Reading, encrypting and decrypting overlap across the messages for one request. */
+  private static final int MESSAGES_PER_TAIL_REQUEST = 16;
+
   private final Map<Connection, Peer> peers = new LinkedHashMap<>();
   private final JournalLog log;
   private final VoterState voterState;
@@ -151,13 +154,24 @@ final class LogService {
       if (peer.pendingTail != null && peer.pendingTail.afterTxid() < commitTxid) {
         long afterTxid = peer.pendingTail.afterTxid();
         peer.pendingTail = null;
-        log.readBatches(
-            afterTxid,
-            commitTxid,
-            options.readBytes(),
-            batches -> peer.connection.send(new Message.Edits(afterTxid, commitTxid, batches)));
+        sendEdits(peer.connection, afterTxid, commitTxid, MESSAGES_PER_TAIL_REQUEST);
       }
     }
+  }
+
+  private void sendEdits(Connection connection, long afterTxid, long limitTxid, int messageLimit) {
+    log.readBatches(
+        afterTxid,
+        limitTxid,
+        options.readBytes(),
+        batches -> {
+          long lastTxid = batches.isEmpty() ? limitTxid : batches.getLast().getLastTxid();
+          boolean continued = lastTxid < limitTxid && messageLimit > 1;
+          connection.send(new Message.Edits(afterTxid, limitTxid, continued, batches));
+          if (continued) {
+            sendEdits(connection, lastTxid, limitTxid, messageLimit - 1);
+          }
+        });
   }
 
   void handleSync() {

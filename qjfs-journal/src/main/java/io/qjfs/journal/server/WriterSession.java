@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 final class WriterSession {
   private static final long NOT_ADMITTED = Long.MAX_VALUE;
 
-  /** Fetched batches pass through the writer's thread, so they are kept smaller than tail reads. */
-  private static final int FETCH_SIZE_DIVISOR = 4;
-
   final Peer peer;
   private final long epoch;
   private final JournalLog log;
@@ -95,7 +92,7 @@ final class WriterSession {
           log.readBatches(
               fetch.afterTxid(),
               log.getLastTxid(),
-              options.readBytes() / FETCH_SIZE_DIVISOR,
+              options.readBytes(),
               batches ->
                   peer.connection.send(new Message.Fetched(epoch, fetch.afterTxid(), batches)));
       case Message.Repair repair -> {

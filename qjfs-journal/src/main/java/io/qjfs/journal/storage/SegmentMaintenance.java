@@ -9,7 +9,6 @@ import java.util.List;
 
 /** Operations on the spare file and on final segments. Confined to the background executor. */
 public final class SegmentMaintenance {
-  private static final int ZERO_FILL_BYTES = 256 << 10;
 
   private final Disk disk;
 
@@ -18,16 +17,12 @@ public final class SegmentMaintenance {
   }
 
   /**
-   * Fills the spare file with zeros, so that later syncs of it change no file system metadata. Each
-   * step is synced, so that a concurrent append never waits for much of it.
+   * Appends and syncs zeros, so that a later sync of that range changes no file system metadata.
    */
-  public void prepareSpare(int sizeBytes) throws IOException {
-    ByteBuffer zeros = ByteBuffer.allocate(Math.min(sizeBytes, ZERO_FILL_BYTES));
+  public void extendSpare(ByteBuffer zeros, long offset) throws IOException {
     try (DiskFile file = disk.openForWriting(SegmentFormat.SPARE_NAME)) {
-      for (long offset = 0; offset < sizeBytes; offset += zeros.capacity()) {
-        file.write(zeros.clear(), offset);
-        file.sync();
-      }
+      file.write(zeros, offset);
+      file.sync();
     } catch (IOException e) {
       disk.deleteFile(SegmentFormat.SPARE_NAME);
       throw e;

@@ -39,7 +39,7 @@ class MessageCodecTest {
           new Message.Repair(1, List.of(BATCH)),
           new Message.Release(1, 2, "ns2"),
           new Message.Tail(1),
-          new Message.Edits(1, 2, List.of(BATCH, BATCH)));
+          new Message.Edits(1, 2, true, List.of(BATCH, BATCH)));
 
   private static JournalServerStatus createStatus(String leaseHolderId) {
     return new JournalServerStatus(

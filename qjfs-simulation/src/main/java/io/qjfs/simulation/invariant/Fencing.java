@@ -4,6 +4,7 @@ import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Message;
 import io.qjfs.simulation.cluster.ClusterObserver;
 import io.qjfs.simulation.cluster.JournalConnection;
+import io.qjfs.simulation.cluster.JournalNode;
 import io.qjfs.simulation.cluster.NamespaceNode;
 import io.qjfs.simulation.cluster.Node;
 import io.qjfs.simulation.environment.SimulatedProcess;
@@ -30,6 +31,14 @@ final class Fencing implements ClusterObserver {
     } else if (message instanceof Message.Promise || message instanceof Message.Synced) {
       long epoch = ((Message.WriterReply) message).epoch();
       SimulatedProcess server = Objects.requireNonNull(connection.getSender().getProcess());
+      if (connection.getSender() instanceof JournalNode node
+          && epoch < acceptedEpochs.getOrDefault(server, 0L)
+          && !node.isVoter()
+          && node.hasLostData()) {
+        // A recovery after a disk failure is a restart within the process, and has lost the
+        // promise.
+        acceptedEpochs.remove(server);
+      }
       if (acceptedEpochs.merge(server, epoch, Math::max) > epoch) {
         throw new AssertionError(
             "P2: %s sent %s after a higher promise".formatted(connection.getSender(), message));

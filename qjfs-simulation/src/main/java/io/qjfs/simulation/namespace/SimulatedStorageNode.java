@@ -7,8 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockCommandProto;
-import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeCommandProto;
-import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ReceivedDeletedBlockInfoProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.BlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
@@ -58,24 +56,21 @@ final class SimulatedStorageNode {
     }
   }
 
-  void handleHeartbeatReply(StorageSession session, HeartbeatResponseProto reply) {
-    NNHAStatusHeartbeatProto status = reply.getHaStatus();
+  void updateActive(StorageSession session, NNHAStatusHeartbeatProto status) {
     if (status.getState() != NNHAStatusHeartbeatProto.State.ACTIVE) {
       activeSession = session.equals(activeSession) ? null : activeSession;
     } else if (session.equals(activeSession) || status.getTxid() > activeTxid) {
       activeSession = session;
       activeTxid = status.getTxid();
     }
-    for (DatanodeCommandProto command : reply.getCmdsList()) {
-      if (command.hasBlkCmd() && session.equals(activeSession)) {
-        executeCommand(command.getBlkCmd());
-      } else if (command.hasBlkCmd()) {
-        world.countPath("storage.command_ignored");
-      }
-    }
   }
 
-  private void executeCommand(BlockCommandProto command) {
+  /** The sender's role counts at execution, not at the arrival of the command. */
+  void executeCommand(StorageSession sender, BlockCommandProto command) {
+    if (!sender.equals(activeSession)) {
+      world.countPath("storage.command_ignored");
+      return;
+    }
     for (int index = 0; index < command.getBlocksCount(); index++) {
       BlockProto replica = replicas.get(command.getBlocks(index).getBlockId());
       if (replica != null && command.getAction() == BlockCommandProto.Action.INVALIDATE) {

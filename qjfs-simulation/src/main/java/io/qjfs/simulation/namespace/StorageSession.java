@@ -5,8 +5,10 @@ import io.qjfs.simulation.cluster.NamespaceNode;
 import io.qjfs.simulation.environment.World;
 import io.qjfs.simulation.fault.FaultInjector;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockReceivedAndDeletedRequestProto;
@@ -46,6 +48,7 @@ final class StorageSession {
   private final RpcHost host;
   private final DatanodeStorageProto storage;
   private final Map<Long, ReceivedDeletedBlockInfoProto> unreportedChanges = new TreeMap<>();
+  private final Queue<DatanodeCommandProto> queuedCommands = new ArrayDeque<>();
   private @Nullable DatanodeRegistrationProto registration;
   private String blockPoolId = "";
   private boolean fullReportDue;
@@ -156,15 +159,37 @@ final class StorageSession {
     if (stopped) {
       return;
     }
-    node.handleHeartbeatReply(this, reply);
-    if (reply.getCmdsList().stream()
-        .anyMatch(command -> command.getCmdType() == DatanodeCommandProto.Type.RegisterCommand)) {
-      registration = null;
+    node.updateActive(this, reply.getHaStatus());
+    queueCommands(reply.getCmdsList());
+    if (registration == null) {
       runNextCall();
     } else if (reply.getFullBlockReportLeaseId() != 0) {
       sendFullReport(identity, reply.getFullBlockReportLeaseId());
     } else {
       waitForHeartbeat();
+    }
+  }
+
+  /** A slow command holds up the later ones, while heartbeats and reports go on. */
+  private void queueCommands(List<DatanodeCommandProto> commands) {
+    boolean idle = queuedCommands.isEmpty();
+    if (queuedCommands.addAll(commands) && idle) {
+      if (commands.getFirst().hasBlkCmd() && world.drawBoolean(PAUSE_PROBABILITY)) {
+        world.schedule(world.getRandom().nextLong(4 * World.SECOND), this::executeCommands);
+      } else {
+        executeCommands();
+      }
+    }
+  }
+
+  private void executeCommands() {
+    while (!stopped && !queuedCommands.isEmpty()) {
+      DatanodeCommandProto command = queuedCommands.remove();
+      if (command.hasBlkCmd()) {
+        node.executeCommand(this, command.getBlkCmd());
+      } else if (command.getCmdType() == DatanodeCommandProto.Type.RegisterCommand) {
+        registration = null;
+      }
     }
   }
 
