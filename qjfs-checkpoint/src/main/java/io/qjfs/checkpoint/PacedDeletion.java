@@ -14,7 +14,7 @@ import java.util.concurrent.locks.LockSupport;
  * is mounted with the discard option (journal/checkpoint-io.md). A file that has another link, or
  * that any process has open, is only unlinked, so that a backup in progress stays intact.
  */
-final class PacedDeletion {
+public final class PacedDeletion {
   static final long STEP_BYTES = 32 << 20;
   private static final Duration STEP_DELAY = Duration.ofMillis(5);
 
@@ -28,7 +28,7 @@ final class PacedDeletion {
   private PacedDeletion() {}
 
   /** Deletes {@code file} if it exists. */
-  static void deleteFile(Path file) throws IOException {
+  public static void deleteFile(Path file) throws IOException {
     int descriptor = file.toFile().length() > STEP_BYTES ? Libc.open(file, O_RDWR_CLOEXEC) : -1;
     try {
       Files.deleteIfExists(file);

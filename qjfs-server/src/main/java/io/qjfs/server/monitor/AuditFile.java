@@ -1,5 +1,6 @@
 package io.qjfs.server.monitor;
 
+import io.qjfs.checkpoint.PacedDeletion;
 import io.qjfs.common.PrivateFiles;
 import io.qjfs.namespace.ChangeDescription;
 import io.qjfs.protocol.Caller;
@@ -60,7 +61,7 @@ final class AuditFile implements Closeable {
               .toList();
     }
     for (int index = 0; index <= names.size() - maxFileCount; index++) {
-      Files.deleteIfExists(directory.resolve(names.get(index).group()));
+      PacedDeletion.deleteFile(directory.resolve(names.get(index).group()));
     }
     long number = names.isEmpty() ? 1 : Long.parseLong(names.getLast().group(1)) + 1;
     return new AuditFile(

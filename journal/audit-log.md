@@ -1,0 +1,40 @@
+# Audit log and metrics
+
+The audit log must take 260,000 entries per second without delaying calls.
+
+| Option | Assessment |
+|---|---|
+| Logback's asynchronous appender | Not built: it formats the message on the calling thread and shares a lock between event loops. |
+| Block callers when the queue is full | Rejected: a slow audit disk would stall every job. |
+| Queue a reference to the change; format it on one background thread | Chosen. Lost entries are counted, marked in the log and raise an alert. |
+
+## Cost
+
+In isolation, at 260,000 entries/s of about 250 bytes, on a shared and overloaded 8-core machine (three
+runs of 3 s after one for warm-up):
+
+| Thread | Per entry | At 26,000/s | At 260,000/s |
+|---|---|---|---|
+| Caller | 59 to 99 ns | 0.003 cores | 0.03 cores |
+| Writer, with its system calls | 1.02 to 1.13 µs | 0.03 cores (extrapolated) | 0.29 cores |
+
+No entry was dropped.
+
+End to end, `qjfs bench steady --scale 0.001 --load 0.1`, alternating, on an 8-core virtual machine:
+
+| `audit.enabled` | Cores of the active | Change p99, ms |
+|---|---|---|
+| `true` | 1.52, 1.62, 1.52 | 11.7, 11.4, 13.4 |
+| `false` | 1.59, 1.53, 1.53 | 6.9, 14.2, 9.5 |
+
+The host was busy: the load driver's own p99 delay ranged from 2.5 to 181 ms. These runs cannot resolve an
+effect on latency.
+
+The writer syncs after every MiB, so that the kernel does not write back 200 MB at once next to a journal
+on the same disk. An attempt to compare sync intervals failed: other load on the test disk already gave
+a sync p99 of 5 to 8 ms with no audit writer. The interval is therefore a guess.
+
+## Metrics
+
+Prometheus metrics are derived from the status record at scrape time, so the exporter adds nothing to a
+call. The per-call cost of the latency histograms behind that record was not measured separately.

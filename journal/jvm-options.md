@@ -1,0 +1,28 @@
+# Start-up time and JVM options
+
+`bin/qjfs` holds the options of every role. The launcher and the systemd units both start servers through
+it, so tests and benchmarks run with the production options.
+
+## Short commands
+
+`qjfs cluster status` must answer within 2 s, and tests poll it. Mean of five runs on an 8-core virtual
+machine on a busy host, with the serial collector and C1 only:
+
+| Variant | Time | Decision |
+|---|---|---|
+| Baseline | 1.03 s | |
+| Without `--add-exports`, which disables the archived module graph | 1.07 s | No gain, although we expected one |
+| Without picocli's Groovy and SQL lookups | 1.09 s | No gain while picocli came after Hadoop's 100 jars on the class path |
+| AOT cache | 0.78 s | Rejected: every build would spend 6.5 s on it |
+| Dynamic class archive (another machine) | 24% less | Rejected: it cannot hold picocli's old class files |
+
+With picocli first on the class path and its Groovy lookup off, one trace reached the command's
+annotations after 0.11 s instead of 0.36 s. The rest is spread over option parsing, YAML and class
+loading. The command reads the plain `/ready` endpoint; `admin status`, which needs TLS and JSON mapping,
+took 2.4 s on the same machine.
+
+## Servers
+
+Servers use G1 on transparent huge pages. The kernel frees a killed process's memory before it closes its
+sockets, and that is about 20 times faster with huge pages. ZGC has shorter pauses, but its heap is
+shared memory, which gets no huge pages with common kernel settings. This choice was argued, not measured.
