@@ -1,6 +1,8 @@
 package io.qjfs.storagesim;
 
+import io.qjfs.common.config.Subnet;
 import io.qjfs.storagesim.site.SiteParameters;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,7 +46,15 @@ public record SimulatorOptions(
       InetSocketAddress control,
       int dataPort,
       List<InetSocketAddress> peerControls,
-      boolean distinctSources) {}
+      List<Subnet> trustedNetworks,
+      boolean distinctSources) {
+    /** Includes the control address itself, from which this process calls its own control port. */
+    boolean isTrustedCaller(InetAddress caller) {
+      return caller.isLoopbackAddress()
+          || caller.equals(control.getAddress())
+          || trustedNetworks.stream().anyMatch(network -> network.contains(caller));
+    }
+  }
 
   /**
    * The {@code hostedCount} nodes from {@code firstIndex}, of {@code totalCount} in the cluster.

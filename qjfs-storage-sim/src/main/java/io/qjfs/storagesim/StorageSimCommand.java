@@ -1,5 +1,6 @@
 package io.qjfs.storagesim;
 
+import io.qjfs.common.config.Subnet;
 import io.qjfs.storagesim.site.SiteParameters;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -53,6 +54,13 @@ public final class StorageSimCommand implements Callable<Integer> {
       converter = AddressConverter.class,
       description = "Address for control calls from load tools. It has no authentication.")
   InetSocketAddress controlAddress;
+
+  @Option(
+      names = "--trusted-network",
+      paramLabel = "CIDR",
+      description =
+          "Also accept control calls from this network, not only from this machine. Repeatable.")
+  List<String> trustedNetworks = new ArrayList<>();
 
   @Option(
       names = "--data-port",
@@ -121,7 +129,12 @@ public final class StorageSimCommand implements Callable<Integer> {
         new SimulatorOptions(
             dataDirectory,
             new SimulatorOptions.Addresses(
-                namespaceServers, controlAddress, dataPort, peers, distinctAddresses),
+                namespaceServers,
+                controlAddress,
+                dataPort,
+                peers,
+                trustedNetworks.stream().map(Subnet::parse).toList(),
+                distinctAddresses),
             new SimulatorOptions.NodeRange(
                 nodeCount,
                 firstNodeIndex,

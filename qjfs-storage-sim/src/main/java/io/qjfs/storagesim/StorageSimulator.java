@@ -75,7 +75,8 @@ public final class StorageSimulator implements AutoCloseable {
             options.addresses().control(),
             eventLoops,
             eventLoop -> new ControlHandler(context, shards, eventLoop),
-            Authentication.createSimple(new GroupResolver(Map.of())),
+            Authentication.createSimple(
+                new GroupResolver(Map.of()), options.addresses()::isTrustedCaller),
             RpcLimits.DEFAULT);
     resources.push(controlServer);
     List<InetSocketAddress> controlAddresses = new ArrayList<>(options.addresses().peerControls());

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.qjfs.common.config.Subnet;
 import io.qjfs.storagesim.site.NodeTopology;
 import io.qjfs.storagesim.site.SiteModel;
 import io.qjfs.storagesim.site.SiteParameters;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.agrona.CloseHelper;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockCommandProto.Action;
@@ -172,6 +174,24 @@ class StorageSimulatorTest {
   }
 
   @Test
+  void trustsOnlyThisMachineAndListedNetworks() {
+    var controlAddress = new InetSocketAddress(InetAddress.ofLiteral("192.0.2.1"), 0);
+    var addresses =
+        new SimulatorOptions.Addresses(
+            List.of(),
+            controlAddress,
+            0,
+            List.of(),
+            List.of(Subnet.parse("192.0.2.128/25")),
+            false);
+    assertThat(
+            Stream.of("127.0.0.1", "192.0.2.1", "192.0.2.2", "192.0.2.200")
+                .map(InetAddress::ofLiteral)
+                .map(addresses::isTrustedCaller))
+        .containsExactly(true, true, false, true);
+  }
+
+  @Test
   void refusesDataStreams() throws IOException {
     var channel = new EmbeddedChannel(new DataStreamRejector());
     channel.writeInbound(Unpooled.copyShort(28));
@@ -197,6 +217,7 @@ class StorageSimulatorTest {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             0,
             peers,
+            List.of(),
             false),
         new SimulatorOptions.NodeRange(NODE_COUNT, firstNode, nodeCount),
         SITE,
