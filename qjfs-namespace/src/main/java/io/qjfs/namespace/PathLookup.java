@@ -76,11 +76,13 @@ final class PathLookup {
       }
       enterDirectory(0, result);
     }
+    skipUnrestrictedDirectories(view, result);
     for (int depth = ancestorDepth + 1; ; depth++) {
       int nameLength = path.getNameLength(depth);
       if (nameLength > PathName.MAX_NAME_BYTES
           || !view.lookup(
               getAncestor(), path.getBytes(), path.getNameOffset(depth), nameLength, result)) {
+        loadSkippedAncestor(view, result);
         return null;
       }
       if (depth == path.getDepth()) {
@@ -88,9 +90,40 @@ final class PathLookup {
       }
       if (!result.isDirectory()) {
         hasFileAsAncestor = true;
+        loadSkippedAncestor(view, result);
         return null;
       }
       enterDirectory(depth, result);
+    }
+  }
+
+  /** Advances toward the parent's parent, and loads only the directories that need a check. */
+  private void skipUnrestrictedDirectories(NamespaceView view, Inode scratch) {
+    for (int depth = ancestorDepth + 1; depth < path.getDepth() - 1; depth++) {
+      int child =
+          view.traverseChild(
+              getAncestor(),
+              path.getBytes(),
+              path.getNameOffset(depth),
+              path.getNameLength(depth),
+              scratch);
+      if (child > NamespaceView.NO_DIRECTORY) {
+        directories[depth] = child;
+        ancestorDepth = depth;
+        ancestorAttributes = null;
+      } else if (child == NamespaceView.CHILD_LOADED && scratch.isDirectory()) {
+        enterDirectory(depth, scratch);
+      } else {
+        return;
+      }
+    }
+  }
+
+  /** Loads the ancestor if the path ends early, below a directory that was skipped. */
+  private void loadSkippedAncestor(NamespaceView view, Inode scratch) {
+    if (ancestorAttributes == null) {
+      view.readDirectory(getAncestor(), scratch);
+      enterDirectory(ancestorDepth, scratch);
     }
   }
 

@@ -37,16 +37,24 @@ abstract class AbstractView implements NamespaceView {
 
   @Override
   public final boolean lookup(int directory, byte[] name, int offset, int length, Inode result) {
-    if (length == 0 || length > Name.MAX_LENGTH) {
+    if (!seekChild(directory, name, offset, length)) {
       return false;
     }
-    key.setBytes(name, offset, length);
-    if (!cursor.seekName(getChildrenRoot(directory), key)) {
-      return false;
-    }
-    result.name.copyFrom(key);
-    readChild(cursor, directory, result);
+    readFoundChild(directory, result);
     return true;
+  }
+
+  @Override
+  public final int traverseChild(int directory, byte[] name, int offset, int length, Inode result) {
+    if (!seekChild(directory, name, offset, length)) {
+      return CHILD_ABSENT;
+    }
+    int child = cursor.readSubdirectory();
+    if (child != NO_DIRECTORY && DirectoryRow.isUnrestricted(getField(child, IDENTITY))) {
+      return child;
+    }
+    readFoundChild(directory, result);
+    return CHILD_LOADED;
   }
 
   @Override
@@ -196,6 +204,19 @@ abstract class AbstractView implements NamespaceView {
   @Override
   public final boolean hasDetachedDirectories() {
     return getCounters().detachedDirectoryCount != 0;
+  }
+
+  private boolean seekChild(int directory, byte[] name, int offset, int length) {
+    if (length == 0 || length > Name.MAX_LENGTH) {
+      return false;
+    }
+    key.setBytes(name, offset, length);
+    return cursor.seekName(getChildrenRoot(directory), key);
+  }
+
+  private void readFoundChild(int directory, Inode result) {
+    result.name.copyFrom(key);
+    readChild(cursor, directory, result);
   }
 
   private void readChild(TreeCursor position, int directory, Inode result) {

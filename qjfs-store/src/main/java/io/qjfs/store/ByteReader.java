@@ -57,7 +57,7 @@ final class ByteReader {
       long stopBits = ~word & Bytes.HIGH_BITS;
       if (stopBits != 0) {
         skipBytes((Long.numberOfTrailingZeros(stopBits) >> 3) + 1);
-        return Long.compress(word & (stopBits ^ (stopBits - 1)), ~Bytes.HIGH_BITS);
+        return Bytes.decodeVarint(word);
       }
     }
     return readVarintBytewise();

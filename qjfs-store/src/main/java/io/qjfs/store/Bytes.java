@@ -35,6 +35,12 @@ final class Bytes {
     return word;
   }
 
+  /** Decodes the varint that starts and ends in {@code word}. */
+  static long decodeVarint(long word) {
+    long stopBits = ~word & HIGH_BITS;
+    return Long.compress(word & (stopBits ^ (stopBits - 1)), ~HIGH_BITS);
+  }
+
   /** Clears all but the first {@code byteCount} bytes. A count above 7 keeps the whole word. */
   static long keepLowBytes(long word, int byteCount) {
     int halfShift = Math.min(byteCount, Long.BYTES) * 4;

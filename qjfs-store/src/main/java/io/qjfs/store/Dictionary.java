@@ -9,7 +9,7 @@ import java.util.function.IntFunction;
  * Bounded, append-only map from byte strings to dense indexes and decoded values. Index 0 means
  * absent, and callers then store the bytes inline. Thread-safe; lookups take no lock.
  */
-final class Dictionary<T> implements IntFunction<T> {
+final class Dictionary<T> {
   static final int ABSENT = 0;
 
   private static final int INITIAL_CAPACITY = 16;
@@ -34,10 +34,33 @@ final class Dictionary<T> implements IntFunction<T> {
     this.decoder = decoder;
   }
 
-  /** Returns the value at {@code index}. */
-  @Override
+  /** One thread's access to the values by index, which avoids this object's cache line. */
+  static final class Reader<T> implements IntFunction<T> {
+    private final Dictionary<T> dictionary;
+    private Object[] values;
+
+    private Reader(Dictionary<T> dictionary) {
+      this.dictionary = dictionary;
+      values = dictionary.values;
+    }
+
+    @Override
+    @SuppressWarnings("unchecked")
+    public T apply(int index) {
+      // The dictionary replaces its array only when it is full.
+      if (index >= values.length) {
+        values = dictionary.values;
+      }
+      return (T) values[index];
+    }
+  }
+
+  Reader<T> newReader() {
+    return new Reader<>(this);
+  }
+
   @SuppressWarnings("unchecked")
-  public T apply(int index) {
+  T getValue(int index) {
     return (T) values[index];
   }
 

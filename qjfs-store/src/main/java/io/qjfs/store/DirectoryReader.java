@@ -5,12 +5,14 @@ final class DirectoryReader {
   /** The name of a metadata entry. Never modified. */
   static final Name EMPTY_NAME = new Name();
 
-  private final Tables tables;
+  private final NodeHeap.Addresses heap;
+  private final Dictionary.Reader<InodeAttributes> attributes;
   private final TreeCursor cursor;
   private final NodePrefetcher prefetcher = new NodePrefetcher();
 
   DirectoryReader(Tables tables) {
-    this.tables = tables;
+    heap = tables.heap.newAddresses();
+    attributes = tables.attributes.newReader();
     cursor = new TreeCursor(tables);
   }
 
@@ -21,7 +23,7 @@ final class DirectoryReader {
       throw new StoreFormatException("Directory does not exist: directory=" + directory);
     }
     int root = DirectoryRow.getRoot(links);
-    result.childCount = root == NodeHeap.NULL ? 0 : countEntries(tables.heap.getAddress(root));
+    result.childCount = root == NodeHeap.NULL ? 0 : countEntries(heap.getAddress(root));
     if (DirectoryRow.hasMetadataEntry(identity)) {
       if (!cursor.seekName(root, EMPTY_NAME)) {
         throw new IllegalStateException("Metadata entry is missing: directory=" + directory);
@@ -31,7 +33,7 @@ final class DirectoryReader {
     } else {
       result.id = DirectoryRow.getInodeId(identity);
       result.attributesIndex = DirectoryRow.getAttributesIndex(identity);
-      result.attributes = tables.attributes.apply(result.attributesIndex);
+      result.attributes = attributes.apply(result.attributesIndex);
       result.accessTime = 0;
       result.extension = Bytes.EMPTY;
       result.blocks.clear();

@@ -7,13 +7,17 @@ package io.qjfs.store;
  * fields in a <em>metadata entry</em> instead: a file entry with an empty name in its own tree.
  */
 final class DirectoryRow {
-  /** Position of the row's previous image in the undo log. */
-  static final int UNDO_POSITION = 0;
+  /**
+   * Position of the row's previous image in the undo log (high 48 bits), and how far before it lies
+   * the last change outside the summary (16 bits, saturating). Most ancestors change only their
+   * summary, so path lookups read them in place.
+   */
+  static final int HISTORY = 0;
 
   /** Parent directory (high half) and root node of the tree of children (low half). */
   static final int LINKS = 1;
 
-  /** Inode ID, extension flag and attributes index. Zero in an unused row. */
+  /** Inode ID, two flags and attributes index. Zero in an unused row. */
   static final int IDENTITY = 2;
 
   static final int MODIFICATION_TIME = 3;
@@ -34,12 +38,28 @@ final class DirectoryRow {
   static final int RECORDS_DIRECTORY = NamespaceView.NO_DIRECTORY;
 
   private static final long EXTENSION_FLAG = 1L << Tables.ATTRIBUTES_INDEX_BITS;
-  private static final int ID_SHIFT = Tables.ATTRIBUTES_INDEX_BITS + 1;
+  private static final long UNRESTRICTED_FLAG = EXTENSION_FLAG << 1;
+  private static final int ID_SHIFT = Tables.ATTRIBUTES_INDEX_BITS + 2;
+  private static final int EXECUTE_PERMISSIONS = 0111;
+  private static final int DISTANCE_BITS = 16;
+  private static final long MAX_DISTANCE = (1 << DISTANCE_BITS) - 1;
 
   private DirectoryRow() {}
 
-  static long packLinks(int parent, int root) {
-    return ((long) parent << Integer.SIZE) | Integer.toUnsignedLong(root);
+  static long packHistory(long undoPosition, long lastChangeBound) {
+    if (undoPosition >>> (Long.SIZE - DISTANCE_BITS) != 0) {
+      throw new IllegalStateException("Undo position overflows the row: " + undoPosition);
+    }
+    return (undoPosition << DISTANCE_BITS) | Math.min(undoPosition - lastChangeBound, MAX_DISTANCE);
+  }
+
+  static long getUndoPosition(long history) {
+    return history >>> DISTANCE_BITS;
+  }
+
+  /** Returns an undo position that is not before that of the last change to {@code field}. */
+  static long getLastChangeBound(long history, int field) {
+    return getUndoPosition(history) - (field < COUNTS ? history & MAX_DISTANCE : 0);
   }
 
   static int getParent(long links) {
@@ -57,11 +77,20 @@ final class DirectoryRow {
         || directory.id >>> (Long.SIZE - ID_SHIFT) != 0) {
       return (1L << ID_SHIFT) | (directory.hasExtension() ? EXTENSION_FLAG : 0);
     }
-    return (directory.id << ID_SHIFT) | directory.attributesIndex;
+    boolean isUnrestricted =
+        (directory.attributes.getPermission() & EXECUTE_PERMISSIONS) == EXECUTE_PERMISSIONS;
+    return (directory.id << ID_SHIFT)
+        | (isUnrestricted ? UNRESTRICTED_FLAG : 0)
+        | directory.attributesIndex;
   }
 
   static boolean hasMetadataEntry(long identity) {
     return getAttributesIndex(identity) == Dictionary.ABSENT;
+  }
+
+  /** True only if every user may traverse the directory and it has no extension. */
+  static boolean isUnrestricted(long identity) {
+    return (identity & UNRESTRICTED_FLAG) != 0;
   }
 
   static boolean hasExtension(long identity) {

@@ -1,9 +1,9 @@
 package io.qjfs.store;
 
 import static io.qjfs.store.DirectoryRow.FIELD_COUNT;
+import static io.qjfs.store.DirectoryRow.HISTORY;
 import static io.qjfs.store.DirectoryRow.IDENTITY;
 import static io.qjfs.store.DirectoryRow.LINKS;
-import static io.qjfs.store.DirectoryRow.UNDO_POSITION;
 
 import io.qjfs.common.memory.NativeMemory;
 import io.qjfs.common.memory.NativeRegion;
@@ -27,7 +27,7 @@ final class DirectoryTable implements AutoCloseable {
   final UndoLog undoLog = new UndoLog();
 
   private final NativeRegion region;
-  private final long baseAddress;
+  private final RowReader rows;
   private final int maxDirectory;
   private final List<PinnedRows> pinnedRows = new ArrayList<>();
   private long latestVersionStart = undoLog.getTailPosition();
@@ -35,7 +35,7 @@ final class DirectoryTable implements AutoCloseable {
   DirectoryTable(long capacityBytes) {
     maxDirectory = (int) Math.min(capacityBytes / DirectoryRow.SIZE_BYTES, Integer.MAX_VALUE - 1);
     region = NativeRegion.reserve((maxDirectory + 1L) * DirectoryRow.SIZE_BYTES);
-    baseAddress = region.getAddress();
+    rows = newReader();
   }
 
   int getMaxDirectory() {
@@ -44,22 +44,11 @@ final class DirectoryTable implements AutoCloseable {
 
   /** Returns a field of the latest version. */
   long getField(int directory, int field) {
-    return NativeMemory.getLong(baseAddress + getOffset(directory, field));
+    return NativeMemory.getLong(rows.getAddress(directory, field));
   }
 
-  /** Returns a field as it was when the undo log ended at {@code undoLimit}. Any thread. */
-  long getFieldBefore(long undoLimit, int directory, int field) {
-    long value = getField(directory, field);
-    long position = acquireUndoPosition(directory);
-    return position < undoLimit ? value : undoLog.findField(position, undoLimit, field);
-  }
-
-  /** Reads a row's undo position after all earlier loads and before all later ones. */
-  long acquireUndoPosition(int directory) {
-    VarHandle.loadLoadFence();
-    long position = getField(directory, UNDO_POSITION);
-    VarHandle.loadLoadFence();
-    return position;
+  RowReader newReader() {
+    return new RowReader(region.getAddress(), maxDirectory, undoLog);
   }
 
   boolean isInUse(int directory) {
@@ -76,22 +65,37 @@ final class DirectoryTable implements AutoCloseable {
 
   /** Makes a row writable in the latest version. Not needed while a checkpoint loads. */
   void beginUpdate(int directory) {
-    long position = getField(directory, UNDO_POSITION);
+    beginSummaryUpdate(directory);
+    long position = DirectoryRow.getUndoPosition(getField(directory, HISTORY));
+    publishHistory(directory, position, position);
+  }
+
+  /** Like {@link #beginUpdate}, for the summary fields only. */
+  void beginSummaryUpdate(int directory) {
+    long history = getField(directory, HISTORY);
+    long position = DirectoryRow.getUndoPosition(history);
     if (position >= latestVersionStart) {
       return;
     }
-    long rowAddress = baseAddress + getOffset(directory, 0);
+    long rowAddress = rows.getAddress(directory, 0);
     for (int i = 0; i < pinnedRows.size(); i++) {
       pinnedRows.get(i).saveIfVisible(directory, position, rowAddress);
     }
-    long newPosition = undoLog.appendRow(directory, rowAddress);
+    publishHistory(
+        directory,
+        undoLog.appendRow(directory, rowAddress),
+        DirectoryRow.getLastChangeBound(history, LINKS));
+  }
+
+  /** Writes a row's history word after all earlier stores and before all later ones. */
+  private void publishHistory(int directory, long undoPosition, long lastChangeBound) {
     VarHandle.releaseFence();
-    setField(directory, UNDO_POSITION, newPosition);
+    setField(directory, HISTORY, DirectoryRow.packHistory(undoPosition, lastChangeBound));
     VarHandle.releaseFence();
   }
 
   void setField(int directory, int field, long value) {
-    NativeMemory.putLong(baseAddress + getOffset(directory, field), value);
+    NativeMemory.putLong(rows.getAddress(directory, field), value);
   }
 
   void addToField(int directory, int field, long delta) {
@@ -100,20 +104,22 @@ final class DirectoryTable implements AutoCloseable {
 
   /** Returns the previous value. For the threads that load a checkpoint. */
   long addToFieldAtomically(int directory, int field, long delta) {
-    return (long) LONG.getAndAdd(region.getSegment(), getOffset(directory, field), delta);
+    return (long)
+        LONG.getAndAdd(
+            region.getSegment(), rows.getAddress(directory, field) - region.getAddress(), delta);
   }
 
   // Each writes only its half of the word, because different loading threads may own the halves.
   void setRoot(int directory, int root) {
-    NativeMemory.putInt(baseAddress + getOffset(directory, LINKS), root);
+    NativeMemory.putInt(rows.getAddress(directory, LINKS), root);
   }
 
   void setParent(int directory, int parent) {
-    NativeMemory.putInt(baseAddress + getOffset(directory, LINKS) + Integer.BYTES, parent);
+    NativeMemory.putInt(rows.getAddress(directory, LINKS) + Integer.BYTES, parent);
   }
 
   void pretouchAfter(int directory) {
-    region.pretouchAfter(getOffset(directory, 0));
+    region.pretouchAfter((long) directory * DirectoryRow.SIZE_BYTES);
   }
 
   /** Ends the latest version and returns its undo limit. */
@@ -125,7 +131,7 @@ final class DirectoryTable implements AutoCloseable {
   /** Restores every row updated since {@code undoLimit}, except for its undo position. */
   void rollBackTo(long undoLimit, IntConsumer restoredRowConsumer) {
     for (long position = undoLimit; position < undoLog.getTailPosition(); position++) {
-      if (undoLog.getField(position, UNDO_POSITION) < undoLimit) {
+      if (undoLog.getPreviousPosition(position) < undoLimit) {
         int directory = undoLog.getDirectory(position);
         for (int field = LINKS; field < FIELD_COUNT; field++) {
           setField(directory, field, undoLog.getField(position, field));
@@ -137,24 +143,17 @@ final class DirectoryTable implements AutoCloseable {
 
   /** Preserves the rows of a version independently of the undo log, until {@link #unpinRows}. */
   PinnedRows pinRows(long undoLimit, int directoryLimit) {
-    PinnedRows rows = new PinnedRows(this, undoLimit, directoryLimit);
+    PinnedRows pinned = new PinnedRows(newReader(), undoLimit, directoryLimit);
     for (long position = undoLimit; position < undoLog.getTailPosition(); position++) {
-      rows.saveIfVisible(undoLog, position);
+      pinned.saveIfVisible(undoLog, position);
     }
-    pinnedRows.add(rows);
-    return rows;
+    pinnedRows.add(pinned);
+    return pinned;
   }
 
-  void unpinRows(PinnedRows rows) {
-    pinnedRows.remove(rows);
-    rows.close();
-  }
-
-  private long getOffset(int directory, int field) {
-    if (directory < 0 || directory > maxDirectory) {
-      throw new IllegalArgumentException("Directory number is out of range: " + directory);
-    }
-    return (long) directory * DirectoryRow.SIZE_BYTES + (long) field * Long.BYTES;
+  void unpinRows(PinnedRows pinned) {
+    pinnedRows.remove(pinned);
+    pinned.close();
   }
 
   @Override

@@ -11,11 +11,10 @@ final class EntryEncoder {
   private final NodeAllocator allocator;
   private final ValueCodec codec = new ValueCodec();
   private final ByteWriter output = new ByteWriter();
-  private final Name template = new Name();
 
   EntryEncoder(Tables tables, NodeAllocator allocator) {
     heap = tables.heap;
-    names = tables.names;
+    names = new NameCodec(tables.nameTemplates);
     this.allocator = allocator;
   }
 
@@ -45,7 +44,7 @@ final class EntryEncoder {
 
   private void writeNameAndValue(Inode entry) {
     output.clear();
-    names.encodeName(entry.name, template, output);
+    names.encodeName(entry.name, output);
     codec.writeValue(entry, entry.attributesIndex, output);
   }
 }

@@ -4,18 +4,18 @@ import io.qjfs.common.memory.NativeMemory;
 
 /** Searches leaves and decodes their entries. Not thread-safe. */
 final class LeafReader {
-  private final NodeHeap heap;
+  private final NodeHeap.Addresses heap;
   private final NameCodec names;
-  private final Dictionary<InodeAttributes> attributes;
+  private final Dictionary.Reader<InodeAttributes> attributes;
   private final LeafBase base = new LeafBase();
   private final ValueCodec codec = new ValueCodec();
   private final ByteReader input = new ByteReader();
   private byte[] valueBytes = new byte[LeafNode.MAX_ENTRY_BYTES + Long.BYTES];
 
   LeafReader(Tables tables) {
-    heap = tables.heap;
-    names = tables.names;
-    attributes = tables.attributes;
+    heap = tables.heap.newAddresses();
+    names = new NameCodec(tables.nameTemplates);
+    attributes = tables.attributes.newReader();
   }
 
   /** Returns the index of {@code name}, or the bitwise complement of its insertion index. */
@@ -39,6 +39,12 @@ final class LeafReader {
 
   void readName(long leaf, int index, Name result) {
     names.decodeName(getNameAddress(leaf, NodeHeader.getSlotCount(leaf), index), result);
+  }
+
+  int readSubdirectory(long leaf, int index) {
+    long address = getNameAddress(leaf, NodeHeader.getSlotCount(leaf), index);
+    return ValueCodec.decodeSubdirectory(
+        NativeMemory.getLong(address + names.getEncodedLength(address)));
   }
 
   void readValue(long leaf, int index, Inode result) {

@@ -6,7 +6,7 @@ import static io.qjfs.store.Bytes.LOW_BITS;
 import io.qjfs.common.memory.NativeMemory;
 
 /**
- * Encodes, decodes and compares the names in leaves, eight bytes at a time. Thread-safe.
+ * Encodes, decodes and compares the names in leaves, eight bytes at a time. Not thread-safe.
  *
  * <p>An encoded name is the varint index of a {@link NameTemplates template} followed by its digits
  * at four bits each, or else a zero byte, the length and the literal bytes.
@@ -17,13 +17,15 @@ final class NameCodec {
   private static final int LETTER_OFFSET = 'a' - '0' - 10;
 
   private final NameTemplates templates;
+  private final Dictionary.Reader<long[]> compiledTemplates;
+  private final Name template = new Name();
 
   NameCodec(NameTemplates templates) {
     this.templates = templates;
+    compiledTemplates = templates.newReader();
   }
 
-  /** Writes {@code name}, using {@code template} as scratch space. */
-  void encodeName(Name name, Name template, ByteWriter output) {
+  void encodeName(Name name, ByteWriter output) {
     extractTemplate(name, template);
     int templateIndex = templates.findOrAdmit(template);
     output.writeVarint(templateIndex);
@@ -32,7 +34,7 @@ final class NameCodec {
       output.writeBytes(name.bytes, 0, name.length);
       return;
     }
-    long[] compiled = templates.getTemplate(templateIndex);
+    long[] compiled = compiledTemplates.apply(templateIndex);
     long pendingBits = 0;
     int pendingBitCount = 0;
     for (int i = 2, offset = 0; i < compiled.length; i += 2, offset += Long.BYTES) {
@@ -56,7 +58,7 @@ final class NameCodec {
       result.setLength(length);
       return;
     }
-    long[] compiled = templates.getTemplate(templateIndex);
+    long[] compiled = compiledTemplates.apply(templateIndex);
     int bitOffset = getIndexBits(prefix);
     for (int i = 2, offset = 0; i < compiled.length; i += 2, offset += Long.BYTES) {
       long word = expandWord(compiled[i - 1], compiled[i], address, bitOffset);
@@ -71,7 +73,8 @@ final class NameCodec {
     int templateIndex = getTemplateIndex(prefix);
     return templateIndex == Dictionary.ABSENT
         ? LITERAL_PREFIX_BYTES + getLiteralLength(prefix)
-        : getIndexBits(prefix) / Byte.SIZE + (int) (templates.getTemplate(templateIndex)[0] >>> 32);
+        : getIndexBits(prefix) / Byte.SIZE
+            + (int) (compiledTemplates.apply(templateIndex)[0] >>> 32);
   }
 
   /** Compares the encoded name at {@code address} with {@code name}, in signed-byte order. */
@@ -81,7 +84,7 @@ final class NameCodec {
     if (templateIndex == Dictionary.ABSENT) {
       return compareLiteral(address + LITERAL_PREFIX_BYTES, getLiteralLength(prefix), name);
     }
-    long[] compiled = templates.getTemplate(templateIndex);
+    long[] compiled = compiledTemplates.apply(templateIndex);
     int length = (int) compiled[0];
     int commonLength = Math.min(length, name.length);
     int bitOffset = getIndexBits(prefix);

@@ -39,11 +39,12 @@ final class NameTemplates {
   }
 
   /**
-   * Returns a compiled template: element 0 holds the name length and, in its high half, the size of
-   * the packed digits; then each word of the template is followed by a mask with 0x0f per digit.
+   * Returns a reader of compiled templates. In each, element 0 holds the name length and, in its
+   * high half, the size of the packed digits; then each word of the template is followed by a mask
+   * with 0x0f per digit.
    */
-  long[] getTemplate(int index) {
-    return dictionary.apply(index);
+  Dictionary.Reader<long[]> newReader() {
+    return dictionary.newReader();
   }
 
   private static long[] compileTemplate(byte[] template) {

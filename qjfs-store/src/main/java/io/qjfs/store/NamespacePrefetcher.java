@@ -99,7 +99,7 @@ public final class NamespacePrefetcher {
     for (int i = 0; i < attributesCount; i++) {
       int index = tables.attributes.findProbableIndex(attributesHashes[i]);
       if (index != Dictionary.ABSENT) {
-        sum += tables.attributes.getKeyLength(index) + tables.attributes.apply(index).hash;
+        sum += tables.attributes.getKeyLength(index) + tables.attributes.getValue(index).hash;
       }
     }
     loadedSum += sum;

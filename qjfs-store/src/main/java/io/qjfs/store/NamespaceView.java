@@ -15,6 +15,10 @@ public interface NamespaceView {
   int ROOT_DIRECTORY = 1;
   long ROOT_INODE_ID = 16385;
 
+  // Results of traverseChild.
+  int CHILD_LOADED = 0;
+  int CHILD_ABSENT = -1;
+
   /** The stamp of a block that was never recovered or appended to. It takes no memory. */
   long INITIAL_GENERATION_STAMP = 1001;
 
@@ -31,6 +35,14 @@ public interface NamespaceView {
   default boolean lookup(int directory, byte[] name, Inode result) {
     return lookup(directory, name, 0, name.length, result);
   }
+
+  /**
+   * Like {@link #lookup}, for an intermediate path component. A directory that every user may
+   * traverse and that has no extension is usually not loaded, which saves cache misses.
+   *
+   * @return the number of such a directory, {@link #CHILD_LOADED} or {@link #CHILD_ABSENT}
+   */
+  int traverseChild(int directory, byte[] name, int offset, int length, Inode result);
 
   /** Loads an existing directory into {@code result}, with an empty name. */
   void readDirectory(int directory, Inode result);

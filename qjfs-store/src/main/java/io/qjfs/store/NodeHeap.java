@@ -33,9 +33,16 @@ final class NodeHeap implements AutoCloseable {
   private static final int PREVIOUS_OFFSET = 8;
   private static final int[] NO_NODES = new int[0];
 
+  /** Each reader has its own copy, because the sequencer writes the heap's cache line. */
+  record Addresses(long baseAddress) {
+    long getAddress(int node) {
+      return baseAddress + (Integer.toUnsignedLong(node) << GRANULE_SHIFT);
+    }
+  }
+
   private final NativeRegion region;
   private final NativeRegion boundaryBitmap;
-  private final long baseAddress;
+  private final Addresses addresses;
 
   private final long granuleLimit;
   private final int[][] cachedNodes = new int[EXACT_BIN_COUNT][];
@@ -49,12 +56,16 @@ final class NodeHeap implements AutoCloseable {
     granuleLimit = Math.min(capacityBytes, MAX_CAPACITY_BYTES) >>> GRANULE_SHIFT;
     region = NativeRegion.reserve((granuleLimit << GRANULE_SHIFT) + GUARD_BYTES);
     boundaryBitmap = NativeRegion.reserve(granuleLimit / Byte.SIZE + 1);
-    baseAddress = region.getAddress();
+    addresses = newAddresses();
     Arrays.fill(cachedNodes, NO_NODES);
   }
 
   long getAddress(int node) {
-    return baseAddress + (Integer.toUnsignedLong(node) << GRANULE_SHIFT);
+    return addresses.getAddress(node);
+  }
+
+  Addresses newAddresses() {
+    return new Addresses(region.getAddress());
   }
 
   long getUsedBytes() {

@@ -11,7 +11,7 @@ final class PinnedRows implements AutoCloseable {
   private static final int SAVED_FIELD_COUNT = DirectoryRow.COUNTS;
   private static final int IMAGE_BYTES = SAVED_FIELD_COUNT * Long.BYTES;
 
-  private final DirectoryTable table;
+  private final RowReader table;
   private final long undoLimit;
   private final int directoryLimit;
 
@@ -20,7 +20,7 @@ final class PinnedRows implements AutoCloseable {
 
   private int imageCount;
 
-  PinnedRows(DirectoryTable table, long undoLimit, int directoryLimit) {
+  PinnedRows(RowReader table, long undoLimit, int directoryLimit) {
     this.table = table;
     this.undoLimit = undoLimit;
     this.directoryLimit = directoryLimit;
@@ -34,8 +34,8 @@ final class PinnedRows implements AutoCloseable {
 
   /** Returns a field that precedes the summary. Any thread. */
   long getField(int directory, int field) {
-    long value = table.getField(directory, field);
-    if (table.acquireUndoPosition(directory) < undoLimit) {
+    long value = NativeMemory.getLong(table.getAddress(directory, field));
+    if (DirectoryRow.getUndoPosition(table.acquireHistory(directory)) < undoLimit) {
       return value;
     }
     long image = getImageAddress(NativeMemory.getInt(getIndexAddress(directory)));
@@ -50,7 +50,7 @@ final class PinnedRows implements AutoCloseable {
 
   void saveIfVisible(UndoLog log, long position) {
     int directory = log.getDirectory(position);
-    if (isVisible(directory, log.getField(position, DirectoryRow.UNDO_POSITION))) {
+    if (isVisible(directory, log.getPreviousPosition(position))) {
       long image = allocateImage(directory);
       for (int field = 0; field < SAVED_FIELD_COUNT; field++) {
         NativeMemory.putLong(image + (long) field * Long.BYTES, log.getField(position, field));

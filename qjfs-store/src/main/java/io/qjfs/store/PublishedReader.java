@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A reader, which is also the view of the version that it has acquired. */
 final class PublishedReader extends AbstractView implements NamespaceReader {
-  private final DirectoryTable directories;
+  private final RowReader directories;
   private final ReaderRegistry.Slot slot;
   private final DirectoryChangeTracker directoryChanges;
   private @Nullable Version acquiredVersion;
@@ -13,7 +13,7 @@ final class PublishedReader extends AbstractView implements NamespaceReader {
   PublishedReader(
       Tables tables, ReaderRegistry.Slot slot, DirectoryChangeTracker directoryChanges) {
     super(tables);
-    directories = tables.directories;
+    directories = tables.directories.newReader();
     this.slot = slot;
     this.directoryChanges = directoryChanges;
   }

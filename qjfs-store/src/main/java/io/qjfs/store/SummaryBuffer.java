@@ -86,7 +86,7 @@ final class SummaryBuffer {
       pendingCount = 0;
       for (int i = 0; i < roundCount; i++) {
         int offset = i * SUMMARY_FIELD_COUNT;
-        table.beginUpdate(directories[i]);
+        table.beginSummaryUpdate(directories[i]);
         for (int field = 0; field < SUMMARY_FIELD_COUNT; field++) {
           table.addToField(directories[i], COUNTS + field, deltas[offset + field]);
         }

@@ -12,7 +12,7 @@ import java.util.List;
  */
 final class TableBuilder {
   /** While loading, this field counts the contributions that a row's summary still awaits. */
-  static final int PENDING_COUNT = DirectoryRow.UNDO_POSITION;
+  static final int PENDING_COUNT = DirectoryRow.HISTORY;
 
   private static final int UNKNOWN_CHILD_COUNT = -1;
 

@@ -9,7 +9,7 @@ final class Tables implements AutoCloseable {
 
   final NodeHeap heap;
   final DirectoryTable directories;
-  final NameCodec names;
+  final NameTemplates nameTemplates;
   final Dictionary<InodeAttributes> attributes;
   final OpenFileTable openFiles = new OpenFileTable();
   final long memoryLimitBytes;
@@ -20,7 +20,7 @@ final class Tables implements AutoCloseable {
     long capacityBytes = 2 * memoryLimitBytes + MIN_HEADROOM_BYTES;
     heap = new NodeHeap(capacityBytes);
     directories = new DirectoryTable(capacityBytes);
-    names = new NameCodec(new NameTemplates(Math.ceilDiv(maxAttributesCount, 4)));
+    nameTemplates = new NameTemplates(Math.ceilDiv(maxAttributesCount, 4));
     attributes =
         new Dictionary<>(
             maxAttributesCount, key -> InodeAttributes.decodeAttributes(key, 0, key.length));
@@ -36,7 +36,7 @@ final class Tables implements AutoCloseable {
     target.attributes =
         target.attributesIndex == Dictionary.ABSENT
             ? InodeAttributes.decodeAttributes(bytes, offset, length)
-            : attributes.apply(target.attributesIndex);
+            : attributes.getValue(target.attributesIndex);
   }
 
   @Override

@@ -17,11 +17,11 @@ final class TreeCursor {
 
   int entryIndex;
 
-  private final NodeHeap heap;
+  private final NodeHeap.Addresses heap;
   private final NodePrefetcher prefetcher = new NodePrefetcher();
 
   TreeCursor(Tables tables) {
-    heap = tables.heap;
+    heap = tables.heap.newAddresses();
     leafReader = new LeafReader(tables);
   }
 
@@ -84,6 +84,11 @@ final class TreeCursor {
 
   void readName(Name result) {
     leafReader.readName(heap.getAddress(leafNode), entryIndex, result);
+  }
+
+  /** Returns the current entry's directory number, or {@link NamespaceView#NO_DIRECTORY}. */
+  int readSubdirectory() {
+    return leafReader.readSubdirectory(heap.getAddress(leafNode), entryIndex);
   }
 
   void readValue(Inode result) {

@@ -1,7 +1,7 @@
 package io.qjfs.store;
 
 import static io.qjfs.store.DirectoryRow.FIELD_COUNT;
-import static io.qjfs.store.DirectoryRow.UNDO_POSITION;
+import static io.qjfs.store.DirectoryRow.HISTORY;
 
 import io.qjfs.common.memory.NativeMemory;
 
@@ -46,14 +46,26 @@ final class UndoLog {
     return array[getOffset(array, position) + field];
   }
 
+  /** Returns the position of the next older image of the same row. */
+  long getPreviousPosition(long position) {
+    return DirectoryRow.getUndoPosition(getField(position, HISTORY));
+  }
+
   /** Follows the images from {@code position} to the one that was current at {@code undoLimit}. */
   long findField(long position, long undoLimit, int field) {
     long[] array = images;
-    int offset = getOffset(array, position);
-    while (array[offset + UNDO_POSITION] >= undoLimit) {
-      offset = getOffset(array, array[offset + UNDO_POSITION]);
+    long current = position;
+    while (true) {
+      int offset = getOffset(array, current);
+      long previous = DirectoryRow.getUndoPosition(array[offset + HISTORY]);
+      if (previous < undoLimit) {
+        return array[offset + field];
+      }
+      if (previous >= current) {
+        throw new IllegalStateException("Undo image was overwritten: position=" + current);
+      }
+      current = previous;
     }
-    return array[offset + field];
   }
 
   void discardBefore(long position) {

@@ -77,6 +77,13 @@ final class ValueCodec {
     file.blocks.writeTo(output, isRegular, baseBlockId);
   }
 
+  /** Returns the directory number of a value that starts with {@code word}, if it has one. */
+  static int decodeSubdirectory(long word) {
+    return (word & EntryType.MASK) == EntryType.DIRECTORY
+        ? (int) Bytes.decodeVarint(word >>> Byte.SIZE)
+        : NamespaceView.NO_DIRECTORY;
+  }
+
   /** Reads the rest of a value whose first byte is {@code flags}. */
   void readValue(
       int flags, ByteReader input, IntFunction<InodeAttributes> dictionary, Inode entry) {

@@ -63,7 +63,7 @@ class NameCodecTest {
     Name name = new Name();
     name.setBytes(bytes);
     ByteWriter output = new ByteWriter();
-    codec.encodeName(name, new Name(), output);
+    codec.encodeName(name, output);
     NativeMemory.putBytes(region.getAddress(), output.getArray(), 0, output.getSize());
     return output.getSize();
   }

@@ -164,7 +164,13 @@ final class NamespaceModel {
           byte[] longerName = Arrays.copyOf(name, name.length + 1);
           assertEquals(
               node.children.containsKey(longerName), view.lookup(directory, longerName, inode));
-          assertTrue(view.lookup(directory, name, inode));
+          int traversed = view.traverseChild(directory, name, 0, name.length, inode);
+          if (traversed != NamespaceView.CHILD_LOADED) {
+            assertTrue(view.lookup(directory, name, inode));
+            assertEquals(inode.getDirectory(), traversed);
+            assertEquals(0111, child.attributes.getPermission() & 0111);
+            assertEquals(0, child.extension.length);
+          }
           assertFields(child, inode);
           assertEquals(child.holder != null, view.readOpenFile(child.id, inode));
           assertEquals(directory, inode.getParent());

@@ -127,14 +127,16 @@ public final class StoreBenchmark {
   }
 
   private static void resolvePath(NamespaceView view, byte[] path, Inode inode) {
-    view.readDirectory(NamespaceView.ROOT_DIRECTORY, inode);
+    int directory = NamespaceView.ROOT_DIRECTORY;
     int start = 1;
-    for (int end = 1; end <= path.length; end++) {
-      if (end == path.length || path[end] == '/') {
-        view.lookup(inode.getDirectory(), path, start, end - start, inode);
+    for (int end = 1; end < path.length; end++) {
+      if (path[end] == '/') {
+        int child = view.traverseChild(directory, path, start, end - start, inode);
+        directory = child == NamespaceView.CHILD_LOADED ? inode.getDirectory() : child;
         start = end + 1;
       }
     }
+    view.lookup(directory, path, start, path.length - start, inode);
   }
 
   private long measureEdits(NamespaceStore store, int editsPerVersion, boolean isReplay) {
