@@ -53,7 +53,8 @@ final class StatusText {
       NamespaceServerStatus status = server.status();
       if (status == null) {
         table.addRow(server.id(), "unreachable");
-      } else if (status.namespace() instanceof NamespaceServerStatus.Namespace namespace) {
+      } else if (status.namespace() != null) {
+        NamespaceServerStatus.Namespace namespace = status.namespace();
         CheckpointInfo checkpoint = status.lastCheckpoint();
         table.addRow(
             server.id(),
@@ -70,7 +71,8 @@ final class StatusText {
                     .formatted(
                         checkpoint.txid(),
                         Units.formatAge(report.timeMillis() - checkpoint.createdMillis())));
-      } else if (status.loadProgress() instanceof NamespaceServerStatus.LoadProgress progress) {
+      } else if (status.loadProgress() != null) {
+        NamespaceServerStatus.LoadProgress progress = status.loadProgress();
         table.addRow(
             server.id(),
             "loading from %s: %s of %s, %d s left"
@@ -91,7 +93,8 @@ final class StatusText {
         new TextTable("JOURNAL", "STATE", "EPOCH", "SYNCED", "PURGED", "SYNC", "FREE DISK");
     for (ServerReport<JournalProcessStatus> server : report.journalServers()) {
       JournalProcessStatus status = server.status();
-      if (status != null && status.journal() instanceof JournalServerStatus journal) {
+      if (status != null && status.journal() != null) {
+        JournalServerStatus journal = status.journal();
         table.addRow(
             server.id(),
             ServerStates.getStateName(status),

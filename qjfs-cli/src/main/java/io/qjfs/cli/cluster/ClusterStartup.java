@@ -30,7 +30,7 @@ final class ClusterStartup {
     List<InetSocketAddress> simulatorAddresses =
         nodes.stream()
             .filter(node -> node.role().equals(LocalNode.STORAGE_ROLE))
-            .map(node -> new InetSocketAddress(LocalTopology.HOST, node.port()))
+            .map(LocalNode::getSocketAddress)
             .toList();
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     try (SimulatorControl simulators = new SimulatorControl(simulatorAddresses);

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringWriter;
 import java.net.HttpURLConnection;
-import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.URI;
@@ -56,8 +55,7 @@ record LocalClusterStatus(List<NodeStatus> nodes) {
         return requestReadiness(node.httpPort().getAsInt(), node.process().readPid().orElse(0));
       }
       try (Socket socket = new Socket(Proxy.NO_PROXY)) {
-        socket.connect(
-            new InetSocketAddress(LocalTopology.HOST, node.port()), PROBE_TIMEOUT_MILLIS);
+        socket.connect(node.getSocketAddress(), PROBE_TIMEOUT_MILLIS);
         return "up";
       }
     } catch (IOException e) {

@@ -1,5 +1,7 @@
 package io.qjfs.cli.cluster;
 
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.OptionalInt;
 
@@ -21,6 +23,10 @@ record LocalNode(
   static final String JOURNAL_ROLE = "journal";
   static final String STORAGE_ROLE = "storage";
   static final String DATA_NODE_ROLE = "datanode";
+
+  InetSocketAddress getSocketAddress() {
+    return new InetSocketAddress(InetAddress.ofLiteral(LocalTopology.HOST), port);
+  }
 
   String getAddress() {
     return LocalTopology.HOST + ":" + port;

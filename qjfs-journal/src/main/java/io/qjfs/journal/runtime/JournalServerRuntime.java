@@ -118,12 +118,12 @@ public final class JournalServerRuntime implements AutoCloseable {
     return snapshot.eventCounts();
   }
 
-  /** Closes the port and the log, and waits for the disk threads. */
   /** Returns the file in which a server keeps its mark. */
   public static Path getMarkFile(Path markDirectory, String clusterId, String serverId) {
     return markDirectory.resolve("qjfs-%s-%s.mark".formatted(clusterId, serverId));
   }
 
+  /** Closes the port and the log, and waits for the disk threads. */
   @Override
   public void close() {
     scheduler.execute(server::stop);

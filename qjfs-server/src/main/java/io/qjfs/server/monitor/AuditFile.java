@@ -89,7 +89,8 @@ final class AuditFile implements Closeable {
     writeProperty("source", description.source());
     writeProperty("destination", description.destination());
     writeProperty("detail", description.detail());
-    if (entry.error() instanceof RemoteError error) {
+    RemoteError error = entry.error();
+    if (error != null) {
       writeProperty(
           "error", error.getClassName().substring(error.getClassName().lastIndexOf('.') + 1));
       writeProperty("message", error.getMessage());

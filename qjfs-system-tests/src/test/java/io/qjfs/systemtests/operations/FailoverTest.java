@@ -50,7 +50,12 @@ class FailoverTest {
 
   @BeforeAll
   static void startCluster() {
-    cluster = LocalCluster.newBuilder(directory).addArguments("--storage-nodes=0").start();
+    // The long lease prevents unplanned failovers on an overloaded test machine.
+    cluster =
+        LocalCluster.newBuilder(directory)
+            .setConfig("journal.lease-timeout", "2s")
+            .addArguments("--storage-nodes=0")
+            .start();
   }
 
   @AfterAll

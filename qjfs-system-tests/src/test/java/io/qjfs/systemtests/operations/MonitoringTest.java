@@ -50,8 +50,10 @@ class MonitoringTest {
   @BeforeAll
   static void startCluster() {
     Path directory = temporaryDirectory.resolve("a cluster");
+    // The long lease prevents unplanned failovers on an overloaded test machine.
     cluster =
         LocalCluster.newBuilder(directory)
+            .setConfig("journal.lease-timeout", "2s")
             .addArguments("--generate-scale=0.00001")
             .setConfig("storage.heartbeat-interval", "200ms")
             .start();
