@@ -8,6 +8,7 @@ import io.qjfs.protocol.MalformedMessageException;
 import io.qjfs.protocol.ProtoReader;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.function.Consumer;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ReceivedDeletedBlockInfoProto;
@@ -58,7 +59,7 @@ final class ReportDecoder {
   }
 
   /** Decodes a {@code BlockReportRequestProto}. */
-  void decodeFullReport(byte[] request, Consumer<ReplicaBatch> sink) {
+  void decodeFullReport(ByteBuffer request, Consumer<ReplicaBatch> sink) {
     batch.count = 0;
     ProtoReader reader = new ProtoReader(request);
     while (seekField(reader, STORAGES_FIELD)) {
@@ -213,7 +214,7 @@ final class ReportDecoder {
   }
 
   /** Decodes a {@code BlockReceivedAndDeletedRequestProto}. */
-  void decodeIncrementalReport(byte[] request, Consumer<ReplicaBatch> sink) {
+  void decodeIncrementalReport(ByteBuffer request, Consumer<ReplicaBatch> sink) {
     batch.count = 0;
     ProtoReader reader = new ProtoReader(request);
     while (seekField(reader, STORAGES_FIELD)) {

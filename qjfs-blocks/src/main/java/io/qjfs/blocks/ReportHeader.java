@@ -6,6 +6,7 @@ import io.qjfs.protocol.MalformedMessageException;
 import io.qjfs.protocol.ProtoMessages;
 import io.qjfs.protocol.ProtoReader;
 import io.qjfs.protocol.RemoteError;
+import java.nio.ByteBuffer;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockReportContextProto;
 
 /**
@@ -17,7 +18,7 @@ record ReportHeader(
   /** A node sends at most one RPC per storage. */
   static final int MAX_STORAGE_COUNT = 1024;
 
-  static ReportHeader parseHeader(byte[] request) throws RemoteError {
+  static ReportHeader parseHeader(ByteBuffer request) throws RemoteError {
     String nodeUuid = "";
     String blockPoolId = "";
     BlockReportContextProto context = null;

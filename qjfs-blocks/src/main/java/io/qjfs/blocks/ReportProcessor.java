@@ -4,6 +4,7 @@ import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.MalformedMessageException;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.protocol.RpcCall;
+import java.nio.ByteBuffer;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -40,21 +41,20 @@ final class ReportProcessor {
   }
 
   void submitReport(RpcCall call, Executor eventLoop, boolean isFullReport) throws RemoteError {
-    ReportHeader header = ReportHeader.parseHeader(call.getRequest());
+    ByteBuffer request = call.borrowRequest();
+    ReportHeader header = ReportHeader.parseHeader(request);
     StorageNode node = findReportingNode(call, header);
     NodeReportState reports = node.getReports();
-    if (!isFullReport
-        && call.getRequest().length <= MAX_INLINE_REQUEST_BYTES
-        && reports.tryAcquire()) {
+    if (!isFullReport && request.remaining() <= MAX_INLINE_REQUEST_BYTES && reports.tryAcquire()) {
       try {
-        applyIncrementalReport(node, call.getRequest());
+        applyIncrementalReport(node, request);
       } finally {
         startNextTask(reports);
       }
       sendEmptyReply(call);
       return;
     }
-    long sizeBytes = (long) call.getRequest().length + CALL_OVERHEAD_BYTES;
+    long sizeBytes = (long) request.remaining() + CALL_OVERHEAD_BYTES;
     if (queuedBytes.getAndAdd(sizeBytes) >= context.options.maxQueuedReportBytes()) {
       throw new RemoteError(
           ErrorType.RETRIABLE,
@@ -68,9 +68,9 @@ final class ReportProcessor {
               return;
             }
             if (isFullReport) {
-              applyFullReport(node, header, call.getRequest());
+              applyFullReport(node, header, request);
             } else {
-              applyIncrementalReport(node, call.getRequest());
+              applyIncrementalReport(node, request);
             }
             eventLoop.execute(() -> sendEmptyReply(call));
           } catch (MalformedMessageException e) {
@@ -119,7 +119,7 @@ final class ReportProcessor {
     }
   }
 
-  private void applyIncrementalReport(StorageNode node, byte[] request) {
+  private void applyIncrementalReport(StorageNode node, ByteBuffer request) {
     // No lease is granted during the load, so the node's first full report supersedes this one.
     if (context.isLoaded) {
       ThreadBuffers buffers = ThreadBuffers.getBuffers();
@@ -130,7 +130,7 @@ final class ReportProcessor {
     }
   }
 
-  private void applyFullReport(StorageNode node, ReportHeader header, byte[] request) {
+  private void applyFullReport(StorageNode node, ReportHeader header, ByteBuffer request) {
     NodeReportState reports = node.getReports();
     boolean isInitialReport = !reports.hasReported();
     if (reports.beginReportRpc(node, header)) {

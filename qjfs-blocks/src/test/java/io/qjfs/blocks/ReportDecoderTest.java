@@ -3,6 +3,7 @@ package io.qjfs.blocks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.blocks.TestNode.StoredReplica;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -77,11 +78,13 @@ class ReportDecoderTest {
           List.of(
               TestNode.encodeStorage(replicas, 1 + random.nextInt(1 << (i % 17))),
               encodeLongList(replicas))) {
-        decoder.decodeFullReport(node.buildFullReport(0, 1, 0, 1, storage).toByteArray(), sink);
+        decoder.decodeFullReport(
+            ByteBuffer.wrap(node.buildFullReport(0, 1, 0, 1, storage).toByteArray()), sink);
         assertThat(decoded).isEqualTo(replicas);
         decoded.clear();
       }
-      decoder.decodeIncrementalReport(node.buildIncrementalReport(replicas).toByteArray(), sink);
+      decoder.decodeIncrementalReport(
+          ByteBuffer.wrap(node.buildIncrementalReport(replicas).toByteArray()), sink);
       assertThat(decoded).isEqualTo(replicas);
       decoded.clear();
     }

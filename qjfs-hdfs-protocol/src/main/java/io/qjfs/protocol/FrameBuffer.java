@@ -3,7 +3,6 @@ package io.qjfs.protocol;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 
 /**
  * The unprocessed input of a connection. It borrows the caller's array while frames are processed
@@ -37,10 +36,19 @@ final class FrameBuffer {
   }
 
   /** Makes room for {@code totalBytes} bytes, including those already buffered. */
-  void ensureCapacity(int totalBytes) {
+  void ensureCapacity(int totalBytes, FrameArrayPool pool) {
     if (borrowed || array.length - start < totalBytes) {
-      reallocate(totalBytes);
+      moveTo(pool.acquireArray(totalBytes));
     }
+  }
+
+  /** Gives up the array, so that its consumed bytes stay valid. Returns false if it is borrowed. */
+  boolean tryDisownArray() {
+    if (borrowed) {
+      return false;
+    }
+    reallocate(getSize());
+    return true;
   }
 
   /** Stops using a borrowed array, and frees an owned one that is mostly consumed. */
@@ -60,7 +68,12 @@ final class FrameBuffer {
   }
 
   private void reallocate(int capacity) {
-    array = Arrays.copyOfRange(array, start, start + capacity);
+    moveTo(new byte[capacity]);
+  }
+
+  private void moveTo(byte[] target) {
+    System.arraycopy(array, start, target, 0, getSize());
+    array = target;
     end -= start;
     start = 0;
     borrowed = false;

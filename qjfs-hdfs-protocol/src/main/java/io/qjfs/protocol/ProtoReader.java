@@ -3,6 +3,7 @@ package io.qjfs.protocol;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -39,6 +40,13 @@ public final class ProtoReader {
   public ProtoReader(byte[] message) {
     array = message;
     limit = message.length;
+  }
+
+  /** Reads the remaining bytes of a heap buffer, without changing its position. */
+  public ProtoReader(ByteBuffer message) {
+    array = message.array();
+    position = message.arrayOffset() + message.position();
+    limit = position + message.remaining();
   }
 
   public void reset(byte[] message) {

@@ -79,8 +79,12 @@ final class RequestDecoder {
     return reader.readBytes();
   }
 
-  /** Decodes the rest of a frame whose call ID is not negative. */
-  ServerCall readCall(ServerConnection connection, Caller caller) {
+  /**
+   * Decodes the rest of a frame whose call ID is not negative.
+   *
+   * @param pool if not null, the call takes over the frame's array
+   */
+  ServerCall readCall(ServerConnection connection, Caller caller, @Nullable FrameArrayPool pool) {
     if (rpcKind != PROTOBUF_RPC_KIND) {
       throw new MalformedMessageException("unsupported rpcKind=" + rpcKind);
     }
@@ -97,7 +101,13 @@ final class RequestDecoder {
         (long) BIG_ENDIAN_LONG.get(array, clientIdOffset + Long.BYTES),
         retryCount,
         caller,
-        reader.readBytes());
+        pool == null ? reader.readBytes() : EMPTY,
+        pool == null ? null : readPooledRequest(pool));
+  }
+
+  private PooledRequest readPooledRequest(FrameArrayPool pool) {
+    int length = reader.readLength();
+    return new PooledRequest(pool, reader.getArray(), reader.getPosition(), length);
   }
 
   /** Looks the encoded header up in a linear-probing table, so a known method costs no decoding. */

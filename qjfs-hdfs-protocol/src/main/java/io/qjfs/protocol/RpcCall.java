@@ -1,6 +1,7 @@
 package io.qjfs.protocol;
 
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import org.apache.hadoop.thirdparty.protobuf.MessageLite;
 
 /**
@@ -33,6 +34,14 @@ public interface RpcCall {
 
   /** Returns exactly the encoded request message. The array is never reused or modified. */
   byte[] getRequest();
+
+  /**
+   * Returns the request without copying a large one, as a heap buffer. After this call, the request
+   * is valid only until completion.
+   */
+  default ByteBuffer borrowRequest() {
+    return ByteBuffer.wrap(getRequest());
+  }
 
   RpcConnection getConnection();
 

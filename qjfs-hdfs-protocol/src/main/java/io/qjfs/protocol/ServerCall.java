@@ -2,6 +2,8 @@ package io.qjfs.protocol;
 
 import io.netty.buffer.ByteBuf;
 import io.qjfs.protocol.RequestDecoder.MethodHeader;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** A call received by {@link RpcServer}. */
 final class ServerCall implements RpcCall {
@@ -13,6 +15,10 @@ final class ServerCall implements RpcCall {
   private final int retryCount;
   private final Caller caller;
   private final byte[] request;
+
+  /** Replaces {@code request} if not null. */
+  private final @Nullable PooledRequest pooledRequest;
+
   private boolean completed;
 
   ServerCall(
@@ -23,7 +29,8 @@ final class ServerCall implements RpcCall {
       long clientIdLow,
       int retryCount,
       Caller caller,
-      byte[] request) {
+      byte[] request,
+      @Nullable PooledRequest pooledRequest) {
     this.connection = connection;
     this.header = header;
     this.callId = callId;
@@ -32,6 +39,7 @@ final class ServerCall implements RpcCall {
     this.retryCount = retryCount;
     this.caller = caller;
     this.request = request;
+    this.pooledRequest = pooledRequest;
   }
 
   @Override
@@ -71,7 +79,16 @@ final class ServerCall implements RpcCall {
 
   @Override
   public byte[] getRequest() {
-    return request;
+    return pooledRequest == null ? request : pooledRequest.getCopy();
+  }
+
+  @Override
+  public ByteBuffer borrowRequest() {
+    return pooledRequest == null ? ByteBuffer.wrap(request) : pooledRequest.borrowMessage();
+  }
+
+  int getRequestLength() {
+    return pooledRequest == null ? request.length : pooledRequest.getLength();
   }
 
   @Override
@@ -87,13 +104,13 @@ final class ServerCall implements RpcCall {
   @Override
   public void sendReply() {
     markCompleted();
-    connection.completeCall(request.length, connection.getEncoder().encodeSuccess(callId));
+    connection.completeCall(getRequestLength(), connection.getEncoder().encodeSuccess(callId));
   }
 
   @Override
   public void sendError(RemoteError error) {
     markCompleted();
-    connection.completeCall(request.length, connection.getEncoder().encodeError(callId, error));
+    connection.completeCall(getRequestLength(), connection.getEncoder().encodeError(callId, error));
   }
 
   private void markCompleted() {
@@ -101,6 +118,9 @@ final class ServerCall implements RpcCall {
       throw new IllegalStateException("Call completed twice: " + this);
     }
     completed = true;
+    if (pooledRequest != null) {
+      pooledRequest.releaseArray();
+    }
   }
 
   @Override

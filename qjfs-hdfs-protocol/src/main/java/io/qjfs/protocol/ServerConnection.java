@@ -128,7 +128,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Rpc
     if (isFrameReady(frames)) {
       inputBlocked = !admitFrame();
       if (!inputBlocked) {
-        handleFrame(beginFrame(frames));
+        handleFrame(frames);
       }
       return !inputBlocked;
     }
@@ -157,7 +157,8 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Rpc
       inputBlocked = !loop.largeFrames.tryReserve(this, length);
       if (!inputBlocked) {
         frameReservationBytes = length;
-        frames.ensureCapacity(Integer.BYTES + length + SharedReadBufferAllocator.READ_BYTES);
+        frames.ensureCapacity(
+            Integer.BYTES + length + SharedReadBufferAllocator.READ_BYTES, loop.frameArrays);
       }
     }
     return false;
@@ -195,15 +196,18 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Rpc
     return loop.decoder.beginFrame(frames.getArray(), offset, length);
   }
 
-  private void handleFrame(int callId) throws FatalRpcException {
+  private void handleFrame(FrameBuffer frames) throws FatalRpcException {
+    boolean isPoolable = frames.peekFrameLength() >= FrameArrayPool.MIN_FRAME_BYTES;
+    int callId = beginFrame(frames);
     if (handshake != null) {
       handshake.handleFrame(callId);
       return;
     }
     lastFrameMillis = loop.getTimeMillis();
     if (callId >= 0) {
-      ServerCall call = loop.decoder.readCall(this, requireNonNull(caller));
-      countCall(call.getRequest().length, 1);
+      FrameArrayPool pool = isPoolable && frames.tryDisownArray() ? loop.frameArrays : null;
+      ServerCall call = loop.decoder.readCall(this, requireNonNull(caller), pool);
+      countCall(call.getRequestLength(), 1);
       loop.dispatchCall(call);
     } else if (callId == RequestDecoder.PING_CALL_ID) {
       loop.dispatchPing(this);

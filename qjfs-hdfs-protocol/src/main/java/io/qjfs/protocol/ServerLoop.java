@@ -31,6 +31,7 @@ final class ServerLoop {
   final RpcLimits limits;
   final ServerCounters counters;
   final LargeFrameBudget largeFrames;
+  final FrameArrayPool frameArrays;
   final RequestDecoder decoder = new RequestDecoder();
   final ReplyEncoder encoder = new ReplyEncoder();
   final byte[] readArray = new byte[SharedReadBufferAllocator.READ_BYTES];
@@ -71,6 +72,7 @@ final class ServerLoop {
     this.budgetBytes = budgetBytes;
     this.counters = counters;
     largeFrames = new LargeFrameBudget(budgetBytes);
+    frameArrays = new FrameArrayPool(budgetBytes);
     long shortestTimeout =
         Math.min(limits.idleTimeout().toMillis(), limits.stallTimeout().toMillis());
     tickMillis = Math.clamp(shortestTimeout / 4, 1, MAX_TICK_MILLIS);
@@ -188,6 +190,7 @@ final class ServerLoop {
   }
 
   private void handleTick() {
+    frameArrays.handleTick(tickMillis);
     timeMillis += tickMillis;
     warningCount = 0;
     checkConnections(new ArrayList<>(connections).iterator());

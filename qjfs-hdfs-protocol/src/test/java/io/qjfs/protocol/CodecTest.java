@@ -72,7 +72,7 @@ class CodecTest {
       byte[] bytes = mutateBytes(Arrays.copyOfRange(frame, 4, frame.length), random);
       try {
         if (decoder.beginFrame(bytes, 0, bytes.length) >= 0) {
-          decoder.readCall(null, null);
+          decoder.readCall(null, null, null);
         } else {
           UserNames.parseConnectionContext(decoder.readMessage());
         }

@@ -2,9 +2,11 @@ package io.qjfs.protocol;
 
 import static io.qjfs.protocol.TestClient.encodeCall;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class RpcLimitsTest {
@@ -88,6 +90,27 @@ class RpcLimitsTest {
       assertThat(server.countHeldCalls()).isZero();
       server.completeCall(first);
       assertThat(server.takeHeldCall().getRequest()).hasSize(100_000);
+    }
+  }
+
+  @Test
+  void reusesFrameArrayOnlyAfterItsBorrowerCompletes() throws Exception {
+    byte[][] requests = new byte[3][FrameArrayPool.MIN_FRAME_BYTES];
+    Arrays.stream(requests).forEach(new Random(1)::nextBytes);
+    try (TestServer server = new TestServer(RpcLimits.DEFAULT)) {
+      TestClient client = server.connectAs("alice").sendBytes(encodeCall(0, "hold", requests[0]));
+      RpcCall first = server.takeHeldCall();
+      byte[] firstArray = first.borrowRequest().array();
+      client.sendBytes(encodeCall(1, "hold", requests[1]));
+      RpcCall second = server.takeHeldCall();
+      server.completeCall(first);
+      assertThat(client.readReply().body()).isEqualTo(requests[0]);
+      client.sendBytes(encodeCall(2, "hold", requests[2]));
+      RpcCall third = server.takeHeldCall();
+      assertThat(third.borrowRequest().array()).isSameAs(firstArray);
+      assertThat(second.getRequest()).isEqualTo(requests[1]);
+      assertThat(third.getRequest()).isEqualTo(requests[2]);
+      assertThatThrownBy(first::getRequest).hasMessageContaining("after the call completed");
     }
   }
 

@@ -71,7 +71,7 @@ final class TestServer implements RpcHandler, AutoCloseable {
   }
 
   private static void sendEcho(RpcCall call) {
-    call.beginReply().writeBytes(call.getRequest());
+    call.beginReply().writeBytes(call.borrowRequest());
     call.sendReply();
   }
 
