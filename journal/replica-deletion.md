@@ -1,0 +1,57 @@
+# Deleting replicas safely
+
+## Problem
+
+Two actives of different epochs may each delete a different copy of a block. The design answers with
+the epoch in heartbeat replies, the confirm round, and counting a replica only after a full report
+under a lease of the current epoch. `ReplicaSafetyTest` runs three real block managers against
+nodes that follow the rules of Apache's `BPOfferService`.
+
+## What reading the DataNode changed
+
+- It accepts `ACTIVE` in a `versionRequest` reply without comparing txids. We always answer `STANDBY`.
+- The first plan was to resend unfinished recovery commands after a takeover. In a second run with
+  the same recovery ID, replicas that already have that stamp throw. If one listed node has no
+  replica, the coordinator sees no candidate and commits `deleteBlock`. So each ID is sent once, and
+  the namespace journals a new one for each retry. This comes from the source; it was not reproduced.
+
+## What the seeded test found
+
+1. **The design's rules lost the last replica** (seed 173; the first 150 seeds had passed). Server A
+   sends "delete on X" in epoch 1, and X queues it. X hears from B in epoch 2 and reports the replica,
+   so B deletes the copy on Y. A becomes active again in epoch 3. X now executes the old command,
+   because it checks only whether the *sender* is active at execution time. B cannot prevent this.
+   So A does: while it has an unacknowledged deletion from an earlier epoch, it answers X as a
+   standby and sends register commands through the same queue until they come back
+   (`CommandBarrier`). `NodeCommandTest.drainsCommandQueueOfNodeBeforeAnnouncingLaterEpoch` keeps it.
+2. **A constant txid per epoch was a wrong guess** (seed 114). After one `STANDBY` reply a node needs
+   a strictly higher txid, and ignored the active for the rest of the epoch. The low bits now count.
+3. **Lost commands blocked repair** (seeds 33 and 239). The first version counted commands per replica
+   and resent them. A replica with a lost command never counted as surviving, so excess replicas
+   stayed for a day. Letting it count toward the replication fixed only one seed. Now an overdue
+   command raises the barrier of its node, which needs neither counts nor resending.
+4. **Sending 16 register commands per reply** to pass the barrier sooner did not converge (seed 648),
+   probably because lost batches inflate the count of queued commands. One command per three
+   heartbeats, with the count capped at 16, does.
+
+## The test can fail
+
+Run on the version before item 1, with 150 seeds:
+
+| Mutation | Last replica lost at seed |
+|---|---|
+| Any full report verifies a node | 39 |
+| Commands are sent although the confirm round failed | 46 |
+| A replica whose edit has not arrived is an orphan | 0 |
+| A replica whose deletion is presumed lost may be the only survivor | Not caught; `NodeCommandTest` has a directed case |
+
+## Replicas are stored as reported
+
+HDFS decides on arrival whether a replica is corrupt, and a standby must queue what it cannot judge
+yet (HDFS-2742, HDFS-14941). We store the reported stamp, length and state and derive validity when
+it is needed, so only replicas of unknown future blocks are queued.
+
+The pipeline targets in an edit count as locations, but never as survivors. A standby that replays
+a backlog has complete locations before any incremental report. At first a full report dropped such
+a target at once if it omitted it. That is wrong for a block written while the report is in flight,
+so the omission now takes effect two heartbeats later.
