@@ -100,7 +100,8 @@ final class ConfigBinder {
 
   private Object bindComponent(RecordComponent component, Node node, String key) {
     Object value = bindValue(component.getGenericType(), node, key);
-    if (value instanceof Number number) {
+    Object content = value instanceof Optional<?> optional ? optional.orElse(null) : value;
+    if (content instanceof Number number) {
       Range range = component.getAnnotation(Range.class);
       long minimum = range == null ? 0 : range.min();
       if (number.doubleValue() < minimum) {

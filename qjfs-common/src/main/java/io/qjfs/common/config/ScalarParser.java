@@ -27,9 +27,9 @@ final class ScalarParser {
       return text;
     } else if (type == Path.class) {
       return baseDirectory.resolve(text).normalize();
-    } else if (type == long.class) {
+    } else if (type == long.class || type == Long.class) {
       return parseLong(text);
-    } else if (type == int.class) {
+    } else if (type == int.class || type == Integer.class) {
       return parseInt(text);
     } else if (type == double.class) {
       return Double.valueOf(matchText(DECIMAL, text, "a decimal number, such as 0.5").group());
