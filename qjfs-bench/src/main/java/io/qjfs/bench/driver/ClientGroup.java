@@ -33,7 +33,7 @@ public final class ClientGroup implements AutoCloseable {
       int workerCount,
       SplittableRandom random,
       Function<Worker, Function<String, Session>> sessionFactoryByWorker) {
-    eventLoops = Transport.newEventLoopGroup(name, workerCount);
+    eventLoops = Transport.newPollingEventLoopGroup(name, workerCount);
     workers =
         Stream.generate(() -> new Worker(eventLoops.next(), random.split()))
             .limit(workerCount)

@@ -11,8 +11,10 @@ import io.qjfs.protocol.client.RpcClient;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetSocketAddress;
 import java.net.NoRouteToHostException;
 import java.net.UnknownHostException;
+import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
@@ -41,6 +43,11 @@ final class FastSession implements Session {
         settings.servers().stream()
             .map(address -> client.newConnection(address, Protocols.CLIENT, user))
             .toArray(ClientConnection[]::new);
+    if (settings.servers().getFirst().getAddress().isLoopbackAddress()) {
+      // From one address, the kernel's search for a free port dominates 10,000 reconnections.
+      var source = new InetSocketAddress("127.0.200." + worker.getRandom().nextInt(1, 255), 0);
+      Arrays.stream(connections).forEach(connection -> connection.setLocalAddress(source));
+    }
     serverIndex = settings.randomOrder() ? worker.getRandom().nextInt(connections.length) : 0;
   }
 

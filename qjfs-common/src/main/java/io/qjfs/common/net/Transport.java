@@ -6,6 +6,8 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -14,6 +16,7 @@ import io.netty.channel.unix.UnixChannel;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.qjfs.common.Libc;
 import java.lang.management.ManagementFactory;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -29,18 +32,39 @@ public final class Transport {
   private static final int MAX_DESCRIPTOR_TABLE_SIZE = 1 << 18;
   private static final int HIGH_DESCRIPTOR_COUNT = 256;
 
+  /** On fewer cores, polling would take CPU time from threads that have work. */
+  private static final int MIN_POLLING_CORE_COUNT = 16;
+
   private Transport() {}
 
   /** Creates event loops on daemon threads named {@code name-0}, {@code name-1} and so on. */
   public static EventLoopGroup newEventLoopGroup(String name, int threadCount) {
+    return new MultiThreadIoEventLoopGroup(
+        threadCount, createThreadFactory(name), EpollIoHandler.newFactory());
+  }
+
+  /** Like {@link #newEventLoopGroup}, for the request path: the threads poll before they sleep. */
+  public static EventLoopGroup newPollingEventLoopGroup(String name, int threadCount) {
+    boolean hasSpareCores = Runtime.getRuntime().availableProcessors() >= MIN_POLLING_CORE_COUNT;
+    if (!hasSpareCores) {
+      return newEventLoopGroup(name, threadCount);
+    }
+    return new MultiThreadIoEventLoopGroup(
+        threadCount, createThreadFactory(name), EpollIoHandler.newFactory()) {
+      @Override
+      protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... args) {
+        return PollingStrategy.createEventLoop(this, executor);
+      }
+    };
+  }
+
+  private static ThreadFactory createThreadFactory(String name) {
     AtomicInteger nextIndex = new AtomicInteger();
-    ThreadFactory threadFactory =
-        task -> {
-          Thread thread = new FastThreadLocalThread(task, name + "-" + nextIndex.getAndIncrement());
-          thread.setDaemon(true);
-          return thread;
-        };
-    return new MultiThreadIoEventLoopGroup(threadCount, threadFactory, EpollIoHandler.newFactory());
+    return task -> {
+      Thread thread = new FastThreadLocalThread(task, name + "-" + nextIndex.getAndIncrement());
+      thread.setDaemon(true);
+      return thread;
+    };
   }
 
   /** Returns a client bootstrap with TCP_NODELAY. The caller adds the handler. */

@@ -9,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.qjfs.common.net.Transport;
 import io.qjfs.protocol.ProtoMessages;
@@ -170,6 +171,7 @@ public final class ClientConnection {
         Transport.newBootstrap(client.getEventLoop())
             .option(
                 ChannelOption.CONNECT_TIMEOUT_MILLIS, client.getTimeouts().connectTimeoutMillis())
+            .option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, localAddress == null ? null : true)
             .handler(new ReplyDecoder())
             .connect(address, localAddress);
     Channel opened = connectFuture.channel();

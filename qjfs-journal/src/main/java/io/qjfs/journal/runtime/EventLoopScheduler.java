@@ -25,7 +25,7 @@ final class EventLoopScheduler implements Scheduler {
   private volatile boolean failed;
 
   EventLoopScheduler(String threadName, Consumer<Throwable> fatalErrorHandler) {
-    this.group = Transport.newEventLoopGroup(threadName, 1);
+    this.group = Transport.newPollingEventLoopGroup(threadName, 1);
     this.eventLoop = group.next();
     this.fatalErrorHandler = fatalErrorHandler;
   }
