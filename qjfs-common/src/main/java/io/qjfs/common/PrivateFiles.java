@@ -13,6 +13,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Creates files and directories that only their owner can access. */
 public final class PrivateFiles {
@@ -53,6 +54,17 @@ public final class PrivateFiles {
   public static void syncDirectory(Path directory) throws IOException {
     try (FileChannel channel = FileChannel.open(directory)) {
       channel.force(true);
+    }
+  }
+
+  /** Deletes {@code directory} and everything in it, if it exists. Does not follow links. */
+  public static void deleteTree(Path directory) throws IOException {
+    if (Files.exists(directory)) {
+      try (Stream<Path> paths = Files.walk(directory)) {
+        for (Path path : paths.toList().reversed()) {
+          Files.delete(path);
+        }
+      }
     }
   }
 }

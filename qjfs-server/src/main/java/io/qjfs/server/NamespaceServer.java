@@ -13,15 +13,12 @@ import io.qjfs.journal.JournalClient;
 import io.qjfs.server.checkpoint.CheckpointLoader;
 import io.qjfs.server.checkpoint.Checkpointer;
 import io.qjfs.server.checkpoint.JournalPurger;
-import io.qjfs.server.monitor.AuditLog;
-import io.qjfs.server.pipeline.CallObserver;
 import io.qjfs.server.state.ReplicatedState;
 import io.qjfs.server.state.StateLoader;
 import io.qjfs.server.status.AdminApi;
 import io.qjfs.server.status.NamespaceServerStatus;
 import io.qjfs.server.status.NamespaceServerStatus.State;
 import io.qjfs.store.BlockListener;
-import io.qjfs.store.InodeAttributes;
 import io.qjfs.store.NamespaceSnapshot;
 import io.qjfs.store.NamespaceStore;
 import java.io.IOException;
@@ -42,37 +39,26 @@ import org.slf4j.LoggerFactory;
 public final class NamespaceServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NamespaceServer.class);
   private static final Duration LOAD_RETRY_DELAY = Duration.ofSeconds(1);
-  private static final int ROOT_PERMISSION = 0755;
+
+  /** The warm-up takes seconds of CPU time, which a trial cluster's traffic would not repay. */
+  private static final long MIN_WARM_UP_INODES = 100_000;
 
   private final ServerResources resources;
   private final ServerContext context;
   private final CheckpointLoader loader;
   private final Checkpointer checkpointer;
   private final JournalPurger purger;
-  private final AuditLog auditLog;
-  private final CallMetrics readMetrics = new CallMetrics();
-  private final CallMetrics changeMetrics = new CallMetrics();
   private final ScheduledExecutorService backgroundThreads =
       Executors.newScheduledThreadPool(
-          3, Thread.ofPlatform().name("background-", 0).daemon().factory());
+          4, Thread.ofPlatform().name("background-", 0).daemon().factory());
   private final Thread supervisorThread;
   private volatile @Nullable NamespaceService service;
+  private volatile boolean isWarmedUp;
   private volatile String loadObstacle = "it is loading a checkpoint";
 
   private NamespaceServer(ClusterConfig config, NamespaceServerConfig server) throws IOException {
-    ClientSecurity security = new ClientSecurity(config.security(), server);
     resources = ServerResources.open(config, server);
-    auditLog = AuditLog.open(config, server.id());
-    context =
-        new ServerContext(
-            config,
-            server,
-            resources.identity(),
-            security,
-            new FailoverControl(config, server.id(), resources.adminClient()),
-            new RebuildRequests(),
-            new TakeoverHistory(),
-            this::createObserver);
+    context = ServerContext.open(config, server, resources.identity());
     loader = new CheckpointLoader(resources.checkpoints(), ServerSettings.LOAD_THREAD_COUNT);
     checkpointer =
         new Checkpointer(
@@ -81,10 +67,11 @@ public final class NamespaceServer implements AutoCloseable {
             context.rebuildRequests()::reportDigestMismatch);
     purger = new JournalPurger(resources.checkpoints());
     addAdminHandlers(resources.adminServer());
-    backgroundThreads.scheduleAtFixedRate(readMetrics::closeInterval, 1, 1, TimeUnit.SECONDS);
-    backgroundThreads.scheduleAtFixedRate(changeMetrics::closeInterval, 1, 1, TimeUnit.SECONDS);
+    backgroundThreads.scheduleAtFixedRate(
+        context.recorders()::closeInterval, 1, 1, TimeUnit.SECONDS);
     backgroundThreads.scheduleWithFixedDelay(
         this::maintainCheckpoints, 0, 500, TimeUnit.MILLISECONDS);
+    backgroundThreads.scheduleWithFixedDelay(this::warmUpIfNeeded, 0, 100, TimeUnit.MILLISECONDS);
     supervisorThread =
         Thread.ofPlatform()
             .name("supervisor")
@@ -94,19 +81,10 @@ public final class NamespaceServer implements AutoCloseable {
 
   /** Creates the data directory with an empty namespace at txid 0. Refuses to overwrite data. */
   public static void format(ClusterConfig config, String id) throws IOException {
-    InodeAttributes root =
-        new InodeAttributes(
-            config.namespace().getSuperuser(),
-            config.namespace().supergroup(),
-            ROOT_PERMISSION,
-            0,
-            0);
     try (DataDirectory directory =
             DataDirectory.format(
                 config.getNamespaceServer(id).dataDirectory(), config.clusterId(), id);
-        NamespaceStore store =
-            NamespaceStore.createEmpty(
-                ServerSettings.getMemoryLimitBytes(config), BlockListener.NONE, root);
+        NamespaceStore store = ServerSettings.createEmptyStore(config, BlockListener.NONE);
         NamespaceSnapshot snapshot = store.pinSnapshot();
         CheckpointWriter writer =
             ServerResources.openRepository(directory, config.clusterId()).createWriter(0)) {
@@ -123,6 +101,9 @@ public final class NamespaceServer implements AutoCloseable {
   public NamespaceServerStatus getStatus() {
     NamespaceService current = service;
     String obstacle = current == null ? loadObstacle : current.findTakeoverObstacle();
+    if (current != null && obstacle == null && needsWarmUp(current)) {
+      obstacle = "it is warming up its serving path";
+    }
     State state;
     if (current == null) {
       state = State.LOADING;
@@ -138,10 +119,10 @@ public final class NamespaceServer implements AutoCloseable {
         loader.getProgress(),
         current == null ? null : current.getStatus(),
         context.rebuildRequests().getDigestMismatchCount(),
-        auditLog.getDroppedCount(),
+        context.recorders().auditLog().getDroppedCount(),
         checkpointer.getLatestCheckpoint(),
-        readMetrics.getCalls(),
-        changeMetrics.getCalls(),
+        context.recorders().reads().getCalls(),
+        context.recorders().changes().getCalls(),
         context.takeovers().getTakeovers(),
         resources.getProcessStatus());
   }
@@ -161,7 +142,7 @@ public final class NamespaceServer implements AutoCloseable {
     backgroundThreads.shutdownNow();
     supervisorThread.interrupt();
     try (resources;
-        auditLog) {
+        context) {
       supervisorThread.join();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -271,12 +252,15 @@ public final class NamespaceServer implements AutoCloseable {
     }
   }
 
-  private CallObserver createObserver() {
-    CallMetrics.Recorder reads = readMetrics.createRecorder();
-    CallMetrics.Recorder changes = changeMetrics.createRecorder();
-    return (call, change, error, latencyNanos) -> {
-      (change == null ? reads : changes).recordCall(latencyNanos, error != null);
-      auditLog.observeCall(call, change, error);
-    };
+  private boolean needsWarmUp(NamespaceService current) {
+    return !isWarmedUp && !current.isActive() && current.getInodeCount() >= MIN_WARM_UP_INODES;
+  }
+
+  private void warmUpIfNeeded() {
+    NamespaceService current = service;
+    if (current != null && needsWarmUp(current)) {
+      StandbyWarmUp.runWarmUp(context, current::isActive);
+      isWarmedUp = true;
+    }
   }
 }

@@ -79,7 +79,8 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
     ClusterConfig config = context.config();
     memoryLimitBytes = ServerSettings.getMemoryLimitBytes(config);
     rootSummary = state.getStore().getLatestView().getSummary(NamespaceView.ROOT_DIRECTORY);
-    maintenanceThread = new NettyScheduler(startThreads("maintenance", 1).next());
+    maintenanceThread =
+        new NettyScheduler(addThreads(Transport.newEventLoopGroup("maintenance", 1)).next());
     methods =
         new ClientMethods(
             ServerSettings.getNamespaceOptions(config),
@@ -90,12 +91,16 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
         new RequestPipeline(
             state,
             methods,
-            new NettyScheduler(startThreads("sequencer", 1).next()),
+            new NettyScheduler(
+                addThreads(Transport.newPollingEventLoopGroup("sequencer", 1)).next()),
             InstantSource.system(),
             this);
     EventLoopGroup clientLoops =
-        startThreads("client", ServerSettings.getClientThreadCount(config));
-    EventLoopGroup storageLoops = startThreads("storage", ServerSettings.STORAGE_THREAD_COUNT);
+        addThreads(
+            Transport.newPollingEventLoopGroup(
+                "client", ServerSettings.getClientThreadCount(config)));
+    EventLoopGroup storageLoops =
+        addThreads(Transport.newEventLoopGroup("storage", ServerSettings.STORAGE_THREAD_COUNT));
     context
         .security()
         .enableTokens(
@@ -131,6 +136,11 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
 
   boolean isActive() {
     return role instanceof ServerRole.Active;
+  }
+
+  long getInodeCount() {
+    Summary summary = rootSummary;
+    return summary.fileCount() + summary.directoryCount();
   }
 
   boolean hasDigestMismatch() {
@@ -232,12 +242,13 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
   }
 
   private boolean hasCapacity() {
-    return state.getStore().getUsedBytes() + blockIndexBytes < memoryLimitBytes;
+    return state.getStore().hasCapacity()
+        && state.getStore().getUsedBytes() + blockIndexBytes < memoryLimitBytes;
   }
 
-  private EventLoopGroup startThreads(String name, int threadCount) {
-    threadGroups.add(Transport.newEventLoopGroup(name, threadCount));
-    return threadGroups.getLast();
+  private EventLoopGroup addThreads(EventLoopGroup group) {
+    threadGroups.add(group);
+    return group;
   }
 
   private CompletableFuture<?> confirmActive() {
@@ -251,7 +262,7 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
     return new ProtocolRouter(
         servesClients,
         scheduler,
-        pipeline.createHandler(scheduler, context.observerFactory().get()),
+        pipeline.createHandler(scheduler, context.recorders().createObserver()),
         blocks,
         new HaService(this, context.failoverControl(), context.config().namespace()));
   }

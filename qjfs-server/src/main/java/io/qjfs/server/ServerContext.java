@@ -1,10 +1,10 @@
 package io.qjfs.server;
 
+import io.qjfs.common.admin.AdminClient;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.common.tls.TlsIdentity;
-import io.qjfs.server.pipeline.CallObserver;
-import java.util.function.Supplier;
+import java.io.IOException;
 
 /** The parts of a namespace server that outlive a rebuild of its {@link NamespaceService}. */
 record ServerContext(
@@ -15,4 +15,24 @@ record ServerContext(
     FailoverControl failoverControl,
     RebuildRequests rebuildRequests,
     TakeoverHistory takeovers,
-    Supplier<CallObserver> observerFactory) {}
+    CallRecorders recorders)
+    implements AutoCloseable {
+
+  static ServerContext open(
+      ClusterConfig config, NamespaceServerConfig server, TlsIdentity identity) throws IOException {
+    return new ServerContext(
+        config,
+        server,
+        identity,
+        new ClientSecurity(config.security(), server),
+        new FailoverControl(config, server.id(), new AdminClient(identity)),
+        new RebuildRequests(),
+        new TakeoverHistory(),
+        CallRecorders.open(config, server.id()));
+  }
+
+  @Override
+  public void close() {
+    recorders.close();
+  }
+}

@@ -7,6 +7,9 @@ import io.qjfs.common.config.NamespaceConfig;
 import io.qjfs.common.config.StorageConfig;
 import io.qjfs.namespace.NamespaceOptions;
 import io.qjfs.server.retry.RetryLimits;
+import io.qjfs.store.BlockListener;
+import io.qjfs.store.InodeAttributes;
+import io.qjfs.store.NamespaceStore;
 import java.lang.management.ManagementFactory;
 
 /** Derives each component's options from the configuration file and the machine's size. */
@@ -20,7 +23,18 @@ final class ServerSettings {
   static final int CHECKPOINT_THREAD_COUNT = Math.max(1, CORE_COUNT / 8);
   static final int LOAD_THREAD_COUNT = Math.max(2, CORE_COUNT / 2);
 
+  private static final int ROOT_PERMISSION = 0755;
+
   private ServerSettings() {}
+
+  static NamespaceStore createEmptyStore(ClusterConfig config, BlockListener listener) {
+    NamespaceConfig namespace = config.namespace();
+    return NamespaceStore.createEmpty(
+        getMemoryLimitBytes(config),
+        listener,
+        new InodeAttributes(
+            namespace.getSuperuser(), namespace.supergroup(), ROOT_PERMISSION, 0, 0));
+  }
 
   static int getClientThreadCount(ClusterConfig config) {
     return config.resources().clientThreads().orElse(Math.max(1, CORE_COUNT * 3 / 8));

@@ -4,6 +4,7 @@ import io.qjfs.cli.ConfigOptions;
 import io.qjfs.cli.ExitCodes;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.ServerConfig;
+import io.qjfs.server.AddressSpaceHolder;
 import io.qjfs.server.JournalServerProcess;
 import io.qjfs.server.NamespaceServer;
 import io.qjfs.server.monitor.MonitorServer;
@@ -77,6 +78,7 @@ public abstract class ServerCommand implements Callable<Integer> {
       config
           .security()
           .checkClientBindAddress(config.getNamespaceServer(id).getBindAddress(0).getAddress());
+      AddressSpaceHolder.start();
       NamespaceServer server = NamespaceServer.start(config, id);
       MonitorServer.startForNamespaceServer(config, id, server::getStatus);
       return server::close;
