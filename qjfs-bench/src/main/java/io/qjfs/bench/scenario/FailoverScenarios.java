@@ -3,7 +3,6 @@ package io.qjfs.bench.scenario;
 import io.qjfs.bench.driver.LatencyTimeline;
 import io.qjfs.bench.report.ScenarioResult;
 import io.qjfs.bench.workload.LoadSample;
-import io.qjfs.harness.ClusterStatus;
 import io.qjfs.harness.Signal;
 import java.io.IOException;
 import java.util.List;
@@ -80,17 +79,11 @@ final class FailoverScenarios {
 
   /** Returns the calls that finished until another server was seen as the active. */
   private static LoadSample waitForSuccessor(ScenarioRun run, String formerActiveId) {
-    ClusterStatus status =
-        run.getLocal()
-            .waitForStatus(
-                "a successor of " + formerActiveId,
-                candidate ->
-                    candidate.active() != null && !formerActiveId.equals(candidate.active()));
+    String activeId = run.findSuccessor(formerActiveId);
     LoadSample sample = run.getLoad().takeSample();
     run.printEvent(
         "%s is the active. The slowest of %,d calls took %.0f ms"
-            .formatted(
-                status.active(), sample.site().getCallCount(), sample.site().getMaximumMillis()));
+            .formatted(activeId, sample.site().getCallCount(), sample.site().getMaximumMillis()));
     return sample;
   }
 

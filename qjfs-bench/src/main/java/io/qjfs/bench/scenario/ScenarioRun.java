@@ -5,10 +5,13 @@ import io.qjfs.bench.report.ScenarioResult;
 import io.qjfs.bench.workload.LoadSample;
 import io.qjfs.bench.workload.Mix;
 import io.qjfs.bench.workload.SiteLoad;
+import io.qjfs.harness.ClusterStatus;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
-import io.qjfs.server.status.NamespaceServerStatus;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -117,30 +120,43 @@ final class ScenarioRun {
     return load.takeSample();
   }
 
-  /** Every namespace server must be running. */
   String findActive() {
-    return cluster.hasAdmin()
-        ? waitForServer(NamespaceServerStatus.State.ACTIVE)
-        : getLocal().waitForActive();
+    return findSuccessor("");
   }
 
-  /** Every namespace server must be running. */
+  /** Waits for an active without asking {@code formerActiveId}, which may be dead or frozen. */
+  String findSuccessor(String formerActiveId) {
+    return waitForServer("active", formerActiveId);
+  }
+
   String findStandby() {
-    return cluster.hasAdmin()
-        ? waitForServer(NamespaceServerStatus.State.STANDBY)
-        : getLocal().waitForStandby();
+    return waitForServer("standby", "");
   }
 
-  private String waitForServer(NamespaceServerStatus.State state) {
+  private String waitForServer(String state, String excludedId) {
     return Polling.waitForValue(
             "a server in the state " + state,
             Duration.ofMinutes(2),
-            () ->
-                getAdmin().getStatuses().stream()
-                    .filter(status -> status.state() == state)
-                    .toList(),
-            statuses -> !statuses.isEmpty())
-        .getFirst()
-        .id();
+            () -> findServers(state, excludedId),
+            ids -> !ids.isEmpty())
+        .getFirst();
+  }
+
+  /** Avoids the launcher where possible, because each of its status commands starts a process. */
+  private List<String> findServers(String state, String excludedId) throws IOException {
+    if (!cluster.hasAdmin()) {
+      return getLocal().getStatus().nodes().stream()
+          .filter(node -> node.state().equals(state) && !node.id().equals(excludedId))
+          .map(ClusterStatus.Node::id)
+          .toList();
+    }
+    List<String> ids = new ArrayList<>();
+    for (String id : getAdmin().getServerIds()) {
+      if (!id.equals(excludedId)
+          && getAdmin().getStatus(id).state().name().equalsIgnoreCase(state)) {
+        ids.add(id);
+      }
+    }
+    return ids;
   }
 }

@@ -58,6 +58,10 @@ public final class ScenarioRunner {
    * Waits for the cluster, writes the namespace unless it was generated, and creates the clients.
    */
   public void prepareCluster() throws IOException {
+    if (!cluster.isLocal()) {
+      cluster.checkAccess();
+    }
+    log.printEvent("Waiting for a warm standby and all block reports");
     cluster.waitUntilHealthy();
     if (!load.getNamespace().isGenerated()) {
       log.printEvent(

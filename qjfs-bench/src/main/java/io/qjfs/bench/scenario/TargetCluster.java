@@ -142,9 +142,19 @@ public final class TargetCluster implements AutoCloseable {
         .toList();
   }
 
+  /** Throws at once if a server or the simulator is unreachable or refuses this client. */
+  void checkAccess() throws IOException {
+    if (admin != null) {
+      admin.getStatuses();
+    }
+    if (simulator != null) {
+      simulator.getStatistics();
+    }
+  }
+
   /** Waits for an active, a warm standby and every pending block report. */
   void waitUntilHealthy() {
-    // The in-process checks come first, because each status of the launcher starts a process.
+
     if (admin != null) {
       Polling.waitForValue(
           "an active and warm standbys",
