@@ -21,7 +21,7 @@ import org.agrona.CloseHelper;
 
 /** Hosts simulated storage nodes, their control port and the data port that they share. */
 public final class StorageSimulator implements AutoCloseable {
-  private static final int NODES_PER_THREAD = 32;
+  private static final int NODES_PER_THREAD = 10;
   private static final int MAXIMUM_THREAD_COUNT = 8;
 
   /** In closing order. */

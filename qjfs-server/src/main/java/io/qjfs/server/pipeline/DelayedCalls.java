@@ -1,5 +1,7 @@
 package io.qjfs.server.pipeline;
 
+import io.qjfs.protocol.ErrorType;
+import io.qjfs.protocol.RemoteError;
 import io.qjfs.protocol.RpcConnection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -7,10 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Calls of one event loop that wait for a takeover or for a replica report. */
 final class DelayedCalls {
+  /** Below the RPC timeout of 1 s in the shipped client configuration. */
+  private static final long KEEP_ALIVE_NANOS = 600_000_000;
+
   /** One delay of a call. Compared by identity, so the timer of an earlier delay has no effect. */
   private static final class Delay {
     private final ClientCall call;
@@ -32,9 +36,13 @@ final class DelayedCalls {
   /** Passes the call to timeoutAction after delayNanos, unless it is removed earlier. */
   void addCall(ClientCall call, long delayNanos) {
     Delay delay = new Delay(call);
-    delaysByConnection
-        .computeIfAbsent(call.rpc().getConnection(), _ -> new LinkedHashSet<>())
-        .add(delay);
+    RpcConnection connection = call.rpc().getConnection();
+    SequencedSet<Delay> delays =
+        delaysByConnection.computeIfAbsent(connection, _ -> new LinkedHashSet<>());
+    if (delays.isEmpty() && delayNanos > KEEP_ALIVE_NANOS) {
+      scheduleKeepAlive(connection, delays);
+    }
+    delays.add(delay);
     eventLoop.scheduleTask(
         () -> {
           if (removeDelay(delay)) {
@@ -44,15 +52,36 @@ final class DelayedCalls {
         delayNanos);
   }
 
-  /** Removes the connection's newest call, so that older ones still reach their timeouts. */
-  @Nullable ClientCall removeNewestCall(RpcConnection connection) {
+  /**
+   * Answers one call with an error that makes the client retry on this server. Any reply resets its
+   * RPC timeout, whose expiry would make it reconnect and resend every call. The newest call is
+   * chosen, so that older ones still reach their timeouts.
+   */
+  void sendKeepAlive(RpcConnection connection) {
     SequencedSet<Delay> delays = delaysByConnection.get(connection);
-    if (delays == null) {
-      return null;
+    if (delays != null) {
+      Delay delay = delays.getLast();
+      removeDelay(delay);
+      delay
+          .call
+          .rpc()
+          .sendError(
+              new RemoteError(
+                  ErrorType.RETRIABLE,
+                  "The call is waiting for a takeover or for replica reports"));
     }
-    Delay delay = delays.getLast();
-    removeDelay(delay);
-    return delay.call;
+  }
+
+  /** For clients that send no pings. Only a client that counts its retries handles the error. */
+  private void scheduleKeepAlive(RpcConnection connection, SequencedSet<Delay> delays) {
+    eventLoop.scheduleTask(
+        () -> {
+          if (delays.stream().anyMatch(delay -> delay.call.rpc().getRetryCount() > 0)) {
+            sendKeepAlive(connection);
+            scheduleKeepAlive(connection, delays);
+          }
+        },
+        KEEP_ALIVE_NANOS);
   }
 
   List<ClientCall> removeAllCalls() {
@@ -61,6 +90,7 @@ final class DelayedCalls {
             .flatMap(SequencedSet::stream)
             .map(delay -> delay.call)
             .toList();
+    delaysByConnection.values().forEach(SequencedSet::clear);
     delaysByConnection.clear();
     return calls;
   }

@@ -25,7 +25,7 @@ import java.util.function.Consumer;
  */
 final class RequestHandler implements RpcHandler {
   /** Longest time for which a candidate holds a call. */
-  private static final long CANDIDATE_HOLD_NANOS = SECONDS.toNanos(5);
+  private static final long CANDIDATE_HOLD_NANOS = SECONDS.toNanos(10);
 
   /**
    * A client can notice the loss of the active before the journal servers do. A standby therefore
@@ -79,15 +79,9 @@ final class RequestHandler implements RpcHandler {
     dispatchCall(new ClientCall(rpc, method, nowNanos), nowNanos);
   }
 
-  /** Any reply resets the client's RPC timeout, and this one keeps it on this server. */
   @Override
   public void handlePing(RpcConnection connection) {
-    ClientCall call = delayedCalls.removeNewestCall(connection);
-    if (call != null) {
-      String cause = role instanceof ServerRole.Active ? "replica reports" : "a takeover";
-      call.rpc()
-          .sendError(new RemoteError(ErrorType.RETRIABLE, "The call is waiting for " + cause));
-    }
+    delayedCalls.sendKeepAlive(connection);
   }
 
   /** Starts one confirm round and one sequencer task for all calls of this loop iteration. */
@@ -205,7 +199,7 @@ final class RequestHandler implements RpcHandler {
   }
 
   private void waitForReports(ClientCall call, long nowNanos) {
-    long delayNanos = (nowNanos - call.arrivalNanos()) / 8;
+    long delayNanos = (nowNanos - call.arrivalNanos()) / 4;
     delayedCalls.addCall(
         call, Math.clamp(delayNanos, MIN_REPORT_POLL_NANOS, MAX_REPORT_POLL_NANOS));
   }

@@ -79,8 +79,10 @@ public final class RetryTable {
     Arrays.fill(buckets, -1);
     for (long position = 0; position < log.getEndPosition(); position = log.getEntryEnd(position)) {
       position = log.skipPadding(position);
-      indexEntry(
-          position, clients.getRecord(log.getClientIndex(position)), log.getSequence(position));
+      indexEntry(position, log.getClientIndex(position), log.getSequence(position));
+      outcomeDigest +=
+          computeEntryDigest(
+              log, position, clients.getRecord(log.getClientIndex(position)), nextOrdinal++);
     }
   }
 
@@ -121,7 +123,10 @@ public final class RetryTable {
     ClientRecord client = clients.getRecord(clientIndex);
     long sequence = client.toSequence(callId);
     updateClient(clientIndex, client.addOutcome(sequence));
-    indexEntry(log.append(clientIndex, sequence, source, offset, length), client, sequence);
+    indexEntry(log.append(clientIndex, sequence, source, offset, length), clientIndex, sequence);
+    // The copy in the log is still on its way to the cache, so the source is hashed.
+    outcomeDigest +=
+        Hashes.combineBytes(hashCall(client, nextOrdinal++, sequence), source, offset, length);
   }
 
   /** Sets the time for which the cluster has had an active. Outages do not count. */
@@ -233,19 +238,20 @@ public final class RetryTable {
   }
 
   static long computeEntryDigest(OutcomeLog log, long position, ClientRecord client, long ordinal) {
-    long hash =
-        Hashes.combine(Hashes.combine(client.keyDigest(), ordinal), log.getSequence(position));
-    return log.hashOutcome(hash, position);
+    return log.hashOutcome(hashCall(client, ordinal, log.getSequence(position)), position);
   }
 
-  private void indexEntry(long position, ClientRecord client, long sequence) {
+  private static long hashCall(ClientRecord client, long ordinal, long sequence) {
+    return Hashes.combine(Hashes.combine(client.keyDigest(), ordinal), sequence);
+  }
+
+  private void indexEntry(long position, int clientIndex, long sequence) {
     long committedStartPosition =
         savepoints.isEmpty() ? startPosition : savepoints.element().counters().startPosition();
-    int bucketIndex = getBucketIndex(log.getClientIndex(position), sequence);
+    int bucketIndex = getBucketIndex(clientIndex, sequence);
     log.setPreviousPosition(
         position, buckets[bucketIndex] >= committedStartPosition ? buckets[bucketIndex] : -1);
     buckets[bucketIndex] = position;
-    outcomeDigest += computeEntryDigest(log, position, client, nextOrdinal++);
     if (openSnapshotCount.get() == 0) {
       log.releaseBefore(committedStartPosition);
     }
