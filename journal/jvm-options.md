@@ -23,6 +23,6 @@ took 2.4 s on the same machine.
 
 ## Servers
 
-Servers use G1 on transparent huge pages. The kernel frees a killed process's memory before it closes its
-sockets, and that is about 20 times faster with huge pages. ZGC has shorter pauses, but its heap is
-shared memory, which gets no huge pages with common kernel settings. This choice was argued, not measured.
+The first choice was G1 on transparent huge pages, which the kernel frees quickly after a kill. That was
+argued, not measured, and it was wrong: G1 paused for 3 to 18 ms at a tenth of the site load, despite a
+5 ms goal. Servers now use ZGC.
