@@ -356,7 +356,10 @@ final class OperationGenerator {
   }
 
   private String generatePath() {
-    return random.nextInt(6) == 0 ? generateNewPath() : choosePath(_ -> true);
+    // Reading .snapshot is a snapshot query in HDFS, so only creations use that name.
+    return random.nextInt(6) == 0
+        ? generateNewPath().replace("/.snapshot", "")
+        : choosePath(_ -> true);
   }
 
   private String generateFilePath() {
