@@ -41,6 +41,18 @@ final class Bytes {
     return Long.compress(word & (stopBits ^ (stopBits - 1)), ~HIGH_BITS);
   }
 
+  /** Returns the index of the first ASCII {@code value} from {@code start}, or else {@code end}. */
+  static int findByte(byte[] bytes, int start, int end, int value) {
+    for (int offset = start; offset < end; offset += Long.BYTES) {
+      long difference = getPaddedLong(bytes, offset, end) ^ (value * LOW_BITS);
+      long matches = (difference - LOW_BITS) & ~difference & HIGH_BITS;
+      if (matches != 0) {
+        return offset + (Long.numberOfTrailingZeros(matches) >> 3);
+      }
+    }
+    return end;
+  }
+
   /** Clears all but the first {@code byteCount} bytes. A count above 7 keeps the whole word. */
   static long keepLowBytes(long word, int byteCount) {
     int halfShift = Math.min(byteCount, Long.BYTES) * 4;

@@ -1,5 +1,7 @@
 package io.qjfs.store;
 
+import java.util.List;
+
 /** One thread's lock-free access to the published version. Not reentrant. */
 public interface NamespaceReader extends AutoCloseable {
   /**
@@ -11,6 +13,9 @@ public interface NamespaceReader extends AutoCloseable {
   NamespaceView begin();
 
   void end();
+
+  /** Resolves new hints, ideally about 16, and warms the cache for them. Not during a read. */
+  void resolvePaths(List<PathHint> hints);
 
   /** Returns the last txid of the version that {@link #begin} returned. */
   long getTxid();

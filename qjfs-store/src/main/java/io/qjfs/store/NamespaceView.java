@@ -114,7 +114,7 @@ public interface NamespaceView {
   long getVersion();
 
   /**
-   * Revalidates a path that a reader resolved, without touching the tables. Latest view only.
+   * Revalidates a path that a reader resolved, without touching the tables.
    *
    * @param version {@link #getVersion} of the reader's view
    * @return true only if the directory has not been moved or removed and has kept its attributes

@@ -15,6 +15,10 @@ final class NodePrefetcher {
   /** Written so that the compiler keeps the loads. */
   int loadedSum;
 
+  void prefetchLine(long address) {
+    loadedSum += NativeMemory.getUnsignedByte(address);
+  }
+
   void prefetchNode(long address) {
     prefetchStart(address);
     prefetchRemainder(address);

@@ -1,5 +1,6 @@
 package io.qjfs.store;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A reader, which is also the view of the version that it has acquired. */
@@ -7,6 +8,7 @@ final class PublishedReader extends AbstractView implements NamespaceReader {
   private final RowReader directories;
   private final ReaderRegistry.Slot slot;
   private final DirectoryChangeTracker directoryChanges;
+  private final PathGroupResolver pathResolver;
   private @Nullable Version acquiredVersion;
   private long txid;
 
@@ -15,6 +17,7 @@ final class PublishedReader extends AbstractView implements NamespaceReader {
     super(tables);
     directories = tables.directories.newReader();
     this.slot = slot;
+    pathResolver = new PathGroupResolver(this);
     this.directoryChanges = directoryChanges;
   }
 
@@ -32,6 +35,16 @@ final class PublishedReader extends AbstractView implements NamespaceReader {
   public void end() {
     acquiredVersion = null;
     slot.releaseVersion();
+  }
+
+  @Override
+  public void resolvePaths(List<PathHint> hints) {
+    begin();
+    try {
+      pathResolver.resolvePaths(hints);
+    } finally {
+      end();
+    }
   }
 
   @Override
@@ -72,7 +85,8 @@ final class PublishedReader extends AbstractView implements NamespaceReader {
 
   @Override
   public boolean isDirectoryUnchanged(int directory, long version) {
-    throw new UnsupportedOperationException("isDirectoryUnchanged requires the latest view");
+    return version == getVersion()
+        || (version < getVersion() && directoryChanges.isUnchangedSince(directory, version));
   }
 
   private Version requireVersion() {
