@@ -8,6 +8,7 @@ import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.Inode;
 import io.qjfs.store.NamespaceView;
+import io.qjfs.store.PathHint;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public final class CallContext {
 
   private final BooleanSupplier hasCapacity;
   private @Nullable NamespaceView view;
+  private @Nullable PathHint pathHint;
   private boolean waitingAllowed;
 
   CallContext(
@@ -49,9 +51,19 @@ public final class CallContext {
 
   /** Starts a call. With {@code waitingAllowed}, it may throw {@link NotReadyException}. */
   public CallContext reset(NamespaceView view, boolean waitingAllowed) {
+    pathHint = null;
     this.view = view;
     this.waitingAllowed = waitingAllowed;
     return this;
+  }
+
+  /** Offers the current call a path that was resolved ahead of it. Cleared by {@link #reset}. */
+  public void setPathHint(PathHint hint) {
+    pathHint = hint;
+  }
+
+  @Nullable PathHint getPathHint() {
+    return pathHint;
   }
 
   public NamespaceView getView() {

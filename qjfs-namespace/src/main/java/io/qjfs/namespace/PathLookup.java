@@ -11,6 +11,7 @@ import io.qjfs.store.Inode;
 import io.qjfs.store.InodeAttributes;
 import io.qjfs.store.NamespacePrefetcher;
 import io.qjfs.store.NamespaceView;
+import io.qjfs.store.PathHint;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,7 @@ final class PathLookup {
         return result;
       }
       enterDirectory(0, result);
+      applyPathHint(context, result);
     }
     skipUnrestrictedDirectories(view, result);
     for (int depth = ancestorDepth + 1; ; depth++) {
@@ -94,6 +96,15 @@ final class PathLookup {
         return null;
       }
       enterDirectory(depth, result);
+    }
+  }
+
+  private void applyPathHint(CallContext context, Inode scratch) {
+    PathHint hint = context.getPathHint();
+    int depth = hint == null ? 0 : hint.copyPrefix(context.getView(), path.getBytes(), directories);
+    if (depth > 0) {
+      context.getView().readDirectory(directories[depth], scratch);
+      enterDirectory(depth, scratch);
     }
   }
 

@@ -1,8 +1,14 @@
 package io.qjfs.namespace;
 
+import static io.qjfs.protocol.ProtoReader.LENGTH_DELIMITED;
+
 import io.netty.buffer.ByteBuf;
 import io.qjfs.protocol.Caller;
+import io.qjfs.protocol.MalformedMessageException;
+import io.qjfs.protocol.ProtoReader;
 import io.qjfs.protocol.RemoteError;
+import io.qjfs.store.PathHint;
+import org.jspecify.annotations.Nullable;
 
 /** A method that changes no replicated state. */
 @FunctionalInterface
@@ -13,4 +19,19 @@ public non-sealed interface ReadMethod extends ClientMethod {
    */
   void execute(CallContext context, Caller caller, byte[] request, ByteBuf reply)
       throws RemoteError, NotReadyException;
+
+  /** Returns a hint if the request starts with a string in field 1, where reads have their path. */
+  static @Nullable PathHint findPathHint(byte[] request) {
+    ProtoReader reader = new ProtoReader(request);
+    try {
+      if (!reader.hasRemaining() || reader.readTag() != ((1 << 3) | LENGTH_DELIMITED)) {
+        return null;
+      }
+      int length = reader.readLength();
+      return new PathHint(request, reader.getPosition(), length);
+    } catch (MalformedMessageException _) {
+      // The method itself reports the error.
+      return null;
+    }
+  }
 }

@@ -16,6 +16,7 @@ import io.qjfs.store.InodeAttributes;
 import io.qjfs.store.NamespaceReader;
 import io.qjfs.store.NamespaceStore;
 import io.qjfs.store.NamespaceView;
+import io.qjfs.store.PathHint;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -117,7 +118,13 @@ final class NamespaceFixture implements AutoCloseable {
       prepareChange(change, waitingAllowed);
       return commitChange(method, change);
     }
+    // Changes cover path resolution without a hint.
+    PathHint hint = ReadMethod.findPathHint(request);
+    reader.resolvePaths(hint == null ? List.of() : List.of(hint));
     context.reset(reader.begin(), waitingAllowed);
+    if (hint != null) {
+      context.setPathHint(hint);
+    }
     try {
       if (findMethod(method) instanceof AsyncMethod asyncMethod) {
         return asyncMethod.start(context, caller, request).join();

@@ -18,7 +18,7 @@ final class ChunkDecoder {
   private final ByteReader input = new ByteReader();
   private final ValueCodec codec = new ValueCodec();
   private final List<Definition> definitions = new ArrayList<>();
-  private final IntFunction<InodeAttributes> chunkDictionary = i -> getDefinition(i).attributes;
+  private final IntFunction<InodeAttributes> chunkDictionary = this::getAttributes;
   private final Inode inode = new Inode();
   private final Name previousName = new Name();
   private int currentDirectory = NO_RUN;
@@ -157,6 +157,10 @@ final class ChunkDecoder {
 
   private int readDirectoryNumber() {
     return input.readBoundedInt("directory", tables.directories.getMaxDirectory());
+  }
+
+  private InodeAttributes getAttributes(int index) {
+    return getDefinition(index).attributes;
   }
 
   private Definition getDefinition(int index) {

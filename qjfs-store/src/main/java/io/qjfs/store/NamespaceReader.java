@@ -1,6 +1,6 @@
 package io.qjfs.store;
 
-import java.util.List;
+import java.util.Collection;
 
 /** One thread's lock-free access to the published version. Not reentrant. */
 public interface NamespaceReader extends AutoCloseable {
@@ -15,7 +15,7 @@ public interface NamespaceReader extends AutoCloseable {
   void end();
 
   /** Resolves new hints, ideally about 16, and warms the cache for them. Not during a read. */
-  void resolvePaths(List<PathHint> hints);
+  void resolvePaths(Collection<PathHint> hints);
 
   /** Returns the last txid of the version that {@link #begin} returned. */
   long getTxid();

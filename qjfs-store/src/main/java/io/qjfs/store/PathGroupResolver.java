@@ -1,6 +1,6 @@
 package io.qjfs.store;
 
-import java.util.List;
+import java.util.Collection;
 
 /**
  * Resolves a group of paths together, one tree node per round. One path is a chain of about twenty
@@ -21,7 +21,7 @@ final class PathGroupResolver {
     leafReader = new LeafReader(view.tables);
   }
 
-  void resolvePaths(List<PathHint> hints) {
+  void resolvePaths(Collection<PathHint> hints) {
     PathHint[] active = hints.toArray(new PathHint[0]);
     for (PathHint hint : active) {
       hint.version = view.getVersion();

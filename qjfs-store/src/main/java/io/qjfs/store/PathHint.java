@@ -32,6 +32,11 @@ public final class PathHint {
     endOffset = offset + length;
   }
 
+  @SuppressWarnings("ReferenceEquality")
+  public boolean isBackedBy(byte[] array) {
+    return bytes == array;
+  }
+
   /**
    * Copies the resolved prefix to {@code result}, indexed by depth, and returns its depth. Each of
    * its directories is one that {@link NamespaceView#traverseChild} skips; the last name is never

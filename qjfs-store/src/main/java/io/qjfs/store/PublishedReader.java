@@ -1,6 +1,6 @@
 package io.qjfs.store;
 
-import java.util.List;
+import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /** A reader, which is also the view of the version that it has acquired. */
@@ -38,7 +38,7 @@ final class PublishedReader extends AbstractView implements NamespaceReader {
   }
 
   @Override
-  public void resolvePaths(List<PathHint> hints) {
+  public void resolvePaths(Collection<PathHint> hints) {
     begin();
     try {
       pathResolver.resolvePaths(hints);

@@ -10,6 +10,9 @@ import io.qjfs.namespace.ReadMethod;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.protocol.RpcCall;
 import io.qjfs.store.NamespaceReader;
+import io.qjfs.store.PathHint;
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,10 @@ final class CallExecutor {
 
   private static final long REGISTRATION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /** A smaller group overlaps too few cache misses to pay for its hints. */
+  private static final int MIN_RESOLVED_GROUP_SIZE = 4;
+
+  private final ArrayDeque<PathHint> pathHints = new ArrayDeque<>();
   private final TaskScheduler eventLoop;
   private final NamespaceReader reader;
   private final CallContext context;
@@ -33,6 +40,21 @@ final class CallExecutor {
     this.observer = observer;
   }
 
+  /** Resolves the paths of reads that are about to execute in this order. Affects speed only. */
+  void resolvePaths(List<ClientCall> reads) {
+    pathHints.clear();
+    if (reads.size() < MIN_RESOLVED_GROUP_SIZE) {
+      return;
+    }
+    for (ClientCall call : reads) {
+      PathHint hint = ReadMethod.findPathHint(call.rpc().getRequest());
+      if (hint != null) {
+        pathHints.add(hint);
+      }
+    }
+    reader.resolvePaths(pathHints);
+  }
+
   /** Executes a call that changes nothing, and replies. */
   void executeRead(ClientCall call, long nowNanos) throws NotReadyException {
     RpcCall rpc = call.rpc();
@@ -40,6 +62,9 @@ final class CallExecutor {
     try {
       switch (call.method()) {
         case ReadMethod method -> {
+          if (!pathHints.isEmpty() && pathHints.element().isBackedBy(rpc.getRequest())) {
+            context.setPathHint(pathHints.remove());
+          }
           method.execute(context, rpc.getCaller(), rpc.getRequest(), rpc.beginReply());
           sendReply(call, null);
         }

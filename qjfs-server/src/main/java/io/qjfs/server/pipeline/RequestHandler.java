@@ -36,6 +36,9 @@ final class RequestHandler implements RpcHandler {
   private static final long MIN_REPORT_POLL_NANOS = MICROSECONDS.toNanos(200);
   private static final long MAX_REPORT_POLL_NANOS = MILLISECONDS.toNanos(20);
 
+  /** Reads whose paths are resolved together. Their tree nodes fit in the L2 cache. */
+  private static final int READ_GROUP_SIZE = 24;
+
   private final TaskScheduler eventLoop;
   private final ClientMethods methods;
   private final CallExecutor executor;
@@ -170,8 +173,13 @@ final class RequestHandler implements RpcHandler {
       List<ClientCall> reads, ServerRole.Active roundRole, boolean isConfirmed) {
     if (isConfirmed) {
       long nowNanos = eventLoop.getTimeNanos();
-      for (ClientCall call : reads) {
-        executeRead(call, nowNanos);
+      for (int start = 0; start < reads.size(); start += READ_GROUP_SIZE) {
+        List<ClientCall> group =
+            reads.subList(start, Math.min(reads.size(), start + READ_GROUP_SIZE));
+        executor.resolvePaths(group);
+        for (ClientCall call : group) {
+          executeRead(call, nowNanos);
+        }
       }
       return;
     }
