@@ -81,8 +81,8 @@ final class FaultSchedule {
       }
     }
     sleepUpTo(injector, MAXIMUM_FAULT_DURATION_MILLIS);
-    if (workload.hasAcknowledgedChangeSince(quorumLossNanos)) {
-      workload.addViolation("A change was acknowledged without a majority of journal servers");
+    if (workload.getLatestServedStartNanos() > quorumLossNanos) {
+      workload.addViolation("A read or change was served without a majority of journal servers");
     }
     eventLog.accept("Removing faults");
     for (String id : injector.shuffleElements(cluster.getStoppedIds())) {

@@ -8,7 +8,6 @@ import io.qjfs.faulttests.workload.ClusterEndpoints;
 import io.qjfs.faulttests.workload.Workload;
 import io.qjfs.faulttests.workload.WorkloadOptions;
 import io.qjfs.faulttests.workload.WorkloadReport;
-import io.qjfs.harness.Polling;
 import io.qjfs.harness.StockClients;
 import io.qjfs.storagesim.AddressConverter;
 import java.io.IOException;
@@ -166,7 +165,7 @@ public final class FaultTestCommand implements Callable<Integer> {
     WorkloadReport report =
         clientConfigDirectory == null
             ? testLocalCluster(outputDirectory, options)
-            : testRunningCluster(clientConfigDirectory, options);
+            : testRunningCluster(clientConfigDirectory, outputDirectory, options);
     printReport(report);
     if (report.hasPassed() && directory == null && !keepHistory) {
       FileUtil.fullyDelete(outputDirectory.toFile());
@@ -195,16 +194,18 @@ public final class FaultTestCommand implements Callable<Integer> {
     }
   }
 
-  private WorkloadReport testRunningCluster(Path clientDirectory, WorkloadOptions options)
-      throws IOException {
+  private WorkloadReport testRunningCluster(
+      Path clientDirectory, Path outputDirectory, WorkloadOptions options) throws IOException {
     var endpoints =
         new ClusterEndpoints(
             StockClients.loadConfiguration(clientDirectory), superuser, simulatorAddresses);
     ClusterProbe probe =
         configFile == null ? null : new ClusterProbe(ClusterConfig.load(configFile));
-    try (var workload = new Workload(endpoints, options)) {
+    try (var workload = new Workload(endpoints, options);
+        var timeline =
+            new ServedCallTimeline(outputDirectory, workload::getLatestServedStartNanos)) {
       for (int elapsed = 0; elapsed < seconds; elapsed += PROGRESS_INTERVAL_SECONDS) {
-        Polling.sleepFor(
+        timeline.recordCalls(
             Duration.ofSeconds(Math.min(PROGRESS_INTERVAL_SECONDS, seconds - elapsed)));
         WorkloadReport report = workload.getReport();
         printEvent(
@@ -220,6 +221,9 @@ public final class FaultTestCommand implements Callable<Integer> {
         printEvent("Digests are not compared without --config");
       } else {
         probe.compareDigests().forEach(workload::addViolation);
+        probe
+            .findEarlyEviction(workload.getReport().expiredRepeats())
+            .ifPresent(workload::addViolation);
       }
       return workload.getReport();
     }

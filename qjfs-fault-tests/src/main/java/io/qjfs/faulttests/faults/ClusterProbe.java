@@ -23,6 +23,9 @@ public final class ClusterProbe {
   private static final Duration VERIFY_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(2);
 
+  /** Bounds the workload's mean outcome size, in multiples of the retry table's 64 bytes. */
+  private static final int OUTCOME_SIZE_FACTOR = 4;
+
   /** The namespace servers of a healthy cluster. */
   public record Roles(String activeId, List<String> standbyIds) {}
 
@@ -81,6 +84,28 @@ public final class ClusterProbe {
       return findDigestDifferences();
     } catch (IOException | IllegalStateException e) {
       return List.of("Cannot compare the digests: " + e.getMessage());
+    }
+  }
+
+  /**
+   * Returns a description if {@code expiredRepeats} changes were answered with "Outcome unknown"
+   * although the cluster has too few edits to have filled its retry table.
+   */
+  public Optional<String> findEarlyEviction(long expiredRepeats) {
+    if (expiredRepeats == 0) {
+      return Optional.empty();
+    }
+    try {
+      JsonNode status = getStatus(config.namespaceServers().getFirst().id());
+      long txid = status.requiredAt("/namespace/appliedTxid").asLong();
+      int capacity = config.resources().retryTableOutcomes();
+      return txid > capacity / OUTCOME_SIZE_FACTOR
+          ? Optional.empty()
+          : Optional.of(
+              "The retry table evicted outcomes early: expiredRepeats=%d, txid=%d, capacity=%d"
+                  .formatted(expiredRepeats, txid, capacity));
+    } catch (IOException e) {
+      return Optional.of("Cannot check the expired repeats: " + e.getMessage());
     }
   }
 

@@ -266,6 +266,9 @@ public final class FaultCluster implements AutoCloseable {
   public WorkloadReport finishAndCheck(Workload workload) {
     workload.finishAndCheck();
     probe.compareDigests().forEach(workload::addViolation);
+    probe
+        .findEarlyEviction(workload.getReport().expiredRepeats())
+        .ifPresent(workload::addViolation);
     findInternalErrors().forEach(workload::addViolation);
     return workload.getReport();
   }

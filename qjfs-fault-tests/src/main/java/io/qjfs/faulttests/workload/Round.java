@@ -2,6 +2,7 @@ package io.qjfs.faulttests.workload;
 
 import io.qjfs.faulttests.history.Call;
 import io.qjfs.faulttests.history.LinearizabilityChecker;
+import io.qjfs.faulttests.history.Operation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -42,6 +43,8 @@ final class Round {
     statistics.recordedCalls.increment();
     if (call.hasUnknownResult()) {
       statistics.unknownOutcomes.increment();
+    } else if (call.operation() instanceof Operation.Read) {
+      statistics.latestReadStartNanos.accumulate(call.startNanos());
     } else if (!call.hasNoEffect()) {
       statistics.acknowledgedChanges.increment();
       statistics.latestAcknowledgedStartNanos.accumulate(call.startNanos());

@@ -76,6 +76,16 @@ public final class Workload implements AutoCloseable {
     return context.statistics.latestAcknowledgedStartNanos.get() > startNanos;
   }
 
+  /**
+   * Returns the {@link System#nanoTime} value at which the latest answered read or successful
+   * change began, or {@link Long#MIN_VALUE} if there is none.
+   */
+  public long getLatestServedStartNanos() {
+    return Math.max(
+        context.statistics.latestReadStartNanos.get(),
+        context.statistics.latestAcknowledgedStartNanos.get());
+  }
+
   /** Waits until {@code changeCount} more changes have succeeded, one of them begun after now. */
   public void waitForChanges(long changeCount) {
     long startNanos = System.nanoTime();

@@ -19,6 +19,7 @@ final class WorkloadStatistics {
   final LongAdder expiredRepeats = new LongAdder();
   final LongAdder missingLocations = new LongAdder();
   final LongAccumulator longestCallNanos = new LongAccumulator(Math::max, 0);
+  final LongAccumulator latestReadStartNanos = new LongAccumulator(Math::max, Long.MIN_VALUE);
   final LongAccumulator latestAcknowledgedStartNanos =
       new LongAccumulator(Math::max, Long.MIN_VALUE);
 
