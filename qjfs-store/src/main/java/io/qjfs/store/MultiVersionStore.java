@@ -7,7 +7,7 @@ import java.util.ArrayDeque;
 final class MultiVersionStore implements NamespaceStore {
   private static final int DEFERRED_BATCH_BYTES = 16 << 10;
 
-  /** Open files are on the Java heap, at about 500 bytes each. They may use a quarter of it. */
+  /** Open files are on the Java heap, at about 570 bytes each. They may use 30% of it. */
   private static final long MAX_OPEN_FILE_COUNT = Runtime.getRuntime().maxMemory() / 2000;
 
   /** Leaves an eighth of the address space for snapshots, fragmentation and deletes. */
