@@ -100,7 +100,8 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
             Transport.newPollingEventLoopGroup(
                 "client", ServerSettings.getClientThreadCount(config)));
     EventLoopGroup storageLoops =
-        addThreads(Transport.newEventLoopGroup("storage", ServerSettings.STORAGE_THREAD_COUNT));
+        addThreads(
+            Transport.newPollingEventLoopGroup("storage", ServerSettings.STORAGE_THREAD_COUNT));
     context
         .security()
         .enableTokens(

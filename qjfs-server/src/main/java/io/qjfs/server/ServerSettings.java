@@ -19,7 +19,7 @@ final class ServerSettings {
   /** Memory for the heap, the retry table, buffers and the operating system. */
   private static final long RESERVED_MEMORY_BYTES = 3L << 30;
 
-  static final int STORAGE_THREAD_COUNT = Math.max(1, CORE_COUNT / 8);
+  static final int STORAGE_THREAD_COUNT = Math.max(1, CORE_COUNT / 10);
   static final int CHECKPOINT_THREAD_COUNT = Math.max(1, CORE_COUNT / 8);
   static final int LOAD_THREAD_COUNT = Math.max(2, CORE_COUNT / 2);
 
@@ -37,7 +37,7 @@ final class ServerSettings {
   }
 
   static int getClientThreadCount(ClusterConfig config) {
-    return config.resources().clientThreads().orElse(Math.max(1, CORE_COUNT * 3 / 8));
+    return config.resources().clientThreads().orElse(Math.max(1, CORE_COUNT / 4));
   }
 
   static long getMemoryLimitBytes(ClusterConfig config) {

@@ -21,7 +21,11 @@ import org.agrona.CloseHelper;
 
 /** Hosts simulated storage nodes, their control port and the data port that they share. */
 public final class StorageSimulator implements AutoCloseable {
-  private static final int NODES_PER_THREAD = 10;
+  private static final int NODES_PER_THREAD = 20;
+
+  /** More polling threads would take cores from the servers on the same machine. */
+  private static final int MAXIMUM_POLLING_THREAD_COUNT = 2;
+
   private static final int MAXIMUM_THREAD_COUNT = 8;
 
   /** In closing order. */
@@ -55,7 +59,10 @@ public final class StorageSimulator implements AutoCloseable {
         Integer.highestOneBit(
             Math.clamp(options.nodes().hostedCount() / NODES_PER_THREAD, 1, threadLimit));
     resources.push(DataDirectory.open(options.dataDirectory(), "simulated", "storage"));
-    EventLoopGroup eventLoops = Transport.newEventLoopGroup("storage-node", threadCount);
+    EventLoopGroup eventLoops =
+        threadCount <= MAXIMUM_POLLING_THREAD_COUNT
+            ? Transport.newPollingEventLoopGroup("storage-node", threadCount)
+            : Transport.newEventLoopGroup("storage-node", threadCount);
     resources.push(() -> Transport.shutdownGroup(eventLoops));
 
     int dataPort = bindDataPort(options.addresses(), eventLoops);

@@ -38,8 +38,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class StorageSimulatorTest {
-  private static final int NODE_COUNT = 4;
-  private static final SiteParameters SITE = new SiteParameters(0.00001, 1, NODE_COUNT, false);
+  private static final int HOSTED_NODES = 4;
+  private static final SiteParameters SITE = new SiteParameters(0.00001, 1, HOSTED_NODES, false);
   private static final long NEW_BLOCK_ID = 2L << 34;
 
   @TempDir Path directory;
@@ -86,10 +86,10 @@ class StorageSimulatorTest {
     standby.grantLeases = false;
     standby.clearRegistrations();
     standby.heartbeatCount.set(0);
-    waitUntil(() -> standby.heartbeatCount.get() > 5 * NODE_COUNT);
+    waitUntil(() -> standby.heartbeatCount.get() > 5 * HOSTED_NODES);
     assertThat(standby.getReplicas(0)).isEmpty();
 
-    standby.remainingLeaseRejections.set(2 * NODE_COUNT);
+    standby.remainingLeaseRejections.set(2 * HOSTED_NODES);
     standby.grantLeases = true;
     waitForReports();
     assertThat(standby.getReplicas(0)).isEqualTo(active.getReplicas(0));
@@ -203,7 +203,7 @@ class StorageSimulatorTest {
   }
 
   private void startSimulator() throws Exception {
-    simulator = new StorageSimulator(createOptions(0, NODE_COUNT, List.of()));
+    simulator = new StorageSimulator(createOptions(0, HOSTED_NODES, List.of()));
     control = new SimulatorControl(List.of(simulator.getControlAddress()));
     waitForReports();
   }
@@ -219,7 +219,7 @@ class StorageSimulatorTest {
             peers,
             List.of(),
             false),
-        new SimulatorOptions.NodeRange(NODE_COUNT, firstNode, nodeCount),
+        new SimulatorOptions.NodeRange(HOSTED_NODES, firstNode, nodeCount),
         SITE,
         Duration.ofMillis(20),
         Duration.ofDays(10_000));

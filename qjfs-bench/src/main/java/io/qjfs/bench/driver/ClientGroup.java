@@ -33,7 +33,11 @@ public final class ClientGroup implements AutoCloseable {
       int workerCount,
       SplittableRandom random,
       Function<Worker, Function<String, Session>> sessionFactoryByWorker) {
-    eventLoops = Transport.newPollingEventLoopGroup(name, workerCount);
+    // A single worker only dispatches to the threads of stock clients, which is not worth a core.
+    eventLoops =
+        workerCount == 1
+            ? Transport.newEventLoopGroup(name, 1)
+            : Transport.newPollingEventLoopGroup(name, workerCount);
     workers =
         Stream.generate(() -> new Worker(eventLoops.next(), random.split()))
             .limit(workerCount)

@@ -5,7 +5,7 @@ import java.util.Optional;
 /**
  * The {@code resources} section, for namespace servers.
  *
- * @param clientThreads event loops for client calls; by default three for every eight cores
+ * @param clientThreads event loops for client calls; by default one for every four cores
  * @param memoryLimitBytes size of the inode and block tables at which creates are refused; by
  *     default the machine's memory less 3 GiB, and at least half of it
  * @param retryTableOutcomes outcomes of changes that are retained for retries

@@ -33,6 +33,7 @@ final class PollingStrategy implements SelectStrategy {
   }
 
   @Override
+  @SuppressWarnings("ThreadPriorityCheck")
   public int calculateStrategy(IntSupplier selectNow, boolean hasTasks) throws Exception {
     int eventCount = selectNow.get();
     if (eventCount > 0 || hasTasks) {
@@ -44,11 +45,13 @@ final class PollingStrategy implements SelectStrategy {
       hadWork = false;
       deadlineNanos = nowNanos + POLL_NANOS;
     }
-    if (nowNanos - deadlineNanos >= 0 || !IdleCores.hasIdleCores(nowNanos)) {
+    if (nowNanos - deadlineNanos >= 0) {
       // An event ends the sleep.
       hadWork = true;
       return SELECT;
     }
+    // The scheduler often places a woken thread on the core of the thread that woke it.
+    Thread.yield();
     return CONTINUE;
   }
 }

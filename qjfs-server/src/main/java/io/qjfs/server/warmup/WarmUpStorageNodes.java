@@ -23,8 +23,9 @@ import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.VersionRequestProt
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.VersionResponseProto;
 
 /** The least that the scratch namespace needs from storage nodes in order to complete files. */
+@SuppressWarnings("deprecation") // storageUuid is deprecated, but still a required field.
 final class WarmUpStorageNodes {
-  private static final int NODE_COUNT = 24;
+  private static final int REGISTRATION_COUNT = 24;
   private static final int RACK_COUNT = 6;
   private static final long CAPACITY_BYTES = 1L << 50;
   private static final DatanodeStorageProto STORAGE =
@@ -40,7 +41,7 @@ final class WarmUpStorageNodes {
         VersionResponseProto.parseFrom(
                 connection.callMethod("versionRequest", VersionRequestProto.newBuilder()))
             .getInfo();
-    for (int index = 0; index < NODE_COUNT; index++) {
+    for (int index = 0; index < REGISTRATION_COUNT; index++) {
       DatanodeRegistrationProto registration = createRegistration(index, namespace);
       registrationsByUuid.put(registration.getDatanodeID().getDatanodeUuid(), registration);
       connection.callMethod(

@@ -1,0 +1,30 @@
+# Closing a killed server's sockets at once
+
+## Problem
+
+Linux frees a dying process's memory before it closes its sockets: 100-150 ms per GiB on small pages and
+6-8 ms per GiB on huge pages. The tables are on huge pages, but at full size that is still 0.2 s, and the
+heap and buffers are not. Meanwhile a kill looks like a freeze to everybody.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Wait for the lease timeout | 400 ms, and stock clients wait for their own 1 s timeout |
+| A watcher process that tells the journal servers | Client sockets would still be open |
+| A watcher that holds a duplicate of every socket and shuts them down | A system call and a descriptor per connection |
+| Tables in shared memory | Huge pages are off for shared memory by default, and page tables are still torn down |
+| A second process that shares the address space (chosen) | |
+
+The kernel frees an address space when its last user exits. `clone(CLONE_VM)` creates such a user without
+any native code of ours: its entry point is the C library's `fgetc_unlocked`, reading a pipe that only the
+server can write to. The pipe closes together with the sockets. A robust mutex or `PR_SET_PDEATHSIG` would
+fire when the creating *thread* dies, possibly before the server's last thread has let go of the memory.
+
+## Measurement
+
+A JVM with 3 GiB on small pages, on a loaded 8-core virtual machine, alternating, from SIGKILL until the
+peer sees the close: 504, 504, 443 ms without the holder; 0.7, 6.4, 0.6 ms with it.
+
+At scale 0.01 with 10,000 connections it gained little (detection 182-192 against 132-172 ms), because
+closing the sockets themselves then dominated; see [reconnection](reconnection.md).

@@ -1,0 +1,40 @@
+# Warming up the standby
+
+## Problem
+
+Claim and recovery take about 10 ms, yet the stall after a kill was over 500 ms. A standby runs only the
+replay code. In the two seconds around a takeover, its C2 compiler threads used almost as much CPU time
+(3,138 samples) as all client loops (3,628), and those loops were in interpreted `MemorySegment` accessors.
+
+## Options
+
+- Execute reads on the real namespace. This misses accepting connections, planning changes, the journal
+  writer and the claim, and would need its own entry points.
+- An ahead-of-time cache. In JDK 25 it holds loaded classes and profiles but no compiled code. Not tried.
+- A scratch cluster inside the standby's process (chosen): the production classes with another cluster
+  ID, an empty store and one journal server on tmpfs. It needs no hook in the serving path. It takes 4 s
+  on an idle 32-core machine and 16 s on a busy one, so it runs only from 100,000 inodes.
+
+## Measurements
+
+Single runs on a noisy shared 32-core machine: scale 0.002, 40 storage nodes, load 1, 10,000 connections.
+
+| Variant | Stall at a kill, ms | Two later handovers, ms |
+|---|---|---|
+| No warm-up, G1, no polling | 523, 590 | |
+| Warm-up, Shenandoah, polling, no uncommon traps | 303, 555 | |
+| Warm-up, ZGC, polling mostly off | 751 | 533, 239 |
+| The same without uncommon traps | 679 | 306, 151 |
+
+With the warm-up, C2 had 558 samples against 5,643 for the client loops. We have no clean measurement of
+its effect on the stall alone.
+
+- **Wrong guess.** The first comparison showed no gain at all (1,188 against 1,163 ms). That stall was a
+  lost connection attempt ([reconnection](reconnection.md)), and the warm-up had not even run: it had
+  failed on a configuration key, with only a warning. `WarmUpTest` now checks that it completes.
+- **Uncommon traps.** Real traffic takes branches that the warm-up did not, and each one discards a
+  compiled method. `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` compiles those branches too.
+  Saturation did not suffer: 366,000 operations/s against 341,000.
+- **What remains** is the kernel. A 40 ms trace of one kill shows 120 ms in which the dying process
+  resets 10,000 sockets, then about 33,000 accepted connections per second, with the driver's eight
+  threads and the server's eight nearly saturated.

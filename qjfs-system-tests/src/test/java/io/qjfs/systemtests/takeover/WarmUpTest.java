@@ -1,0 +1,47 @@
+package io.qjfs.systemtests.takeover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.qjfs.harness.LocalCluster;
+import io.qjfs.harness.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.hadoop.fs.FileSystem;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The warm-up and the address space holder fail with a warning only, so this reads the logs. */
+class WarmUpTest {
+  @Test
+  void standbyWarmsUpWithoutTraceAndTheHolderExitsWithItsServer(@TempDir Path directory)
+      throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.newBuilder(directory).addArguments("--generate-scale", "0.0005").start()) {
+      String activeId = cluster.waitForActive();
+      String standbyId = cluster.waitForStandby();
+      assertThat(readLog(directory, standbyId)).contains("Warmed up the serving path");
+
+      Matcher holder =
+          Pattern.compile("address space holder: pid=(\\d+)").matcher(readLog(directory, activeId));
+      assertThat(holder.find()).isTrue();
+      Path holderExecutable = Path.of("/proc", holder.group(1), "exe");
+      assertThat(holderExecutable).exists();
+      cluster.killNode(activeId);
+      Polling.waitUntil(
+          "the holder has released the memory",
+          Duration.ofSeconds(30),
+          () -> !Files.exists(holderExecutable));
+
+      FileSystem fileSystem = cluster.openFileSystem();
+      assertThat(fileSystem.exists(new org.apache.hadoop.fs.Path("/warm-up"))).isFalse();
+    }
+  }
+
+  private static String readLog(Path directory, String nodeId) throws IOException {
+    return Files.readString(directory.resolve(nodeId).resolve("server.log"));
+  }
+}
