@@ -48,7 +48,12 @@ public final class ClientGroup implements AutoCloseable {
   /** Creates asynchronous clients that follow the retry rules in {@code configuration}. */
   public static ClientGroup createFastGroup(
       String name, int workerCount, Configuration configuration, SplittableRandom random) {
-    ClientSettings settings = ClientSettings.fromConfiguration(configuration);
+    return createFastGroup(
+        name, workerCount, ClientSettings.fromConfiguration(configuration), random);
+  }
+
+  static ClientGroup createFastGroup(
+      String name, int workerCount, ClientSettings settings, SplittableRandom random) {
     return new ClientGroup(
         name,
         workerCount,

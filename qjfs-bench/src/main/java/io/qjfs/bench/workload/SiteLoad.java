@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.netty.channel.EventLoop;
 import io.qjfs.bench.driver.ClientGroup;
 import io.qjfs.bench.driver.Connections;
+import io.qjfs.bench.driver.DriverWarmup;
 import io.qjfs.bench.driver.Measurement;
 import io.qjfs.bench.driver.Operation;
 import io.qjfs.harness.StockClients;
@@ -189,6 +190,9 @@ public final class SiteLoad implements AutoCloseable {
 
   /** Creates the clients, the output directories, and the files that the first changes act on. */
   public void prepareClients() throws IOException {
+    DriverWarmup.runWarmup(
+        new Reads.GetMissingFileInfo(runDirectory.getBytes(US_ASCII)),
+        3 * settings.connectionCount());
     try (DistributedFileSystem fileSystem = openSuperuserFileSystem()) {
       for (String directory : outputDirectories) {
         var path = new org.apache.hadoop.fs.Path(directory);
