@@ -30,16 +30,6 @@ import org.slf4j.LoggerFactory;
 final class StandbyWarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(StandbyWarmUp.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
-  private static final String SCRATCH_CONFIG =
-      """
-      cluster-id: warm-up
-      namespace-servers:
-        - {id: warm-up, host: 127.0.0.1, client-port: %d, storage-port: %d, data-directory: data}
-      journal-servers:
-        - {id: warm-up-journal, host: 127.0.0.1, journal-port: %d}
-      journal: {segment-bytes: 4194304}
-      resources: {client-threads: 2, memory-limit-bytes: 268435456, retry-table-outcomes: 50000}
-      """;
 
   private StandbyWarmUp() {}
 
@@ -77,9 +67,7 @@ final class StandbyWarmUp {
   private static void runScratchCluster(
       ServerContext realContext, Path directory, BooleanSupplier isCancelled)
       throws IOException, InterruptedException, ExecutionException {
-    ClusterConfig config =
-        ClusterConfig.parse(
-            SCRATCH_CONFIG.formatted(findFreePort(), findFreePort(), findFreePort()), directory);
+    ClusterConfig config = createScratchConfig(directory);
     PrivateFiles.createDirectory(directory);
     JournalServerConfig journal = config.journalServers().getFirst();
     Path journalDirectory = directory.resolve(JournalServerProcess.JOURNAL_DIRECTORY);
@@ -118,6 +106,21 @@ final class StandbyWarmUp {
     blocks.finishLoad(0);
     return new NamespaceService(
         context, state, blocks, _ -> CompletableFuture.completedFuture(state));
+  }
+
+  private static ClusterConfig createScratchConfig(Path directory) throws IOException {
+    String yaml =
+        """
+        cluster-id: warm-up
+        namespace-servers:
+          - {id: warm-up, host: 127.0.0.1, client-port: %d, storage-port: %d, data-directory: data}
+        journal-servers:
+          - {id: warm-up-journal, host: 127.0.0.1, journal-port: %d}
+        journal: {segment-bytes: 4194304}
+        resources: {client-threads: 2, memory-limit-bytes: 268435456, retry-table-outcomes: 50000}
+        """
+            .formatted(findFreePort(), findFreePort(), findFreePort());
+    return ClusterConfig.parse(yaml, directory);
   }
 
   private static int findFreePort() throws IOException {
