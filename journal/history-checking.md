@@ -22,6 +22,10 @@ check of repeated call IDs fails against HDFS, as expected, because HDFS execute
 That run had no blocks. With blocks, 34 rounds failed against HDFS. The three that we read differ in a file length:
 in HDFS, a `complete` that returns false already commits the last block. In qjfs and in the model it changes nothing.
 
+Append, fsync, truncate, concat, lease recovery, quotas, ACLs and extended attributes were added last; the other
+figures here predate them. With them, 7,497 of 7,497 calls without blocks against HDFS were linearizable. The end of
+a block recovery is the only step without a call, so the search may insert it anywhere after `recoverLease`.
+
 ## Can it fail?
 
 We ran 30 s of faults against servers with patches from `mutations/`.
@@ -48,6 +52,9 @@ The failures were these:
   need a commit.
 - **A flipped bit in `VERSION`** looked like another cluster's directory, and the server refused to start. The file
   now has a checksum, and either the properties or the checksum identify the owner.
+- **A difference from HDFS**, once in 356,800 calls of the extended workload: a writer whose file was closed by
+  `recoverLease` and then renamed gets `FileNotFoundException`, where HDFS's source has `LeaseExpiredException`.
+  Neither changes anything. Matching it would need an ID index of all closed files, so the model now predicts our reply.
 - **Port collisions**, a defect of the harness: some machines use 16384-32767 as ephemeral ports, and an outgoing
   connection took the port of a restarting server.
 

@@ -57,6 +57,14 @@ public final class LinearizabilityChecker {
       furthestState = state;
       furthestCandidates = candidates;
     }
+    if (searchSuccessors(state, remainingCount, candidates)) {
+      return true;
+    }
+    failedConfigurations.add(new Configuration((BitSet) linearized.clone(), state));
+    return false;
+  }
+
+  private boolean searchSuccessors(ModelNode state, int remainingCount, List<Integer> candidates) {
     for (int index : candidates) {
       Call call = calls.get(index);
       NamespaceModel.Transition transition = NamespaceModel.applyCall(state, call);
@@ -71,10 +79,14 @@ public final class LinearizabilityChecker {
       linearized.clear(index);
       if (call.hasNoEffect()) {
         // Any valid order would remain valid with this call moved to the front.
-        break;
+        return false;
       }
     }
-    failedConfigurations.add(new Configuration((BitSet) linearized.clone(), state));
+    for (ModelNode recovered : FileModel.finishOneRecovery(state)) {
+      if (searchOrder(recovered, remainingCount)) {
+        return true;
+      }
+    }
     return false;
   }
 

@@ -1,43 +1,98 @@
 package io.qjfs.faulttests.history;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable file or directory tree. Changes copy the path from the root. */
 record ModelNode(
     long fileId,
     int permission,
-    long tag,
-    boolean open,
+    Map<Attribute, Long> attributes,
+    @Nullable Lease lease,
     List<Long> blockIds,
     Map<String, ModelNode> children) {
-
-  static ModelNode createDirectory(int permission) {
-    return new ModelNode(Result.Status.DIRECTORY, permission, 0, false, List.of(), Map.of());
+  enum Attribute {
+    TAG,
+    QUOTA,
+    ACL_USER,
+    XATTR
   }
 
-  static ModelNode createFile(long fileId, int permission) {
-    return new ModelNode(fileId, permission, 0, true, List.of(), Map.of());
+  /** The state of an open file. {@code holder} is null while its last block is being recovered. */
+  record Lease(@Nullable String holder, boolean hasOpenBlock, long syncedLength) {}
+
+  static ModelNode createDirectory(int permission) {
+    return new ModelNode(Result.Status.DIRECTORY, permission, Map.of(), null, List.of(), Map.of());
+  }
+
+  static ModelNode createFile(long fileId, int permission, String holder) {
+    return new ModelNode(
+        fileId, permission, Map.of(), new Lease(holder, false, 0), List.of(), Map.of());
   }
 
   boolean isDirectory() {
     return fileId == Result.Status.DIRECTORY;
   }
 
-  /** Returns the committed length, which excludes the last block of an open file. */
+  boolean isOpen() {
+    return lease != null;
+  }
+
+  boolean isRecovering() {
+    return lease != null && lease.holder() == null;
+  }
+
+  /** Returns the length, to which an open block contributes only its synced part. */
   long getLength() {
-    return Math.max(0, blockIds.size() - (open ? 1 : 0)) * NamespaceModel.BLOCK_LENGTH;
+    return lease != null && lease.hasOpenBlock()
+        ? (blockIds.size() - 1) * NamespaceModel.BLOCK_LENGTH + lease.syncedLength()
+        : blockIds.size() * NamespaceModel.BLOCK_LENGTH;
   }
 
-  ModelNode withAttributes(int newPermission, long newTag) {
-    return new ModelNode(fileId, newPermission, newTag, open, blockIds, children);
+  /** Returns 0 for an attribute that is not set. */
+  long getAttribute(Attribute attribute) {
+    return attributes.getOrDefault(attribute, 0L);
   }
 
-  ModelNode withBlocks(List<Long> newBlockIds, boolean newOpen) {
-    return new ModelNode(fileId, permission, tag, newOpen, newBlockIds, children);
+  ModelNode withAttribute(Attribute attribute, long value) {
+    Map<Attribute, Long> newAttributes = new HashMap<>(attributes);
+    newAttributes.put(attribute, value);
+    newAttributes.remove(attribute, 0L);
+    return new ModelNode(fileId, permission, newAttributes, lease, blockIds, children);
+  }
+
+  ModelNode withPermission(int newPermission) {
+    return new ModelNode(fileId, newPermission, attributes, lease, blockIds, children);
+  }
+
+  ModelNode withBlocks(List<Long> newBlockIds, @Nullable Lease newLease) {
+    return new ModelNode(fileId, permission, attributes, newLease, newBlockIds, children);
+  }
+
+  /** Returns this file, closed, with its first {@code blockCount} blocks. */
+  ModelNode closeFile(int blockCount) {
+    return withBlocks(blockIds.subList(0, blockCount), null);
+  }
+
+  /** Returns the paths of the descendants that satisfy {@code condition}. */
+  List<List<String>> findPaths(Predicate<ModelNode> condition) {
+    List<List<String>> paths = new ArrayList<>();
+    children.forEach(
+        (name, child) -> {
+          if (condition.test(child)) {
+            paths.add(List.of(name));
+          }
+          for (List<String> path : child.findPaths(condition)) {
+            paths.add(Stream.concat(Stream.of(name), path.stream()).toList());
+          }
+        });
+    return paths;
   }
 
   @Nullable ModelNode findNode(List<String> path) {
@@ -72,6 +127,6 @@ record ModelNode(
             path.size() == 1
                 ? node
                 : Objects.requireNonNull(child).withNode(path.subList(1, path.size()), node));
-    return new ModelNode(fileId, permission, tag, open, blockIds, newChildren);
+    return new ModelNode(fileId, permission, attributes, lease, blockIds, newChildren);
   }
 }

@@ -2,11 +2,11 @@ package io.qjfs.faulttests.history;
 
 import static java.util.Objects.requireNonNull;
 
+import io.qjfs.faulttests.history.ModelNode.Attribute;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The sequential behavior of HDFS for a superuser. It shares no code with the servers. */
@@ -19,13 +19,13 @@ public final class NamespaceModel {
   static final ModelNode INITIAL_STATE = ModelNode.createDirectory(ROOT_PERMISSION);
 
   /** Stands for an ID that was allocated by a call without a reply. */
-  private static final long UNKNOWN_ID = 0;
+  static final long UNKNOWN_ID = 0;
 
   private static final int OWNER_WRITE_EXECUTE = 0300;
   private static final Result ACCESS_DENIED = new Result.Failure("AccessControlException");
-  private static final Result ALREADY_EXISTS = new Result.Failure("FileAlreadyExistsException");
-  private static final Result BEING_CREATED = new Result.Failure("AlreadyBeingCreatedException");
-  private static final Result FILE_NOT_FOUND = new Result.Failure("FileNotFoundException");
+  static final Result ALREADY_EXISTS = new Result.Failure("FileAlreadyExistsException");
+  private static final Result NOT_A_DIRECTORY = new Result.Failure("PathIsNotDirectoryException");
+  static final Result FILE_NOT_FOUND = new Result.Failure("FileNotFoundException");
   private static final Result IO_FAILURE = new Result.Failure("IOException");
   private static final Result NOT_EMPTY = new Result.Failure("PathIsNotEmptyDirectoryException");
   private static final Result PARENT_IS_FILE = new Result.Failure("ParentNotDirectoryException");
@@ -40,29 +40,20 @@ public final class NamespaceModel {
     return switch (call.operation()) {
       case Operation.Read read -> new Transition(root, applyRead(root, read));
       case Operation.Mkdirs mkdirs -> applyMkdirs(root, mkdirs);
-      case Operation.Create create -> applyCreate(root, create, newId);
+      case Operation.Create create -> applyCreate(root, create, call.client(), newId);
       case Operation.Rename rename -> applyRename(root, rename);
       case Operation.Rename2 rename -> applyRename2(root, rename);
       case Operation.Delete delete -> applyDelete(root, delete);
-      case Operation.SetPermission(var path, int permission) ->
-          updateNode(root, path, node -> node.withAttributes(permission, node.tag()));
-      case Operation.SetTag(var path, long tag) ->
-          updateNode(root, path, node -> node.withAttributes(node.permission(), tag));
+      case Operation.AttributeChange change -> applyAttributeChange(root, change);
+      case Operation.Append(var path) -> FileModel.applyAppend(root, path, call.client(), newId);
+      case Operation.Truncate(var path, int blockCount) ->
+          FileModel.applyTruncate(root, path, blockCount);
+      case Operation.Concat(var path, var source) -> FileModel.applyConcat(root, path, source);
+      case Operation.RecoverLease(var path) -> FileModel.applyRecoverLease(root, path);
       // Whether storage nodes are available and have reported is outside the model.
       case Operation.AddBlock _, Operation.Complete _ when call.result().equals(Result.FALSE) ->
           new Transition(root, Result.FALSE);
-      case Operation.AddBlock addBlock ->
-          updateFile(
-              root,
-              addBlock.fileId(),
-              new Result.Allocated(newId),
-              file -> file.withBlocks(appendElement(file.blockIds(), newId), true));
-      case Operation.Complete complete ->
-          updateFile(
-              root,
-              complete.fileId(),
-              Result.TRUE,
-              file -> file.withBlocks(file.blockIds(), false));
+      case Operation.Write write -> FileModel.applyWrite(root, write, call.client(), newId);
     };
   }
 
@@ -106,7 +97,10 @@ public final class NamespaceModel {
       return switch (read) {
         case Operation.GetFileInfo _ -> Result.NOT_FOUND;
         case Operation.GetListing _ -> getMissingPathResult(root, read.path(), Result.NOT_FOUND);
-        case Operation.GetContentSummary _, Operation.GetBlockLocations _ ->
+        case Operation.GetContentSummary _,
+            Operation.GetBlockLocations _,
+            Operation.GetAcl _,
+            Operation.GetXattr _ ->
             getMissingPathResult(root, read.path(), FILE_NOT_FOUND);
       };
     }
@@ -120,8 +114,10 @@ public final class NamespaceModel {
       case Operation.GetListing _, Operation.GetFileInfo _ ->
           new Result.Statuses(List.of(getStatus("", node)));
       case Operation.GetContentSummary _ -> computeSummary(node);
+      case Operation.GetAcl _ -> new Result.Value(node.getAttribute(Attribute.ACL_USER));
+      case Operation.GetXattr _ -> new Result.Value(node.getAttribute(Attribute.XATTR));
       case Operation.GetBlockLocations _ ->
-          node.isDirectory() ? FILE_NOT_FOUND : new Result.Blocks(node.blockIds(), node.open());
+          node.isDirectory() ? FILE_NOT_FOUND : new Result.Blocks(node.blockIds(), node.isOpen());
     };
   }
 
@@ -134,12 +130,14 @@ public final class NamespaceModel {
     return insertNode(root, mkdirs.path(), directory, mkdirs.createParent(), Result.TRUE);
   }
 
-  private static Transition applyCreate(ModelNode root, Operation.Create create, long fileId) {
+  private static Transition applyCreate(
+      ModelNode root, Operation.Create create, String client, long fileId) {
     ModelNode existing = root.findNode(create.path());
     if (existing != null && (existing.isDirectory() || !create.overwrite())) {
-      return new Transition(root, existing.open() ? BEING_CREATED : ALREADY_EXISTS);
+      return new Transition(
+          root, existing.isOpen() ? FileModel.getLeaseConflict(existing) : ALREADY_EXISTS);
     }
-    ModelNode file = ModelNode.createFile(fileId, create.permission());
+    ModelNode file = ModelNode.createFile(fileId, create.permission(), client);
     return insertNode(
         root, create.path(), file, create.createParent(), new Result.Allocated(fileId));
   }
@@ -246,38 +244,49 @@ public final class NamespaceModel {
         : new Transition(root, NOT_EMPTY);
   }
 
-  private static Transition updateNode(
-      ModelNode root, List<String> path, UnaryOperator<ModelNode> update) {
-    ModelNode node = root.findNode(path);
-    return node == null
-        ? new Transition(root, getMissingPathResult(root, path, FILE_NOT_FOUND))
-        : new Transition(root.withNode(path, update.apply(node)), Result.TRUE);
-  }
-
-  private static Transition updateFile(
-      ModelNode root, long fileId, Result success, UnaryOperator<ModelNode> update) {
-    List<String> path = new ArrayList<>();
-    return findFilePath(root, fileId, path)
-        ? new Transition(updateNode(root, path, update).state(), success)
-        : new Transition(root, FILE_NOT_FOUND);
-  }
-
-  private static boolean findFilePath(ModelNode node, long fileId, List<String> path) {
-    for (Map.Entry<String, ModelNode> child : node.children().entrySet()) {
-      if (findFilePath(child.getValue(), fileId, path)) {
-        path.addFirst(child.getKey());
-        return true;
-      }
+  private static Transition applyAttributeChange(ModelNode root, Operation.AttributeChange change) {
+    ModelNode node = root.findNode(change.path());
+    if (node == null) {
+      return new Transition(root, getMissingPathResult(root, change.path(), FILE_NOT_FOUND));
     }
-    return node.fileId() == fileId;
+    boolean hasXattr = node.getAttribute(Attribute.XATTR) != 0;
+    Result result =
+        switch (change) {
+          case Operation.SetQuota _ when !node.isDirectory() -> NOT_A_DIRECTORY;
+          case Operation.SetXattr set when hasXattr && !set.replace() -> IO_FAILURE;
+          case Operation.RemoveXattr _ when !hasXattr -> IO_FAILURE;
+          default -> Result.TRUE;
+        };
+    return new Transition(
+        result.equals(Result.TRUE)
+            ? root.withNode(change.path(), changeAttribute(node, change))
+            : root,
+        result);
   }
 
-  private static Result getMissingPathResult(ModelNode root, List<String> path, Result usual) {
+  private static ModelNode changeAttribute(ModelNode node, Operation.AttributeChange change) {
+    return switch (change) {
+      case Operation.SetPermission(_, int permission) -> node.withPermission(permission);
+      case Operation.SetTag(_, long tag) -> node.withAttribute(Attribute.TAG, tag);
+      case Operation.SetQuota(_, long quota) -> node.withAttribute(Attribute.QUOTA, quota);
+      case Operation.SetAcl(_, long user) ->
+          node.withAttribute(Attribute.ACL_USER, user).withPermission(0750);
+      case Operation.RemoveAcl _ when node.getAttribute(Attribute.ACL_USER) == 0 -> node;
+      // The group bits held the mask, and revert to the ACL's empty group entry.
+      case Operation.RemoveAcl _ ->
+          node.withAttribute(Attribute.ACL_USER, 0).withPermission(node.permission() & 0707);
+      case Operation.SetXattr set -> node.withAttribute(Attribute.XATTR, set.value());
+      case Operation.RemoveXattr _ -> node.withAttribute(Attribute.XATTR, 0);
+    };
+  }
+
+  static Result getMissingPathResult(ModelNode root, List<String> path, Result usual) {
     return root.hasFileAsAncestorOf(path) ? ACCESS_DENIED : usual;
   }
 
   private static Result.Status getStatus(String name, ModelNode node) {
-    return new Result.Status(name, node.fileId(), node.permission(), node.tag(), node.getLength());
+    return new Result.Status(
+        name, node.fileId(), node.permission(), node.getAttribute(Attribute.TAG), node.getLength());
   }
 
   private static Result.Summary computeSummary(ModelNode node) {
@@ -290,7 +299,8 @@ public final class NamespaceModel {
       directoryCount += summary.directoryCount();
       length += summary.length();
     }
-    return new Result.Summary(fileCount, directoryCount, length);
+    return new Result.Summary(
+        fileCount, directoryCount, length, node.getAttribute(Attribute.QUOTA));
   }
 
   private static boolean isAncestor(List<String> ancestor, List<String> path) {

@@ -9,11 +9,12 @@ public sealed interface Result {
 
   Result FALSE = new Returned(false);
   Result NOT_FOUND = new NotFound();
+  Result RECOVERY_STARTED = new RecoveryStarted();
   Result UNKNOWN = new Unknown();
 
   record Returned(boolean value) implements Result {}
 
-  /** The inode ID from create, or the block ID from addBlock. */
+  /** The inode ID from create or append, or the block ID from addBlock. */
   record Allocated(long id) implements Result {}
 
   /** An exception, by its class name without the package. */
@@ -25,9 +26,15 @@ public sealed interface Result {
   /** No reply. The call takes effect at any time after its start, or never. */
   record Unknown() implements Result {}
 
+  /** The reply false of recoverLease, which unlike other such replies has an effect. */
+  record RecoveryStarted() implements Result {}
+
+  /** The number in an ACL or an extended attribute, or 0 without one. */
+  record Value(long value) implements Result {}
+
   record Statuses(List<Status> statuses) implements Result {}
 
-  record Summary(long fileCount, long directoryCount, long length) implements Result {}
+  record Summary(long fileCount, long directoryCount, long length, long quota) implements Result {}
 
   record Blocks(List<Long> blockIds, boolean open) implements Result {}
 

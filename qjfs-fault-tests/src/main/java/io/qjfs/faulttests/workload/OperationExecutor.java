@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts one lease holder's operations to ClientProtocol calls, and their replies to results. */
 final class OperationExecutor {
-  /** Tags are stored as access times after the year 2200, which no server sets by itself. */
-  private static final long TAG_BASE_MILLIS = 1L << 43;
-
   private static final short REPLICATION = 3;
 
   private final WorkloadContext context;
@@ -89,7 +86,10 @@ final class OperationExecutor {
       case Operation.GetContentSummary _ -> {
         ContentSummary summary = server.getContentSummary(path);
         yield new Result.Summary(
-            summary.getFileCount(), summary.getDirectoryCount(), summary.getLength());
+            summary.getFileCount(),
+            summary.getDirectoryCount(),
+            summary.getLength(),
+            Math.max(0, summary.getQuota()));
       }
       case Operation.GetBlockLocations _ ->
           convertBlocks(server.getBlockLocations(path, 0, Integer.MAX_VALUE));
@@ -116,14 +116,29 @@ final class OperationExecutor {
       }
       case Operation.Delete(_, boolean recursive) ->
           new Result.Returned(server.delete(path, recursive));
-      case Operation.SetPermission(_, int permission) -> {
-        server.setPermission(path, new FsPermission(permission));
+      case Operation.AttributeChange change -> AttributeCalls.changeAttribute(server, path, change);
+      case Operation.GetAcl _ -> AttributeCalls.readAclUser(server, path);
+      case Operation.GetXattr _ -> AttributeCalls.readXattr(server, path);
+      case Operation.Append _ ->
+          new Result.Allocated(
+              server
+                  .append(path, leaseHolder, new EnumSetWritable<>(EnumSet.of(CreateFlag.APPEND)))
+                  .getFileStatus()
+                  .getFileId());
+      case Operation.Fsync(_, long fileId, long lastBlockLength) -> {
+        server.fsync(path, fileId, leaseHolder, lastBlockLength);
         yield Result.TRUE;
       }
-      case Operation.SetTag(_, long tag) -> {
-        server.setTimes(path, -1, TAG_BASE_MILLIS + tag);
+      case Operation.Truncate(_, int blockCount) ->
+          new Result.Returned(server.truncate(path, blockCount * BLOCK_LENGTH, leaseHolder));
+      case Operation.Concat(_, var source) -> {
+        server.concat(path, new String[] {formatPath(source)});
         yield Result.TRUE;
       }
+      case Operation.RecoverLease _ ->
+          server.recoverLease(path, leaseHolder + "-recovery")
+              ? Result.TRUE
+              : Result.RECOVERY_STARTED;
     };
   }
 
@@ -169,7 +184,7 @@ final class OperationExecutor {
                         status.getLocalName(),
                         status.isDirectory() ? Result.Status.DIRECTORY : status.getFileId(),
                         status.getPermission().toShort(),
-                        Math.max(0, status.getAccessTime() - TAG_BASE_MILLIS),
+                        Math.max(0, status.getAccessTime() - AttributeCalls.TAG_BASE_MILLIS),
                         status.getLen()))
             .toList());
   }

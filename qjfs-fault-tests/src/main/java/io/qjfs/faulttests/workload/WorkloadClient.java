@@ -60,6 +60,11 @@ record WorkloadClient(
         return;
       }
       lastBlockId = blockId;
+      var fsync =
+          new Operation.Fsync(path, fileId, random.nextLong(1, NamespaceModel.BLOCK_LENGTH));
+      if (random.nextInt(3) == 0 && !performCall(round, fsync).equals(Result.TRUE)) {
+        return;
+      }
     }
     for (int attempt = 0; attempt < MAXIMUM_COMPLETE_ATTEMPTS; attempt++) {
       if (!performCall(round, new Operation.Complete(path, fileId, lastBlockId))
@@ -74,6 +79,11 @@ record WorkloadClient(
         instanceof Result.Statuses(var children)) {
       for (Result.Status child : children) {
         List<String> childPath = NamespaceModel.appendElement(path, child.name());
+        if (path.size() == 1) {
+          performCall(round, new Operation.GetAcl(childPath));
+          performCall(round, new Operation.GetXattr(childPath));
+          performCall(round, new Operation.GetContentSummary(childPath));
+        }
         if (child.fileId() == Result.Status.DIRECTORY) {
           readSubtree(round, childPath);
         } else {

@@ -104,6 +104,33 @@ class LinearizabilityCheckerTest {
   }
 
   @Test
+  void acceptsAFileThatClosesByItselfOnlyAfterRecoverLease() {
+    Call create = createCall(0, 1, CREATE_A, new Result.Allocated(7));
+    Call addBlock = createCall(2, 3, new Operation.AddBlock(A, 7, 0), new Result.Allocated(99));
+    Call recover = createCall(4, 5, new Operation.RecoverLease(A), Result.RECOVERY_STARTED);
+    Call read =
+        createCall(
+            6, 7, new Operation.GetBlockLocations(A), new Result.Blocks(List.of(99L), false));
+    assertAccepted(create, addBlock, recover, read);
+    assertRejected(create, addBlock, read);
+    assertRejected(
+        create, addBlock, recover, createCall(6, 7, new Operation.Complete(A, 7, 99), TRUE));
+  }
+
+  @Test
+  void rejectsALostAclOrExtendedAttribute() {
+    Call mkdir = createCall(0, 1, MKDIR_A, TRUE);
+    assertRejected(
+        mkdir,
+        createCall(2, 3, new Operation.SetAcl(A, 5), TRUE),
+        createCall(4, 5, new Operation.GetAcl(A), new Result.Value(0)));
+    assertRejected(
+        mkdir,
+        createCall(2, 3, new Operation.SetXattr(A, 5, false), TRUE),
+        createCall(4, 5, new Operation.GetXattr(A), new Result.Value(0)));
+  }
+
+  @Test
   void acceptsLongConcurrentHistories() {
     for (int seed = 0; seed < 100; seed++) {
       assertAccepted(generateHistory(new SplittableRandom(seed), 600).toArray(Call[]::new));
