@@ -13,8 +13,10 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -65,9 +67,14 @@ public final class BlockManager implements BlockService, AutoCloseable {
    * Creates a manager with its own threads. Their failures go to the uncaught exception handler.
    */
   public static BlockManager start(BlockOptions options) {
-    ExecutorService workers =
-        Executors.newFixedThreadPool(
-            options.reportThreadCount(),
+    int threadCount = options.reportThreadCount();
+    ThreadPoolExecutor workers =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
             Thread.ofPlatform().name("block-report-", 0).daemon().factory());
     ScheduledExecutorService timer =
         Executors.newSingleThreadScheduledExecutor(
@@ -76,8 +83,24 @@ public final class BlockManager implements BlockService, AutoCloseable {
         new BlockManager(options, System::nanoTime, workers, ThreadLocalRandom::current);
     manager.ownedExecutors.addAll(List.of(workers, timer));
     timer.scheduleWithFixedDelay(
-        manager::runScheduledMaintenance, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        () -> {
+          manager.runScheduledMaintenance();
+          // A warm server already knows the locations, so client latency takes priority.
+          resizePool(workers, manager.isWarm() ? Math.ceilDiv(threadCount, 2) : threadCount);
+        },
+        0,
+        MAINTENANCE_INTERVAL_MILLIS,
+        TimeUnit.MILLISECONDS);
     return manager;
+  }
+
+  private static void resizePool(ThreadPoolExecutor pool, int threadCount) {
+    if (threadCount != pool.getCorePoolSize()) {
+      // The core size must not exceed the maximum at any time.
+      pool.setCorePoolSize(Math.min(threadCount, pool.getCorePoolSize()));
+      pool.setMaximumPoolSize(threadCount);
+      pool.setCorePoolSize(threadCount);
+    }
   }
 
   private void runScheduledMaintenance() {
