@@ -20,6 +20,7 @@ A seed costs about 0.05 core-seconds once the JIT compiler is warm.
 |---|---|---|
 | 1 in 17,000 seeds | A flipped bit stayed in the state file of an idle journal server | Each verification pass rewrites the state |
 | 7 in 275 | A retried `addBlock` on a restarted server omitted targets that had not registered yet, sometimes all | The reply waits for registrations after a start |
+| 10 in 1,142 | `append` failed with "no live replica" on a new active that had no report for the last block yet | It waits for that block's locations |
 | 9 in 400,000 | An excess replica was not deleted within the progress timeout, apparently because a former active returned with unacknowledged deletions for every remaining replica | These seeds pass since a server drains a node's command queue before it announces a later epoch |
 | 1 in 400,000 | `Fencing` reported a server that returned to an older epoch. It had lost its promise to a flipped bit, recovered within its process after a full disk, and correctly did not vote. | The invariant treats that recovery as a restart |
 

@@ -34,7 +34,13 @@ final class AppendChange extends PathChange {
   @Override
   public void prepare(CallContext context) throws NotReadyException {
     context.leaseTimers.renewLease(holder.name());
-    waitForLocations(context, lookup.prepare(context));
+    Inode file = lookup.prepare(context);
+    waitForLocations(context, file);
+    if (file != null && file.getBlockCount() > 0 && !file.isOpen()) {
+      // Only the previous active may have received the reports for a recently written block.
+      long lastBlockId = file.getBlockId(file.getBlockCount() - 1);
+      context.waitUntil(context.blocks.getReplicaNodeKeys(lastBlockId).length > 0);
+    }
   }
 
   /** Waits until the holders of the blocks of {@code file} are known. */

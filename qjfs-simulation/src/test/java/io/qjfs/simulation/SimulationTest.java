@@ -29,6 +29,7 @@ class SimulationTest {
         .containsEntry("run.seeds", (long) SEED_COUNT)
         .containsKeys(
             "client.read_checked",
+            "method.getQuotaUsage",
             "client.outcome_evicted",
             "storage.replica_deleted",
             "disk.sync_failed");

@@ -12,7 +12,6 @@ import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.Create
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DeleteRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DeleteResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SetReplicationRequestProto;
-import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.BlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
 import org.apache.hadoop.thirdparty.protobuf.MessageLite;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a file of one block, changes its replication repeatedly, deletes it, and starts again. */
 final class FileWriterClient {
-  private static final int BLOCK_BYTES = 1 << 20;
+  static final int BLOCK_BYTES = 1 << 20;
   private static final int CREATE_FLAG = 1;
   private static final double DELETE_PROBABILITY = 0.1;
 
@@ -52,17 +51,7 @@ final class FileWriterClient {
         path = "/" + name + "/" + fileCount++;
         replication = workload.world.getRandom().nextInt(1, 4);
         sendChange(
-            "create",
-            CreateRequestProto.newBuilder()
-                .setSrc(path)
-                .setClientName(name)
-                .setCreateFlag(CREATE_FLAG)
-                .setCreateParent(true)
-                .setReplication(replication)
-                .setBlockSize(BLOCK_BYTES)
-                .setMasked(FsPermissionProto.newBuilder().setPerm(0)),
-            _ -> Step.ADD_BLOCK,
-            onDone);
+            "create", buildCreateRequest(path, name, replication), _ -> Step.ADD_BLOCK, onDone);
       }
       case ADD_BLOCK ->
           sendChange(
@@ -83,16 +72,20 @@ final class FileWriterClient {
     }
   }
 
+  static MessageLite.Builder buildCreateRequest(String path, String clientName, int replication) {
+    return CreateRequestProto.newBuilder()
+        .setSrc(path)
+        .setClientName(clientName)
+        .setCreateFlag(CREATE_FLAG)
+        .setCreateParent(true)
+        .setReplication(replication)
+        .setBlockSize(BLOCK_BYTES)
+        .setMasked(FsPermissionProto.newBuilder().setPerm(0));
+  }
+
   private Step writeBlock(Reply reply) {
     LocatedBlockProto located = reply.parseResponse(AddBlockResponseProto.parser()).getBlock();
-    block = located.getB().toBuilder().setNumBytes(BLOCK_BYTES).build();
-    BlockProto replica =
-        BlockProto.newBuilder()
-            .setBlockId(block.getBlockId())
-            .setGenStamp(block.getGenerationStamp())
-            .setNumBytes(BLOCK_BYTES)
-            .build();
-    located.getLocsList().forEach(target -> workload.getStorageNode(target).storeReplica(replica));
+    block = workload.writeReplicas(located, BLOCK_BYTES);
     workload.invariants.storageFencing().addLiveBlock(block.getBlockId());
     return located.getLocsCount() == 0 ? Step.CREATE : Step.COMPLETE;
   }
@@ -130,8 +123,7 @@ final class FileWriterClient {
         method,
         message,
         reply -> {
-          boolean abandonFile =
-              reply.isOutcomeUnknown() || reply.toString().startsWith("No storage node");
+          boolean abandonFile = reply.isPermittedFailure();
           ExactlyOnce.checkSuccess(reply.error() == null || abandonFile, reply);
           step = abandonFile ? Step.CREATE : getNextStep.apply(reply);
           onDone.run();

@@ -17,7 +17,9 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AddBlockResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.BlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +72,7 @@ public final class NamespaceWorkload implements Workload {
       workload.fileWriters.add(new FileWriterClient(workload, "writer" + index));
       workload.runClient(workload.fileWriters.getLast()::sendNextChange);
     }
+    workload.runClient(new FeatureClient(workload)::sendNextCall);
     return workload;
   }
 
@@ -124,6 +127,19 @@ public final class NamespaceWorkload implements Workload {
 
   SimulatedStorageNode getStorageNode(DatanodeInfoProto location) {
     return Objects.requireNonNull(storageNodes.get(location.getId().getDatanodeUuid()));
+  }
+
+  /** Stores a replica on each target of a new block, and returns the block with its length. */
+  ExtendedBlockProto writeReplicas(LocatedBlockProto located, long length) {
+    ExtendedBlockProto block = located.getB().toBuilder().setNumBytes(length).build();
+    BlockProto replica =
+        BlockProto.newBuilder()
+            .setBlockId(block.getBlockId())
+            .setGenStamp(block.getGenerationStamp())
+            .setNumBytes(length)
+            .build();
+    located.getLocsList().forEach(target -> getStorageNode(target).storeReplica(replica));
+    return block;
   }
 
   long countReplicas(long blockId) {

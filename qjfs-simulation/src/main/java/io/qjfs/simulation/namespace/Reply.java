@@ -24,6 +24,12 @@ record Reply(ByteString response, @Nullable RemoteError error, boolean fromNewSe
     return error != null && error.getMessage().startsWith(ExactlyOnce.OUTCOME_UNKNOWN);
   }
 
+  /** Returns whether the error is one that a correct cluster may return for a valid change. */
+  boolean isPermittedFailure() {
+    return isOutcomeUnknown()
+        || (error != null && error.getMessage().startsWith("No storage node"));
+  }
+
   <T> T parseResponse(Parser<T> parser) {
     if (error != null) {
       throw new AssertionError("Unexpected error: " + error.getMessage(), error);
