@@ -34,6 +34,8 @@ nodes that follow the rules of Apache's `BPOfferService`.
    probably because lost batches inflate the count of queued commands. One command per three
    heartbeats, with the count capped at 16, does.
 
+The final version passes 6,000 seeds (`-Dqjfs.seedCount=6000`); CI runs 150.
+
 ## The test can fail
 
 Run on the version before item 1, with 150 seeds:

@@ -24,6 +24,9 @@ final class BlockMaintenance {
   private volatile long loadEndMillis;
   private volatile boolean isWarm;
 
+  /** The required replica count from which {@code isWarm} was last computed. */
+  private volatile long evaluatedReplicaCount;
+
   BlockMaintenance(BlockContext context, EditApplier editApplier, ReportProcessor reportProcessor) {
     this.context = context;
     this.editApplier = editApplier;
@@ -39,6 +42,12 @@ final class BlockMaintenance {
 
   boolean isWarm() {
     return isWarm;
+  }
+
+  /** Like {@link #isWarm}, but false if a replay has added many blocks since that was computed. */
+  boolean isWarmForCurrentBlocks() {
+    return evaluatedReplicaCount >= WARM_REPLICA_FRACTION * editApplier.getRequiredReplicaCount()
+        && isWarm;
   }
 
   IndexScanner.Result getScanResult() {
@@ -118,5 +127,6 @@ final class BlockMaintenance {
       context.requestScan();
     }
     isWarm = isSettled || hasMostLocations;
+    evaluatedReplicaCount = requiredCount;
   }
 }

@@ -232,7 +232,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
     if (findLocations(blockId, block, clientAddress, locations)) {
       isCurrent =
           block.generationStamp == generationStamp
-              && (locations.size() >= block.replication || isWarm());
+              && (locations.size() >= block.replication || maintenance.isWarmForCurrentBlocks());
       if (locations.isEmpty()) {
         // As in HDFS, a client that disables checksum verification can still read these.
         block

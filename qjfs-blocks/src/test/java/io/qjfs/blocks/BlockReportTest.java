@@ -216,6 +216,15 @@ class BlockReportTest {
   }
 
   @Test
+  void holdsReadsOfBlocksReplayedAfterEmptyCheckpoint() {
+    try (TestServer restarted = new TestServer().finishEmptyLoad()) {
+      restarted.advanceSeconds(1);
+      restarted.addCompleteBlock(BLOCK, 1);
+      assertThat(restarted.isReadyToLocate(BLOCK)).isFalse();
+    }
+  }
+
+  @Test
   void holdsReadsAndCommandsUntilInitialReports() {
     try (TestServer restarted = new TestServer()) {
       restarted.addCompleteBlock(BLOCK, 2);
