@@ -4,11 +4,25 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Ends the process after a violated invariant. Its state is rebuilt from disk at the restart. */
-final class FatalErrors {
+public final class FatalErrors {
   private static final Logger LOG = LoggerFactory.getLogger(FatalErrors.class);
   private static final int EXIT_CODE = 70;
 
   private FatalErrors() {}
+
+  /** Makes an uncaught exception fatal. Its thread may have held a lock of the block table. */
+  public static void installDefaultHandler() {
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> terminateProcess(failure));
+  }
+
+  /** Runs task for an executor that would otherwise only log or store its exception. */
+  static void runOrTerminate(Runnable task) {
+    try {
+      task.run();
+    } catch (Throwable failure) {
+      terminateProcess(failure);
+    }
+  }
 
   static void terminateProcess(Throwable failure) {
     try {

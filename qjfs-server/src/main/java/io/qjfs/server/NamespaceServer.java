@@ -39,6 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class NamespaceServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NamespaceServer.class);
   private static final Duration LOAD_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final long STOP_TIMEOUT_SECONDS = 5;
 
   /** The warm-up takes seconds of CPU time, which a trial cluster's traffic would not repay. */
   private static final long MIN_WARM_UP_INODES = 100_000;
@@ -61,22 +62,19 @@ public final class NamespaceServer implements AutoCloseable {
     context = ServerContext.open(config, server, resources.identity());
     loader = new CheckpointLoader(resources.checkpoints(), ServerSettings.LOAD_THREAD_COUNT);
     checkpointer =
-        new Checkpointer(
-            resources.checkpoints(),
-            ServerSettings.CHECKPOINT_THREAD_COUNT,
-            context.rebuildRequests()::reportDigestMismatch);
+        new Checkpointer(resources.checkpoints(), ServerSettings.CHECKPOINT_THREAD_COUNT);
     purger = new JournalPurger(resources.checkpoints());
     addAdminHandlers(resources.adminServer());
     backgroundThreads.scheduleAtFixedRate(
-        context.recorders()::closeInterval, 1, 1, TimeUnit.SECONDS);
+        () -> FatalErrors.runOrTerminate(context.recorders()::closeInterval),
+        1,
+        1,
+        TimeUnit.SECONDS);
     backgroundThreads.scheduleWithFixedDelay(
-        this::maintainCheckpoints, 0, 500, TimeUnit.MILLISECONDS);
-    backgroundThreads.scheduleWithFixedDelay(this::warmUpIfNeeded, 0, 100, TimeUnit.MILLISECONDS);
-    supervisorThread =
-        Thread.ofPlatform()
-            .name("supervisor")
-            .uncaughtExceptionHandler((_, failure) -> FatalErrors.terminateProcess(failure))
-            .start(this::superviseService);
+        () -> FatalErrors.runOrTerminate(this::maintainCheckpoints), 0, 500, TimeUnit.MILLISECONDS);
+    backgroundThreads.scheduleWithFixedDelay(
+        () -> FatalErrors.runOrTerminate(this::warmUpIfNeeded), 0, 100, TimeUnit.MILLISECONDS);
+    supervisorThread = Thread.ofPlatform().name("supervisor").start(this::superviseService);
   }
 
   /** Creates the data directory with an empty namespace at txid 0. Refuses to overwrite data. */
@@ -144,6 +142,10 @@ public final class NamespaceServer implements AutoCloseable {
     try (resources;
         context) {
       supervisorThread.join();
+      // The tasks delete their temporary files, while the data directory is still locked.
+      if (!backgroundThreads.awaitTermination(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+        LOG.warn("A background task is still running: timeoutSeconds={}", STOP_TIMEOUT_SECONDS);
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -156,9 +158,9 @@ public final class NamespaceServer implements AutoCloseable {
         AdminApi.FailoverRequest.class,
         request -> context.failoverControl().handOver(getService(), request.target()));
     admin.addHandler(
-        AdminApi.CHECKPOINT_PATH, () -> checkpointer.writeCheckpoint(getService()::pinSnapshot));
+        AdminApi.CHECKPOINT_PATH, () -> checkpointer.writeCheckpoint(getService().getSnapshots()));
     admin.addHandler(
-        AdminApi.VERIFY_PATH, () -> checkpointer.verifyState(getService()::pinSnapshot));
+        AdminApi.VERIFY_PATH, () -> checkpointer.verifyState(getService().getSnapshots()));
     admin.addHandler(
         AdminApi.FORCE_CLAIM_PATH,
         () ->
@@ -223,15 +225,7 @@ public final class NamespaceServer implements AutoCloseable {
   }
 
   private CompletableFuture<CheckpointInfo> startCheckpoint(NamespaceService current) {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          try {
-            return checkpointer.writeCheckpoint(current::pinSnapshot);
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        },
-        backgroundThreads);
+    return checkpointer.requestCheckpoint(current.getSnapshots(), backgroundThreads);
   }
 
   private void maintainCheckpoints() {
@@ -241,7 +235,7 @@ public final class NamespaceServer implements AutoCloseable {
     }
     try {
       checkpointer.runPeriodicWork(
-          current.getJournalStatus().appliedTxid(), current.isActive(), current::pinSnapshot);
+          current.getJournalStatus().appliedTxid(), current.isActive(), current.getSnapshots());
       CheckpointInfo checkpoint = checkpointer.getLatestCheckpoint();
       if (checkpoint != null && current.isActive()) {
         purger.purgeJournal(checkpoint, current.getJournalStatus(), current::purgeJournal);

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutorGroup;
 import io.qjfs.blocks.BlockManager;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.net.Transport;
@@ -18,12 +19,12 @@ import io.qjfs.namespace.token.StoreTokenVerifier;
 import io.qjfs.protocol.RpcHandler;
 import io.qjfs.protocol.RpcLimits;
 import io.qjfs.protocol.RpcServer;
+import io.qjfs.server.checkpoint.SnapshotSource;
 import io.qjfs.server.pipeline.BackgroundChanges;
 import io.qjfs.server.pipeline.PipelineListener;
 import io.qjfs.server.pipeline.RequestPipeline;
 import io.qjfs.server.pipeline.ServerRole;
 import io.qjfs.server.state.ReplicatedState;
-import io.qjfs.server.state.StateSnapshot;
 import io.qjfs.server.state.StateVersion;
 import io.qjfs.server.status.NamespaceServerStatus;
 import io.qjfs.store.NamespaceReader;
@@ -57,6 +58,7 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
   private final NettyScheduler maintenanceThread;
   private final ClientMethods methods;
   private final RequestPipeline pipeline;
+  private final SnapshotSource snapshots;
   private final JournalClientRuntime journal;
   private final RpcServer clientServer;
   private final RpcServer storageServer;
@@ -95,6 +97,7 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
                 addThreads(Transport.newPollingEventLoopGroup("sequencer", 1)).next()),
             InstantSource.system(),
             this);
+    snapshots = new SnapshotSource(pipeline);
     EventLoopGroup clientLoops =
         addThreads(
             Transport.newPollingEventLoopGroup(
@@ -193,8 +196,8 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
         clientServer.getStatistics());
   }
 
-  StateSnapshot pinSnapshot() {
-    return pipeline.pinSnapshot().orTimeout(TASK_TIMEOUT_SECONDS, SECONDS).join();
+  SnapshotSource getSnapshots() {
+    return snapshots;
   }
 
   /** Runs call on the journal client's thread and waits for its result. */
@@ -236,10 +239,18 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
   public void close() {
     clientServer.close();
     storageServer.close();
-    threadGroups.forEach(Transport::shutdownGroup);
+    // The maintenance thread waits for the journal, and the journal keeps the sequencer busy.
+    stopThreads(maintenanceThread.executor());
     journal.close();
+    threadGroups.forEach(NamespaceService::stopThreads);
+    snapshots.close();
     blocks.close();
     state.close();
+  }
+
+  /** Has no timeout, because a thread that outlived the store would access unmapped memory. */
+  private static void stopThreads(EventExecutorGroup group) {
+    group.shutdownGracefully(0, 0, SECONDS).awaitUninterruptibly();
   }
 
   private boolean hasCapacity() {

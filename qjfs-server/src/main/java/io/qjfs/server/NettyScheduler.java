@@ -18,7 +18,7 @@ record NettyScheduler(EventExecutor executor) implements TaskScheduler {
   @Override
   public void execute(Runnable task) {
     try {
-      executor.execute(() -> runTask(task));
+      executor.execute(() -> FatalErrors.runOrTerminate(task));
     } catch (RejectedExecutionException e) {
       if (!executor.isShuttingDown()) {
         throw e;
@@ -28,14 +28,6 @@ record NettyScheduler(EventExecutor executor) implements TaskScheduler {
 
   @Override
   public void scheduleTask(Runnable task, long delayNanos) {
-    executor.schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS);
-  }
-
-  private static void runTask(Runnable task) {
-    try {
-      task.run();
-    } catch (Throwable failure) {
-      FatalErrors.terminateProcess(failure);
-    }
+    executor.schedule(() -> FatalErrors.runOrTerminate(task), delayNanos, TimeUnit.NANOSECONDS);
   }
 }

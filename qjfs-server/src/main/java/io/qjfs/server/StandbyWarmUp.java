@@ -108,7 +108,7 @@ final class StandbyWarmUp {
         context, state, blocks, _ -> CompletableFuture.completedFuture(state));
   }
 
-  private static ClusterConfig createScratchConfig(Path directory) throws IOException {
+  static ClusterConfig createScratchConfig(Path directory) throws IOException {
     String yaml =
         """
         cluster-id: warm-up

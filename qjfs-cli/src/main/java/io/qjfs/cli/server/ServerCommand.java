@@ -5,6 +5,7 @@ import io.qjfs.cli.ExitCodes;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.ServerConfig;
 import io.qjfs.server.AddressSpaceHolder;
+import io.qjfs.server.FatalErrors;
 import io.qjfs.server.JournalServerProcess;
 import io.qjfs.server.NamespaceServer;
 import io.qjfs.server.monitor.MonitorServer;
@@ -41,6 +42,7 @@ public abstract class ServerCommand implements Callable<Integer> {
     if (bindAddress.isUnresolved()) {
       throw new UnknownHostException(bindAddress.getHostString());
     }
+    FatalErrors.installDefaultHandler();
     Closeable server = startServer(config, serverId);
     Logger logger = LoggerFactory.getLogger(ServerCommand.class);
     logger.info(

@@ -8,9 +8,11 @@ import io.qjfs.server.state.StateSnapshot;
 import io.qjfs.server.state.StateVersion;
 import io.qjfs.server.status.AdminApi.VerifyReply;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,17 +32,15 @@ public final class Checkpointer {
 
   private final CheckpointPeers peers;
   private final int threadCount;
-  private final Consumer<StateVersion> mismatchHandler;
+  private final AtomicReference<@Nullable CompletableFuture<CheckpointInfo>> queuedRequest =
+      new AtomicReference<>();
   private volatile @Nullable CheckpointInfo latestCheckpoint;
   private volatile @Nullable CheckpointInfo uncopiedCheckpoint;
   private volatile long earliestStartNanos = System.nanoTime();
 
-  /** The mismatchHandler receives a recomputed digest that differs from the journaled one. */
-  public Checkpointer(
-      CheckpointPeers peers, int threadCount, Consumer<StateVersion> mismatchHandler) {
+  public Checkpointer(CheckpointPeers peers, int threadCount) {
     this.peers = peers;
     this.threadCount = threadCount;
-    this.mismatchHandler = mismatchHandler;
   }
 
   /** Returns the newest local checkpoint as of the last periodic run, without blocking. */
@@ -49,7 +49,7 @@ public final class Checkpointer {
   }
 
   /** Writes a checkpoint if one is due, and copies a new one to the other namespace servers. */
-  public void runPeriodicWork(long appliedTxid, boolean isActive, Supplier<StateSnapshot> snapshots)
+  public void runPeriodicWork(long appliedTxid, boolean isActive, SnapshotSource snapshots)
       throws IOException {
     CheckpointInfo latest = peers.repository().findLatest().orElse(null);
     latestCheckpoint = latest;
@@ -65,18 +65,34 @@ public final class Checkpointer {
     }
   }
 
-  public synchronized CheckpointInfo writeCheckpoint(Supplier<StateSnapshot> snapshots)
-      throws IOException {
+  /**
+   * Writes a checkpoint that starts after this call. Waiting requests share one, because a client
+   * repeats saveNamespace at each RPC timeout.
+   */
+  public CompletableFuture<CheckpointInfo> requestCheckpoint(
+      SnapshotSource snapshots, Executor executor) {
+    CompletableFuture<CheckpointInfo> request = new CompletableFuture<>();
+    CompletableFuture<CheckpointInfo> earlierRequest =
+        queuedRequest.compareAndExchange(null, request);
+    return earlierRequest != null
+        ? earlierRequest
+        : request.completeAsync(() -> writeRequestedCheckpoint(snapshots), executor);
+  }
+
+  private synchronized CheckpointInfo writeRequestedCheckpoint(SnapshotSource snapshots) {
+    queuedRequest.set(null);
+    try {
+      return writeCheckpoint(snapshots);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public synchronized CheckpointInfo writeCheckpoint(SnapshotSource snapshots) throws IOException {
     long startNanos = System.nanoTime();
     CheckpointInfo checkpoint;
-    try (StateSnapshot snapshot = snapshots.get();
-        CheckpointWriter writer =
-            peers.repository().createWriter(snapshot.journaledVersion().txid())) {
-      VerifyReply digests = writeSnapshot(snapshot, writer);
-      if (digests.recomputedDigest() != digests.journaledDigest()) {
-        throw new IOException("Discarded a checkpoint whose digest differs: " + digests);
-      }
-      checkpoint = writer.commit(digests.journaledDigest());
+    try {
+      checkpoint = snapshots.readSnapshot(snapshot -> writeFile(snapshots, snapshot));
     } finally {
       earliestStartNanos = System.nanoTime() + IDLE_TIME_FACTOR * (System.nanoTime() - startNanos);
     }
@@ -91,18 +107,28 @@ public final class Checkpointer {
   }
 
   /** Recomputes the digest from every record, without writing a file. */
-  public synchronized VerifyReply verifyState(Supplier<StateSnapshot> snapshots)
+  public synchronized VerifyReply verifyState(SnapshotSource snapshots) throws IOException {
+    return snapshots.readSnapshot(snapshot -> writeChunks(snapshots, snapshot, (_, _) -> {}));
+  }
+
+  private CheckpointInfo writeFile(SnapshotSource snapshots, StateSnapshot snapshot)
       throws IOException {
-    try (StateSnapshot snapshot = snapshots.get()) {
-      return writeSnapshot(snapshot, (_, _) -> {});
+    try (CheckpointWriter writer =
+        peers.repository().createWriter(snapshot.journaledVersion().txid())) {
+      VerifyReply digests = writeChunks(snapshots, snapshot, writer);
+      if (digests.recomputedDigest() != digests.journaledDigest()) {
+        throw new IOException("Discarded a checkpoint whose digest differs: " + digests);
+      }
+      return writer.commit(digests.journaledDigest());
     }
   }
 
-  private VerifyReply writeSnapshot(StateSnapshot snapshot, ChunkSink sink) throws IOException {
+  private VerifyReply writeChunks(SnapshotSource snapshots, StateSnapshot snapshot, ChunkSink sink)
+      throws IOException {
     StateVersion journaled = snapshot.journaledVersion();
     long recomputedDigest = snapshot.writeChunks(sink, threadCount);
     if (recomputedDigest != journaled.digest()) {
-      mismatchHandler.accept(new StateVersion(journaled.txid(), recomputedDigest));
+      snapshots.reportDigestMismatch(new StateVersion(journaled.txid(), recomputedDigest));
     }
     return new VerifyReply(journaled.txid(), journaled.digest(), recomputedDigest);
   }

@@ -66,9 +66,12 @@ final class ChangePlanner {
     }
   }
 
-  /** Makes error the outcome of a change whose edit the store has rejected. */
-  void rejectChange(Change change, RemoteError error) {
-    rejectedChanges.put(change, error);
+  /** Makes failure the outcome of a change whose edit the store has rejected. */
+  void rejectChange(Change change, RuntimeException failure) {
+    if (rejectedChanges.put(change, CallFailures.toRemoteError(failure)) != null) {
+      // Another rollback would repeat the same batch without end.
+      throw new IllegalStateException("Cannot apply an edit without primitives", failure);
+    }
   }
 
   void clearRejectedChanges() {

@@ -145,7 +145,7 @@ final class ChangeQueue {
               planner.planBackgroundChange(pending.change(), timeMillis);
         }
       } catch (RuntimeException e) {
-        planner.rejectChange(pending.change(), CallFailures.toRemoteError(e));
+        planner.rejectChange(pending.change(), e);
         needsRollback = true;
         return;
       }

@@ -7,6 +7,7 @@ import io.qjfs.namespace.ClientMethods;
 import io.qjfs.protocol.RpcHandler;
 import io.qjfs.server.state.ReplicatedState;
 import io.qjfs.server.state.StateSnapshot;
+import io.qjfs.server.state.StateVersion;
 import java.nio.ByteBuffer;
 import java.time.InstantSource;
 import java.util.List;
@@ -95,7 +96,15 @@ public final class RequestPipeline implements JournalListener {
 
   /** Pins the committed version. The caller closes the snapshot. */
   public CompletableFuture<StateSnapshot> pinSnapshot() {
-    return CompletableFuture.supplyAsync(sequencer::pinSnapshot, sequencerThread);
+    // Unlike supplyAsync, this lets a violated invariant reach the sequencer's executor.
+    CompletableFuture<StateSnapshot> snapshot = new CompletableFuture<>();
+    sequencerThread.execute(() -> snapshot.complete(sequencer.pinSnapshot()));
+    return snapshot;
+  }
+
+  /** Treats a recomputed digest that differs from the journaled one like a mismatch in replay. */
+  public void reportDigestMismatch(StateVersion recomputedVersion) {
+    sequencerThread.execute(() -> sequencer.handleDigestMismatch(recomputedVersion));
   }
 
   /** Operator override: permits promotion although the digest differs from the journaled one. */

@@ -3,6 +3,7 @@ package io.qjfs.server.pipeline;
 import io.qjfs.namespace.ClientMethods;
 import io.qjfs.server.state.ReplicatedState;
 import io.qjfs.server.state.StateSnapshot;
+import io.qjfs.server.state.StateVersion;
 import java.nio.ByteBuffer;
 import java.time.InstantSource;
 import java.util.List;
@@ -124,6 +125,19 @@ final class Sequencer {
     }
   }
 
+  /** Stops claiming epochs. An active hands over if a standby is ready. */
+  void handleDigestMismatch(StateVersion localVersion) {
+    if (hasDigestMismatch) {
+      return;
+    }
+    hasDigestMismatch = true;
+    journal.submitCall(client -> client.setEligible(false));
+    if (changeQueue != null) {
+      journal.submitCall(client -> client.handOver(null));
+    }
+    listener.onDigestMismatch(localVersion);
+  }
+
   /** Operator override: permits promotion although the digest differs from the journaled one. */
   void ignoreDigestMismatch() {
     state.acceptLocalDigest();
@@ -157,10 +171,8 @@ final class Sequencer {
   }
 
   private void publishReplayedBatches() {
-    if (!state.publishReplayedBatches() && !hasDigestMismatch) {
-      hasDigestMismatch = true;
-      journal.submitCall(client -> client.setEligible(false));
-      listener.onDigestMismatch(state.getCommittedVersion());
+    if (!state.publishReplayedBatches()) {
+      handleDigestMismatch(state.getCommittedVersion());
     }
     long appliedTxid = state.getCommittedVersion().txid();
     journal.submitCall(client -> client.reportApplied(appliedTxid));

@@ -40,6 +40,7 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
   long lastTicket;
   boolean isEligible;
   int mismatchCount;
+  int handoverCount;
   ServerRole role = new ServerRole.Standby();
 
   PipelineFixture() {
@@ -55,6 +56,10 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
                             (long) arguments[1], (int) arguments[2], (ByteBuffer) arguments[3]));
                 case "confirm" -> lastTicket = (long) arguments[1];
                 case "setEligible" -> isEligible = (boolean) arguments[0];
+                case "handOver" -> {
+                  handoverCount++;
+                  return true;
+                }
                 default -> {}
               }
               return null;

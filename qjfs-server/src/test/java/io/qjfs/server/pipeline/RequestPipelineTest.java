@@ -1,6 +1,7 @@
 package io.qjfs.server.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.qjfs.namespace.CallContext;
 import io.qjfs.namespace.Change;
@@ -8,6 +9,8 @@ import io.qjfs.namespace.ChangeDescription;
 import io.qjfs.namespace.ChangeMethod;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.Protocols;
+import io.qjfs.server.state.BatchWriter;
+import io.qjfs.server.state.StateVersion;
 import io.qjfs.store.EditBuilder;
 import java.io.IOException;
 import org.apache.hadoop.hdfs.protocol.proto.AclProtos.FsPermissionProto;
@@ -156,6 +159,26 @@ class RequestPipelineTest {
     standby.pipeline.ignoreDigestMismatch();
     standby.becomeActive(3);
     assertThat(standby.role).isEqualTo(new ServerRole.Active(3));
+  }
+
+  @Test
+  void activeWithADifferentRecomputedDigestHandsOver() {
+    active.pipeline.reportDigestMismatch(new StateVersion(1, 0));
+    active.runTasks();
+    assertThat(active.isEligible).isFalse();
+    assertThat(active.handoverCount).isEqualTo(1);
+  }
+
+  @Test
+  void secondRejectionOfOneChangeIsAViolatedInvariant() {
+    ChangePlanner planner =
+        new ChangePlanner(active.state, new BatchWriter(active.state), active.methods.newContext());
+    Change change = new InvalidChange();
+    RuntimeException failure = new IllegalArgumentException("injected");
+    planner.rejectChange(change, failure);
+    assertThatThrownBy(() -> planner.rejectChange(change, failure))
+        .isInstanceOf(IllegalStateException.class)
+        .hasCause(failure);
   }
 
   @Test

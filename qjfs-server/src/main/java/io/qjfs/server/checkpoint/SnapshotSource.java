@@ -1,0 +1,72 @@
+package io.qjfs.server.checkpoint;
+
+import io.qjfs.server.pipeline.RequestPipeline;
+import io.qjfs.server.state.StateSnapshot;
+import io.qjfs.server.state.StateVersion;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+
+/** The snapshots of one loaded namespace. None of them outlives it. Thread-safe. */
+public final class SnapshotSource implements AutoCloseable {
+  private static final String CLOSED_MESSAGE = "The server is stopping or rebuilding its namespace";
+
+  @FunctionalInterface
+  interface SnapshotReader<T> {
+    T readSnapshot(StateSnapshot snapshot) throws IOException;
+  }
+
+  private final RequestPipeline pipeline;
+  private final Map<Thread, CompletableFuture<StateSnapshot>> requestsByThread = new HashMap<>();
+  private boolean isClosed;
+
+  public SnapshotSource(RequestPipeline pipeline) {
+    this.pipeline = pipeline;
+  }
+
+  /** Pins the committed version while reader runs on the calling thread. */
+  <T> T readSnapshot(SnapshotReader<T> reader) throws IOException {
+    CompletableFuture<StateSnapshot> request = addRequest();
+    try (StateSnapshot snapshot = request.join()) {
+      return reader.readSnapshot(snapshot);
+    } catch (CancellationException e) {
+      throw new IOException(CLOSED_MESSAGE, e);
+    } finally {
+      removeRequest();
+    }
+  }
+
+  /** Reports that the digest recomputed from a snapshot differs from the journaled one. */
+  void reportDigestMismatch(StateVersion recomputedVersion) {
+    pipeline.reportDigestMismatch(recomputedVersion);
+  }
+
+  /**
+   * Fails every read, because an open snapshot would retain the store's memory while a rebuild
+   * loads the next store. Call it after the sequencer has stopped.
+   */
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    for (CompletableFuture<StateSnapshot> request : requestsByThread.values()) {
+      if (!request.cancel(false)) {
+        request.resultNow().close();
+      }
+    }
+  }
+
+  private synchronized CompletableFuture<StateSnapshot> addRequest() throws IOException {
+    if (isClosed) {
+      throw new IOException(CLOSED_MESSAGE);
+    }
+    CompletableFuture<StateSnapshot> request = pipeline.pinSnapshot();
+    requestsByThread.put(Thread.currentThread(), request);
+    return request;
+  }
+
+  private synchronized void removeRequest() {
+    requestsByThread.remove(Thread.currentThread());
+  }
+}
