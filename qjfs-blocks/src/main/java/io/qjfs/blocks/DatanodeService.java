@@ -78,7 +78,7 @@ final class DatanodeService {
         case "errorReport" -> handleErrorReport(call);
         case "reportBadBlocks" -> handleBadBlocks(call);
         // No cache command is ever issued, so the report is empty.
-        case "cacheReport" -> ReportProcessor.sendEmptyReply(call);
+        case "cacheReport" -> call.sendEmptyReply();
         default ->
             throw new RemoteError(
                 ErrorType.NO_SUCH_METHOD,
@@ -283,7 +283,7 @@ final class DatanodeService {
         handleStorageLoss(node);
       }
     }
-    ReportProcessor.sendEmptyReply(call);
+    call.sendEmptyReply();
   }
 
   private void handleBadBlocks(RpcCall call) throws RemoteError {
@@ -296,6 +296,6 @@ final class DatanodeService {
             NodeKeys.computeKey(location.getId().getDatanodeUuid()));
       }
     }
-    ReportProcessor.sendEmptyReply(call);
+    call.sendEmptyReply();
   }
 }

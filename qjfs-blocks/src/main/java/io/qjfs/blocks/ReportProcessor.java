@@ -51,7 +51,7 @@ final class ReportProcessor {
       } finally {
         startNextTask(reports);
       }
-      sendEmptyReply(call);
+      call.sendEmptyReply();
       return;
     }
     long sizeBytes = (long) request.remaining() + CALL_OVERHEAD_BYTES;
@@ -72,7 +72,7 @@ final class ReportProcessor {
             } else {
               applyIncrementalReport(node, request);
             }
-            eventLoop.execute(() -> sendEmptyReply(call));
+            eventLoop.execute(() -> call.sendEmptyReply());
           } catch (MalformedMessageException e) {
             eventLoop.execute(() -> call.sendError(e.toRemoteError()));
           } finally {
@@ -96,11 +96,6 @@ final class ReportProcessor {
       throw new RemoteError(ErrorType.IO, "The storage node must register before it reports");
     }
     return node;
-  }
-
-  static void sendEmptyReply(RpcCall call) {
-    call.beginReply();
-    call.sendReply();
   }
 
   private void startNextTask(NodeReportState reports) {

@@ -2,8 +2,8 @@ package io.qjfs.harness;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import io.qjfs.common.Libc;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 
 /** Linux signals, sent with kill(2) so that the time of a fault is exact. */
@@ -13,12 +13,8 @@ public enum Signal {
   CONT(18),
   STOP(19);
 
-  @SuppressWarnings("restricted")
   private static final MethodHandle KILL_FUNCTION =
-      Linker.nativeLinker()
-          .downcallHandle(
-              Linker.nativeLinker().defaultLookup().findOrThrow("kill"),
-              FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
+      Libc.linkFunction("kill", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
 
   private final int number;
 

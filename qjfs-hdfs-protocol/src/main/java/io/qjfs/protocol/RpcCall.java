@@ -62,6 +62,12 @@ public interface RpcCall {
     sendReply();
   }
 
+  /** Completes the call with a response message that has no fields. */
+  default void sendEmptyReply() {
+    beginReply();
+    sendReply();
+  }
+
   /** Completes the call with an exception. The connection stays open. */
   void sendError(RemoteError error);
 

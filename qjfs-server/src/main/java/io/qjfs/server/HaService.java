@@ -22,7 +22,7 @@ record HaService(
         if (obstacle != null) {
           throw new RemoteError(ErrorType.HEALTH_CHECK_FAILED, obstacle);
         }
-        sendEmptyReply(call);
+        call.sendEmptyReply();
       }
       case "transitionToActive" -> startTransition(call, true, eventLoop);
       case "transitionToStandby" -> startTransition(call, false, eventLoop);
@@ -63,7 +63,7 @@ record HaService(
               .formatted(call.getMethod(), call.getCaller().user()));
     }
     if (toActive == service.isActive()) {
-      sendEmptyReply(call);
+      call.sendEmptyReply();
       return;
     }
     Thread.startVirtualThread(
@@ -74,7 +74,7 @@ record HaService(
             } else {
               failoverControl.handOver(service, null);
             }
-            eventLoop.execute(() -> sendEmptyReply(call));
+            eventLoop.execute(() -> call.sendEmptyReply());
           } catch (IOException | RuntimeException e) {
             eventLoop.execute(
                 () ->
@@ -82,10 +82,5 @@ record HaService(
                         new RemoteError(ErrorType.SERVICE_FAILED, Failures.describeFailure(e))));
           }
         });
-  }
-
-  private static void sendEmptyReply(RpcCall call) {
-    call.beginReply();
-    call.sendReply();
   }
 }

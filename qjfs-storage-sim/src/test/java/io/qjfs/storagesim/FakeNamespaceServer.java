@@ -101,7 +101,7 @@ final class FakeNamespaceServer implements AutoCloseable {
             handleIncrementalReport(call, BlockReceivedAndDeletedRequestProto.parseFrom(request));
         default -> {
           recoveries.add(CommitBlockSynchronizationRequestProto.parseFrom(request));
-          sendEmptyReply(call);
+          call.sendEmptyReply();
         }
       }
     } catch (IOException e) {
@@ -168,7 +168,7 @@ final class FakeNamespaceServer implements AutoCloseable {
       throw new IOException("numberOfBlocks differs from replicaCount=" + replicas.size());
     }
     replicasByNode.put(getNodeIndex(request.getRegistration()), replicas);
-    sendEmptyReply(call);
+    call.sendEmptyReply();
   }
 
   private void handleIncrementalReport(RpcCall call, BlockReceivedAndDeletedRequestProto request) {
@@ -188,16 +188,11 @@ final class FakeNamespaceServer implements AutoCloseable {
       replicas.compute(
           block.getBlockId(), (_, _) -> change.getStatus() == BlockStatus.DELETED ? null : replica);
     }
-    sendEmptyReply(call);
+    call.sendEmptyReply();
   }
 
   private static boolean decrementIfPositive(AtomicInteger counter) {
     return counter.getAndUpdate(value -> Math.max(0, value - 1)) > 0;
-  }
-
-  private static void sendEmptyReply(RpcCall call) {
-    call.beginReply();
-    call.sendReply();
   }
 
   private static int getNodeIndex(DatanodeRegistrationProto registration) {

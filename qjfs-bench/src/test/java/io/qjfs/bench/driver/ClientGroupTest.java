@@ -43,7 +43,7 @@ class ClientGroupTest {
   private final EventLoopGroup serverLoops = Transport.newEventLoopGroup("server", 1);
   private final List<Attempt> attempts = new CopyOnWriteArrayList<>();
   private final Configuration configuration = new Configuration();
-  private volatile Consumer<RpcCall> behavior = ClientGroupTest::sendEmptyReply;
+  private volatile Consumer<RpcCall> behavior = RpcCall::sendEmptyReply;
   private ClientGroup group;
 
   private record Probe() implements Operation {
@@ -67,11 +67,6 @@ class ClientGroupTest {
     public String getPath() {
       return "/probe";
     }
-  }
-
-  private static void sendEmptyReply(RpcCall call) {
-    call.beginReply();
-    call.sendReply();
   }
 
   @BeforeEach
@@ -131,7 +126,7 @@ class ClientGroupTest {
             case 0, 3 -> call.sendError(new RemoteError(ErrorType.STANDBY, "standby"));
             case 1 -> call.sendError(new RemoteError(ErrorType.RETRIABLE, "busy"));
             case 2 -> call.closeConnection();
-            default -> sendEmptyReply(call);
+            default -> call.sendEmptyReply();
           }
         };
     assertThat(runProbes(1).getOperationCount()).isEqualTo(1);
@@ -149,7 +144,7 @@ class ClientGroupTest {
     behavior =
         call -> {
           if (call.getRetryCount() > 0) {
-            sendEmptyReply(call);
+            call.sendEmptyReply();
           }
         };
     Measurement measurement = runProbes(1);

@@ -78,13 +78,6 @@ record ClusterDirectory(Path path) {
 
   /** Deletes the journal servers' marks, as a reboot would, so that nothing stays on tmpfs. */
   void deleteMarks() throws IOException {
-    Path markDirectory = getMarkDirectory(loadConfig().clusterId());
-    if (Files.exists(markDirectory)) {
-      try (Stream<Path> files = Files.walk(markDirectory)) {
-        for (Path file : files.toList().reversed()) {
-          Files.delete(file);
-        }
-      }
-    }
+    PrivateFiles.deleteTree(getMarkDirectory(loadConfig().clusterId()));
   }
 }

@@ -22,10 +22,6 @@ public record NamespaceServerConfig(
     return new InetSocketAddress(host, clientPort);
   }
 
-  public InetSocketAddress getStorageAddress() {
-    return new InetSocketAddress(host, storagePort);
-  }
-
   @Override
   public Map<String, Integer> getPorts() {
     return new TreeMap<>(

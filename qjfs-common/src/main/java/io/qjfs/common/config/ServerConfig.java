@@ -32,8 +32,4 @@ public sealed interface ServerConfig permits NamespaceServerConfig, JournalServe
   default InetSocketAddress getAdminAddress() {
     return new InetSocketAddress(host(), adminPort());
   }
-
-  default InetSocketAddress getHttpAddress() {
-    return new InetSocketAddress(host(), httpPort());
-  }
 }

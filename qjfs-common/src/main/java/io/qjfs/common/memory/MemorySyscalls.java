@@ -3,8 +3,8 @@ package io.qjfs.common.memory;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.qjfs.common.Libc;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.invoke.MethodHandle;
 
@@ -66,11 +66,8 @@ final class MemorySyscalls {
     }
   }
 
-  @SuppressWarnings("restricted")
   private static MethodHandle linkFunction(
       String name, MemoryLayout result, MemoryLayout... parameters) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(
-        linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(result, parameters));
+    return Libc.linkFunction(name, FunctionDescriptor.of(result, parameters));
   }
 }

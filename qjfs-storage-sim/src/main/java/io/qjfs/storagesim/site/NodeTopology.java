@@ -15,10 +15,6 @@ public record NodeTopology(int nodeCount) {
     return Math.clamp(nodeCount / MINIMUM_RACK_COUNT, 1, MAXIMUM_NODES_PER_RACK);
   }
 
-  public int getRackCount() {
-    return Math.ceilDiv(nodeCount, getNodesPerRack());
-  }
-
   public int getRackIndex(int nodeIndex) {
     return nodeIndex / getNodesPerRack();
   }

@@ -74,11 +74,6 @@ public final class SiteInode {
     return index;
   }
 
-  /** Returns the inode index of the parent, or -1 for the root. */
-  public long getParentIndex() {
-    return parentIndex;
-  }
-
   public boolean isDirectory() {
     return index < directoryCount;
   }
