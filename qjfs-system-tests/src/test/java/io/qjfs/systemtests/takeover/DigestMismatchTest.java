@@ -1,0 +1,54 @@
+package io.qjfs.systemtests.takeover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.qjfs.cli.ConfigOptions;
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.harness.LocalCluster;
+import io.qjfs.harness.Polling;
+import io.qjfs.server.NamespaceServer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.apache.hadoop.fs.FileSystem;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DigestMismatchTest {
+  @Test
+  void divergedStandbyRebuildsOnceAndThenNeedsAnOperator(@TempDir Path directory) throws Exception {
+    try (LocalCluster cluster = LocalCluster.newBuilder(directory).start();
+        FileSystem fileSystem = cluster.openFileSystem()) {
+      String activeId = cluster.waitForActive();
+      String standbyId = cluster.waitForStandby();
+      cluster.killNode(standbyId);
+      cluster.wipeNode(standbyId);
+      // The root of this checkpoint has another owner, so a rebuild cannot repair the state.
+      NamespaceServer.format(
+          ClusterConfig.load(
+              directory.resolve(ConfigOptions.FILE_NAME), List.of("namespace.superuser=other")),
+          standbyId);
+      cluster.startNode(standbyId);
+      var createdPath = new org.apache.hadoop.fs.Path("/created");
+      assertThat(fileSystem.mkdirs(createdPath)).isTrue();
+
+      Polling.waitUntil(
+          "the second mismatch",
+          Duration.ofMinutes(2),
+          () -> cluster.readLog(standbyId).contains("only an operator can promote"));
+      assertThat(cluster.readLog(standbyId)).containsOnlyOnce("rebuilding");
+      cluster.killNode(activeId);
+      cluster.waitForState(standbyId, "diverged");
+
+      LocalCluster.runQjfs(
+              "admin",
+              "force-claim",
+              "--dir=" + directory,
+              "--id=" + standbyId,
+              "--accept-data-loss")
+          .getOutputOrThrow();
+      assertThat(cluster.waitForActive()).isEqualTo(standbyId);
+      assertThat(fileSystem.exists(createdPath)).isTrue();
+    }
+  }
+}
