@@ -11,6 +11,8 @@
 
   <properties>
     <excludedGroups>compatibility</excludedGroups>
+    <!-- Test classes have their own clusters: three at a time on 8 cores, one on 2. -->
+    <forkCount>0.4C</forkCount>
   </properties>
 
   <dependencies>

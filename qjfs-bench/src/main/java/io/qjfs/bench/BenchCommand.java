@@ -197,8 +197,8 @@ public final class BenchCommand implements Callable<Integer> {
     if (getConnectionCount() > descriptorLimit - RESERVED_DESCRIPTOR_COUNT) {
       throw new IllegalArgumentException(
           ("%d connections need %d file descriptors, but the limit is %d. Raise it with ulimit -n,"
-               + " lower --connections, or divide the load among several drivers with"
-               + " --client-config.")
+                  + " lower --connections, or divide the load among several drivers with"
+                  + " --client-config.")
               .formatted(
                   getConnectionCount(),
                   getConnectionCount() + RESERVED_DESCRIPTOR_COUNT,

@@ -1,6 +1,5 @@
 package io.qjfs.blocks;
 
-
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
