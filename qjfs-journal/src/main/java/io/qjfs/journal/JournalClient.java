@@ -24,9 +24,6 @@ public interface JournalClient {
    */
   void start(long appliedTxid);
 
-  /** Steps down if active, then neither tails nor claims until the next {@link #start}. */
-  void suspend();
-
   /**
    * Appends one batch. Ignored unless this client is active in {@code epoch} and is not draining
    * for a handover; {@link JournalListener#onStepDown} then reports the batch as not sent. The

@@ -142,14 +142,27 @@ class FailoverScenarioTest extends ScenarioTestBase {
 
   @Test
   void holderClaimsAgainAfterAFailedClaimOnAMinority() {
+    failClaimOnAMinority();
+    assertThat(getEventCount(JournalEvent.HOLDER_RECLAIMED)).isEqualTo(1);
+    assertThat(jn3.getStatus().lastLogEpoch()).isEqualTo(ns1.activeEpoch).isEqualTo(3);
+  }
+
+  @Test
+  void holderWhoseNewClaimFailsAtOnceStopsHoldingCalls() {
+    ns1.setEligible(false);
+    failClaimOnAMinority();
+    assertThat(getEventCount(JournalEvent.HOLDER_RECLAIMED)).isEqualTo(1);
+    assertThat(ns1.isActive()).isFalse();
+    assertThat(ns1.activeSuspected).isFalse();
+  }
+
+  private void failClaimOnAMinority() {
     disconnect(ns1, jn2, jn3);
     interceptMessage(jn2, Message.NewEpoch.class::isInstance, link -> link.setNextCopyCount(0));
     runUntil(() -> jn3.getStatus().promisedEpoch() == 2);
     ns2.node.kill();
     reconnect(ns1, jn2, jn3);
     runMillis(500);
-    assertThat(getEventCount(JournalEvent.HOLDER_RECLAIMED)).isEqualTo(1);
-    assertThat(jn3.getStatus().lastLogEpoch()).isEqualTo(ns1.activeEpoch).isEqualTo(3);
   }
 
   @Test

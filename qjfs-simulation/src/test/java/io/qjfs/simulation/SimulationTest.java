@@ -23,7 +23,7 @@ class SimulationTest {
     counts.remove("run.failed_seeds");
     // Only an operator or a digest mismatch causes these two.
     counts.remove("journal.claim_forced");
-    counts.remove("journal.step_down_suspended");
+    counts.remove("journal.step_down_restarted");
     assertThat(counts)
         .doesNotContainValue(0L)
         .containsEntry("run.seeds", (long) SEED_COUNT)

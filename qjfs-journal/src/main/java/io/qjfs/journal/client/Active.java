@@ -121,7 +121,6 @@ final class Active implements ClientRole {
     }
     if (reclaiming && (drained || !writer.hasVoterMajority())) {
       context.countEvent(JournalEvent.HOLDER_RECLAIMED);
-      context.listener().onActiveSuspected(true);
       stepDown();
       return new Candidate(context, true);
     }
@@ -161,11 +160,11 @@ final class Active implements ClientRole {
 
   @Override
   public Standby abandon() {
-    return stepDownAfter(JournalEvent.STEP_DOWN_SUSPENDED);
+    return stepDownAfter(JournalEvent.STEP_DOWN_RESTARTED);
   }
 
   @Override
   public boolean isTakeoverExpected() {
-    return false;
+    return reclaiming;
   }
 }

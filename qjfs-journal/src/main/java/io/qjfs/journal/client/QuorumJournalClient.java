@@ -67,13 +67,6 @@ public final class QuorumJournalClient implements JournalClient {
   }
 
   @Override
-  public void suspend() {
-    role = role.abandon();
-    tailer.stop();
-    advanceRole();
-  }
-
-  @Override
   public void append(long epoch, long firstTxid, int editCount, ByteBuffer payload) {
     if (role instanceof Active active && active.getWriter().getEpoch() == epoch) {
       active.append(firstTxid, editCount, payload);
@@ -139,6 +132,8 @@ public final class QuorumJournalClient implements JournalClient {
   private void handleTick() {
     links.handleTick();
     role.handleTick();
+    // An active that has decided to claim again reports that before it steps down.
+    reportExpectedTakeover();
     policy.expireOverride();
     advanceRole();
   }
@@ -156,16 +151,20 @@ public final class QuorumJournalClient implements JournalClient {
       }
     }
     advancing = false;
-    if (role.isTakeoverExpected() != reportedTakeoverExpected) {
-      reportedTakeoverExpected = !reportedTakeoverExpected;
-      tailer.setUrgent(reportedTakeoverExpected);
-      listener.onActiveSuspected(reportedTakeoverExpected);
-    }
+    reportExpectedTakeover();
     if (isEligibleStandby() != advertisedEligible) {
       advertisedEligible = !advertisedEligible;
       links.sendProbes();
     }
     tailer.requestEdits();
+  }
+
+  private void reportExpectedTakeover() {
+    if (role.isTakeoverExpected() != reportedTakeoverExpected) {
+      reportedTakeoverExpected = !reportedTakeoverExpected;
+      tailer.setUrgent(reportedTakeoverExpected);
+      listener.onActiveSuspected(reportedTakeoverExpected);
+    }
   }
 
   private boolean isEligibleStandby() {

@@ -27,11 +27,6 @@ record ObservedClient(SimulatedCluster cluster, JournalClient client) implements
   }
 
   @Override
-  public void suspend() {
-    client.suspend();
-  }
-
-  @Override
   public void reportApplied(long txid) {
     client.reportApplied(txid);
   }
