@@ -1,7 +1,10 @@
 package io.qjfs.simulation.invariant;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * P4: every attempt of a change gets the reply of its first execution. "Outcome unknown" is allowed
@@ -11,8 +14,10 @@ public final class ExactlyOnce {
   /** The start of the error message for a call that is older than the retry table. */
   public static final String OUTCOME_UNKNOWN = "Outcome unknown";
 
+  private record Targets(List<String> nodeIds, Predicate<String> mayOmitNode) {}
+
   private final Map<Integer, String> firstReplies = new HashMap<>();
-  private final Map<Integer, Integer> targetCounts = new HashMap<>();
+  private final Map<Integer, List<Targets>> targetsByChange = new HashMap<>();
 
   /**
    * Checks a final reply.
@@ -38,12 +43,17 @@ public final class ExactlyOnce {
    * Checks the targets of a new block. Addresses are not replicated, so a retry may omit a node
    * that never registered with the answering server, but only after that server has waited for it.
    */
-  public void checkTargetCount(int changeIndex, int targetCount, boolean fromNewServer) {
-    int expected = targetCounts.merge(changeIndex, targetCount, Math::max);
-    if (fromNewServer && targetCount < expected) {
-      throw new AssertionError(
-          "P4: a retry got targetCount=%d, expected=%d".formatted(targetCount, expected));
+  public void checkTargets(int changeIndex, List<String> nodeIds, Predicate<String> mayOmitNode) {
+    List<Targets> earlierReplies =
+        targetsByChange.computeIfAbsent(changeIndex, _ -> new ArrayList<>());
+    for (Targets earlier : earlierReplies) {
+      List<String> expected = earlier.nodeIds().stream().filter(mayOmitNode.negate()).toList();
+      if (!nodeIds.stream().filter(earlier.mayOmitNode().negate()).toList().equals(expected)) {
+        throw new AssertionError(
+            "P4: a retry got targets=%s, expected=%s".formatted(nodeIds, expected));
+      }
     }
+    earlierReplies.add(new Targets(nodeIds, mayOmitNode));
   }
 
   /** Checks a change that succeeds if it and all earlier ones were each applied once. */

@@ -107,10 +107,10 @@ public final class NamespaceWorkload implements Workload {
     String outcome = reply.toString();
     if (method.equals("addBlock") && reply.error() == null) {
       LocatedBlockProto located = reply.parseResponse(AddBlockResponseProto.parser()).getBlock();
-      invariants
-          .exactlyOnce()
-          .checkTargetCount(changeIndex, located.getLocsCount(), reply.fromNewServer());
-      outcome = located.getB().toString();
+      List<String> nodeIds =
+          located.getLocsList().stream().map(node -> node.getId().getDatanodeUuid()).toList();
+      invariants.exactlyOnce().checkTargets(changeIndex, nodeIds, reply.mayOmitNode());
+      outcome = located.getB() + "offset: " + located.getOffset();
     }
     // Each other client may have had one earlier change in flight.
     int laterChangeCount = startedChangeCount - changeIndex + DIRECTORY_COUNT + FILE_WRITER_COUNT;

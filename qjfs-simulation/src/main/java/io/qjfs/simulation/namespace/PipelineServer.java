@@ -27,6 +27,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Wires the production namespace server to simulated threads, as NamespaceService does to Netty.
@@ -152,8 +154,17 @@ final class PipelineServer implements PipelineListener {
         });
   }
 
-  boolean isNew() {
-    return process.getClockNanos() - startNanos < 3 * StorageSession.HEARTBEAT_INTERVAL.toNanos();
+  /** Matches the UUIDs of nodes that have not registered, once the server has waited for them. */
+  Predicate<String> findOmissibleNodes() {
+    if (process.getClockNanos() - startNanos < 3 * StorageSession.HEARTBEAT_INTERVAL.toNanos()) {
+      return _ -> false;
+    }
+    List<String> registeredIds =
+        Stream.of(true, false)
+            .flatMap(isLive -> blocks.getNodeReports(isLive).stream())
+            .map(report -> report.getDatanodeInfo().getId().getDatanodeUuid())
+            .toList();
+    return nodeId -> !registeredIds.contains(nodeId);
   }
 
   void receiveCall(String sourceHost, SimulatedCall call) {

@@ -4,6 +4,7 @@ import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.simulation.invariant.ExactlyOnce;
 import java.util.HexFormat;
+import java.util.function.Predicate;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.apache.hadoop.thirdparty.protobuf.InvalidProtocolBufferException;
 import org.apache.hadoop.thirdparty.protobuf.Parser;
@@ -12,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The response message or the error of a call.
  *
- * @param fromNewServer whether the server was still waiting for storage nodes to register
+ * @param mayOmitNode by node UUID, whether an addBlock reply may lack that target
  */
-record Reply(ByteString response, @Nullable RemoteError error, boolean fromNewServer) {
+record Reply(ByteString response, @Nullable RemoteError error, Predicate<String> mayOmitNode) {
   boolean isRetriable() {
     return error != null
         && (error.hasType(ErrorType.STANDBY) || error.hasType(ErrorType.RETRIABLE));

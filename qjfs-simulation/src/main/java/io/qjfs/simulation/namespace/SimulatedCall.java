@@ -44,12 +44,16 @@ final class SimulatedCall implements RpcCall, RpcConnection {
 
   @Override
   public void sendReply() {
-    completeCall(new Reply(ByteString.copyFrom(response.nioBuffer()), null, server.isNew()));
+    completeCall(
+        new Reply(
+            ByteString.copyFrom(response.nioBuffer()),
+            null,
+            request.method().equals("addBlock") ? server.findOmissibleNodes() : _ -> false));
   }
 
   @Override
   public void sendError(RemoteError error) {
-    completeCall(new Reply(ByteString.EMPTY, error, server.isNew()));
+    completeCall(new Reply(ByteString.EMPTY, error, _ -> false));
   }
 
   private void completeCall(Reply reply) {
