@@ -10,9 +10,9 @@ In the 3.3.6 and 3.5.0 jars, those uses call `Client.getRpcTimeout`, while the H
 `Client.getTimeout`, which falls back to the ping interval when the timeout is 0 and pings are off.
 We ship that combination: the same one-second timeout without the side effects.
 
-The cost is that these clients do not ping, so a standby cannot keep them with a
-`RetriableException`. If it holds a call for more than a second, the client tries the other server,
-and loses up to a second if that one is frozen. That needs a takeover of more than two seconds.
+The cost is that these clients do not ping, so a server that holds their calls cannot tell when their
+timeout is near. It uses a timer instead: every 600 ms, on a connection with a retried call, it answers
+one held call with `RetriableException`, which restarts the client's timeout.
 
 ## The provider
 

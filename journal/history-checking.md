@@ -15,7 +15,7 @@ rounds in the namespace and reads a random one back before checking it; two stay
 
 ## Is the model right?
 
-It was written from the protocol notes, not from our servers, and first run against Apache HDFS 3.5.0, where no
+It was written from our reading of HDFS's semantics, not from our servers, and first run against Apache HDFS 3.5.0, where no
 round passed. The wrong guess: `mkdirs` gives implicit parents the requested permission plus `u+wx`; only `create`
 copies the existing ancestor's. With that corrected, 98,244 of 98,244 calls against HDFS were linearizable. The
 check of repeated call IDs fails against HDFS, as expected, because HDFS executes failed and idempotent calls again.

@@ -25,4 +25,4 @@ took 2.4 s on the same machine.
 
 The first choice was G1 on transparent huge pages, which the kernel frees quickly after a kill. That was
 argued, not measured, and it was wrong: G1 paused for 3 to 18 ms at a tenth of the site load, despite a
-5 ms goal. Servers now use ZGC.
+5 ms goal. Servers now use ZGC; see [thread wake-ups](thread-wake-ups.md#collector).

@@ -1,7 +1,7 @@
 # The load driver and a fair comparison with HDFS
 
 All figures are single runs on shared virtual machines. They explain decisions; current figures are
-in docs/performance.md.
+in [performance](../docs/performance.md).
 
 ## Checking every answer at a million calls per second
 
@@ -14,7 +14,7 @@ deletes touch only 60,000 files.
 
 Stock clients run the same operations: their results are encoded again and pass through the same
 checks. That found the driver's first bug. It left a nested message too early, which our server's
-short `DatanodeInfo` hid and Hadoop's full one exposed. I first searched the server for it.
+short `DatanodeInfo` hid and Hadoop's full one exposed.
 
 A location other than a block's original targets was at first a wrong answer. After a lagging standby
 took over on an overloaded machine, three blocks had one, as if they had been re-replicated before a

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Two actives of different epochs may each delete a different copy of a block. The design answers with
+Two actives of different epochs may each delete a different copy of a block. Our first rules were
 the epoch in heartbeat replies, the confirm round, and counting a replica only after a full report
 under a lease of the current epoch. `ReplicaSafetyTest` runs three real block managers against
 nodes that follow the rules of Apache's `BPOfferService`.
@@ -17,7 +17,7 @@ nodes that follow the rules of Apache's `BPOfferService`.
 
 ## What the seeded test found
 
-1. **The design's rules lost the last replica** (seed 173; the first 150 seeds had passed). Server A
+1. **The first rules lost the last replica** (seed 173; the first 150 seeds had passed). Server A
    sends "delete on X" in epoch 1, and X queues it. X hears from B in epoch 2 and reports the replica,
    so B deletes the copy on Y. A becomes active again in epoch 3. X now executes the old command,
    because it checks only whether the *sender* is active at execution time. B cannot prevent this.

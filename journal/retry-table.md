@@ -10,8 +10,9 @@ in less than 1 GiB, with rollback and with checkpoints that do not stop the sequ
 - **Recorded when planned, not at commit.** The first plan was to record at commit and keep a second
   map for calls in flight. Then the digest in a batch could not cover the retry table, and a
   duplicate would need its own wait list. With savepoints, a duplicate finds its original in the one
-  table and is given an empty edit. That edit's commit proves the original's commit, and stands in
-  for the confirm round: a majority accepted the epoch after the duplicate arrived.
+  table. At first every duplicate was given an empty edit, whose commit proved the original's. That
+  [livelocked under slow disks](history-checking.md#what-it-found), so now only a duplicate whose
+  original is still queued gets one.
 - **Compact outcomes.** An `addBlock` reply is about 500 bytes, which would make the table 4 GB. The
   table keeps the block ID and three node keys, and one function renders first replies and retries.
 - **A log with hash chains.** An open-addressing index costs a cache miss per insertion and another

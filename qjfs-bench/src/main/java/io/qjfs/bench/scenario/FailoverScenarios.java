@@ -96,6 +96,7 @@ final class FailoverScenarios {
   private static LoadSample finishFailover(
       ScenarioRun run, String formerActiveId, LoadSample takeover) {
     long rejoinNanos = System.nanoTime();
+    run.printEvent("Waiting for " + formerActiveId + " to catch up and warm up");
     run.getCluster().waitUntilHealthy();
     run.findStandby();
     run.printEvent(formerActiveId + " is a warm standby");
