@@ -37,10 +37,13 @@ final class AppendChange extends PathChange {
     Inode file = lookup.prepare(context);
     waitForLocations(context, file);
     if (file != null && file.getBlockCount() > 0 && !file.isOpen()) {
-      // Only the previous active may have received the reports for a recently written block.
-      long lastBlockId = file.getBlockId(file.getBlockCount() - 1);
-      context.waitUntil(context.blocks.getReplicaNodeKeys(lastBlockId).length > 0);
+      waitForReplica(context, file.getBlockId(file.getBlockCount() - 1));
     }
+  }
+
+  /** Waits for a holder of the block, whose reports only the previous active may have received. */
+  static void waitForReplica(CallContext context, long blockId) throws NotReadyException {
+    context.waitUntil(context.blocks.getReplicaNodeKeys(blockId).length > 0);
   }
 
   /** Waits until the holders of the blocks of {@code file} are known. */

@@ -33,7 +33,17 @@ final class TruncateChange extends PathChange {
 
   @Override
   public void prepare(CallContext context) throws NotReadyException {
-    AppendChange.waitForLocations(context, lookup.prepare(context));
+    Inode file = lookup.prepare(context);
+    AppendChange.waitForLocations(context, file);
+    if (file != null
+        && file.getBlockCount() > 0
+        && !file.isOpen()
+        && newLength < file.getLength()) {
+      RetainedBlocks retained = findRetainedBlocks(file);
+      if (retained.excessBytes() > 0) {
+        AppendChange.waitForReplica(context, file.getBlockId(retained.count() - 1));
+      }
+    }
   }
 
   @Override

@@ -40,6 +40,27 @@ class FileLifecycleTest {
   }
 
   @Test
+  void appendAndTruncateWaitForReportOfReopenedBlock() throws Exception {
+    namespace.createFile(ALICE, "/file");
+    ExtendedBlockProto block = namespace.addBlock(ALICE, "/file", null, 10);
+    byte[] complete =
+        NamespaceFixture.encodeRequest(
+            "complete", "src: '/file' clientName: 'alice' last {%s}", block);
+    namespace.callMethod(ALICE, "complete", complete, true);
+    namespace.blocks.unreportedBlockIds.add(block.getBlockId());
+    byte[] append = NamespaceFixture.encodeRequest("append", "src: '/file' clientName: 'alice'");
+    byte[] truncate =
+        NamespaceFixture.encodeRequest("truncate", "src: '/file' clientName: 'alice' newLength: 5");
+
+    assertThatThrownBy(() -> namespace.callMethod(ALICE, "append", append, true))
+        .isInstanceOf(NotReadyException.class);
+    assertThatThrownBy(() -> namespace.callMethod(ALICE, "truncate", truncate, true))
+        .isInstanceOf(NotReadyException.class);
+    namespace.blocks.unreportedBlockIds.clear();
+    assertThat(namespace.callMethod(ALICE, "truncate", truncate, true)).isEqualTo(Outcomes.FALSE);
+  }
+
+  @Test
   void writerFollowsRenameAndFailsAfterDelete() throws Exception {
     long fileId = namespace.createFile(ALICE, "/old/file").getFileId();
     String request = "src: '/old/file' clientName: 'alice' fileId: %d";

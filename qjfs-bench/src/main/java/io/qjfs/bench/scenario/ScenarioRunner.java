@@ -130,8 +130,11 @@ public final class ScenarioRunner {
     int failoverCount =
         Math.max(load.getFailoverCount() - startFailoverCount, putTakeovers(startMillis, result));
     result.putValue("failovers", failoverCount);
-    result.putValue(
-        "falseFailovers", Math.max(0, failoverCount - scenario.getExpectedFailoverCount()));
+    // The faults that an operator injects into a running cluster are unknown.
+    if (cluster.isLocal()) {
+      result.putValue(
+          "falseFailovers", Math.max(0, failoverCount - scenario.getExpectedFailoverCount()));
+    }
     if (settings.outputDirectory() != null) {
       var files = new TimelineFiles(settings.outputDirectory());
       files.writeTimeline(
