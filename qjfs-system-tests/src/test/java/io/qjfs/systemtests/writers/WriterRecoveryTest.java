@@ -9,6 +9,10 @@ import io.qjfs.harness.StockClients;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.DFSOutputStream;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
@@ -67,7 +71,12 @@ class WriterRecoveryTest {
     configuration.set("dfs.client.block.write.replace-datanode-on-failure.policy", "ALWAYS");
     try (var fileSystem =
         StockClients.openFileSystem(configuration, System.getProperty("user.name"))) {
-      try (var output = fileSystem.create(path, (short) 2)) {
+      try (var renewer = Executors.newSingleThreadScheduledExecutor();
+          var output = fileSystem.create(path, (short) 2)) {
+        // The client itself renews every 30 s, which exceeds this cluster's lease limits.
+        Callable<Boolean> renewal = fileSystem.getClient()::renewLease;
+        renewer.scheduleWithFixedDelay(
+            () -> new FutureTask<>(renewal).run(), 0, 1, TimeUnit.SECONDS);
         var stream = (DFSOutputStream) output.getWrappedStream();
         output.writeBytes("before,");
         output.hflush();
