@@ -36,6 +36,7 @@ Removed: `JournalClient.suspend` and four unused accessors.
 | `Fencing` accepts an older epoch from a server that lost its promise | As strict as P2. It requires that the simulator damaged that disk and that the server does not vote, which equals a restart. The checks for one winner per epoch and for commits of a deposed writer are unchanged. |
 | `ExactlyOnce` compared only the number of targets of a retried `addBlock` | Too weak: it ignored their identity, their order and the offset, and accepted any omission from a server older than three heartbeats. It now compares all three, and excuses only a node that has not registered with the answering server. Seed 1 catches reversed targets. The omission is a real limit of P4, now in docs/promises.md. |
 | `FileModel.applyWrite` expects `FileNotFoundException` for a file that was recovered and renamed | As strict. Each state still has exactly one permitted result, and the call must fail and change nothing. Only the exception class differs from HDFS, as documented. |
+| `WriterRecoveryTest` renews its live writer's lease every second | As strict. With the shipped configuration the stock client renews every 30 s, so the test's hard limit of 12 s rightly expired the lease. No assertion, fault or limit changed, and the dead writer's test still needs expiry. |
 
 ## Not fixed
 
