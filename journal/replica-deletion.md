@@ -33,6 +33,11 @@ nodes that follow the rules of Apache's `BPOfferService`.
 4. **Sending 16 register commands per reply** to pass the barrier sooner did not converge (seed 648),
    probably because lost batches inflate the count of queued commands. One command per three
    heartbeats, with the count capped at 16, does.
+5. **A reported deletion was taken as the acknowledgement of the command** (1 of 491,400 seeds of the
+   whole-system simulation). X had queued A's deletion, then deleted the same replica for B. A saw the
+   report and dropped its barrier. The block was copied back to X, the other copy was deleted, A became
+   active, and X executed the old command. Now only a registration proves a drained queue. The cost is one
+   full report from each node that deleted a live block's replica for a server that becomes active again.
 
 The final version passes 6,000 seeds (`-Dqjfs.seedCount=6000`); CI runs 150.
 

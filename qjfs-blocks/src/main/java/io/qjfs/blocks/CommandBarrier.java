@@ -7,7 +7,8 @@ package io.qjfs.blocks;
  * <p>A node checks the sender's role when it executes a command, not when it receives it. A command
  * from an earlier epoch would therefore become valid again if its sender announced a new one. Until
  * the queue is known to be drained, the server answers as a standby and sends register commands:
- * they pass through the same queue, and their execution is visible.
+ * they pass through the same queue, and their execution is visible. A reported deletion is no such
+ * proof, because another active may have caused it.
  */
 final class CommandBarrier {
   private static final int RESEND_HEARTBEATS = 2;
@@ -20,9 +21,9 @@ final class CommandBarrier {
 
   private int heartbeatsUntilResend;
   private int requiredRegistrationCount;
-  private long outstandingDeletionCount;
+  private long drainCount;
   private long deletionEpoch;
-  private boolean hasAbandonedDeletion;
+  private boolean isDrainRequired;
 
   /** Records a register command. Returns false if the previous one is too recent. */
   synchronized boolean trySendRegisterCommand() {
@@ -37,32 +38,32 @@ final class CommandBarrier {
   synchronized void recordRegistration() {
     heartbeatsUntilResend = 0;
     queuedRegisterCount = Math.max(0, queuedRegisterCount - 1);
-    requiredRegistrationCount = Math.max(0, requiredRegistrationCount - 1);
-    hasAbandonedDeletion &= requiredRegistrationCount > 0;
+    if (requiredRegistrationCount > 0 && --requiredRegistrationCount == 0) {
+      drainCount++;
+      isDrainRequired = false;
+    }
   }
 
-  synchronized void recordDeletionCommand(long epoch) {
-    outstandingDeletionCount++;
+  /** Returns the number of the drain after which the command is no longer queued. */
+  synchronized long recordDeletionCommand(long epoch) {
     deletionEpoch = epoch;
-
     requiredRegistrationCount = queuedRegisterCount + 1;
+    return drainCount + 1;
   }
 
-  /** Stops tracking a command that may be lost or still queued. */
-  synchronized void abandonDeletion() {
-    outstandingDeletionCount--;
-    hasAbandonedDeletion = requiredRegistrationCount > 0;
+  synchronized boolean hasDrained(long drainNumber) {
+    return drainCount >= drainNumber;
   }
 
-  synchronized void finishDeletion() {
-    outstandingDeletionCount--;
+  /** Blocks every epoch until the drain with {@code drainNumber} has happened. */
+  synchronized void requireDrain(long drainNumber) {
+    isDrainRequired |= !hasDrained(drainNumber);
   }
 
   /**
    * Returns whether the node must not yet learn that this server is the active of {@code epoch}.
    */
   synchronized boolean blocksEpoch(long epoch) {
-    return hasAbandonedDeletion
-        || (epoch > deletionEpoch && outstandingDeletionCount > 0 && requiredRegistrationCount > 0);
+    return isDrainRequired || (epoch > deletionEpoch && requiredRegistrationCount > 0);
   }
 }

@@ -8,18 +8,27 @@ import java.util.List;
  *
  * <p>A deletion relies on <em>survivors</em>: valid finalized replicas that no outstanding command
  * can delete. Their nodes have reported under a lease of this epoch, so they ignore earlier
- * actives, and this server has no unacknowledged deletion for them.
+ * actives, and cannot have a deletion of this server queued for them.
  */
 final class DeletionPolicy {
   private static final int MAX_OUTSTANDING_DELETIONS = 1 << 20;
+  private static final int MAX_ACKNOWLEDGED_DELETIONS = 1 << 20;
   private static final int COMMAND_TIMEOUT_HEARTBEATS = 20;
 
   private record ReplicaId(StorageNode node, long blockId) {}
 
+  private record Command(long deadlineMillis, long drainNumber) {}
+
   private final BlockContext context;
 
-  /** Deadlines of the unacknowledged commands of any epoch, in ascending order. */
-  private final LinkedHashMap<ReplicaId, Long> outstanding = new LinkedHashMap<>();
+  /** The unacknowledged commands of any epoch, ordered by deadline. */
+  private final LinkedHashMap<ReplicaId, Command> outstanding = new LinkedHashMap<>();
+
+  /**
+   * Drain numbers of the commands whose replica was reported as deleted. If the deletion had
+   * another cause, the command is still queued, and would delete a new replica on the same node.
+   */
+  private final LinkedHashMap<ReplicaId, Long> acknowledged = new LinkedHashMap<>();
 
   DeletionPolicy(BlockContext context) {
     this.context = context;
@@ -60,12 +69,18 @@ final class DeletionPolicy {
         && replica.state == ReplicaState.FINALIZED
         && replica.node.isResponsive()
         && block.isReadable(replica)
-        && !hasOutstandingDeletion(block, replica.node);
+        && !hasOutstandingDeletion(block, replica.node)
+        && replica.node.getBarrier().hasDrained(getDrainNumber(block, replica.node));
   }
 
-  /** Asks the block's unverified holders for the reports that a deletion needs. */
+  private long getDrainNumber(BlockRecord block, StorageNode node) {
+    return acknowledged.getOrDefault(new ReplicaId(node, block.blockId), 0L);
+  }
+
+  /** Asks the block's holders for the reports and drained queues that a deletion needs. */
   synchronized void requestVerification(BlockRecord block, long epoch) {
     for (StorageNode node : block.selectNodes(block::isReadable)) {
+      node.getBarrier().requireDrain(getDrainNumber(block, node));
       NodeReportState reports = node.getReports();
       if (!reports.isVerifiedIn(epoch) && reports.hasReported() && !reports.isReportRequired()) {
         reports.requireReport();
@@ -81,24 +96,32 @@ final class DeletionPolicy {
       return false;
     }
     long timeoutMillis = COMMAND_TIMEOUT_HEARTBEATS * context.options.heartbeatIntervalMillis();
+    long drainNumber = replica.node.getBarrier().recordDeletionCommand(epoch);
     outstanding.put(
-        new ReplicaId(replica.node, block.blockId), context.clock.getTimeMillis() + timeoutMillis);
-    replica.node.getBarrier().recordDeletionCommand(epoch);
+        new ReplicaId(replica.node, block.blockId),
+        new Command(context.clock.getTimeMillis() + timeoutMillis, drainNumber));
     return true;
   }
 
   /** Acknowledges a command, after the replica has been removed from the index. */
   synchronized void finishDeletion(StorageNode node, long blockId) {
-    if (outstanding.remove(new ReplicaId(node, blockId)) != null) {
-      node.getBarrier().finishDeletion();
+    var replicaId = new ReplicaId(node, blockId);
+    Command command = outstanding.remove(replicaId);
+    if (command != null) {
+      acknowledged.putLast(replicaId, command.drainNumber());
+    }
+    if (acknowledged.size() > MAX_ACKNOWLEDGED_DELETIONS) {
+      var oldest = acknowledged.pollFirstEntry();
+      oldest.getKey().node().getBarrier().requireDrain(oldest.getValue());
     }
   }
 
   /** Replaces each overdue command by a barrier for its node, which is safe at any time. */
   synchronized void expireDeletions() {
     while (!outstanding.isEmpty()
-        && outstanding.firstEntry().getValue() < context.clock.getTimeMillis()) {
-      outstanding.pollFirstEntry().getKey().node().getBarrier().abandonDeletion();
+        && outstanding.firstEntry().getValue().deadlineMillis() < context.clock.getTimeMillis()) {
+      var overdue = outstanding.pollFirstEntry();
+      overdue.getKey().node().getBarrier().requireDrain(overdue.getValue().drainNumber());
     }
   }
 }

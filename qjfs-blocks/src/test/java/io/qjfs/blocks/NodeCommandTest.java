@@ -205,6 +205,35 @@ class NodeCommandTest {
     assertThat(server.sendHeartbeat(node, false).getHaStatus().getTxid() >> 32).isEqualTo(3);
   }
 
+  /**
+   * The node reports a deletion that another active caused, while this server's is still queued.
+   */
+  private void reportDeletionWithCommandQueued() {
+    node.remainingBytes = 1;
+    server.sendHeartbeat(node, false);
+    addBlock(BLOCK, 1, 0, 1);
+    assertThat(collectCommands(nodes)).containsOnlyKeys(node.uuid);
+    server.sendIncrementalReport(node, node.storeReplica(BLOCK).withState(ReplicaState.DELETED));
+  }
+
+  @Test
+  void reportedDeletionDoesNotReplaceDrainBeforeLaterEpoch() {
+    reportDeletionWithCommandQueued();
+    server.becomeActive(3);
+    assertThat(server.sendHeartbeat(node, false).getHaStatus().getState())
+        .isEqualTo(NNHAStatusHeartbeatProto.State.STANDBY);
+  }
+
+  @Test
+  void neverReliesOnRecreatedReplicaBeforeDrain() {
+    reportDeletionWithCommandQueued();
+    node.remainingBytes = 2;
+    nodes.get(1).remainingBytes = 1;
+    collectCommands(nodes);
+    server.sendIncrementalReport(node, node.storeReplica(BLOCK));
+    assertThat(collectCommands(nodes)).doesNotContainKey(nodes.get(1).uuid);
+  }
+
   @Test
   void neverReliesOnReplicaWithUnacknowledgedDeletion() {
     node.remainingBytes = 1;
