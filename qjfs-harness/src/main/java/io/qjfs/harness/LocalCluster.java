@@ -10,6 +10,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.ServiceLoader;
 import java.util.function.Predicate;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileUtil;
@@ -36,6 +38,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Duration timeout;
   private final @Nullable PortRange portRange;
   private final @Nullable DiskFaults diskFaults;
+  private final Optional<StatusProvider> statusProvider;
   private final Thread shutdownHook = new Thread(() -> runLauncher("stop", List.of()));
 
   /** The settings of a cluster. */
@@ -110,6 +113,10 @@ public final class LocalCluster implements AutoCloseable {
         builder.launcher != null
             ? builder.launcher
             : List.of(findQjfsScript().toString(), "cluster");
+    statusProvider =
+        builder.launcher == null
+            ? ServiceLoader.load(StatusProvider.class).findFirst()
+            : Optional.empty();
     timeout = builder.timeout;
     startArguments = new ArrayList<>(builder.startArguments);
     environment = new HashMap<>(builder.environment);
@@ -173,7 +180,14 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public ClusterStatus getStatus() {
-    return ClusterStatus.parseJson(runLauncher("status", List.of("--json")).getOutputOrThrow());
+    try {
+      return ClusterStatus.parseJson(
+          statusProvider.isPresent()
+              ? statusProvider.get().getStatusJson(directory)
+              : runLauncher("status", List.of("--json")).getOutputOrThrow());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Returns the PID with which node {@code id} was last started. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,10 +22,10 @@ class WarmUpTest {
         LocalCluster.newBuilder(directory).addArguments("--generate-scale", "0.0005").start()) {
       String activeId = cluster.waitForActive();
       String standbyId = cluster.waitForStandby();
-      assertThat(readLog(directory, standbyId)).contains("Warmed up the serving path");
+      assertThat(cluster.readLog(standbyId)).contains("Warmed up the serving path");
 
       Matcher holder =
-          Pattern.compile("address space holder: pid=(\\d+)").matcher(readLog(directory, activeId));
+          Pattern.compile("address space holder: pid=(\\d+)").matcher(cluster.readLog(activeId));
       assertThat(holder.find()).isTrue();
       Path holderExecutable = Path.of("/proc", holder.group(1), "exe");
       assertThat(holderExecutable).exists();
@@ -39,9 +38,5 @@ class WarmUpTest {
       FileSystem fileSystem = cluster.openFileSystem();
       assertThat(fileSystem.exists(new org.apache.hadoop.fs.Path("/warm-up"))).isFalse();
     }
-  }
-
-  private static String readLog(Path directory, String nodeId) throws IOException {
-    return Files.readString(directory.resolve(nodeId).resolve("server.log"));
   }
 }
