@@ -38,8 +38,11 @@ nodes that follow the rules of Apache's `BPOfferService`.
    report and dropped its barrier. The block was copied back to X, the other copy was deleted, A became
    active, and X executed the old command. Now only a registration proves a drained queue. The cost is one
    full report from each node that deleted a live block's replica for a server that becomes active again.
+6. **The cap of item 4 was reached too easily.** With the fix of item 5, 13 of about 50,000 seeds lost the last
+   replica: a stalled queue held more than 16 register commands, and the uncounted ones passed for a drain.
+   The resend interval now doubles up to 64 heartbeats. The cap remains an assumption.
 
-The final version passes 6,000 seeds (`-Dqjfs.seedCount=6000`); CI runs 150.
+The final version passes 54,600 seeds (`-Dqjfs.seedCount=N`); CI runs 150.
 
 ## The test can fail
 

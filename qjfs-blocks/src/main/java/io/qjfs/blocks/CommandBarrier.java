@@ -11,7 +11,12 @@ package io.qjfs.blocks;
  * proof, because another active may have caused it.
  */
 final class CommandBarrier {
-  private static final int RESEND_HEARTBEATS = 2;
+  /**
+   * The resend interval doubles, so that a stalled queue takes long to exceed the tracked count.
+   */
+  private static final int MIN_RESEND_HEARTBEATS = 2;
+
+  private static final int MAX_RESEND_HEARTBEATS = 64;
 
   /** Further register commands that have had no effect are presumed lost. */
   private static final int MAX_QUEUED_REGISTER_COUNT = 16;
@@ -20,6 +25,7 @@ final class CommandBarrier {
   private int queuedRegisterCount;
 
   private int heartbeatsUntilResend;
+  private int resendHeartbeats = MIN_RESEND_HEARTBEATS;
   private int requiredRegistrationCount;
   private long drainCount;
   private long deletionEpoch;
@@ -30,13 +36,15 @@ final class CommandBarrier {
     if (heartbeatsUntilResend-- > 0) {
       return false;
     }
-    heartbeatsUntilResend = RESEND_HEARTBEATS;
+    heartbeatsUntilResend = resendHeartbeats;
+    resendHeartbeats = Math.min(2 * resendHeartbeats, MAX_RESEND_HEARTBEATS);
     queuedRegisterCount = Math.min(queuedRegisterCount + 1, MAX_QUEUED_REGISTER_COUNT);
     return true;
   }
 
   synchronized void recordRegistration() {
     heartbeatsUntilResend = 0;
+    resendHeartbeats = MIN_RESEND_HEARTBEATS;
     queuedRegisterCount = Math.max(0, queuedRegisterCount - 1);
     if (requiredRegistrationCount > 0 && --requiredRegistrationCount == 0) {
       drainCount++;

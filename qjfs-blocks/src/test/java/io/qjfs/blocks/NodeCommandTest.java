@@ -235,6 +235,20 @@ class NodeCommandTest {
   }
 
   @Test
+  void registerCommandsOfStalledQueueDoNotProveDrainOfLaterDeletion() {
+    var barrier = new CommandBarrier();
+    int queuedCount = 0;
+    for (int heartbeat = 0; heartbeat < 600; heartbeat++) {
+      queuedCount += barrier.trySendRegisterCommand() ? 1 : 0;
+    }
+    barrier.recordDeletionCommand(1);
+    for (int i = 0; i < queuedCount; i++) {
+      barrier.recordRegistration();
+    }
+    assertThat(barrier.blocksEpoch(2)).isTrue();
+  }
+
+  @Test
   void neverReliesOnReplicaWithUnacknowledgedDeletion() {
     node.remainingBytes = 1;
     server.sendHeartbeat(node, false);
