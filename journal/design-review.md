@@ -1,6 +1,6 @@
 # Design review
 
-A reviewer who wrote none of the code followed a create, a read and a takeover, then rebuild,
+A model that wrote none of the code followed a create, a read and a takeover, then rebuild,
 checkpoint, purge and shutdown. The first three read in one direction. All defects but one were in
 process wiring, which the simulation replaces with its own.
 

@@ -16,17 +16,18 @@ import picocli.CommandLine.Command;
     footer = "%nExample:%n  qjfs demo")
 public final class DemoCommand implements Callable<Integer> {
   /**
-   * The servers, the storage nodes and the clients share the machine: 40 cores get the full load.
+   * The servers, the storage nodes and the clients share the machine: each core gets 345
+   * operations/s.
    */
-  private static final double LOAD_PER_CORE = 0.025;
+  private static final double LOAD_PER_CORE = 0.005;
 
   @Override
   public Integer call() throws IOException {
     var bench = new BenchCommand();
     bench.scenarios = List.of(Scenario.FAILOVER_KILL);
-    bench.scale = 0.0025;
+    bench.scale = 0.001;
     bench.load = Math.min(1, LOAD_PER_CORE * Runtime.getRuntime().availableProcessors());
-    bench.warmupSeconds = 8;
+    bench.warmupSeconds = 4;
     bench.seconds = 2.0;
     boolean passed = bench.runScenarios(new ProgressLog(System.out), DemoCommand::printSummary);
     System.out.println(passed ? "PASSED" : "FAILED");
