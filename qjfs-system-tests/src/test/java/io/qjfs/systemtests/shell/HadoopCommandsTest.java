@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.harness.LocalCluster;
+import io.qjfs.harness.Polling;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FsShell;
@@ -40,7 +42,7 @@ class HadoopCommandsTest {
             .setConfig("namespace.trash-interval", "60m")
             .start();
     cluster.waitUntilHealthy();
-    configuration = cluster.loadClientConfiguration();
+    configuration = loadToolConfiguration();
     configuration.setInt("dfs.replication", 1);
     // The cache key is the nameservice URI, which the clusters of other tests share.
     configuration.setBoolean("fs.hdfs.impl.disable.cache", true);
@@ -178,6 +180,11 @@ class HadoopCommandsTest {
     runShell("-ls /");
     cluster.startNode(active);
     cluster.waitUntilHealthy();
+    // A standby answers from its own state, and counts as ready while it is slightly behind.
+    Polling.waitUntil(
+        "the standby's replay",
+        Duration.ofSeconds(30),
+        () -> !runAdmin("-safemode get").contains("OFF"));
     assertThat(runAdmin("-safemode get").lines())
         .hasSize(2)
         .allMatch(line -> line.startsWith("Safe mode is ON"));
@@ -216,5 +223,12 @@ class HadoopCommandsTest {
       System.setOut(originalOutput);
       System.setErr(originalErrorOutput);
     }
+  }
+
+  /** Like separate processes, commands must not share a connection to a server that has died. */
+  private static Configuration loadToolConfiguration() {
+    Configuration configuration = cluster.loadClientConfiguration();
+    configuration.setInt("ipc.client.connection.maxidletime", 100);
+    return configuration;
   }
 }
