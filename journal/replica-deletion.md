@@ -65,3 +65,9 @@ The pipeline targets in an edit count as locations, but never as survivors. A st
 a backlog has complete locations before any incremental report. At first a full report dropped such
 a target at once if it omitted it. That is wrong for a block written while the report is in flight,
 so the omission now takes effect two heartbeats later.
+
+## Open question
+
+A registration resets the backoff between register commands even while a drain is pending. By reading
+only, a queue that is slow rather than stalled could therefore exceed the 16 tracked commands sooner than
+a stalled one does. Resetting the backoff only when no drain is pending may close that; it is untested.
