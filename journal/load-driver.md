@@ -55,3 +55,5 @@ clients for 61 ms, and a kill for 550 ms against 233 ms. So the driver was the b
 threads instead of eight gave 490 ms and 430 ms: no clear gain. The profile was flat, across connect,
 close and Netty's channel set-up. The driver now runs those paths against a mock server before it
 measures, which leaves the servers under test as cold as they were.
+
+Warming up the driver's reconnection path before a scenario showed no measurable gain in `stallMs`.
