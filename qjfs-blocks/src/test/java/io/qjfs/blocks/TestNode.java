@@ -5,6 +5,7 @@ import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.qjfs.protocol.ProtoWriter;
+import io.qjfs.protocol.client.DatanodeRegistrations;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -18,8 +19,6 @@ import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.RegisterData
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.StorageBlockReportProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.StorageReceivedDeletedBlocksProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
-import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.BlockKeyProto;
-import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.ExportedBlockKeysProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.StorageInfoProto;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.apache.hadoop.thirdparty.protobuf.MessageLite;
@@ -57,29 +56,22 @@ final class TestNode {
     this.uuid = uuid;
     key = NodeKeys.computeKey(uuid);
     registration =
-        DatanodeRegistrationProto.newBuilder()
-            .setDatanodeID(
-                DatanodeIDProto.newBuilder()
-                    .setIpAddr("0.0.0.0")
-                    .setHostName(hostName)
-                    .setDatanodeUuid(uuid)
-                    .setXferPort(1)
-                    .setInfoPort(2)
-                    .setIpcPort(3))
-            .setStorageInfo(
-                StorageInfoProto.newBuilder()
-                    .setLayoutVersion(-57)
-                    .setNamespceID(1)
-                    .setClusterID(CLUSTER_ID)
-                    .setCTime(0))
-            .setKeys(
-                ExportedBlockKeysProto.newBuilder()
-                    .setIsBlockTokenEnabled(false)
-                    .setKeyUpdateInterval(0)
-                    .setTokenLifeTime(0)
-                    .setCurrentKey(BlockKeyProto.newBuilder().setKeyId(0).setExpiryDate(0)))
-            .setSoftwareVersion("3.5.0")
-            .build();
+        DatanodeRegistrations.createRegistration(
+            DatanodeIDProto.newBuilder()
+                .setIpAddr("0.0.0.0")
+                .setHostName(hostName)
+                .setDatanodeUuid(uuid)
+                .setXferPort(1)
+                .setInfoPort(2)
+                .setIpcPort(3)
+                .build(),
+            StorageInfoProto.newBuilder()
+                .setLayoutVersion(-57)
+                .setNamespceID(1)
+                .setClusterID(CLUSTER_ID)
+                .setCTime(0)
+                .build(),
+            "3.5.0");
   }
 
   static List<TestNode> createNodes(int nodeCount, int rackCount) {

@@ -8,13 +8,12 @@ import static io.qjfs.protocol.ProtoWriter.writeVarintField;
 import io.netty.buffer.ByteBuf;
 import io.qjfs.protocol.ProtoReader;
 import io.qjfs.protocol.ProtoWriter;
+import io.qjfs.protocol.client.DatanodeRegistrations;
 import io.qjfs.storagesim.site.NodeTopology;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeRegistrationProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.RegisterDatanodeRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeStorageProto;
-import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.BlockKeyProto;
-import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.ExportedBlockKeysProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.NamespaceInfoProto;
 
 /** Encodes the DatanodeProtocol requests of one registered node. Immutable. */
@@ -44,18 +43,12 @@ final class NodeMessages {
       DatanodeIDProto nodeId, NamespaceInfoProto namespace) {
     return RegisterDatanodeRequestProto.newBuilder()
         .setRegistration(
-            DatanodeRegistrationProto.newBuilder()
-                .setDatanodeID(nodeId)
-                .setStorageInfo(
-                    namespace.getStorageInfo().toBuilder()
-                        .setLayoutVersion(DATANODE_LAYOUT_VERSION))
-                .setKeys(
-                    ExportedBlockKeysProto.newBuilder()
-                        .setIsBlockTokenEnabled(false)
-                        .setKeyUpdateInterval(0)
-                        .setTokenLifeTime(0)
-                        .setCurrentKey(BlockKeyProto.newBuilder().setKeyId(0).setExpiryDate(0)))
-                .setSoftwareVersion(SOFTWARE_VERSION))
+            DatanodeRegistrations.createRegistration(
+                nodeId,
+                namespace.getStorageInfo().toBuilder()
+                    .setLayoutVersion(DATANODE_LAYOUT_VERSION)
+                    .build(),
+                SOFTWARE_VERSION))
         .build();
   }
 

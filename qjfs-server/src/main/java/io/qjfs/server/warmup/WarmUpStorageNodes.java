@@ -1,5 +1,6 @@
 package io.qjfs.server.warmup;
 
+import io.qjfs.protocol.client.DatanodeRegistrations;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,8 +17,6 @@ import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeStorageProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageReportProto;
-import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.BlockKeyProto;
-import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.ExportedBlockKeysProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.NamespaceInfoProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.VersionRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.VersionResponseProto;
@@ -96,23 +95,16 @@ final class WarmUpStorageNodes {
 
   private static DatanodeRegistrationProto createRegistration(
       int index, NamespaceInfoProto namespace) {
-    return DatanodeRegistrationProto.newBuilder()
-        .setDatanodeID(
-            DatanodeIDProto.newBuilder()
-                .setIpAddr("127.0.0.1")
-                .setHostName("node-%d.rack-%d".formatted(index, index % RACK_COUNT))
-                .setDatanodeUuid("node-" + index)
-                .setXferPort(index + 1)
-                .setInfoPort(0)
-                .setIpcPort(0))
-        .setStorageInfo(namespace.getStorageInfo())
-        .setKeys(
-            ExportedBlockKeysProto.newBuilder()
-                .setIsBlockTokenEnabled(false)
-                .setKeyUpdateInterval(0)
-                .setTokenLifeTime(0)
-                .setCurrentKey(BlockKeyProto.newBuilder().setKeyId(0).setExpiryDate(0)))
-        .setSoftwareVersion(namespace.getSoftwareVersion())
-        .build();
+    return DatanodeRegistrations.createRegistration(
+        DatanodeIDProto.newBuilder()
+            .setIpAddr("127.0.0.1")
+            .setHostName("node-%d.rack-%d".formatted(index, index % RACK_COUNT))
+            .setDatanodeUuid("node-" + index)
+            .setXferPort(index + 1)
+            .setInfoPort(0)
+            .setIpcPort(0)
+            .build(),
+        namespace.getStorageInfo(),
+        namespace.getSoftwareVersion());
   }
 }

@@ -1,6 +1,7 @@
 package io.qjfs.simulation.namespace;
 
 import io.qjfs.protocol.Protocols;
+import io.qjfs.protocol.client.DatanodeRegistrations;
 import io.qjfs.simulation.cluster.NamespaceNode;
 import io.qjfs.simulation.environment.World;
 import io.qjfs.simulation.fault.FaultInjector;
@@ -26,8 +27,6 @@ import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.BlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeStorageProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageReportProto;
-import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.BlockKeyProto;
-import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.ExportedBlockKeysProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.NamespaceInfoProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.VersionRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.VersionResponseProto;
@@ -91,24 +90,17 @@ final class StorageSession {
   private void registerNode(NamespaceInfoProto namespace) {
     int port = 1000 + FaultInjector.STORAGE_HOSTS.indexOf(node.getId());
     DatanodeRegistrationProto requested =
-        DatanodeRegistrationProto.newBuilder()
-            .setDatanodeID(
-                DatanodeIDProto.newBuilder()
-                    .setIpAddr("127.0.0.1")
-                    .setHostName(node.getId())
-                    .setDatanodeUuid(node.getId())
-                    .setXferPort(port)
-                    .setInfoPort(port)
-                    .setIpcPort(port))
-            .setStorageInfo(namespace.getStorageInfo())
-            .setKeys(
-                ExportedBlockKeysProto.newBuilder()
-                    .setIsBlockTokenEnabled(false)
-                    .setKeyUpdateInterval(0)
-                    .setTokenLifeTime(0)
-                    .setCurrentKey(BlockKeyProto.newBuilder().setKeyId(0).setExpiryDate(0)))
-            .setSoftwareVersion(namespace.getSoftwareVersion())
-            .build();
+        DatanodeRegistrations.createRegistration(
+            DatanodeIDProto.newBuilder()
+                .setIpAddr("127.0.0.1")
+                .setHostName(node.getId())
+                .setDatanodeUuid(node.getId())
+                .setXferPort(port)
+                .setInfoPort(port)
+                .setIpcPort(port)
+                .build(),
+            namespace.getStorageInfo(),
+            namespace.getSoftwareVersion());
     sendCall(
         "registerDatanode",
         RegisterDatanodeRequestProto.newBuilder().setRegistration(requested),
