@@ -223,7 +223,7 @@ public final class BenchCommand implements Callable<Integer> {
         LocalCluster.newBuilder(directory)
             .setLauncher(clusterOptions.getLauncherCommand())
             .setTimeout(TargetCluster.TIMEOUT)
-            .addArguments("--journal-servers=" + clusterOptions.journalServerCount)
+            .addArguments(clusterOptions.topology.getStartArguments().toArray(String[]::new))
             .addArguments("--storage-nodes=" + (clusterOptions.isQjfs() ? site.nodeCount() : 0))
             .addArguments(clusterOptions.startArguments.toArray(String[]::new));
     if (namespace.isGenerated()) {

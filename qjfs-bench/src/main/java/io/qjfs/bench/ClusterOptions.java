@@ -2,10 +2,12 @@ package io.qjfs.bench;
 
 import io.qjfs.bench.scenario.Scenario;
 import io.qjfs.harness.LocalCluster;
+import io.qjfs.harness.TopologyOptions;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of {@code qjfs bench} that select the cluster. */
@@ -24,11 +26,7 @@ final class ClusterOptions {
               + " Repeatable.")
   List<String> startArguments = new ArrayList<>();
 
-  @Option(
-      names = "--journal-servers",
-      paramLabel = "N",
-      description = "Number of journal servers (default: 3).")
-  int journalServerCount = 3;
+  @Mixin TopologyOptions topology = new TopologyOptions();
 
   @Option(
       names = "--dir",

@@ -3,6 +3,7 @@ package io.qjfs.blocks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.blocks.TestNode.StoredReplica;
+import io.qjfs.protocol.FakeCall;
 import io.qjfs.store.BlockConstruction;
 import java.util.ArrayDeque;
 import java.util.Iterator;
@@ -153,11 +154,11 @@ class BlockReportTest {
     assertThat(server.sendCall("blockReport", nodes.get(1).buildFullReport(0)).error)
         .hasMessageContaining("Too many block reports");
     server.sendHeartbeat(node, false);
-    assertThat(fullReport.isCompleted || deletion.isCompleted).isFalse();
+    assertThat(fullReport.isAnswered() || deletion.isAnswered()).isFalse();
     while (!tasks.isEmpty()) {
       tasks.remove().run();
     }
-    assertThat(fullReport.isCompleted && deletion.isCompleted).isTrue();
+    assertThat(fullReport.isAnswered() && deletion.isAnswered()).isTrue();
     assertThat(server.getLocations(BLOCK)).isEmpty();
   }
 

@@ -3,6 +3,7 @@ package io.qjfs.blocks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.blocks.TestNode.StoredReplica;
+import io.qjfs.protocol.FakeCall;
 import io.qjfs.store.BlockConstruction;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -78,7 +79,7 @@ class NodeCommandTest {
     server.advanceSeconds(1);
     FakeCall confirmed = server.sendCall("sendHeartbeat", node.buildHeartbeat(false));
     FakeCall fenced = server.sendCall("sendHeartbeat", nodes.get(1).buildHeartbeat(true));
-    assertThat(confirmed.isCompleted || fenced.isCompleted).isFalse();
+    assertThat(confirmed.isAnswered() || fenced.isAnswered()).isFalse();
     rounds.get(0).complete(null);
     rounds.get(1).completeExceptionally(new IOException("fenced"));
 

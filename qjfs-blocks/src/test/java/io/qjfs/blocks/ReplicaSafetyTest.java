@@ -4,6 +4,7 @@ import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.blocks.TestNode.StoredReplica;
+import io.qjfs.protocol.FakeCall;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -3,6 +3,7 @@ package io.qjfs.blocks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.blocks.TestNode.StoredReplica;
+import io.qjfs.protocol.FakeCall;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -149,7 +150,7 @@ class ReportDecoderTest {
                 random.nextInt(10) == 0
                     ? Arrays.copyOf(bytes, random.nextInt(bytes.length))
                     : bytes);
-        assertThat(call.isCompleted).as("iteration=%d", i).isTrue();
+        assertThat(call.isAnswered()).as("iteration=%d", i).isTrue();
         errorCount += call.error == null ? 0 : 1;
       }
       assertThat(errorCount).isBetween(5000, 45_000);

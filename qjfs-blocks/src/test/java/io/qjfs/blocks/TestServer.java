@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.qjfs.blocks.TestNode.StoredReplica;
+import io.qjfs.protocol.FakeCall;
 import io.qjfs.store.BlockConstruction;
 import io.qjfs.store.BlockListener;
 import java.net.InetAddress;

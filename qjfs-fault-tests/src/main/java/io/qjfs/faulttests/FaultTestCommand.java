@@ -9,6 +9,7 @@ import io.qjfs.faulttests.workload.Workload;
 import io.qjfs.faulttests.workload.WorkloadOptions;
 import io.qjfs.faulttests.workload.WorkloadReport;
 import io.qjfs.harness.StockClients;
+import io.qjfs.harness.TopologyOptions;
 import io.qjfs.storagesim.AddressConverter;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -25,6 +26,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.apache.hadoop.fs.FileUtil;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -94,23 +96,7 @@ public final class FaultTestCommand implements Callable<Integer> {
       description = "Faults to inject (default: all): ${COMPLETION-CANDIDATES}.")
   @Nullable List<FaultType> faultTypes;
 
-  @Option(
-      names = "--journal-servers",
-      paramLabel = "N",
-      description = "Number of journal servers (default: 3).")
-  int journalServerCount = 3;
-
-  @Option(
-      names = "--namespace-servers",
-      paramLabel = "N",
-      description = "Number of namespace servers (default: 2).")
-  int namespaceServerCount = 2;
-
-  @Option(
-      names = "--set",
-      paramLabel = "KEY=VALUE",
-      description = "Set a configuration key of the servers. Repeatable.")
-  List<String> overrides = new ArrayList<>();
+  @Mixin TopologyOptions topology = new TopologyOptions();
 
   @Option(
       names = "--client-config",
@@ -144,7 +130,7 @@ public final class FaultTestCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     boolean isRemote = clientConfigDirectory != null;
-    if (isRemote && (faultTypes != null || !overrides.isEmpty())) {
+    if (isRemote && (faultTypes != null || !topology.overrides.isEmpty())) {
       throw new IllegalArgumentException("--faults and --set cannot be used with --client-config");
     }
     if (!isRemote && (configFile != null || !simulatorAddresses.isEmpty())) {
@@ -176,10 +162,11 @@ public final class FaultTestCommand implements Callable<Integer> {
   private WorkloadReport testLocalCluster(Path clusterDirectory, WorkloadOptions options)
       throws IOException {
     List<String> arguments = new ArrayList<>(FaultCluster.FREQUENT_CHECKPOINTS);
-    overrides.forEach(override -> arguments.add("--set=" + override));
-    var topology =
-        new FaultCluster.Topology(journalServerCount, namespaceServerCount, true, arguments);
-    try (var cluster = new FaultCluster(clusterDirectory, topology);
+    topology.overrides.forEach(override -> arguments.add("--set=" + override));
+    var proxiedTopology =
+        new FaultCluster.Topology(
+            topology.journalServerCount, topology.namespaceServerCount, true, arguments);
+    try (var cluster = new FaultCluster(clusterDirectory, proxiedTopology);
         var workload = new Workload(cluster.getEndpoints(), options)) {
       List<FaultType> types = Objects.requireNonNullElse(faultTypes, List.of(FaultType.values()));
       try {

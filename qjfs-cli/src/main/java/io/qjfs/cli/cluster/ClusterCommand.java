@@ -46,8 +46,9 @@ public final class ClusterCommand {
     try (Closeable _ = directory.acquireLock()) {
       if (!directory.isFormatted()) {
         ClusterFormatter.formatCluster(directory, options);
-      } else if (!options.overrides.isEmpty()) {
-        directory.writeConfig(Files.readString(directory.getConfigFile()), options.overrides);
+      } else if (!options.topology.overrides.isEmpty()) {
+        directory.writeConfig(
+            Files.readString(directory.getConfigFile()), options.topology.overrides);
       }
       nodes = LocalTopology.loadNodes(directory);
       for (LocalNode node : nodes) {

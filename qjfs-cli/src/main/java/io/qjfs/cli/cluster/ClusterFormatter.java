@@ -23,7 +23,7 @@ final class ClusterFormatter {
           "%s exists, but is not part of a completely formatted local cluster; use a new directory"
               .formatted(directory.getConfigFile()));
     }
-    ClusterConfig config = directory.writeConfig(createYaml(options), options.overrides);
+    ClusterConfig config = directory.writeConfig(createYaml(options), options.topology.overrides);
     CertificateAuthority.issueClusterIdentities(config, Duration.ofDays(3650), false);
     for (ServerConfig server :
         settings.site() == null ? config.getServers() : config.journalServers()) {
@@ -56,7 +56,7 @@ final class ClusterFormatter {
     LocalPorts ports = new LocalPorts(options.basePort);
     String clusterId = "local-" + HexFormat.of().toHexDigits(new SecureRandom().nextLong());
     StringBuilder yaml = new StringBuilder("cluster-id: " + clusterId + "\nnamespace-servers:\n");
-    for (int index = 0; index < options.namespaceServerCount; index++) {
+    for (int index = 0; index < options.topology.namespaceServerCount; index++) {
       appendServer(
           yaml,
           "ns" + (index + 1),
@@ -64,7 +64,7 @@ final class ClusterFormatter {
           List.of("client", "storage", "admin", "http"));
     }
     yaml.append("journal-servers:\n");
-    for (int index = 0; index < options.journalServerCount; index++) {
+    for (int index = 0; index < options.topology.journalServerCount; index++) {
       appendServer(
           yaml,
           "jn" + (index + 1),

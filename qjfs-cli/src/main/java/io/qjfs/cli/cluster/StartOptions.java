@@ -1,11 +1,11 @@
 package io.qjfs.cli.cluster;
 
 import io.qjfs.common.config.ConfigException;
+import io.qjfs.harness.TopologyOptions;
 import io.qjfs.storagesim.site.SiteParameters;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of {@code qjfs cluster start}. Only {@code --set} affects an existing cluster. */
@@ -16,17 +16,7 @@ final class StartOptions {
       description = "Use the ports P to P+99 (default: 9000).")
   int basePort = 9000;
 
-  @Option(
-      names = "--journal-servers",
-      paramLabel = "N",
-      description = "Number of journal servers (default: 3).")
-  int journalServerCount = 3;
-
-  @Option(
-      names = "--namespace-servers",
-      paramLabel = "N",
-      description = "Number of namespace servers (default: 2).")
-  int namespaceServerCount = 2;
+  @Mixin TopologyOptions topology = new TopologyOptions();
 
   @Option(
       names = "--storage-nodes",
@@ -56,12 +46,6 @@ final class StartOptions {
   @Option(names = "--generate-empty-files", description = "Generate files without blocks.")
   boolean emptyFiles;
 
-  @Option(
-      names = "--set",
-      paramLabel = "KEY=VALUE",
-      description = "Store a configuration key in DIR/qjfs.yaml. Repeatable.")
-  List<String> overrides = new ArrayList<>();
-
   /** Validates the options and returns those that the configuration file does not hold. */
   LauncherSettings createSettings() {
     int nodeCount =
@@ -73,12 +57,13 @@ final class StartOptions {
           "--data-nodes cannot be combined with --storage-nodes or --generate-scale");
     }
     checkRange("--base-port", basePort, 1, 65_436);
-    checkRange("--journal-servers", journalServerCount, 1, LocalPorts.MAX_JOURNAL_SERVERS);
-    checkRange("--namespace-servers", namespaceServerCount, 1, LocalPorts.MAX_NAMESPACE_SERVERS);
-    int nodesPerProcess = LocalTopology.MAX_SIMULATOR_CONNECTIONS / namespaceServerCount;
+    checkRange("--journal-servers", topology.journalServerCount, 1, LocalPorts.MAX_JOURNAL_SERVERS);
+    checkRange(
+        "--namespace-servers", topology.namespaceServerCount, 1, LocalPorts.MAX_NAMESPACE_SERVERS);
+    int nodesPerProcess = LocalTopology.MAX_SIMULATOR_CONNECTIONS / topology.namespaceServerCount;
     checkRange("--storage-nodes", nodeCount, 0, nodesPerProcess * LocalPorts.MAX_SIMULATORS);
-    if (journalServerCount % 2 == 0) {
-      throw new ConfigException("--journal-servers must be odd: " + journalServerCount);
+    if (topology.journalServerCount % 2 == 0) {
+      throw new ConfigException("--journal-servers must be odd: " + topology.journalServerCount);
     }
     return new LauncherSettings(
         basePort,

@@ -5,6 +5,7 @@ import io.qjfs.blocks.BlockOptions;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.namespace.ClientMethods;
 import io.qjfs.namespace.NamespaceOptions;
+import io.qjfs.protocol.FakeCall;
 import io.qjfs.protocol.RpcHandler;
 import io.qjfs.server.retry.RetryLimits;
 import io.qjfs.server.retry.RetryTable;

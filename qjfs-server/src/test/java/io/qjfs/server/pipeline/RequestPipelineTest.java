@@ -8,6 +8,7 @@ import io.qjfs.namespace.Change;
 import io.qjfs.namespace.ChangeDescription;
 import io.qjfs.namespace.ChangeMethod;
 import io.qjfs.protocol.ErrorType;
+import io.qjfs.protocol.FakeCall;
 import io.qjfs.protocol.Protocols;
 import io.qjfs.server.state.BatchWriter;
 import io.qjfs.server.state.StateVersion;

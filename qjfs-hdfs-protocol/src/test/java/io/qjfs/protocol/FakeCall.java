@@ -1,0 +1,131 @@
+package io.qjfs.protocol;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import org.apache.hadoop.thirdparty.protobuf.InvalidProtocolBufferException;
+import org.apache.hadoop.thirdparty.protobuf.Parser;
+
+/** A call on its own connection that records how it was completed. */
+public final class FakeCall implements RpcCall, RpcConnection {
+  private static final Caller CALLER = Caller.createLocal("root");
+
+  public volatile byte[] reply;
+  public volatile RemoteError error;
+  private final String protocol;
+  private final String method;
+  private final int callId;
+  private final byte[] request;
+  private final ByteBuf replyBuffer = Unpooled.buffer(0);
+  private boolean isOpen = true;
+
+  /** Creates a {@code ClientProtocol} call. */
+  public FakeCall(String method, int callId, byte[] request) {
+    this(Protocols.CLIENT, method, callId, request);
+  }
+
+  /** Creates a {@code DatanodeProtocol} call, whose call ID is unused. */
+  public FakeCall(String method, byte[] request) {
+    this(Protocols.DATANODE, method, 0, request);
+  }
+
+  private FakeCall(String protocol, String method, int callId, byte[] request) {
+    this.protocol = protocol;
+    this.method = method;
+    this.callId = callId;
+    this.request = request;
+  }
+
+  public boolean isAnswered() {
+    return reply != null || error != null;
+  }
+
+  public <T> T parseReply(Parser<T> parser) {
+    if (reply == null) {
+      throw new AssertionError("Call did not succeed: method=" + method, error);
+    }
+    try {
+      return parser.parseFrom(reply);
+    } catch (InvalidProtocolBufferException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  @Override
+  public String getProtocol() {
+    return protocol;
+  }
+
+  @Override
+  public String getMethod() {
+    return method;
+  }
+
+  @Override
+  public int getCallId() {
+    return callId;
+  }
+
+  @Override
+  public long getClientIdHigh() {
+    return 1;
+  }
+
+  @Override
+  public long getClientIdLow() {
+    return 2;
+  }
+
+  @Override
+  public int getRetryCount() {
+    return -1;
+  }
+
+  @Override
+  public Caller getCaller() {
+    return CALLER;
+  }
+
+  @Override
+  public byte[] getRequest() {
+    return request;
+  }
+
+  @Override
+  public RpcConnection getConnection() {
+    return this;
+  }
+
+  @Override
+  public ByteBuf beginReply() {
+    return replyBuffer.clear();
+  }
+
+  @Override
+  public void sendReply() {
+    checkUnanswered();
+    reply = ByteBufUtil.getBytes(replyBuffer);
+  }
+
+  @Override
+  public void sendError(RemoteError failure) {
+    checkUnanswered();
+    error = failure;
+  }
+
+  private void checkUnanswered() {
+    if (isAnswered()) {
+      throw new AssertionError("Call completed twice: method=" + method);
+    }
+  }
+
+  @Override
+  public boolean isOpen() {
+    return isOpen;
+  }
+
+  @Override
+  public void close() {
+    isOpen = false;
+  }
+}
