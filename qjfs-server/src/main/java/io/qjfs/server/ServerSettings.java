@@ -16,8 +16,11 @@ import java.lang.management.ManagementFactory;
 final class ServerSettings {
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
-  /** Memory for the heap, the retry table, buffers and the operating system. */
-  private static final long RESERVED_MEMORY_BYTES = 3L << 30;
+  /** Memory for the JVM's code and stacks, network buffers and the operating system. */
+  private static final long OVERHEAD_BYTES = 1L << 30;
+
+  /** The default limit is at least this fraction of a machine too small for the maximum heap. */
+  private static final int MIN_LIMIT_DIVISOR = 8;
 
   static final int STORAGE_THREAD_COUNT = Math.max(1, CORE_COUNT / 10);
   static final int CHECKPOINT_THREAD_COUNT = Math.max(1, CORE_COUNT / 8);
@@ -43,10 +46,16 @@ final class ServerSettings {
   static long getMemoryLimitBytes(ClusterConfig config) {
     long totalBytes =
         ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
+    return getMemoryLimitBytes(config, totalBytes, Runtime.getRuntime().maxMemory());
+  }
+
+  static long getMemoryLimitBytes(ClusterConfig config, long totalBytes, long maxHeapBytes) {
+    long reservedBytes =
+        maxHeapBytes + getRetryLimits(config).getMaxOutcomeBytes() + OVERHEAD_BYTES;
     return config
         .resources()
         .memoryLimitBytes()
-        .orElse(Math.max(totalBytes / 2, totalBytes - RESERVED_MEMORY_BYTES));
+        .orElse(Math.max(totalBytes / MIN_LIMIT_DIVISOR, totalBytes - reservedBytes));
   }
 
   static RetryLimits getRetryLimits(ClusterConfig config) {

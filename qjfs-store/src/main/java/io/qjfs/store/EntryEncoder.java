@@ -9,11 +9,12 @@ final class EntryEncoder {
   private final NodeHeap heap;
   private final NameCodec names;
   private final NodeAllocator allocator;
-  private final ValueCodec codec = new ValueCodec();
+  private final ValueCodec codec;
   private final ByteWriter output = new ByteWriter();
 
   EntryEncoder(Tables tables, NodeAllocator allocator) {
     heap = tables.heap;
+    codec = new ValueCodec(tables.rangeBases);
     names = new NameCodec(tables.nameTemplates);
     this.allocator = allocator;
   }

@@ -8,12 +8,13 @@ final class LeafReader {
   private final NameCodec names;
   private final Dictionary.Reader<InodeAttributes> attributes;
   private final LeafBase base = new LeafBase();
-  private final ValueCodec codec = new ValueCodec();
+  private final ValueCodec codec;
   private final ByteReader input = new ByteReader();
   private byte[] valueBytes = new byte[LeafNode.MAX_ENTRY_BYTES + Long.BYTES];
 
   LeafReader(Tables tables) {
     heap = tables.heap.newAddresses();
+    codec = new ValueCodec(tables.rangeBases);
     names = new NameCodec(tables.nameTemplates);
     attributes = tables.attributes.newReader();
   }

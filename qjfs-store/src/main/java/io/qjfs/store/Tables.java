@@ -11,6 +11,7 @@ final class Tables implements AutoCloseable {
   final DirectoryTable directories;
   final NameTemplates nameTemplates;
   final Dictionary<InodeAttributes> attributes;
+  final IdRangeBases rangeBases = new IdRangeBases();
   final OpenFileTable openFiles = new OpenFileTable();
   final long memoryLimitBytes;
 
@@ -42,6 +43,7 @@ final class Tables implements AutoCloseable {
   @Override
   public void close() {
     heap.close();
+    rangeBases.close();
     directories.close();
   }
 }

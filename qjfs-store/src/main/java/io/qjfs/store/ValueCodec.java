@@ -1,23 +1,48 @@
 package io.qjfs.store;
 
+import static io.qjfs.store.IdRangeBases.BLOCK_ID_FIELD;
+import static io.qjfs.store.IdRangeBases.TIME_FIELD;
+
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the value of a directory entry, in leaves and in checkpoints. A file's fields are deltas
- * from a base: in a leaf the base is in the header, and in a checkpoint it is the previous file.
- * Not thread-safe.
+ * from a base: in a leaf the base is in the header or in {@link IdRangeBases}, and in a checkpoint
+ * it is the previous file. Not thread-safe.
  */
 final class ValueCodec {
-  // Flags in the first byte, above the entry type. The high bit is always clear.
+  // Flags in the first byte, above the entry type.
   private static final int HAS_ATTRIBUTES = 0x04;
   private static final int HAS_ACCESS_TIME = 0x08;
   private static final int HAS_EXTENSION = 0x10;
   private static final int HAS_IRREGULAR_BLOCKS = 0x20;
 
+  // In leaves only: the delta is from the base of the inode ID's range.
+  private static final int HAS_RANGE_TIME = 0x40;
+  private static final int HAS_RANGE_BLOCK_ID = 0x80;
+
+  /** The largest delta that takes three bytes. A smaller one is not worth a reader's cache miss. */
+  private static final long MAX_SHORT_DELTA = (1 << 20) - 1;
+
+  private static final int VARINT_BITS_PER_BYTE = 7;
+
   long baseInodeId;
   long baseTime;
   long baseBlockId;
   int baseAttributesIndex;
+
+  private final @Nullable IdRangeBases rangeBases;
+
+  /** Creates a codec for checkpoints. */
+  ValueCodec() {
+    rangeBases = null;
+  }
+
+  /** Creates a codec for leaves. */
+  ValueCodec(IdRangeBases rangeBases) {
+    this.rangeBases = rangeBases;
+  }
 
   void clearBase() {
     baseInodeId = 0;
@@ -54,8 +79,15 @@ final class ValueCodec {
     boolean hasAttributes = attributesIndex == 0 || attributesIndex != baseAttributesIndex;
     boolean hasAccessTime = file.accessTime != file.modificationTime;
     boolean isRegular = file.blocks.isRegular(file.attributes.getBlockSize());
+    long time = chooseBase(file.id, TIME_FIELD, file.modificationTime, baseTime);
+    long blockId =
+        file.getBlockCount() == 0
+            ? baseBlockId
+            : chooseBase(file.id, BLOCK_ID_FIELD, file.getBlockId(0), baseBlockId);
     output.writeByte(
         EntryType.FILE
+            | (time == baseTime ? 0 : HAS_RANGE_TIME)
+            | (blockId == baseBlockId ? 0 : HAS_RANGE_BLOCK_ID)
             | (hasAttributes ? HAS_ATTRIBUTES : 0)
             | (hasAccessTime ? HAS_ACCESS_TIME : 0)
             | (file.hasExtension() ? HAS_EXTENSION : 0)
@@ -67,14 +99,28 @@ final class ValueCodec {
       }
     }
     output.writeSignedVarint(file.id - baseInodeId);
-    output.writeSignedVarint(file.modificationTime - baseTime);
+    output.writeSignedVarint(file.modificationTime - time);
     if (hasAccessTime) {
       output.writeSignedVarint(file.accessTime - file.modificationTime);
     }
     if (file.hasExtension()) {
       output.writeByteString(file.extension);
     }
-    file.blocks.writeTo(output, isRegular, baseBlockId);
+    file.blocks.writeTo(output, isRegular, blockId);
+  }
+
+  /** Returns the range's base if it shortens the delta of {@code value}, else {@code base}. */
+  private long chooseBase(long inodeId, int field, long value, long base) {
+    long distance = Math.abs(value - base);
+    if (rangeBases == null || distance <= MAX_SHORT_DELTA) {
+      return base;
+    }
+    long rangeBase = rangeBases.getOrInitializeField(inodeId, field, value);
+    return Math.abs(value - rangeBase) < distance >>> VARINT_BITS_PER_BYTE ? rangeBase : base;
+  }
+
+  private long getBase(long inodeId, int field, int rangeFlag, long base) {
+    return rangeFlag == 0 || rangeBases == null ? base : rangeBases.getField(inodeId, field);
   }
 
   /** Returns the directory number of a value that starts with {@code word}, if it has one. */
@@ -115,11 +161,15 @@ final class ValueCodec {
       file.attributes = dictionary.apply(file.attributesIndex);
     }
     file.id = baseInodeId + input.readSignedVarint();
-    file.modificationTime = baseTime + input.readSignedVarint();
+    file.modificationTime =
+        getBase(file.id, TIME_FIELD, flags & HAS_RANGE_TIME, baseTime) + input.readSignedVarint();
     file.accessTime =
         file.modificationTime + ((flags & HAS_ACCESS_TIME) == 0 ? 0 : input.readSignedVarint());
     file.extension = (flags & HAS_EXTENSION) == 0 ? Bytes.EMPTY : input.readByteString();
     file.blocks.readFrom(
-        input, (flags & HAS_IRREGULAR_BLOCKS) == 0, baseBlockId, file.attributes.getBlockSize());
+        input,
+        (flags & HAS_IRREGULAR_BLOCKS) == 0,
+        getBase(file.id, BLOCK_ID_FIELD, flags & HAS_RANGE_BLOCK_ID, baseBlockId),
+        file.attributes.getBlockSize());
   }
 }

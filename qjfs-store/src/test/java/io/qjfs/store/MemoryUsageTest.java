@@ -2,11 +2,15 @@ package io.qjfs.store;
 
 import static io.qjfs.store.NamespaceView.ROOT_DIRECTORY;
 import static io.qjfs.store.StoreFixtures.DIRECTORY_ATTRIBUTES;
+import static io.qjfs.store.StoreFixtures.FILE_ATTRIBUTES;
 import static io.qjfs.store.StoreFixtures.addClosedFile;
 import static io.qjfs.store.StoreFixtures.addDirectory;
+import static io.qjfs.store.StoreFixtures.applyEdit;
 import static io.qjfs.store.StoreFixtures.commitVersion;
 import static io.qjfs.store.StoreFixtures.createStore;
+import static io.qjfs.store.StoreFixtures.findInode;
 import static io.qjfs.store.StoreFixtures.removeInode;
+import static io.qjfs.store.StoreFixtures.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -32,6 +36,44 @@ class MemoryUsageTest {
 
       assertThat((double) store.getUsedBytes()).isLessThan(usedBytes * 1.05);
       assertThat((double) store.getResidentBytes()).isLessThan(residentBytes * 1.15);
+    }
+  }
+
+  @Test
+  void fileWithDistantIdTimeAndBlockIdCostsOnlyTheLongerIdDelta() {
+    int fileCount = 10_000;
+    long nearBytes = measureReplacementsAfterGap(fileCount, 0);
+    long distantBytes = measureReplacementsAfterGap(fileCount, 1L << 33);
+    // Each of the three deltas from the leaf's base would grow from at most 3 bytes to 5.
+    assertThat((double) (distantBytes - nearBytes) / fileCount).isLessThan(2.0);
+  }
+
+  /** Returns the used bytes after replacing every file with one whose fields are gap higher. */
+  private static long measureReplacementsAfterGap(int fileCount, long gap) {
+    try (NamespaceStore store = createStore()) {
+      for (int i = 0; i < 2 * fileCount; i++) {
+        String name = "part-" + i % fileCount;
+        if (i >= fileCount) {
+          removeInode(store, ROOT_DIRECTORY, name);
+        }
+        long id = 100_000 + i + (i < fileCount ? 0 : gap);
+        long time = id + 1_800_000_000_000L;
+        long blockId = id + (1L << 34);
+        byte[] none = Bytes.EMPTY;
+        applyEdit(
+            store,
+            edit -> {
+              edit.addFile(
+                  ROOT_DIRECTORY, toBytes(name), id, FILE_ATTRIBUTES, time, none, none, none);
+              edit.appendBlock(id, blockId, NamespaceView.INITIAL_GENERATION_STAMP, 1, null);
+              edit.closeFile(id, time);
+            });
+        Inode file = findInode(store, ROOT_DIRECTORY, name);
+        assertThat(file.getModificationTime()).isEqualTo(time);
+        assertThat(file.getBlockId(0)).isEqualTo(blockId);
+      }
+      commitVersion(store);
+      return store.getUsedBytes();
     }
   }
 

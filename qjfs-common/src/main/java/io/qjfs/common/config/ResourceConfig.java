@@ -7,7 +7,8 @@ import java.util.Optional;
  *
  * @param clientThreads event loops for client calls; by default one for every four cores
  * @param memoryLimitBytes size of the inode and block tables at which creates are refused; by
- *     default the machine's memory less 3 GiB, and at least half of it
+ *     default the machine's memory less the maximum heap, the retry table and 1 GiB, and at least
+ *     an eighth of it
  * @param retryTableOutcomes outcomes of changes that are retained for retries
  */
 public record ResourceConfig(

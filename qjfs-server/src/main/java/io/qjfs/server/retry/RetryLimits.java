@@ -13,7 +13,7 @@ public record RetryLimits(int maxOutcomeCount, int maxClientCount, long clientEx
   public static final RetryLimits DEFAULT = new RetryLimits(1 << 24, 1 << 21, 3_600_000);
 
   /** Bounds memory when outcomes are long error messages: 1 GiB by default. */
-  long getMaxOutcomeBytes() {
+  public long getMaxOutcomeBytes() {
     return Math.max(64L * maxOutcomeCount, 1 << 20);
   }
 }

@@ -1,0 +1,55 @@
+package io.qjfs.systemtests.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.qjfs.harness.LocalCluster;
+import io.qjfs.harness.Polling;
+import java.io.IOException;
+import java.time.Duration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MemoryLimitTest {
+  private static final int LIMIT_BYTES = 1 << 20;
+  private static final String XATTR_NAME = "user.padding";
+  private static final byte[] XATTR_VALUE = new byte[16_000];
+  private static final String EXPECTED_ERROR = "has reached its memory limit";
+
+  @Test
+  void refusesCreatesAtTheLimitButServesReadsDeletesAndFailover(
+      @TempDir java.nio.file.Path directory) throws Exception {
+    try (LocalCluster cluster =
+            LocalCluster.newBuilder(directory)
+                .addArguments("--journal-servers=1", "--storage-nodes=0")
+                .setConfig("resources.memory-limit-bytes", LIMIT_BYTES)
+                .start();
+        FileSystem fileSystem = cluster.openFileSystem()) {
+      String activeId = cluster.waitForActive();
+      String standbyId = cluster.waitForStandby();
+      assertThatThrownBy(() -> addDirectories(fileSystem, 2 * LIMIT_BYTES / XATTR_VALUE.length))
+          .hasMessageContaining(EXPECTED_ERROR);
+
+      cluster.killNode(activeId);
+      assertThat(cluster.waitForActive()).isEqualTo(standbyId);
+      var file = new Path("/file");
+      assertThatThrownBy(() -> fileSystem.create(file).close())
+          .hasMessageContaining(EXPECTED_ERROR);
+      assertThat(fileSystem.getXAttr(new Path("/full/0"), XATTR_NAME)).isEqualTo(XATTR_VALUE);
+
+      assertThat(fileSystem.delete(new Path("/full"), true)).isTrue();
+      Polling.waitUntil(
+          "a successful create", Duration.ofMinutes(1), () -> fileSystem.createNewFile(file));
+    }
+  }
+
+  private static void addDirectories(FileSystem fileSystem, int count) throws IOException {
+    for (int index = 0; index < count; index++) {
+      var path = new Path("/full/" + index);
+      fileSystem.mkdirs(path);
+      fileSystem.setXAttr(path, XATTR_NAME, XATTR_VALUE);
+    }
+  }
+}
