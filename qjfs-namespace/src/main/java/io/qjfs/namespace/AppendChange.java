@@ -35,11 +35,13 @@ final class AppendChange extends PathChange {
   public void prepare(CallContext context) throws NotReadyException {
     context.leaseTimers.renewLease(holder.name());
     Inode file = lookup.prepare(context);
-    waitForLocations(context, file);
-    if (file != null && file.getBlockCount() > 0 && !file.isOpen()) {
-      waitForReplica(context, file.getBlockId(file.getBlockCount() - 1));
-    }
-  }
+    if (file != null && reopensLastBlock(file)) {
+waitForLocations(context, file);
+if (!file.isOpen()) { waitForReplica(context, file.getBlockId(file.getBlockCount() - 1)); } } }
+
+/** Only then does the outcome depend on block reports, which a new active may still lack. */
+private boolean reopensLastBlock(Inode file) {
+return !startsNewBlock && file.getBlockCount() > 0 && file.getBlockLength(file.getBlockCount() - 1) < file.getAttributes().getBlockSize(); }
 
   /** Waits for a holder of the block, whose reports only the previous active may have received. */
   static void waitForReplica(CallContext context, long blockId) throws NotReadyException {
@@ -97,18 +99,15 @@ final class AppendChange extends PathChange {
     long blockId = file.getBlockId(index);
     long generationStamp = file.getBlockGenerationStamp(index);
     long length = file.getBlockLength(index);
-    long[] nodeKeys = getReplicaKeys(context, lookup.getPath(), blockId);
+    // With a new block, the client only passes this one back to addBlock or complete.
+long[] nodeKeys = reopensLastBlock(file) ? getReplicaKeys(context, lookup.getPath(), blockId) : new long[0];
     long freeBytes = file.getAttributes().getBlockSize() - length;
     Quotas.checkGrowth(context, lookup, 0, freeBytes * file.getAttributes().getReplication());
-    if (startsNewBlock) {
-      // The client only passes this block back to addBlock or complete.
-      nodeKeys = new long[0];
-    } else if (freeBytes > 0) {
+    if (reopensLastBlock(file)) {
       edit.updateLastBlock(
           file.getId(), generationStamp, length, BlockConstruction.ofTargets(nodeKeys));
       context.openBlockIndex.putHint(blockId, file.getId());
-    } else {
-      return;
+    } else if (!startsNewBlock) { return;
     }
     context.blocks.writeLocatedBlock(
         response,
