@@ -89,7 +89,7 @@ final class AclMethods {
         path,
         null,
         (context, lookup, edit) -> {
-          Inode inode = lookup.getOwnedInode(context);
+          Inode inode = lookup.beginPermissionChange(context);
           InodeAttributes attributes = inode.getAttributes();
           InodeExtension extension = InodeExtension.fromBytes(inode.getExtension());
           Acl acl = update.updateAcl(new Acl(attributes.getPermission(), extension.aclEntries()));

@@ -36,16 +36,25 @@ final class AppendChange extends PathChange {
     context.leaseTimers.renewLease(holder.name());
     Inode file = lookup.prepare(context);
     if (file != null && reopensLastBlock(file)) {
-waitForLocations(context, file);
-if (!file.isOpen()) { waitForReplica(context, file.getBlockId(file.getBlockCount() - 1)); } } }
+      waitForLocations(context, file);
+      if (!file.isOpen()) {
+        waitForReplica(context, file.getBlockId(file.getBlockCount() - 1));
+      }
+    }
+  }
 
-/** Only then does the outcome depend on block reports, which a new active may still lack. */
-private boolean reopensLastBlock(Inode file) {
-return !startsNewBlock && file.getBlockCount() > 0 && file.getBlockLength(file.getBlockCount() - 1) < file.getAttributes().getBlockSize(); }
+  /** Only then does the outcome depend on block reports, which a new active may still lack. */
+  private boolean reopensLastBlock(Inode file) {
+    return !startsNewBlock
+        && file.getBlockCount() > 0
+        && file.getBlockLength(file.getBlockCount() - 1) < file.getAttributes().getBlockSize();
+  }
 
   /** Waits for a holder of the block, whose reports only the previous active may have received. */
   static void waitForReplica(CallContext context, long blockId) throws NotReadyException {
-    context.waitUntil(context.blocks.getReplicaNodeKeys(blockId).length > 0);
+    if (context.blocks.getReplicaNodeKeys(blockId).length == 0) {
+      context.waitForReplica(blockId);
+    }
   }
 
   /** Waits until the holders of the blocks of {@code file} are known. */
@@ -100,14 +109,15 @@ return !startsNewBlock && file.getBlockCount() > 0 && file.getBlockLength(file.g
     long generationStamp = file.getBlockGenerationStamp(index);
     long length = file.getBlockLength(index);
     // With a new block, the client only passes this one back to addBlock or complete.
-long[] nodeKeys = reopensLastBlock(file) ? getReplicaKeys(context, lookup.getPath(), blockId) : new long[0];
+    long[] nodeKeys =
+        reopensLastBlock(file) ? getReplicaKeys(context, lookup.getPath(), blockId) : new long[0];
     long freeBytes = file.getAttributes().getBlockSize() - length;
     Quotas.checkGrowth(context, lookup, 0, freeBytes * file.getAttributes().getReplication());
     if (reopensLastBlock(file)) {
       edit.updateLastBlock(
           file.getId(), generationStamp, length, BlockConstruction.ofTargets(nodeKeys));
-      context.openBlockIndex.putHint(blockId, file.getId());
-    } else if (!startsNewBlock) { return;
+    } else if (!startsNewBlock) {
+      return;
     }
     context.blocks.writeLocatedBlock(
         response,

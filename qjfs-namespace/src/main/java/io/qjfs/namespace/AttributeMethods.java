@@ -30,7 +30,7 @@ final class AttributeMethods {
         request.getSrcBytes(),
         "permission=" + Integer.toOctalString(mode),
         (context, lookup, edit) -> {
-          Inode inode = lookup.getOwnedInode(context);
+          Inode inode = lookup.beginPermissionChange(context);
           edit.setAttributes(inode, inode.getAttributes().withPermission(mode));
           return Outcomes.EMPTY;
         });
@@ -47,7 +47,7 @@ final class AttributeMethods {
         request.getSrcBytes(),
         "owner=" + owner + ":" + group,
         (context, lookup, edit) -> {
-          Inode inode = lookup.getOwnedInode(context);
+          Inode inode = lookup.beginPermissionChange(context);
           if (request.hasUsername() && !owner.equals(caller.user())) {
             Permissions.checkSuperuser(context, caller);
           }

@@ -17,8 +17,8 @@ public final class CallContext {
   final NamespaceOptions options;
   final BlockService blocks;
   final LeaseTimers leaseTimers;
-  final OpenBlockIndex openBlockIndex;
-  final RemovalCheck.SuspendedChecks suspendedChecks;
+  final AccessChangeLog accessChanges;
+  final SuspendedChecks suspendedChecks;
 
   /** The inode that the call addresses. */
   final Inode inode = new Inode();
@@ -29,22 +29,26 @@ public final class CallContext {
   /** For scans and quota checks, which must not overwrite {@link #inode}. */
   final Inode scratchInode = new Inode();
 
+  private final ReplicaWaits replicaWaits;
   private final BooleanSupplier hasCapacity;
   private @Nullable NamespaceView view;
   private @Nullable PathHint pathHint;
   private boolean waitingAllowed;
+  private long waitedNanos;
 
   CallContext(
       NamespaceOptions options,
       BlockService blocks,
       LeaseTimers leaseTimers,
-      OpenBlockIndex openBlockIndex,
-      RemovalCheck.SuspendedChecks suspendedChecks,
+      ReplicaWaits replicaWaits,
+      AccessChangeLog accessChanges,
+      SuspendedChecks suspendedChecks,
       BooleanSupplier hasCapacity) {
     this.options = options;
     this.blocks = blocks;
     this.leaseTimers = leaseTimers;
-    this.openBlockIndex = openBlockIndex;
+    this.replicaWaits = replicaWaits;
+    this.accessChanges = accessChanges;
     this.suspendedChecks = suspendedChecks;
     this.hasCapacity = hasCapacity;
   }
@@ -55,6 +59,11 @@ public final class CallContext {
     this.view = view;
     this.waitingAllowed = waitingAllowed;
     return this;
+  }
+
+  /** Sets the time since the current attempt of the call arrived. */
+  public void setWaitedNanos(long nanos) {
+    waitedNanos = nanos;
   }
 
   /** Offers the current call a path that was resolved ahead of it. Cleared by {@link #reset}. */
@@ -84,6 +93,14 @@ public final class CallContext {
     if (!condition && waitingAllowed) {
       throw new NotReadyException();
     }
+  }
+
+  /** Requests a retry until a timeout that all attempts of the call share. */
+  void waitForReplica(long blockId) throws NotReadyException {
+    waitUntil(
+        waitedNanos >= ReplicaWaits.UNTRACKED_NANOS
+            && blocks.isWarm()
+            && replicaWaits.pollTimeout(blockId, leaseTimers.getTimeMillis()));
   }
 
   /** Rejects a change that adds data to a full store. Sequencer only. */

@@ -3,6 +3,7 @@ package io.qjfs.namespace;
 import io.qjfs.blocks.BlockService;
 import io.qjfs.protocol.Protocols;
 import io.qjfs.store.EditBuilder;
+import io.qjfs.store.NamespaceView;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,8 +25,9 @@ public final class ClientMethods {
   private final LeaseTimers leaseTimers = new LeaseTimers();
   private final LeaseMonitor leaseMonitor = new LeaseMonitor();
   private final TrashEmptier trashEmptier = new TrashEmptier();
-  private final OpenBlockIndex openBlockIndex = new OpenBlockIndex();
-  private final RemovalCheck.SuspendedChecks suspendedChecks = new RemovalCheck.SuspendedChecks();
+  private final ReplicaWaits replicaWaits = new ReplicaWaits();
+  private final AccessChangeLog accessChanges = new AccessChangeLog();
+  private final SuspendedChecks suspendedChecks = new SuspendedChecks();
   private final Map<String, Map<String, ClientMethod>> methodsByProtocol = new HashMap<>();
   private final List<BackgroundTask> backgroundTasks = new ArrayList<>();
 
@@ -125,14 +127,20 @@ public final class ClientMethods {
   /** Returns a context for the calls of one thread. */
   public CallContext newContext() {
     return new CallContext(
-        options, blocks, leaseTimers, openBlockIndex, suspendedChecks, hasCapacity);
+        options, blocks, leaseTimers, replicaWaits, accessChanges, suspendedChecks, hasCapacity);
   }
 
   /** Restarts the lease timers. Call it at takeover, before the first client call. */
-  public void becomeActive() {
+  public void becomeActive(NamespaceView latestView) {
     leaseTimers.restartTimers();
     leaseMonitor.becomeActive();
-    suspendedChecks.removeAllChecks();
+    replicaWaits.removeAllWaits();
+    accessChanges.startLogging(latestView);
+  }
+
+  /** Call it when the active steps down, before it replays an edit. */
+  public void becomeStandby() {
+    accessChanges.stopLogging();
   }
 
   /**
@@ -144,6 +152,8 @@ public final class ClientMethods {
    */
   public List<Change> collectBackgroundChanges(CallContext context, long elapsedMillis) {
     leaseTimers.advanceTime(elapsedMillis);
+    replicaWaits.removeIdleWaits(leaseTimers.getTimeMillis());
+    suspendedChecks.removeIdleChecks(leaseTimers.getTimeMillis());
     List<Change> changes = new ArrayList<>(leaseMonitor.collectRecoveries(context));
     changes.addAll(trashEmptier.collectChanges(context));
     if (context.getView().hasDetachedDirectories()) {

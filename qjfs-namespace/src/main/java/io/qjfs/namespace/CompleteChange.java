@@ -42,7 +42,9 @@ final class CompleteChange extends LeasedFileChange {
     }
     isLastReported =
         context.blocks.hasFinalizedReplica(last.blockId(), last.generationStamp(), last.length());
-    context.waitUntil(isLastReported);
+    if (!isLastReported) {
+      context.waitForReplica(last.blockId());
+    }
   }
 
   @Override

@@ -2,13 +2,16 @@ package io.qjfs.namespace;
 
 import static io.qjfs.protocol.ProtoMessages.parseMessage;
 import static io.qjfs.protocol.ProtoMessages.writeMessage;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.Inode;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.ListCorruptFileBlocksRequestProto;
@@ -62,20 +65,34 @@ final class CorruptFileListing {
           "listCorruptFileBlocks scans at most %d inodes, but %s has %d. Name a subdirectory."
               .formatted(MAX_SCANNED_INODES, lookup.getPath(), inodeCount));
     }
-    List<String> paths = new ArrayList<>();
-    SubtreeWalker walker = new SubtreeWalker(lookup.getPath(), root);
-    walker.visitEntries(
+    return scanSubtree(
         context,
-        MAX_SCANNED_INODES,
-        (_, entry) -> {
-          if (entry.isDirectory()) {
-            return SubtreeWalker.Action.DESCEND;
-          }
-          if (hasMissingBlock(context, entry)) {
-            paths.add(walker.formatPath(entry));
-          }
-          return paths.size() < limit ? SubtreeWalker.Action.CONTINUE : SubtreeWalker.Action.STOP;
-        });
+        new VisitedDirectory(null, lookup.getPath().toString(), root.getDirectory()),
+        limit);
+  }
+
+  private static List<String> scanSubtree(CallContext context, VisitedDirectory root, int limit) {
+    List<String> paths = new ArrayList<>();
+    Deque<VisitedDirectory> directories = new ArrayDeque<>(List.of(root));
+    while (!directories.isEmpty() && paths.size() < limit) {
+      VisitedDirectory directory = directories.removeFirst();
+      context
+          .getView()
+          .list(
+              directory.number(),
+              new byte[0],
+              context.scratchInode,
+              entry -> {
+                if (entry.isDirectory()) {
+                  directories.add(
+                      new VisitedDirectory(
+                          directory, new String(entry.getName(), UTF_8), entry.getDirectory()));
+                } else if (hasMissingBlock(context, entry)) {
+                  paths.add(directory.formatPath(new String(entry.getName(), UTF_8)));
+                }
+                return paths.size() < limit;
+              });
+    }
     return List.copyOf(paths);
   }
 

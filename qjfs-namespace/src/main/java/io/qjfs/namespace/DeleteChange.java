@@ -8,16 +8,16 @@ import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.EditBuilder;
 import io.qjfs.store.Inode;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DeleteRequestProto;
+import org.jspecify.annotations.Nullable;
 
 /** {@code delete}. */
 final class DeleteChange extends PathChange {
   private final boolean isRecursive;
-  private final RemovalCheck removalCheck;
+  private @Nullable SubtreeAccessCheck preparedCheck;
 
   private DeleteChange(Caller caller, DeleteRequestProto request) throws RemoteError {
     super(caller, PathName.parse(request.getSrcBytes()));
     isRecursive = request.getRecursive();
-    removalCheck = new RemovalCheck(lookup);
   }
 
   static Change parse(Caller caller, byte[] request) throws RemoteError {
@@ -26,7 +26,7 @@ final class DeleteChange extends PathChange {
 
   @Override
   public void prepare(CallContext context) throws NotReadyException {
-    removalCheck.prepare(context, lookup.prepare(context));
+    preparedCheck = RemovalCheck.prepareCheck(context, lookup, lookup.prepare(context));
   }
 
   @Override
@@ -37,7 +37,7 @@ final class DeleteChange extends PathChange {
       return Outcomes.FALSE;
     }
     if (inode.getChildCount() > 0) {
-      removalCheck.checkSubtree(context, inode);
+      RemovalCheck.checkSubtree(context, lookup, inode, preparedCheck);
       if (!isRecursive) {
         throw new RemoteError(
             ErrorType.PATH_IS_NOT_EMPTY_DIRECTORY, lookup.getPath() + " is non empty");

@@ -113,6 +113,7 @@ final class InodeCreator {
       RequestedMode mode,
       long timeMillis,
       EditBuilder edit) {
+    context.accessChanges.recordInsertion(context.getView(), lookup);
     int parent = lookup.getAncestor();
     for (int depth = lookup.getAncestorDepth() + 1; depth < lookup.getPath().getDepth(); depth++) {
       parent = addDirectory(context, lookup, parent, depth, mode, timeMillis, edit);
@@ -130,12 +131,15 @@ final class InodeCreator {
       EditBuilder edit) {
     Inheritance inheritance = computeInheritance(lookup, mode, true);
     String group = lookup.getAncestorAttributes().getGroup();
-    return edit.addDirectory(
-        parent,
-        lookup.getPath().getName(depth),
-        getNewInodeId(context, lookup, depth),
-        new InodeAttributes(lookup.getCaller().user(), group, inheritance.mode(), 0, 0),
-        timeMillis,
-        inheritance.extension());
+    int directory =
+        edit.addDirectory(
+            parent,
+            lookup.getPath().getName(depth),
+            getNewInodeId(context, lookup, depth),
+            new InodeAttributes(lookup.getCaller().user(), group, inheritance.mode(), 0, 0),
+            timeMillis,
+            inheritance.extension());
+    context.accessChanges.recordDirectory(context.getView(), directory);
+    return directory;
   }
 }

@@ -10,25 +10,16 @@ import org.apache.hadoop.thirdparty.protobuf.ByteString;
 /** A change that identifies an open file by its incomplete last block. */
 abstract class LastBlockChange extends GuardedChange {
   final ClientBlock block;
-  private long inodeId;
 
   LastBlockChange(ExtendedBlockProto block) {
     this.block = ClientBlock.fromMessage(block);
-  }
-
-  /** The caller learned of the block from a committed edit, so the committed view suffices. */
-  @Override
-  public final void prepare(CallContext context) {
-    inodeId = context.openBlockIndex.findInodeId(context, block.blockId());
   }
 
   @Override
   final byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
     block.checkPool(context);
     Inode file = context.inode;
-    if (!context.getView().readOpenFile(inodeId, file)
-        || !OpenBlockIndex.endsWithBlock(file, block.blockId())
-        || file.getConstruction() == null) {
+    if (!context.getView().readFileOfIncompleteBlock(block.blockId(), file)) {
       throw new RemoteError(ErrorType.IO, block + " is not the incomplete block of an open file");
     }
     return planBlockEdit(context, file, timeMillis, edit);

@@ -91,7 +91,6 @@ final class LeaseRecovery {
     int index = file.getBlockCount() - 1;
     edit.updateLastBlock(
         file.getId(), file.getBlockGenerationStamp(index), file.getBlockLength(index), recovery);
-    context.openBlockIndex.putHint(file.getBlockId(index), file.getId());
   }
 
   private static RemoteError createRecoveryError(PathName path) {

@@ -195,9 +195,13 @@ final class PathLookup {
     return inode;
   }
 
-  Inode getOwnedInode(CallContext context) throws RemoteError {
+  /**
+   * Returns an inode that the caller owns and whose mode, ownership or ACL the edit will change.
+   */
+  Inode beginPermissionChange(CallContext context) throws RemoteError {
     Inode inode = requireInode(findInode(context));
     checkOwner(inode);
+    context.accessChanges.recordPermissionChange(context.getView(), this, inode);
     return inode;
   }
 
@@ -271,6 +275,10 @@ final class PathLookup {
     return caller;
   }
 
+  boolean isSuperuser() {
+    return isSuperuser;
+  }
+
   PathName getPath() {
     return path;
   }
@@ -299,6 +307,10 @@ final class PathLookup {
 
   int getDirectory(int depth) {
     return directories[depth];
+  }
+
+  boolean isAncestorSticky() {
+    return (getAncestorAttributes().getPermission() & Permissions.STICKY_BIT) != 0;
   }
 
   InodeAttributes getAncestorAttributes() {

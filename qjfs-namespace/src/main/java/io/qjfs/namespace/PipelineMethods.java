@@ -90,7 +90,7 @@ final class PipelineMethods {
       byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
         Inode file = leasedFile.getFile(context);
         if (file.getConstruction() != null
-            && OpenBlockIndex.endsWithBlock(file, request.getB().getBlockId())) {
+            && file.getBlockId(file.getBlockCount() - 1) == request.getB().getBlockId()) {
           edit.truncateBlocks(file.getId(), file.getBlockCount() - 1);
         }
         return Outcomes.EMPTY;

@@ -29,9 +29,6 @@ final class QuotaMethods {
   /** HDFS reports this name quota for a root without one. */
   private static final long ROOT_NAME_LIMIT = Long.MAX_VALUE;
 
-  /** Bounds the time of a summary. Directories beyond it count without a permission check. */
-  private static final int CHECKED_ENTRY_LIMIT = 1000;
-
   private QuotaMethods() {}
 
   static void registerMethods(ClientMethods methods) {
@@ -74,7 +71,8 @@ final class QuotaMethods {
   }
 
   private static void getContentSummary(
-      CallContext context, Caller caller, byte[] bytes, ByteBuf reply) throws RemoteError {
+      CallContext context, Caller caller, byte[] bytes, ByteBuf reply)
+      throws RemoteError, NotReadyException {
     var request = parseMessage(GetContentSummaryRequestProto.parser(), bytes);
     Inode inode =
         getReadableSubtree(
@@ -94,7 +92,7 @@ final class QuotaMethods {
   }
 
   private static void getQuotaUsage(CallContext context, Caller caller, byte[] bytes, ByteBuf reply)
-      throws RemoteError {
+      throws RemoteError, NotReadyException {
     var request = parseMessage(GetQuotaUsageRequestProto.parser(), bytes);
     Inode inode =
         getReadableSubtree(
@@ -111,12 +109,10 @@ final class QuotaMethods {
   }
 
   private static Inode getReadableSubtree(CallContext context, Purpose purpose, PathLookup lookup)
-      throws RemoteError {
+      throws RemoteError, NotReadyException {
     Inode inode = lookup.getInode(context, 0);
-    if (SubtreeAccessCheck.isRequired(context, lookup.getCaller(), inode)) {
-      SubtreeAccessCheck check = new SubtreeAccessCheck(context, lookup, inode, purpose);
-      check.checkEntries(context, CHECKED_ENTRY_LIMIT);
-      check.throwIfDenied();
+    if (SubtreeAccessCheck.isRequired(context.getView(), lookup, inode)) {
+      context.suspendedChecks.finishCheck(context, lookup, inode, purpose).throwIfDenied();
     }
     return inode;
   }

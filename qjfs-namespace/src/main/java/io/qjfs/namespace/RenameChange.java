@@ -63,6 +63,8 @@ abstract class RenameChange extends PathChange {
     if (replaced != null) {
       edit.remove(replaced, timeMillis);
     }
+    context.accessChanges.recordInsertion(context.getView(), target);
+    context.accessChanges.recordMove(context.getView(), inode);
     edit.move(inode, target.getAncestor(), path.getName(path.getDepth()), timeMillis);
   }
 
@@ -111,21 +113,23 @@ abstract class RenameChange extends PathChange {
   private static final class Rename2 extends RenameChange {
     private final boolean overwrites;
 
-    /** Present for a move to the trash, which needs the permissions of a recursive delete. */
-    private final @Nullable RemovalCheck removalCheck;
+    /** A move to the trash needs the permissions of a recursive delete. */
+    private final boolean movesToTrash;
+
+    private @Nullable SubtreeAccessCheck preparedCheck;
 
     Rename2(Caller caller, Rename2RequestProto request) throws RemoteError {
       super(caller, request.getSrcBytes(), request.getDstBytes());
       overwrites = request.getOverwriteDest();
-      removalCheck = request.getMoveToTrash() ? new RemovalCheck(lookup) : null;
+      movesToTrash = request.getMoveToTrash();
     }
 
     @Override
     public void prepare(CallContext context) throws NotReadyException {
       destination.prepare(context);
       Inode source = lookup.prepare(context);
-      if (removalCheck != null) {
-        removalCheck.prepare(context, source);
+      if (movesToTrash) {
+        preparedCheck = RemovalCheck.prepareCheck(context, lookup, source);
       }
     }
 
@@ -136,8 +140,8 @@ abstract class RenameChange extends PathChange {
       lookup.checkRemoval(found);
       destination.checkInsertion();
       Inode source = lookup.requireInode(found);
-      if (removalCheck != null) {
-        removalCheck.checkSubtree(context, source);
+      if (movesToTrash) {
+        RemovalCheck.checkSubtree(context, lookup, source, preparedCheck);
       }
       checkPaths();
       if (existing != null) {

@@ -1,17 +1,19 @@
 package io.qjfs.namespace;
 
-import io.qjfs.namespace.SubtreeWalker.Action;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.Inode;
-import io.qjfs.store.InodeAttributes;
 import io.qjfs.store.NamespaceView;
-import java.util.function.Supplier;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks one caller's access to every directory of a subtree, in slices. It skips each subtree that
- * the caller owns entirely, which the store decides in constant time.
+ * Checks one caller's access to every directory of a subtree, in slices that may use successive
+ * versions. Each slice also examines what the {@link AccessChangeLog} reports since the previous
+ * one, so the result is exact for the version of the last slice. Not thread-safe.
  */
 final class SubtreeAccessCheck {
   enum Purpose {
@@ -23,72 +25,211 @@ final class SubtreeAccessCheck {
     QUOTA_USAGE
   }
 
+  /** The work of checking a directory, whose row and root node miss the cache. A file counts 1. */
+  private static final int DIRECTORY_WORK = 4;
+
+  /** A directory whose entries after {@code startAfter} are not yet checked. */
+  private static final class Listing {
+    final VisitedDirectory directory;
+    byte[] startAfter = {};
+
+    /** The last slice that found the directory in the subtree. */
+    int sliceNumber;
+
+    Listing(VisitedDirectory directory, int sliceNumber) {
+      this.directory = directory;
+      this.sliceNumber = sliceNumber;
+    }
+  }
+
   private final Caller caller;
   private final Purpose purpose;
   private final int access;
-  private final SubtreeWalker walker;
-  private boolean isFinished;
-  private @Nullable RemoteError error;
+  private final PathName rootPath;
+  private final int rootDirectory;
+  private final long rootInodeId;
+  private final Deque<Listing> listings = new ArrayDeque<>();
+  private final Deque<AccessChangeLog.Entry> uncheckedDirectories = new ArrayDeque<>();
 
-  /** Starts a check of the directory {@code root}. */
-  SubtreeAccessCheck(CallContext context, PathLookup lookup, Inode root, Purpose purpose) {
+  /** The version of the previous slice, or 0. */
+  private long version;
+
+  private int sliceNumber;
+  private int remainingWork;
+  private @Nullable RemoteError denial;
+
+  SubtreeAccessCheck(PathLookup lookup, Inode root, Purpose purpose) {
     this.purpose = purpose;
     caller = lookup.getCaller();
     access = purpose == Purpose.REMOVAL ? Permissions.ALL : Permissions.READ | Permissions.EXECUTE;
-    walker = new SubtreeWalker(lookup.getPath(), root);
-    isFinished =
-        checkDirectory(context.getView(), root, lookup.getPath()::toString) != Action.DESCEND;
+    rootPath = lookup.getPath();
+    rootDirectory = root.getDirectory();
+    rootInodeId = root.getId();
   }
 
-  /** Returns whether {@code inode} needs a check at all. */
-  static boolean isRequired(CallContext context, Caller caller, Inode inode) {
-    return inode.isDirectory() && !context.isSuperuser(caller);
+  /** Returns whether {@code inode}, which {@code lookup} has resolved, needs a check at all. */
+  static boolean isRequired(NamespaceView view, PathLookup lookup, Inode inode) {
+    return inode.isDirectory()
+        && !lookup.isSuperuser()
+        && !view.isSubtreeOwnedBy(inode.getDirectory(), lookup.getCaller().user());
   }
 
-  /** Examines up to {@code entryLimit} more entries. Returns whether the result is known. */
-  boolean checkEntries(CallContext context, int entryLimit) {
-    NamespaceView view = context.getView();
-    isFinished =
-        isFinished
-            || walker.visitEntries(
-                context, entryLimit, (parent, entry) -> checkEntry(view, parent, entry));
-    return isFinished;
+  boolean hasRoot(Inode inode) {
+    return inode.getId() == rootInodeId;
+  }
+
+  /**
+   * Runs a slice in a committed view that contains the root. Returns whether the check has
+   * finished. After a denial, a further slice examines the same directory again.
+   */
+  boolean checkCommittedView(CallContext context, int workLimit) {
+    long viewVersion = context.getView().getVersion();
+    try {
+      // Another thread may have run the previous slice, in a newer version.
+      return viewVersion >= version && runSlice(context, viewVersion, workLimit);
+    } catch (RemoteError error) {
+      denial = error;
+      return true;
+    }
   }
 
   void throwIfDenied() throws RemoteError {
-    if (error != null) {
-      throw error;
+    if (denial != null) {
+      throw denial;
     }
   }
 
-  private Action checkEntry(NamespaceView view, InodeAttributes parent, Inode entry) {
-    if (requiresOwnedChildren(parent) && !Permissions.isOwner(caller, entry.getAttributes())) {
-      error = Permissions.createStickyBitError(caller, walker.formatPath(entry));
-      return Action.STOP;
-    }
-    return entry.isDirectory()
-        ? checkDirectory(view, entry, () -> walker.formatPath(entry))
-        : Action.CONTINUE;
+  /**
+   * Runs a slice on the sequencer. The latest version can be rolled back, so a further slice starts
+   * again at the root.
+   *
+   * @return whether the check has finished
+   * @throws RemoteError if access is denied
+   */
+  boolean checkLatestView(CallContext context, int workLimit) throws RemoteError {
+    return runSlice(context, Long.MAX_VALUE, workLimit);
   }
 
-  private boolean requiresOwnedChildren(InodeAttributes directory) {
-    return purpose != Purpose.CONTENT_SUMMARY && Permissions.restrictsRemoval(caller, directory);
+  private boolean runSlice(CallContext context, long newVersion, int workLimit) throws RemoteError {
+    if (version == 0
+        || !context.accessChanges.collectEntries(version, newVersion, uncheckedDirectories)
+        || uncheckedDirectories.size() + listings.size() > AccessChangeLog.CAPACITY) {
+      listings.clear();
+      uncheckedDirectories.clear();
+      uncheckedDirectories.add(new AccessChangeLog.Entry(rootDirectory, true));
+    }
+    version = newVersion == Long.MAX_VALUE ? 0 : newVersion;
+    sliceNumber++;
+    remainingWork = workLimit;
+    while (remainingWork > 0 && !uncheckedDirectories.isEmpty()) {
+      checkLogEntry(context, uncheckedDirectories.getFirst());
+      uncheckedDirectories.removeFirst();
+    }
+    while (remainingWork > 0 && !listings.isEmpty()) {
+      continueListing(context, listings.getLast());
+    }
+    return uncheckedDirectories.isEmpty() && listings.isEmpty();
   }
 
-  private Action checkDirectory(NamespaceView view, Inode directory, Supplier<String> path) {
-    InodeAttributes attributes = directory.getAttributes();
-    boolean isEmpty = directory.getChildCount() == 0;
-    if (!(purpose == Purpose.REMOVAL && isEmpty)
-        && !Permissions.grantsAccess(caller, attributes, directory.getExtension(), access)) {
-      error = Permissions.createAccessError(caller, access, path.get(), attributes, true);
-      return Action.STOP;
+  private void checkLogEntry(CallContext context, AccessChangeLog.Entry entry) throws RemoteError {
+    NamespaceView view = context.getView();
+    if (!isInSubtree(view, entry.directory())) {
+      return;
     }
-    if (isEmpty || view.isSubtreeOwnedBy(directory.getDirectory(), caller.user())) {
-      return Action.CONTINUE;
+    Inode directory = context.scratchInode;
+    view.readDirectory(entry.directory(), directory);
+    remainingWork -= DIRECTORY_WORK;
+    // Finding the path of a directory would scan all its ancestors.
+    String path =
+        hasRoot(directory)
+            ? rootPath.toString()
+            : "(inode " + directory.getId() + " below " + rootPath + ")";
+    if (!isAccessible(directory)) {
+      throw Permissions.createAccessError(caller, access, path, directory.getAttributes(), true);
     }
-    boolean needsListing =
-        requiresOwnedChildren(attributes)
-            || view.getSummary(directory.getDirectory()).directoryCount() > 1;
-    return needsListing ? Action.DESCEND : Action.CONTINUE;
+    if ((entry.includesSubtree() || requiresOwnedChildren(directory))
+        && needsListing(view, directory)) {
+      listings.add(new Listing(new VisitedDirectory(null, path, entry.directory()), sliceNumber));
+    }
+  }
+
+  /** Lists until the end, a denial, a subdirectory that needs a listing, or the work limit. */
+  private void continueListing(CallContext context, Listing listing) throws RemoteError {
+    NamespaceView view = context.getView();
+    if (listing.sliceNumber != sliceNumber && !isInSubtree(view, listing.directory.number())) {
+      listings.removeLast();
+      return;
+    }
+    listing.sliceNumber = sliceNumber;
+    Inode entry = context.scratchInode;
+    view.readDirectory(listing.directory.number(), entry);
+    remainingWork -= DIRECTORY_WORK;
+    boolean requiresOwner = requiresOwnedChildren(entry);
+    boolean[] isSettled = {true};
+    view.list(
+        listing.directory.number(),
+        listing.startAfter,
+        entry,
+        _ -> {
+          remainingWork -= entry.isDirectory() ? DIRECTORY_WORK : 1;
+          isSettled[0] =
+              (!requiresOwner || Permissions.isOwner(caller, entry.getAttributes()))
+                  && (!entry.isDirectory() || (isAccessible(entry) && !needsListing(view, entry)));
+          return isSettled[0] && remainingWork > 0;
+        });
+    if (!isSettled[0]) {
+      enterOrDenyEntry(listing.directory, entry, requiresOwner);
+    } else if (remainingWork > 0) {
+      listings.removeLast();
+    }
+    if (entry.getNameLength() > 0) {
+      listing.startAfter = entry.getName();
+    }
+  }
+
+  private void enterOrDenyEntry(VisitedDirectory parent, Inode entry, boolean requiresOwner)
+      throws RemoteError {
+    String name = new String(entry.getNameBuffer(), 0, entry.getNameLength(), UTF_8);
+    if (requiresOwner && !Permissions.isOwner(caller, entry.getAttributes())) {
+      throw Permissions.createStickyBitError(caller, parent.formatPath(name));
+    }
+    if (!isAccessible(entry)) {
+      throw Permissions.createAccessError(
+          caller, access, parent.formatPath(name), entry.getAttributes(), true);
+    }
+    listings.add(
+        new Listing(new VisitedDirectory(parent, name, entry.getDirectory()), sliceNumber));
+  }
+
+  /** A freed or removed directory has no parent. A reused number is in the log. */
+  private boolean isInSubtree(NamespaceView view, int directory) {
+    int ancestor = directory;
+    while (ancestor != rootDirectory && ancestor != NamespaceView.NO_DIRECTORY) {
+      ancestor = view.getParent(ancestor);
+      remainingWork--;
+    }
+    return ancestor == rootDirectory;
+  }
+
+  private boolean isAccessible(Inode directory) {
+    return (purpose == Purpose.REMOVAL && directory.getChildCount() == 0)
+        || Permissions.grantsAccess(
+            caller, directory.getAttributes(), directory.getExtension(), access);
+  }
+
+  private boolean requiresOwnedChildren(Inode directory) {
+    return purpose != Purpose.CONTENT_SUMMARY
+        && Permissions.restrictsRemoval(caller, directory.getAttributes());
+  }
+
+  /**
+   * Returns false if the store's summary of {@code directory} proves access to everything below it.
+   */
+  private boolean needsListing(NamespaceView view, Inode directory) {
+    int number = directory.getDirectory();
+    return requiresOwnedChildren(directory)
+        || ((purpose == Purpose.REMOVAL || !view.areDescendantsWorldReadable(number))
+            && view.getSummary(number).directoryCount() > 1
+            && !view.isSubtreeOwnedBy(number, caller.user()));
   }
 }

@@ -123,6 +123,8 @@ final class TrashEmptier {
       if (!hasRecentTimestamp[0]
           && !view.lookup(trash, newName, context.inode)
           && view.lookup(trash, CURRENT_NAME, context.inode)) {
+        context.accessChanges.recordDirectory(view, trash);
+        context.accessChanges.recordMove(view, context.inode);
         edit.move(context.inode, trash, newName, timeMillis);
       }
       return Outcomes.EMPTY;

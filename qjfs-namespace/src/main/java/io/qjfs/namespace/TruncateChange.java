@@ -99,7 +99,6 @@ final class TruncateChange extends PathChange {
     edit.updateLastBlock(
         file.getId(), file.getBlockGenerationStamp(index), blockLength, truncation);
     edit.setTimes(file, timeMillis, file.getAccessTime());
-    context.openBlockIndex.putHint(file.getBlockId(index), file.getId());
     return Outcomes.FALSE;
   }
 

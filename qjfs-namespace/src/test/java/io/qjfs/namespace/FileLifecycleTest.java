@@ -14,6 +14,8 @@ import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.CorruptFileBlocksProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FileLifecycleTest {
   private static final String APPEND_BY_BOB = "src: '/file' clientName: 'bob'";
@@ -37,6 +39,47 @@ class FileLifecycleTest {
     assertThat(namespace.callMethod(ALICE, "complete", request, true))
         .as("a resend")
         .isEqualTo(Outcomes.TRUE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"complete", "append", "truncate"})
+  void waitForLostBlockEndsAlthoughEachAttemptTimesOutEarlier(String method) throws Exception {
+    ExtendedBlockProto block;
+    String arguments = method.equals("truncate") ? "newLength: 5" : "";
+    if (method.equals("complete")) {
+      namespace.createFile(ALICE, "/file");
+      block = namespace.addBlock(ALICE, "/file", null, 10);
+      arguments = "last {" + block + "}";
+    } else {
+      block = namespace.writeFile(ALICE, "/file", 10);
+    }
+    byte[] request =
+        NamespaceFixture.encodeRequest(method, "src: '/file' clientName: 'alice' %s", arguments);
+    namespace.blocks.unreportedBlockIds.add(block.getBlockId());
+    namespace.setWaitedNanos(ReplicaWaits.UNTRACKED_NANOS);
+    for (int second = 0; second < 10; second++) {
+      assertThatThrownBy(() -> namespace.callMethod(ALICE, method, request, true))
+          .isInstanceOf(NotReadyException.class);
+      namespace.advanceSeconds(1);
+    }
+
+    if (method.equals("complete")) {
+      assertThat(namespace.callMethod(ALICE, method, request, true)).isEqualTo(Outcomes.FALSE);
+    } else {
+      assertThatThrownBy(() -> namespace.callMethod(ALICE, method, request, true))
+          .hasMessageContaining("no live replica");
+    }
+  }
+
+  @Test
+  void appendAfterFullBlockNeedsNoReport() throws Exception {
+    namespace.blocks.unreportedBlockIds.add(
+        namespace.writeFile(ALICE, "/file", NamespaceFixture.BLOCK_SIZE).getBlockId());
+
+    namespace.callMethod(
+        BOB, "append", NamespaceFixture.encodeRequest("append", APPEND_BY_BOB), true);
+
+    assertThat(namespace.isClosed("/file")).isFalse();
   }
 
   @Test
@@ -107,7 +150,7 @@ class FileLifecycleTest {
   void hardLimitClosesFileAndTakeoverRestartsTimer() throws Exception {
     namespace.createFile(ALICE, "/file");
     namespace.advanceSeconds(1100);
-    namespace.methods.becomeActive();
+    namespace.methods.becomeActive(namespace.getView());
     namespace.advanceSeconds(1100);
     assertThat(namespace.isClosed("/file")).isFalse();
     namespace.advanceSeconds(120);
@@ -130,7 +173,7 @@ class FileLifecycleTest {
 
     namespace.advanceSeconds(20);
     assertThat(getRecoveryId(fileId)).isEqualTo(firstId + 1);
-    namespace.methods.becomeActive();
+    namespace.methods.becomeActive(namespace.getView());
     namespace.advanceSeconds(8);
     assertThat(getRecoveryId(fileId)).isEqualTo(firstId + 2);
 

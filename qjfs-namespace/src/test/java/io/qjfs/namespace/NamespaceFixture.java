@@ -98,6 +98,10 @@ final class NamespaceFixture implements AutoCloseable {
         method.equals(COMMIT_RECOVERY) ? Protocols.DATANODE : Protocols.CLIENT, method);
   }
 
+  void setWaitedNanos(long nanos) {
+    context.setWaitedNanos(nanos);
+  }
+
   NamespaceView getView() {
     return store.getLatestView();
   }
@@ -132,8 +136,19 @@ final class NamespaceFixture implements AutoCloseable {
       ByteBuf reply = Unpooled.buffer();
       ((ReadMethod) findMethod(method)).execute(context, caller, request, reply);
       return ByteBufUtil.getBytes(reply);
+    } catch (NotReadyException e) {
+      checkRepeatable(e, waitingAllowed);
     } finally {
       reader.end();
+    }
+    return callMethod(caller, method, request, false);
+  }
+
+  /** Unless {@code waitingAllowed}, the fixture runs all slices of a call at once. */
+  private static void checkRepeatable(NotReadyException reason, boolean waitingAllowed)
+      throws NotReadyException {
+    if (waitingAllowed || !reason.hasProgress()) {
+      throw reason;
     }
   }
 
@@ -161,9 +176,13 @@ final class NamespaceFixture implements AutoCloseable {
   void prepareChange(Change change, boolean waitingAllowed) throws NotReadyException {
     try {
       change.prepare(context.reset(reader.begin(), waitingAllowed));
+      return;
+    } catch (NotReadyException e) {
+      checkRepeatable(e, waitingAllowed);
     } finally {
       reader.end();
     }
+    prepareChange(change, false);
   }
 
   byte[] commitChange(String method, Change change) throws RemoteError {

@@ -85,8 +85,7 @@ abstract class AbstractView implements NamespaceView {
 
   @Override
   public final int getChildCount(int directory) {
-    readDirectoryFields(directory, scratch);
-    return scratch.childCount;
+    return directoryReader.countChildren(getField(directory, LINKS), getField(directory, IDENTITY));
   }
 
   @Override
@@ -118,6 +117,11 @@ abstract class AbstractView implements NamespaceView {
     long expectedChecksum =
         getSummary(directory).directoryCount() * InodeAttributes.hashOwner(owner.getBytes(UTF_8));
     return getField(directory, DirectoryRow.OWNER_CHECKSUM) == expectedChecksum;
+  }
+
+  @Override
+  public final boolean areDescendantsWorldReadable(int directory) {
+    return !DirectoryRow.hasRestrictedDescendant(getField(directory, IDENTITY));
   }
 
   @Override

@@ -185,6 +185,9 @@ final class CheckpointLoader implements NamespaceLoader {
         && directories.addToFieldAtomically(directory, TableBuilder.PENDING_COUNT, -1) == 1
         && directories.getParent(directory) != NO_DIRECTORY) {
       int parent = directories.getParent(directory);
+      if (tables.needsParentFlag(directory)) {
+        directories.setRestrictedDescendantFlag(parent);
+      }
       for (int field = DirectoryRow.COUNTS; field < DirectoryRow.FIELD_COUNT; field++) {
         directories.addToFieldAtomically(parent, field, directories.getField(directory, field));
       }

@@ -67,7 +67,10 @@ final class DirectoryEditor {
     counters.extendedDirectoryCount += inode.hasExtension() ? 1 : 0;
     summaries.addDelta(directory, 0, 0, 0, inode.attributes.computeOwnerChecksum());
     table.beginUpdate(directory);
-    table.setField(directory, IDENTITY, identity);
+    long descendantFlag =
+        table.getField(directory, IDENTITY) & DirectoryRow.RESTRICTED_DESCENDANT_FLAG;
+    table.setField(directory, IDENTITY, identity | descendantFlag);
+    flagAncestors(directory);
     table.setField(directory, MODIFICATION_TIME, inode.modificationTime);
     if (DirectoryRow.hasMetadataEntry(identity)) {
       inode.convertToMetadataEntry();
@@ -97,6 +100,7 @@ final class DirectoryEditor {
     }
     entries.moveEntry(entry, newParent, newName);
     summaries.reparentSubtree(entry.directory, newParent);
+    flagAncestors(entry.directory);
     latest.recordDirectoryChange(entry.directory);
   }
 
@@ -176,5 +180,14 @@ final class DirectoryEditor {
   private void refreshIndexes(int directory) {
     latest.directoryNumbers.refreshDirectory(directory);
     counters.detachedDirectoryCount = latest.directoryNumbers.getDetachedCount();
+  }
+
+  private void flagAncestors(int directory) {
+    for (int child = directory;
+        latest.tables.needsParentFlag(child);
+        child = table.getParent(child)) {
+      table.beginUpdate(table.getParent(child));
+      table.setRestrictedDescendantFlag(table.getParent(child));
+    }
   }
 }

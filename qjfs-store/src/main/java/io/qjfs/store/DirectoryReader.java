@@ -23,13 +23,13 @@ final class DirectoryReader {
       throw new StoreFormatException("Directory does not exist: directory=" + directory);
     }
     int root = DirectoryRow.getRoot(links);
-    result.childCount = root == NodeHeap.NULL ? 0 : countEntries(heap.getAddress(root));
+    result.childCount = countChildren(links, identity);
     if (DirectoryRow.hasMetadataEntry(identity)) {
       if (!cursor.seekName(root, EMPTY_NAME)) {
         throw new IllegalStateException("Metadata entry is missing: directory=" + directory);
       }
       cursor.readValue(result);
-      result.childCount--;
+
     } else {
       result.id = DirectoryRow.getInodeId(identity);
       result.attributesIndex = DirectoryRow.getAttributesIndex(identity);
@@ -44,9 +44,15 @@ final class DirectoryReader {
     result.modificationTime = modificationTime;
   }
 
-  private int countEntries(long rootAddress) {
+  int countChildren(long links, long identity) {
+    int root = DirectoryRow.getRoot(links);
+    if (root == NodeHeap.NULL) {
+      return 0;
+    }
+    long rootAddress = heap.getAddress(root);
     // A search of the same node usually follows.
     prefetcher.prefetchStart(rootAddress);
-    return InteriorNode.getTotalEntryCount(rootAddress);
+    return InteriorNode.getTotalEntryCount(rootAddress)
+        - (DirectoryRow.hasMetadataEntry(identity) ? 1 : 0);
   }
 }

@@ -17,7 +17,7 @@ final class DirectoryRow {
   /** Parent directory (high half) and root node of the tree of children (low half). */
   static final int LINKS = 1;
 
-  /** Inode ID, two flags and attributes index. Zero in an unused row. */
+  /** Inode ID, three flags and attributes index. Zero in an unused row. */
   static final int IDENTITY = 2;
 
   static final int MODIFICATION_TIME = 3;
@@ -39,7 +39,14 @@ final class DirectoryRow {
 
   private static final long EXTENSION_FLAG = 1L << Tables.ATTRIBUTES_INDEX_BITS;
   private static final long UNRESTRICTED_FLAG = EXTENSION_FLAG << 1;
-  private static final int ID_SHIFT = Tables.ATTRIBUTES_INDEX_BITS + 2;
+
+  /**
+   * Set above each directory for which {@link Tables#isWorldReadable} is false. It stays set until
+   * the row is freed or a checkpoint is loaded.
+   */
+  static final long RESTRICTED_DESCENDANT_FLAG = UNRESTRICTED_FLAG << 1;
+
+  private static final int ID_SHIFT = Tables.ATTRIBUTES_INDEX_BITS + 3;
   private static final int EXECUTE_PERMISSIONS = 0111;
   private static final int DISTANCE_BITS = 16;
   private static final long MAX_DISTANCE = (1 << DISTANCE_BITS) - 1;
@@ -91,6 +98,10 @@ final class DirectoryRow {
   /** True only if every user may traverse the directory and it has no extension. */
   static boolean isUnrestricted(long identity) {
     return (identity & UNRESTRICTED_FLAG) != 0;
+  }
+
+  static boolean hasRestrictedDescendant(long identity) {
+    return (identity & RESTRICTED_DESCENDANT_FLAG) != 0;
   }
 
   static boolean hasExtension(long identity) {

@@ -118,6 +118,14 @@ final class DirectoryTable implements AutoCloseable {
     NativeMemory.putInt(rows.getAddress(directory, LINKS) + Integer.BYTES, parent);
   }
 
+  /** Loading threads may race here, since they all write the same value. */
+  void setRestrictedDescendantFlag(int directory) {
+    setField(
+        directory,
+        IDENTITY,
+        getField(directory, IDENTITY) | DirectoryRow.RESTRICTED_DESCENDANT_FLAG);
+  }
+
   void pretouchAfter(int directory) {
     region.pretouchAfter((long) directory * DirectoryRow.SIZE_BYTES);
   }

@@ -83,6 +83,11 @@ final class LatestVersion extends AbstractView {
   }
 
   @Override
+  public boolean readFileOfIncompleteBlock(long blockId, Inode result) {
+    return readOpenFile(tables.openFiles.findInodeId(blockId), result);
+  }
+
+  @Override
   public int findFreeDirectoryAfter(int directory) {
     return directoryNumbers.findFreeAfter(directory);
   }

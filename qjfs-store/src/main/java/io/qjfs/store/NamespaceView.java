@@ -72,6 +72,13 @@ public interface NamespaceView {
   boolean isSubtreeOwnedBy(int directory, String owner);
 
   /**
+   * Returns, without walking the subtree, true only if each directory below {@code directory} has
+   * the mode bits 0555, no sticky bit and no extension. It can stay false after the last exception
+   * is gone.
+   */
+  boolean areDescendantsWorldReadable(int directory);
+
+  /**
    * Returns the nearest directory at or above {@code directory} that has an extension, or {@link
    * #NO_DIRECTORY} (also a valid argument). Takes constant time if no directory has one.
    */
@@ -79,6 +86,9 @@ public interface NamespaceView {
 
   /** Loads an open file. Returns false if it is closed, deleted or below a deleted directory. */
   boolean readOpenFile(long inodeId, Inode result);
+
+  /** Like {@link #readOpenFile}, by the ID of an incomplete last block. Latest view only. */
+  boolean readFileOfIncompleteBlock(long blockId, Inode result);
 
   /** Visits every file that {@link #readOpenFile} finds, in no particular order. */
   void forEachOpenFile(Inode flyweight, InodeVisitor visitor);
@@ -110,7 +120,10 @@ public interface NamespaceView {
   /** Returns the lowest unused directory number above {@code directory}. Latest view only. */
   int findFreeDirectoryAfter(int directory);
 
-  /** Returns an opaque token for {@link #isDirectoryUnchanged}. It is never 0. */
+  /**
+   * Returns a positive token that increases with each version. In the latest view it is that of the
+   * last sealed version.
+   */
   long getVersion();
 
   /**

@@ -2,10 +2,13 @@ package io.qjfs.store;
 
 import java.util.ArrayDeque;
 import java.util.function.LongPredicate;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Multi-version map from inode ID to open file. The sequencer writes; any thread reads. */
 final class OpenFileTable {
+  private static final long NO_ID = 0;
+
   /** A file from one version on. A null file means closed or removed. */
   private static final class Revision {
     final long inodeId;
@@ -35,6 +38,9 @@ final class OpenFileTable {
   /** Revisions that some reader may still precede, in version order. */
   private final ArrayDeque<Revision> recentRevisions = new ArrayDeque<>();
 
+  /** The incomplete blocks of the latest version. Sequencer only. */
+  private final Long2LongHashMap inodeIdsByBlockId = new Long2LongHashMap(NO_ID);
+
   private long latestVersion;
 
   void beginVersion(long version) {
@@ -61,6 +67,7 @@ final class OpenFileTable {
   /** Sets the file in the latest version. Null removes it. */
   void putFile(long inodeId, @Nullable OpenFile file) {
     Revision newest = newestRevisions.getValue(inodeId);
+    updateBlockIndex(inodeId, newest == null ? null : newest.file, file);
     if (newest != null && newest.version == latestVersion) {
       newest.file = file;
       return;
@@ -86,12 +93,28 @@ final class OpenFileTable {
     while (!recentRevisions.isEmpty() && recentRevisions.getLast().version > version) {
       Revision revision = recentRevisions.removeLast();
       Revision older = revision.older;
+      updateBlockIndex(revision.inodeId, revision.file, older == null ? null : older.file);
       if (older == null || (older.file == null && older.older == null)) {
         newestRevisions.removeKey(revision.inodeId);
       } else {
         older.hasNewer = false;
         newestRevisions.putValue(revision.inodeId, older);
       }
+    }
+  }
+
+  /** Returns the ID of the file whose incomplete block this is in the latest version, or 0. */
+  long findInodeId(long blockId) {
+    return inodeIdsByBlockId.get(blockId);
+  }
+
+  private void updateBlockIndex(
+      long inodeId, @Nullable OpenFile oldFile, @Nullable OpenFile newFile) {
+    if (oldFile != null && oldFile.construction() != null) {
+      inodeIdsByBlockId.remove(oldFile.blocks().blockId);
+    }
+    if (newFile != null && newFile.construction() != null) {
+      inodeIdsByBlockId.put(newFile.blocks().blockId, inodeId);
     }
   }
 }

@@ -79,6 +79,11 @@ final class PublishedReader extends AbstractView implements NamespaceReader {
   }
 
   @Override
+  public boolean readFileOfIncompleteBlock(long blockId, Inode result) {
+    throw new UnsupportedOperationException("readFileOfIncompleteBlock requires the latest view");
+  }
+
+  @Override
   public int findFreeDirectoryAfter(int directory) {
     throw new UnsupportedOperationException("findFreeDirectoryAfter requires the latest view");
   }

@@ -6,6 +6,8 @@ final class Tables implements AutoCloseable {
   static final int MAX_ATTRIBUTES_INDEX = (1 << ATTRIBUTES_INDEX_BITS) - 1;
 
   private static final long MIN_HEADROOM_BYTES = 1L << 30;
+  private static final int READ_EXECUTE_PERMISSIONS = 0555;
+  private static final int STICKY_BIT = 01000;
 
   final NodeHeap heap;
   final DirectoryTable directories;
@@ -38,6 +40,27 @@ final class Tables implements AutoCloseable {
         target.attributesIndex == Dictionary.ABSENT
             ? InodeAttributes.decodeAttributes(bytes, offset, length)
             : attributes.getValue(target.attributesIndex);
+  }
+
+  /** True only if a directory has the mode bits 0555, no sticky bit and no extension. */
+  boolean isWorldReadable(long identity) {
+    return !DirectoryRow.hasMetadataEntry(identity)
+        && (attributes.getValue(DirectoryRow.getAttributesIndex(identity)).getPermission()
+                & (READ_EXECUTE_PERMISSIONS | STICKY_BIT))
+            == READ_EXECUTE_PERMISSIONS;
+  }
+
+  /**
+   * Returns whether the parent of {@code directory} lacks a restricted descendant flag that it
+   * needs.
+   */
+  boolean needsParentFlag(int directory) {
+    long identity = directories.getField(directory, DirectoryRow.IDENTITY);
+    int parent = directories.getParent(directory);
+    return (DirectoryRow.hasRestrictedDescendant(identity) || !isWorldReadable(identity))
+        && parent != NamespaceView.NO_DIRECTORY
+        && !DirectoryRow.hasRestrictedDescendant(
+            directories.getField(parent, DirectoryRow.IDENTITY));
   }
 
   @Override

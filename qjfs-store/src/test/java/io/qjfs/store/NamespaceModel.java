@@ -172,6 +172,7 @@ final class NamespaceModel {
             assertEquals(0, child.extension.length);
           }
           assertFields(child, inode);
+          assertBlockIndex(view, child);
           assertEquals(child.holder != null, view.readOpenFile(child.id, inode));
           assertEquals(directory, inode.getParent());
           assertArrayEquals(name, inode.getName());
@@ -209,6 +210,10 @@ final class NamespaceModel {
     List<Node> nodes = root.listSubtree();
     for (Node node : nodes) {
       if (node.children != null) {
+        if (node != root && view.areDescendantsWorldReadable(directory)) {
+          assertEquals(0555, node.attributes.getPermission() & 01555);
+          assertEquals(0, node.extension.length);
+        }
         isOwned &=
             node.attributes.getOwner().equals(root.attributes.getOwner())
                 && (node.attributes.getPermission() & 0700) == 0700;
@@ -249,6 +254,19 @@ final class NamespaceModel {
           node.blocks.get(i),
           new Block(
               inode.getBlockId(i), inode.getBlockGenerationStamp(i), inode.getBlockLength(i)));
+    }
+  }
+
+  private static void assertBlockIndex(NamespaceView view, Node node) {
+    if (!(view instanceof LatestVersion)) {
+      return;
+    }
+    Inode file = new Inode();
+    for (Block block : node.blocks) {
+      boolean isIncomplete = node.construction != null && block == node.blocks.getLast();
+      assertEquals(
+          isIncomplete ? node.id : 0,
+          view.readFileOfIncompleteBlock(block.id, file) ? file.getId() : 0);
     }
   }
 }

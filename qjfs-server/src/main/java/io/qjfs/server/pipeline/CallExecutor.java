@@ -117,6 +117,7 @@ final class CallExecutor {
 
   private void beginRead(ClientCall call, long nowNanos) {
     context.reset(reader.begin(), nowNanos - call.arrivalNanos() < REPORT_TIMEOUT_NANOS);
+    context.setWaitedNanos(nowNanos - call.arrivalNanos());
   }
 
   private void sendAsyncResult(ClientCall call, byte[] reply, @Nullable Throwable failure) {

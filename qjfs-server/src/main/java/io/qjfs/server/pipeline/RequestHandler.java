@@ -165,7 +165,7 @@ final class RequestHandler implements RpcHandler {
                 this));
       }
     } catch (NotReadyException e) {
-      waitForReports(call, nowNanos);
+      delayCall(call, e, nowNanos);
     }
   }
 
@@ -202,12 +202,12 @@ final class RequestHandler implements RpcHandler {
     try {
       executor.executeRead(call, nowNanos);
     } catch (NotReadyException e) {
-      waitForReports(call, nowNanos);
+      delayCall(call, e, nowNanos);
     }
   }
 
-  private void waitForReports(ClientCall call, long nowNanos) {
-    long delayNanos = (nowNanos - call.arrivalNanos()) / 4;
+  private void delayCall(ClientCall call, NotReadyException reason, long nowNanos) {
+    long delayNanos = reason.hasProgress() ? 0 : (nowNanos - call.arrivalNanos()) / 4;
     delayedCalls.addCall(
         call, Math.clamp(delayNanos, MIN_REPORT_POLL_NANOS, MAX_REPORT_POLL_NANOS));
   }

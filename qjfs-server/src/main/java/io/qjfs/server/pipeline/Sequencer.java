@@ -105,11 +105,12 @@ final class Sequencer {
                     client ->
                         client.append(
                             epoch, batch.firstTxid(), batch.editCount(), batch.payload())));
-    methods.becomeActive();
+    methods.becomeActive(state.getStore().getLatestView());
     setRole(new ServerRole.Active(epoch));
   }
 
   void stepDown(long lastSentTxid) {
+    methods.becomeStandby();
     ChangeQueue abortedQueue = changeQueue;
     changeQueue = null;
     setActiveSuspected(isActiveSuspected);
