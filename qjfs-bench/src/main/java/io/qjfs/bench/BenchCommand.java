@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.net.NetUtils;
@@ -128,6 +129,9 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Mixin ClusterOptions clusterOptions = new ClusterOptions();
 
+  /** Runs while the cluster starts. */
+  private CompletableFuture<Void> driverWarmup = CompletableFuture.completedFuture(null);
+
   @Override
   public Integer call() throws IOException {
     boolean passed =
@@ -140,6 +144,7 @@ public final class BenchCommand implements Callable<Integer> {
   /** Returns whether every scenario finished without a wrong answer or a failed call. */
   boolean runScenarios(ProgressLog log, Consumer<ScenarioResult> output) throws IOException {
     checkOptions();
+    driverWarmup = CompletableFuture.runAsync(() -> SiteLoad.warmUpDriver(getConnectionCount()));
     int nodeCount =
         Objects.requireNonNullElse(storageNodeCount, SiteParameters.getDefaultNodeCount(scale));
     boolean qjfs = clusterOptions.isQjfs();
@@ -164,7 +169,11 @@ public final class BenchCommand implements Callable<Integer> {
             .formatted(model.getInodeCount(), model.getBlockCount(), directory));
     boolean passed = false;
     try (LocalCluster cluster = startCluster(directory, namespace)) {
-      passed = runOnCluster(TargetCluster.openLocal(cluster, qjfs), namespace, log, output);
+      TargetCluster target = TargetCluster.openLocal(cluster, qjfs);
+      passed = runOnCluster(target, namespace, log, output);
+      if (passed && clusterOptions.directory == null) {
+        target.killAllNodes();
+      }
     } finally {
       if (!passed) {
         log.printEvent("The cluster's data and logs remain in " + directory);
@@ -221,11 +230,13 @@ public final class BenchCommand implements Callable<Integer> {
     SiteParameters site = namespace.getModel().getParameters();
     LocalCluster.Builder builder =
         LocalCluster.newBuilder(directory)
-            .setLauncher(clusterOptions.getLauncherCommand())
             .setTimeout(TargetCluster.TIMEOUT)
             .addArguments(clusterOptions.topology.getStartArguments().toArray(String[]::new))
             .addArguments("--storage-nodes=" + (clusterOptions.isQjfs() ? site.nodeCount() : 0))
             .addArguments(clusterOptions.startArguments.toArray(String[]::new));
+    if (clusterOptions.launcher != null) {
+      builder.setLauncher(clusterOptions.getLauncherCommand());
+    }
     if (namespace.isGenerated()) {
       builder.addArguments("--generate-scale=" + scale, "--generate-seed=" + seed);
       if (site.emptyFiles()) {
@@ -253,6 +264,7 @@ public final class BenchCommand implements Callable<Integer> {
         SiteLoad siteLoad = cluster.createLoad(namespace, loadSettings)) {
       var runner = new ScenarioRunner(cluster, siteLoad, log, settings);
       runner.prepareCluster();
+      driverWarmup.join();
       scenarios.forEach(scenario -> runner.runScenario(scenario, output));
       return !runner.hasFailed();
     }

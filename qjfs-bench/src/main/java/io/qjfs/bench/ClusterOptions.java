@@ -1,7 +1,8 @@
 package io.qjfs.bench;
 
+import static java.util.Objects.requireNonNull;
+
 import io.qjfs.bench.scenario.Scenario;
-import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.TopologyOptions;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -55,9 +56,7 @@ final class ClusterOptions {
   List<String> simulators = new ArrayList<>();
 
   List<String> getLauncherCommand() {
-    return launcher == null
-        ? List.of(LocalCluster.findQjfsScript().toString(), "cluster")
-        : List.of(launcher.strip().split("\\s+"));
+    return List.of(requireNonNull(launcher).strip().split("\\s+"));
   }
 
   /** Returns the launcher's file name without the suffix "-cluster". */

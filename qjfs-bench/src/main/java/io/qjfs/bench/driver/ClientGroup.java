@@ -4,6 +4,8 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.qjfs.common.net.Transport;
 import io.qjfs.protocol.client.RpcClient;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -142,6 +144,14 @@ public final class ClientGroup implements AutoCloseable {
     int[] versions = new int[workers.size()];
     runOnWorkers((worker, index) -> versions[index] = worker.getActiveVersion());
     return Math.max(0, Arrays.stream(versions).max().orElseThrow() - 1);
+  }
+
+  /** Returns the CPU time of each worker's thread. */
+  public long[] getThreadCpuNanos() {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long[] nanos = new long[workers.size()];
+    runOnWorkers((_, index) -> nanos[index] = threads.getCurrentThreadCpuTime());
+    return nanos;
   }
 
   private void runOnWorkers(BiConsumer<Worker, Integer> action) {

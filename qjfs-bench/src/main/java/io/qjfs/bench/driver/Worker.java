@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -20,8 +21,13 @@ final class Worker {
   /** Bounds the time for which the event loop reads no replies. */
   private static final int MAXIMUM_STARTS_PER_TICK = 512;
 
-  private static final int PIPELINE_BATCH_SIZE = 64;
-  private static final long PIPELINE_TICK_NANOS = 400_000;
+  private static final int PIPELINE_BATCH_SIZE = 128;
+
+  /**
+   * A pipelining worker sleeps until this long after its last batch, outside epoll. Replies then
+   * need no wake-up, and the calls that follow them share socket writes.
+   */
+  private static final long PIPELINE_TICK_NANOS = 500_000;
 
   private final EventLoop eventLoop;
   private final SplittableRandom random;
@@ -163,11 +169,18 @@ final class Worker {
         startOperation(source.get(), sessions[sessionIndex], dueNanos);
         dueNanos += Math.round(random.nextExponential() * meanIntervalNanos);
       }
-      long delayNanos = dueNanos - nowNanos;
-      if (startLimit == 0 || (pipelined && delayNanos > 0)) {
-        delayNanos = Math.max(delayNanos, PIPELINE_TICK_NANOS);
+      if (pipelined && (startLimit == 0 || dueNanos - nowNanos > 0)) {
+        // A task, so that it follows the flush of the batch.
+        eventLoop.execute(() -> finishTick(nowNanos + PIPELINE_TICK_NANOS));
+      } else {
+        long nextNanos = startLimit == 0 ? nowNanos + PIPELINE_TICK_NANOS : dueNanos;
+        eventLoop.schedule(this, nextNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
       }
-      eventLoop.schedule(this, nowNanos + delayNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    }
+
+    private void finishTick(long endNanos) {
+      LockSupport.parkNanos(endNanos - System.nanoTime());
+      eventLoop.schedule(this, 0, TimeUnit.NANOSECONDS);
     }
   }
 

@@ -4,26 +4,46 @@ import io.qjfs.bench.report.ScenarioResult;
 import io.qjfs.bench.workload.LoadSample;
 import io.qjfs.harness.ClusterStatus;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Measures the CPU time and allocation of the cluster and the driver since its creation. */
+/**
+ * Measures the CPU time and allocation of the cluster and the driver since its creation. The roles
+ * "active" and "standby" are those that the servers had at its creation.
+ */
 final class ResourceMeter {
+  private static final String ACTIVE = "active";
+
+  // The first line of /proc/stat; see proc_stat(5).
+  private static final int IDLE_COLUMN = 4;
+  private static final int IO_WAIT_COLUMN = 5;
+  private static final int STEAL_COLUMN = 8;
+  private static final double TICKS_PER_SECOND = 100;
+
+  private final ScenarioRun run;
   private final TargetCluster cluster;
   private final @Nullable String activeId;
-  private final Map<String, Double> startCpuSeconds;
   private final long startAllocatedBytes;
+  private final Map<String, Double> startCpuSeconds;
+  private final long[] startThreadCpuNanos;
+  private final long startNanos;
 
   ResourceMeter(ScenarioRun run) throws IOException {
+    this.run = run;
     cluster = run.getCluster();
     activeId = cluster.isLocal() ? run.findActive() : null;
     startAllocatedBytes = getAllocatedBytes();
     startCpuSeconds = getCpuSecondsByRole();
+    startThreadCpuNanos = run.getLoad().getThreadCpuNanos();
+    startNanos = System.nanoTime();
   }
 
-  private Map<String, Double> getCpuSecondsByRole() {
+  private Map<String, Double> getCpuSecondsByRole() throws IOException {
     Map<String, Double> seconds = new LinkedHashMap<>();
     for (String role :
         List.of(
@@ -31,10 +51,14 @@ final class ResourceMeter {
       for (String id : cluster.getNodeIds(role)) {
         String inactiveName = role.equals(ClusterStatus.NAMESPACE_ROLE) ? "standby" : role;
         seconds.merge(
-            id.equals(activeId) ? "active" : inactiveName, cluster.getCpuSeconds(id), Double::sum);
+            id.equals(activeId) ? ACTIVE : inactiveName, cluster.updateCpuSeconds(id), Double::sum);
       }
     }
     seconds.put("driver", TargetCluster.getCpuSeconds(ProcessHandle.current()));
+    String[] ticks = Files.readAllLines(Path.of("/proc/stat")).getFirst().split(" +", -1);
+    long idleTicks = Long.parseLong(ticks[IDLE_COLUMN]) + Long.parseLong(ticks[IO_WAIT_COLUMN]);
+    seconds.put("idle", (double) idleTicks / TICKS_PER_SECOND);
+    seconds.put("steal", Double.parseDouble(ticks[STEAL_COLUMN]) / TICKS_PER_SECOND);
     return seconds;
   }
 
@@ -44,23 +68,40 @@ final class ResourceMeter {
         : 0;
   }
 
-  /** Adds the figures for {@code sample}, which covers the time since this meter was created. */
-  void putFigures(LoadSample sample, ScenarioResult result) throws IOException {
-    double operationCount = (double) sample.site().getOperationCount();
+  /** Adds the mean cores of each role, unless a meter of a shorter period has added them. */
+  void putCores(ScenarioResult result) throws IOException {
+    if (result.getValue("driverCores") != null) {
+      return;
+    }
+    long[] threadCpuNanos = run.getLoad().getThreadCpuNanos();
+    double seconds = ScenarioRun.getSecondsSince(startNanos);
     getCpuSecondsByRole()
         .forEach(
-            (role, endSeconds) -> {
-              double cpuSeconds = endSeconds - startCpuSeconds.getOrDefault(role, 0.0);
-              result.putFigure(role + "Cores", cpuSeconds / sample.seconds());
-              if (role.equals("active")) {
-                result.putFigure("activeCpuMicrosPerOperation", cpuSeconds * 1e6 / operationCount);
-              }
-            });
+            (role, cpuSeconds) ->
+                result.putFigure(
+                    role + "Cores",
+                    (cpuSeconds - startCpuSeconds.getOrDefault(role, 0.0)) / seconds));
+    long busiestNanos =
+        IntStream.range(0, threadCpuNanos.length)
+            .mapToLong(index -> threadCpuNanos[index] - startThreadCpuNanos[index])
+            .max()
+            .orElseThrow();
+    result.putFigure("driverBusyShare", (double) busiestNanos / 1e9 / seconds);
+  }
+
+  /** Adds the cores and the active's cost per operation, for a period without a failover. */
+  void putFigures(LoadSample sample, ScenarioResult result) throws IOException {
+    putCores(result);
+    double operationCount = (double) sample.site().getOperationCount();
+    if (activeId != null) {
+      double cpuSeconds =
+          cluster.updateCpuSeconds(activeId) - startCpuSeconds.getOrDefault(ACTIVE, 0.0);
+      result.putFigure("activeCpuMicrosPerOperation", cpuSeconds * 1e6 / operationCount);
+    }
     if (startAllocatedBytes > 0) {
       result.putFigure(
           "activeAllocatedBytesPerOperation",
           (double) (getAllocatedBytes() - startAllocatedBytes) / operationCount);
     }
-    result.putFigure("driverDelayP99Ms", sample.site().getStartDelayMillis(99));
   }
 }

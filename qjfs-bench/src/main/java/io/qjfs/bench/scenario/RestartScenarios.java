@@ -15,7 +15,7 @@ final class RestartScenarios {
 
   static LoadSample runRebuildStandby(ScenarioRun run) {
     String standbyId = run.findStandby();
-    run.getCluster().updatePeakRssBytes();
+    run.getCluster().recordResourceUsage();
     run.getLocal().killNode(standbyId);
     run.getLocal().wipeNode(standbyId);
     run.markFault("Starting " + standbyId + " with an empty disk");
@@ -31,7 +31,7 @@ final class RestartScenarios {
     List<String> ids = new ArrayList<>(run.getCluster().getNodeIds(ClusterStatus.NAMESPACE_ROLE));
     ids.addAll(run.getCluster().getNodeIds(ClusterStatus.JOURNAL_ROLE));
     load.stopLoad();
-    run.getCluster().updatePeakRssBytes();
+    run.getCluster().recordResourceUsage();
     run.getLocal().killNodes(ids);
     run.markFault("Starting every server after SIGKILL: " + ids);
     run.getLocal().startAllNodes();

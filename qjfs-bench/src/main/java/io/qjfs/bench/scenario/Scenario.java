@@ -9,8 +9,10 @@ import java.util.Locale;
 @SuppressWarnings("ImmutableEnumChecker") // The bodies are references to static methods.
 public enum Scenario {
   STEADY(LoadScenarios::runSteady, 20, 0, Requirement.NONE),
+  TENFOLD(ThroughputScenarios::runTenfold, 20, 0, Requirement.NONE),
+  SATURATION(ThroughputScenarios::runSaturation, 10, 0, Requirement.NONE),
   THROUGHPUT(ThroughputScenarios::runPipelined, 60, 0, Requirement.NONE),
-  THROUGHPUT_UNPIPELINED(ThroughputScenarios::searchThroughput, 60, 0, Requirement.NONE),
+  THROUGHPUT_UNPIPELINED(RateSearch::findHighestRate, 60, 0, Requirement.NONE),
   OVERLOAD(ThroughputScenarios::runOverload, 10, 0, Requirement.NONE),
   FLOOD(LoadScenarios::runFlood, 10, 0, Requirement.NONE),
   METHODS(MethodScenario::runMethods, 0, 0, Requirement.NONE),
@@ -71,6 +73,8 @@ public enum Scenario {
   boolean usesMix() {
     return this == THROUGHPUT
         || this == THROUGHPUT_UNPIPELINED
+        || this == TENFOLD
+        || this == SATURATION
         || this == OVERLOAD
         || this == FLOOD;
   }

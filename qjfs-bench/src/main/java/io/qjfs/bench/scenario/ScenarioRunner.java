@@ -60,9 +60,9 @@ public final class ScenarioRunner {
   public void prepareCluster() throws IOException {
     if (!cluster.isLocal()) {
       cluster.checkAccess();
+      // A launcher returns only after the block reports; a running cluster may still lack some.
+      cluster.waitUntilHealthy();
     }
-    log.printEvent("Waiting for a warm standby and all block reports");
-    cluster.waitUntilHealthy();
     if (!load.getNamespace().isGenerated()) {
       log.printEvent(
           "Writing %,d inodes through client calls"
@@ -71,8 +71,10 @@ public final class ScenarioRunner {
       load.writeFiles();
       cluster.waitForIncrementalReports();
     }
-    log.printEvent("The cluster is ready; connecting the clients");
+    log.printEvent("The cluster serves; connecting the clients");
     load.prepareClients();
+    log.printEvent("Waiting for a warm standby");
+    cluster.waitUntilHealthy();
   }
 
   /** Returns whether a scenario had a wrong answer or a failed call, or could not finish. */
@@ -122,9 +124,11 @@ public final class ScenarioRunner {
     double seconds =
         Objects.requireNonNullElse(settings.seconds(), (double) scenario.getDefaultSeconds());
     var run = new ScenarioRun(cluster, load, log, result, mix, seconds);
+    var meter = new ResourceMeter(run);
     load.takeSample();
     LoadSample sample = scenario.getBody().runScenario(run);
     load.stopLoad();
+    meter.putCores(result);
     putLatencies(sample, run.getFaultNanos(), result);
     // Clients miss a server that takes over from itself, and a restarted server forgets its own.
     int failoverCount =
@@ -161,6 +165,8 @@ public final class ScenarioRunner {
     result.putFigure("stallMs", calls.getMaximumMillis());
     if (sample.stock().getCallCount() > 0) {
       result.putFigure("stockStallMs", sample.stock().getMaximumMillis());
+      result.putFigure("stockReadP50Ms", sample.stock().getReadMillis(50));
+      result.putFigure("stockReadP99Ms", sample.stock().getReadMillis(99));
     }
     if (sample.provider().getCallCount() > 0) {
       result.putFigure("providerStallMs", sample.provider().getMaximumMillis());
@@ -174,6 +180,8 @@ public final class ScenarioRunner {
     result.putFigure("changeP99Ms", calls.getChangeMillis(99));
     result.putFigure("changeP999Ms", calls.getChangeMillis(99.9));
     result.putFigure("changeMaxMs", calls.getChangeMillis(100));
+    result.putFigure("driverDelayP99Ms", calls.getStartDelayMillis(99));
+    result.putFigure("driverDelayMaxMs", calls.getStartDelayMillis(100));
     result.putValue("retries", calls.getRetryCount());
     Measurement.SlowestCall slowest = calls.getSlowestCall();
     result.putValue(

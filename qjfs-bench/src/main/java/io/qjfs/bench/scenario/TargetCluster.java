@@ -18,7 +18,9 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -39,6 +41,7 @@ public final class TargetCluster implements AutoCloseable {
   private final List<InetSocketAddress> simulatorAddresses;
   private final ClusterStatus topology;
   private final AtomicLong relocatedCount = new AtomicLong();
+  private final Map<String, Map<Long, Double>> cpuSecondsByNodeAndPid = new HashMap<>();
   private long peakRssBytes;
 
   private TargetCluster(
@@ -221,9 +224,29 @@ public final class TargetCluster implements AutoCloseable {
     }
   }
 
-  /** Returns the CPU time of a local node's process, in seconds. */
-  double getCpuSeconds(String id) {
-    return ProcessHandle.of(getLocal().getPid(id)).map(TargetCluster::getCpuSeconds).orElse(0.0);
+  /** Returns the CPU time in seconds of every process that a local node has had. */
+  double updateCpuSeconds(String id) {
+    Map<Long, Double> secondsByPid =
+        cpuSecondsByNodeAndPid.computeIfAbsent(id, _ -> new HashMap<>());
+    ProcessHandle.of(getLocal().getPid(id))
+        .ifPresent(process -> secondsByPid.merge(process.pid(), getCpuSeconds(process), Math::max));
+    return secondsByPid.values().stream().mapToDouble(Double::doubleValue).sum();
+  }
+
+  /** Records the CPU times and memory peaks, which end with a process. Call it before a kill. */
+  void recordResourceUsage() {
+    topology.nodes().forEach(node -> updateCpuSeconds(node.id()));
+    updatePeakRssBytes();
+  }
+
+  /** Kills every node, which is faster than a regular stop if the data is not needed again. */
+  public void killAllNodes() {
+    getLocal()
+        .killNodes(
+            topology.nodes().stream()
+                .map(ClusterStatus.Node::id)
+                .filter(getLocal()::isRunning)
+                .toList());
   }
 
   static double getCpuSeconds(ProcessHandle process) {
@@ -235,7 +258,7 @@ public final class TargetCluster implements AutoCloseable {
     return readLargestMemoryField("VmRSS:");
   }
 
-  /** Returns the highest peak of any namespace server so far. Call it before stopping one. */
+  /** Returns the highest peak of any namespace server so far. */
   long updatePeakRssBytes() {
     peakRssBytes = Math.max(peakRssBytes, readLargestMemoryField("VmHWM:"));
     return peakRssBytes;

@@ -13,6 +13,7 @@ import io.qjfs.storagesim.ReplicaWriter;
 import io.qjfs.storagesim.site.SiteInode;
 import io.qjfs.storagesim.site.SiteModel;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
@@ -50,6 +51,7 @@ public final class SiteLoad implements AutoCloseable {
   private static final String SUPERUSER = System.getProperty("user.name");
   private static final int STOCK_THREAD_COUNT = 32;
   private static final int STOCK_OPERATIONS_PER_SECOND = 320;
+  private static final int STOCK_WARMUP_OPERATION_COUNT = 10_000;
   private static final double REPLACEMENTS_PER_CONNECTION_SECOND =
       50.0 / LoadSettings.SITE_CONNECTION_COUNT;
   private static final int OUTPUT_DIRECTORY_COUNT = 64;
@@ -188,11 +190,18 @@ public final class SiteLoad implements AutoCloseable {
     return StockClients.openFileSystem(configuration, SUPERUSER);
   }
 
+  /** Makes the JVM compile the driver's reconnection path. It needs no cluster. */
+  public static void warmUpDriver(int connectionCount) {
+    try {
+      DriverWarmup.runWarmup(
+          new Reads.GetMissingFileInfo(BENCH_DIRECTORY.getBytes(US_ASCII)), 3 * connectionCount);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Creates the clients, the output directories, and the files that the first changes act on. */
   public void prepareClients() throws IOException {
-    DriverWarmup.runWarmup(
-        new Reads.GetMissingFileInfo(runDirectory.getBytes(US_ASCII)),
-        3 * settings.connectionCount());
     try (DistributedFileSystem fileSystem = openSuperuserFileSystem()) {
       for (String directory : outputDirectories) {
         var path = new org.apache.hadoop.fs.Path(directory);
@@ -210,6 +219,16 @@ public final class SiteLoad implements AutoCloseable {
     siteClients.forEach(
         clients ->
             clients.startClosedLoop(generator -> generator.getLedger().newInitialCreates(), 1));
+    // At their regular rate, the stock clients' code would be compiled during the scenarios.
+    for (Clients clients : List.of(stockClients, providerClients)) {
+      finishOperations(clients);
+      clients.startClosedLoop(
+          generator ->
+              Stream.generate(() -> generator.newOperation(Mix.SITE))
+                  .limit(Math.round(STOCK_WARMUP_OPERATION_COUNT * Math.min(1, settings.load())))
+                  .iterator(),
+          1);
+    }
     siteClients.forEach(this::finishOperations);
   }
 
@@ -229,9 +248,19 @@ public final class SiteLoad implements AutoCloseable {
     return fastClients.group.getClientCount();
   }
 
+  /** Returns the CPU time of each of the fast driver's threads. */
+  public long[] getThreadCpuNanos() {
+    return fastClients.group.getThreadCpuNanos();
+  }
+
   /** Starts the site mix at the configured load. */
   public void startSiteLoad() {
-    startOpenLoop(Mix.SITE, Mix.SITE.getOperationsPerSecond() * settings.load());
+    startOpenLoop(Mix.SITE, getConfiguredRate(Mix.SITE));
+  }
+
+  /** Returns the operations per second of {@code mix} at the configured load. */
+  public double getConfiguredRate(Mix mix) {
+    return mix.getOperationsPerSecond() * settings.load();
   }
 
   /** Sets the fast driver's rate. Stock and provider clients add a small fixed rate. */
