@@ -8,13 +8,13 @@ import org.apache.hadoop.minikdc.MiniKdc;
 import org.apache.hadoop.security.UserGroupInformation;
 
 /** A KDC on loopback. Hadoop's client in this JVM uses Kerberos until the realm is closed. */
-final class KerberosRealm implements AutoCloseable {
+public final class KerberosRealm implements AutoCloseable {
   static final String SERVER_PRINCIPAL = "qjfs/127.0.0.1@EXAMPLE.COM";
 
   final Path keytab;
   private final MiniKdc kdc;
 
-  KerberosRealm(Path directory) throws Exception {
+  public KerberosRealm(Path directory) throws Exception {
     kdc = new MiniKdc(MiniKdc.createConf(), directory.toFile());
     kdc.start();
     keytab = directory.resolve("test.keytab");
@@ -25,12 +25,12 @@ final class KerberosRealm implements AutoCloseable {
     UserGroupInformation.setConfiguration(configuration);
   }
 
-  UserGroupInformation logIn(String name) throws IOException {
+  public UserGroupInformation logIn(String name) throws IOException {
     return UserGroupInformation.loginUserFromKeytabAndReturnUGI(
         name + "@EXAMPLE.COM", keytab.toString());
   }
 
-  static <T> T runAs(UserGroupInformation user, PrivilegedExceptionAction<T> action)
+  public static <T> T runAs(UserGroupInformation user, PrivilegedExceptionAction<T> action)
       throws Exception {
     return user.doAs(action);
   }

@@ -1,0 +1,133 @@
+package io.qjfs.systemtests.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.qjfs.checkpoint.CheckpointReader;
+import io.qjfs.common.PrivateFiles;
+import io.qjfs.harness.LocalCluster;
+import io.qjfs.harness.PortRange;
+import io.qjfs.systemtests.clients.KerberosRealm;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+import org.apache.hadoop.fs.FileUtil;
+import org.apache.hadoop.hdfs.security.token.delegation.DelegationTokenIdentifier;
+import org.apache.hadoop.security.token.Token;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Opens the configuration, data directories and backup that each release has written. Never rewrite
+ * the fixture of a release: {@link ReleaseFixtureWriter} only adds one.
+ */
+@ParameterizedClass
+@ValueSource(strings = "0.1.0")
+@Timeout(300)
+class ReleasedDataTest {
+  @Parameter String release;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  @AutoClose private final PortRange ports = PortRange.reserveFreeRange();
+  private final Path markDirectory = Path.of("/dev/shm/qjfs-" + UUID.randomUUID());
+
+  @BeforeEach
+  void unpackFixture() throws Exception {
+    FileUtil.unZip(
+        getClass().getResourceAsStream("/releases/" + release + ".zip"), directory.toFile());
+    // Only the keytab is needed: servers never contact the KDC.
+    new KerberosRealm(directory).close();
+    UnaryOperator<String> replacePorts =
+        text ->
+            text.replaceAll("(-port[:=] ?)\\d+(\\d\\d)", "$1" + ports.getBasePort() / 100 + "$2");
+    editFile(
+        "qjfs.yaml",
+        yaml -> replacePorts.apply(yaml).replaceAll("/dev/shm/[\\w-]+", markDirectory.toString()));
+    // Storage nodes would finish the block recoveries.
+    editFile(
+        "launcher.properties",
+        text -> replacePorts.apply(text).replaceAll("(storage-nodes|simulators)=\\d+", "$1=0"));
+    LocalCluster.runQjfs("certificates", "generate", "--dir=" + directory).getOutputOrThrow();
+  }
+
+  @AfterEach
+  void deleteMarks() throws IOException {
+    PrivateFiles.deleteTree(markDirectory);
+  }
+
+  @Test
+  void loadsCheckpointAndReplaysJournal() throws IOException {
+    startAndCheckCluster();
+  }
+
+  @Test
+  void restoresBackup() throws IOException {
+    for (String id : List.of("ns1", "ns2", "jn1", "jn2", "jn3")) {
+      PrivateFiles.deleteTree(directory.resolve(id));
+    }
+    LocalCluster.runQjfs(
+            "restore",
+            "--dir=" + directory,
+            "--id=ns1",
+            "--id=ns2",
+            "--id=jn1",
+            "--id=jn2",
+            "--id=jn3",
+            directory.resolve(ReleaseFixture.BACKUP_FILE).toString())
+        .getOutputOrThrow();
+    startAndCheckCluster();
+  }
+
+  private void startAndCheckCluster() throws IOException {
+    try (LocalCluster cluster = LocalCluster.newBuilder(directory).start();
+        var fixture = new ReleaseFixture(cluster);
+        var backup = CheckpointReader.open(directory.resolve(ReleaseFixture.BACKUP_FILE))) {
+      assertThat(fixture.probe.getStatus(fixture.activeId).requiredAt("/namespace/digest").asLong())
+          .isEqualTo(backup.getInfo().digest());
+      assertThat(fixture.listState())
+          .containsExactlyElementsOf(
+              Files.readAllLines(directory.resolve(ReleaseFixture.LISTING_FILE)));
+
+      List<String> tokens = Files.readAllLines(directory.resolve(ReleaseFixture.TOKEN_FILE));
+      for (int index = 0; index < tokens.size(); index += 2) {
+        fixture.newCall().cancelDelegationToken(decodeToken(tokens.get(index)));
+        var canceled = decodeToken(tokens.get(index + 1));
+        assertThatThrownBy(() -> fixture.newCall().cancelDelegationToken(canceled))
+            .hasMessageContaining("token is unknown");
+      }
+      for (String root : ReleaseFixture.ROOTS) {
+        assertThat(
+                fixture
+                    .newCall()
+                    .complete(root + "/abandoned", ReleaseFixture.LEASE_HOLDER, null, 0))
+            .isTrue();
+      }
+      ReleaseFixture.createFile(fixture.newCall(), "/upgraded/file");
+      assertThat(fixture.probe.compareDigests()).isEmpty();
+    }
+  }
+
+  private static Token<DelegationTokenIdentifier> decodeToken(String text) throws IOException {
+    var token = new Token<DelegationTokenIdentifier>();
+    token.decodeFromUrlString(text);
+    return token;
+  }
+
+  private void editFile(String name, UnaryOperator<String> edit) throws IOException {
+    Path file = directory.resolve(name);
+    Files.writeString(file, edit.apply(Files.readString(file)));
+  }
+}
