@@ -3,6 +3,7 @@ package io.qjfs.checkpoint;
 import io.qjfs.checkpoint.CheckpointFormat.Chunk;
 import io.qjfs.checkpoint.CheckpointFormat.Header;
 import io.qjfs.common.ChunkSink;
+import io.qjfs.common.ThreadScheduling;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -40,7 +41,11 @@ public final class CheckpointReader implements Closeable {
 
   /** Opens a checkpoint file of any cluster and checks its header. */
   public static CheckpointReader open(Path file) throws IOException {
-    return new CheckpointReader(new DirectFile(file, StandardOpenOption.READ));
+    return open(file, DiskPriority.FOREGROUND);
+  }
+
+  static CheckpointReader open(Path file, DiskPriority priority) throws IOException {
+    return new CheckpointReader(new DirectFile(file, StandardOpenOption.READ, priority));
   }
 
   public CheckpointInfo getInfo() {
@@ -94,7 +99,7 @@ public final class CheckpointReader implements Closeable {
       splitRanges(Math.min(MAX_RANGE_BYTES, totalBytes / threadCount / MIN_RANGES_PER_THREAD));
       try (ExecutorService threads =
           Executors.newThreadPerTaskExecutor(
-              Thread.ofPlatform().daemon().name("checkpoint-read-", 0).factory())) {
+              ThreadScheduling.newBackgroundFactory("checkpoint-read"))) {
         for (int count = Math.min(threadCount, ranges.size()); count > 0; count--) {
           threads.execute(this::readRanges);
         }

@@ -93,7 +93,11 @@ public final class CheckpointRepository {
   }
 
   public CheckpointWriter createWriter(long txid) throws IOException {
-    return new CheckpointWriter(getPath(txid), clusterId, txid);
+    return createWriter(txid, DiskPriority.FOREGROUND);
+  }
+
+  public CheckpointWriter createWriter(long txid, DiskPriority priority) throws IOException {
+    return new CheckpointWriter(getPath(txid), clusterId, txid, priority);
   }
 
   public CheckpointReader openReader(long txid) throws IOException {
@@ -118,7 +122,8 @@ public final class CheckpointRepository {
    * @throws DamagedCheckpointException after it has discarded the file
    */
   public CheckpointInfo verifyCheckpoint(long txid) throws IOException {
-    try (CheckpointReader reader = openReader(txid);
+    try (CheckpointReader reader =
+            checkIdentity(CheckpointReader.open(getPath(txid), DiskPriority.BACKGROUND), txid);
         FileChannel channel = FileChannel.open(getPath(txid))) {
       reader.verifyChunks(COPY_THREAD_COUNT, ProgressListener.NONE);
       // An operator may have copied the file here, or a crash may have followed the rename.

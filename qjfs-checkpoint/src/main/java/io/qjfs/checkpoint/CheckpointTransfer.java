@@ -12,6 +12,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Copies checkpoints between repositories. Addresses are admin ports. Methods block. */
 public final class CheckpointTransfer {
@@ -26,7 +28,8 @@ public final class CheckpointTransfer {
 
   record ListReply(List<CheckpointInfo> checkpoints) {}
 
-  record ReadRequest(long txid, long offset, long lengthBytes) {}
+  /** An earlier release sends no {@code priority}. */
+  record ReadRequest(long txid, long offset, long lengthBytes, @Nullable DiskPriority priority) {}
 
   record FetchRequest(long txid, long digest, String sourceHost, int sourcePort) {}
 
@@ -55,16 +58,34 @@ public final class CheckpointTransfer {
     return client.call(peer, LIST_PATH, ListReply.class, LIST_TIMEOUT).checkpoints();
   }
 
-  /** Copies the peer's checkpoint into this repository, checked and synced. */
+  /**
+   * Copies the peer's checkpoint into this repository, checked and synced, at background priority.
+   */
   public CheckpointInfo downloadCheckpoint(
       InetSocketAddress peer, long txid, ProgressListener progress) throws IOException {
     return downloadCheckpoint(
-        peer, txid, (_, _) -> {}, CheckpointRepository.COPY_THREAD_COUNT, progress);
+        peer,
+        txid,
+        (_, _) -> {},
+        CheckpointRepository.COPY_THREAD_COUNT,
+        progress,
+        DiskPriority.BACKGROUND);
   }
 
   /** Also passes each chunk to {@code sink}, so that a server loads while it downloads. */
   public CheckpointInfo downloadCheckpoint(
       InetSocketAddress peer, long txid, ChunkSink sink, int threadCount, ProgressListener progress)
+      throws IOException {
+    return downloadCheckpoint(peer, txid, sink, threadCount, progress, DiskPriority.FOREGROUND);
+  }
+
+  private CheckpointInfo downloadCheckpoint(
+      InetSocketAddress peer,
+      long txid,
+      ChunkSink sink,
+      int threadCount,
+      ProgressListener progress,
+      DiskPriority priority)
       throws IOException {
     CheckpointInfo info =
         listCheckpoints(peer).stream()
@@ -72,10 +93,10 @@ public final class CheckpointTransfer {
             .findFirst()
             .orElseThrow(() -> createNotFound(txid));
     try (CheckpointReader reader =
-        repository.checkIdentity(
-            new CheckpointReader(new RemoteSource(client, peer, info)), txid)) {
-      return CheckpointWriter.copyCheckpoint(
-          reader, repository.getPath(txid), repository.getClusterId(), sink, threadCount, progress);
+            repository.checkIdentity(
+                new CheckpointReader(new RemoteSource(client, peer, info, priority)), txid);
+        CheckpointWriter writer = repository.createWriter(txid, priority)) {
+      return writer.copyCheckpoint(reader, sink, threadCount, progress);
     }
   }
 
@@ -97,7 +118,10 @@ public final class CheckpointTransfer {
 
   private void handleRead(ReadRequest request, AdminServer.Reply reply) throws IOException {
     try (DirectFile source =
-            new DirectFile(repository.getPath(request.txid()), StandardOpenOption.READ);
+            new DirectFile(
+                repository.getPath(request.txid()),
+                StandardOpenOption.READ,
+                Objects.requireNonNullElse(request.priority(), DiskPriority.FOREGROUND));
         RangeSource.Range range = source.openRange(request.offset(), request.lengthBytes())) {
       if (request.offset() < 0
           || request.lengthBytes() < 0

@@ -34,13 +34,14 @@ public final class CheckpointWriter implements ChunkSink, Closeable {
   private boolean sealed;
 
   /** Starts a checkpoint that will replace {@code file}. Only its owner can read it. */
-  public CheckpointWriter(Path file, String clusterId, long txid) throws IOException {
+  CheckpointWriter(Path file, String clusterId, long txid, DiskPriority priority)
+      throws IOException {
     this.file = file;
     this.clusterId = clusterId;
     this.txid = txid;
     directory = requireNonNull(file.toAbsolutePath().getParent());
     temporaryFile = Files.createTempFile(directory, file.getFileName() + ".", TEMPORARY_SUFFIX);
-    output = new DirectFile(temporaryFile, StandardOpenOption.WRITE);
+    output = new DirectFile(temporaryFile, StandardOpenOption.WRITE, priority);
   }
 
   @Override
@@ -92,26 +93,18 @@ public final class CheckpointWriter implements ChunkSink, Closeable {
     return info;
   }
 
-  /** Writes a checked copy of {@code source} to {@code file}, and passes each chunk to a sink. */
-  static CheckpointInfo copyCheckpoint(
-      CheckpointReader source,
-      Path file,
-      String clusterId,
-      ChunkSink sink,
-      int threadCount,
-      ProgressListener progress)
+  /** Writes and commits a checked copy of {@code source}, and passes each chunk to a sink. */
+  CheckpointInfo copyCheckpoint(
+      CheckpointReader source, ChunkSink sink, int threadCount, ProgressListener progress)
       throws IOException {
-    CheckpointInfo info = source.getInfo();
-    try (CheckpointWriter writer = new CheckpointWriter(file, clusterId, info.txid())) {
-      source.readChunks(
-          (chunkType, chunk) -> {
-            writer.acceptChunk(chunkType, chunk.duplicate());
-            sink.acceptChunk(chunkType, chunk);
-          },
-          threadCount,
-          progress);
-      return writer.commit(info.digest(), info.createdMillis());
-    }
+    source.readChunks(
+        (chunkType, chunk) -> {
+          acceptChunk(chunkType, chunk.duplicate());
+          sink.acceptChunk(chunkType, chunk);
+        },
+        threadCount,
+        progress);
+    return commit(source.getInfo().digest(), source.getInfo().createdMillis());
   }
 
   @Override

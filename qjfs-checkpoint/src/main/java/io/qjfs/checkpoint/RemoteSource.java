@@ -10,7 +10,8 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 
 /** A peer's checkpoint. Each range is one request to the peer's admin port. */
-record RemoteSource(AdminClient client, InetSocketAddress peer, CheckpointInfo info)
+record RemoteSource(
+    AdminClient client, InetSocketAddress peer, CheckpointInfo info, DiskPriority priority)
     implements RangeSource {
   static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
 
@@ -21,7 +22,7 @@ record RemoteSource(AdminClient client, InetSocketAddress peer, CheckpointInfo i
 
   @Override
   public Range openRange(long offset, long lengthBytes) throws IOException {
-    ReadRequest request = new ReadRequest(info.txid(), offset, lengthBytes);
+    ReadRequest request = new ReadRequest(info.txid(), offset, lengthBytes, priority);
     InputStream input =
         client.openStream(peer, CheckpointTransfer.READ_PATH, request, READ_TIMEOUT);
     return new Range() {

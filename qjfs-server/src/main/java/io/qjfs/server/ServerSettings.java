@@ -23,8 +23,8 @@ final class ServerSettings {
   private static final int MIN_LIMIT_DIVISOR = 8;
 
   static final int STORAGE_THREAD_COUNT = Math.max(1, CORE_COUNT / 10);
-  static final int CHECKPOINT_THREAD_COUNT = Math.max(1, CORE_COUNT / 8);
-  static final int LOAD_THREAD_COUNT = Math.max(2, CORE_COUNT / 2);
+  static final int CHECKPOINT_THREAD_COUNT = Math.max(2, CORE_COUNT / 8);
+  static final int LOAD_THREAD_COUNT = Math.clamp(CORE_COUNT, 2, 32);
 
   private static final int ROOT_PERMISSION = 0755;
 

@@ -5,14 +5,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * Receives committed block changes, in edit order, on the sequencer inside {@link
  * NamespaceStore#publish} and before readers see the version. While a checkpoint loads, {@link
- * #onBlockAdded} is called from many threads instead. A null {@code construction} means that the
- * block is complete.
+ * #onBlockAdded} and {@link #onBlocksLoaded} are called from many threads instead. A null {@code
+ * construction} means that the block is complete.
  *
  * <p>Deleted subtrees are freed by edits, so every server reports the same sequence of changes.
  */
 public interface BlockListener {
   /** Ignores every change. */
   BlockListener NONE = new BlockListener() {};
+
+  /** The largest {@code count} of {@link #onBlocksLoaded}. */
+  int MAX_LOADED_BLOCK_COUNT = 256;
+
+  /** Adds complete blocks with the initial generation stamp from a checkpoint. */
+  default void onBlocksLoaded(long[] blockIds, long[] lengths, int[] replications, int count) {
+    for (int i = 0; i < count; i++) {
+      onBlockAdded(
+          blockIds[i], NamespaceView.INITIAL_GENERATION_STAMP, lengths[i], replications[i], null);
+    }
+  }
 
   default void onBlockAdded(
       long blockId,

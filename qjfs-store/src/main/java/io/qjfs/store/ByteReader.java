@@ -47,6 +47,13 @@ final class ByteReader {
     return bytes[skipBytes(1)] & 0xff;
   }
 
+  /** Consumes the next byte if there is one and it equals {@code value}. */
+  boolean skipByteIfEqual(int value) {
+    boolean isEqual = position < limit && bytes[position] == (byte) value;
+    position += isEqual ? 1 : 0;
+    return isEqual;
+  }
+
   long readLong() {
     return Bytes.getLong(bytes, skipBytes(Long.BYTES));
   }

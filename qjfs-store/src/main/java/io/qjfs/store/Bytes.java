@@ -35,6 +35,23 @@ final class Bytes {
     return word;
   }
 
+  /**
+   * Copies a short range faster than {@link System#arraycopy}, and may overwrite the eight bytes
+   * after it in {@code target}. The ranges must not overlap.
+   */
+  static void copyWords(
+      byte[] source, int sourceOffset, byte[] target, int targetOffset, int length) {
+    if (sourceOffset + length + Long.BYTES > source.length) {
+      System.arraycopy(source, sourceOffset, target, targetOffset, length);
+      return;
+    }
+    int offset = 0;
+    do {
+      putLong(target, targetOffset + offset, getLong(source, sourceOffset + offset));
+      offset += Long.BYTES;
+    } while (offset < length);
+  }
+
   /** Decodes the varint that starts and ends in {@code word}. */
   static long decodeVarint(long word) {
     long stopBits = ~word & HIGH_BITS;

@@ -16,6 +16,8 @@ final class ChunkDecoder {
   private final Tables tables;
   private final ByteWriter chunkCopy = new ByteWriter();
   private final ByteReader input = new ByteReader();
+  private final ByteReader lookahead = new ByteReader();
+  private final NamespacePrefetcher prefetcher;
   private final ValueCodec codec = new ValueCodec();
   private final List<Definition> definitions = new ArrayList<>();
   private final IntFunction<InodeAttributes> chunkDictionary = this::getAttributes;
@@ -25,6 +27,7 @@ final class ChunkDecoder {
 
   ChunkDecoder(Tables tables, BlockListener listener) {
     this.tables = tables;
+    prefetcher = new NamespacePrefetcher(tables);
     builder = new TableBuilder(tables, listener);
   }
 
@@ -43,22 +46,26 @@ final class ChunkDecoder {
           beginRun();
           builder.continueDirectory(currentDirectory);
         }
-        case ChunkFormat.DEFINE_ATTRIBUTES -> {
-          tables.readAttributes(input, inode);
-          definitions.add(new Definition(inode.attributes, inode.attributesIndex));
-        }
+        case ChunkFormat.DEFINE_ATTRIBUTES -> decodeDefinitions();
         case ChunkFormat.OPEN_FILE -> decodeOpenFile();
         default -> decodeEntry(tag);
       }
     }
     endRun();
-    builder.flushBlockEvents();
+    builder.flushBlocks();
   }
 
   private void beginChunk(ByteBuffer chunk) {
-    chunkCopy.clear();
-    chunkCopy.writeBytes(chunk, chunk.position(), chunk.remaining());
-    input.wrapArray(chunkCopy.getArray(), 0, chunkCopy.getSize());
+    if (chunk.hasArray()) {
+      input.wrapArray(
+          chunk.array(),
+          chunk.arrayOffset() + chunk.position(),
+          chunk.arrayOffset() + chunk.limit());
+    } else {
+      chunkCopy.clear();
+      chunkCopy.writeBytes(chunk, chunk.position(), chunk.remaining());
+      input.wrapArray(chunkCopy.getArray(), 0, chunkCopy.getSize());
+    }
     definitions.clear();
     codec.clearBase();
     int version = input.readByte();
@@ -67,6 +74,22 @@ final class ChunkDecoder {
           "Unsupported chunk format: version=%d, supportedVersion=%d"
               .formatted(version, ChunkFormat.VERSION));
     }
+  }
+
+  /** Decodes a sequence of definitions, whose dictionary lookups overlap their cache misses. */
+  private void decodeDefinitions() {
+    lookahead.wrapArray(
+        input.getArray(), input.getPosition(), input.getPosition() + input.getRemainingBytes());
+    do {
+      int length = lookahead.readLength();
+      prefetcher.addAttributesHash(
+          Hashing.mixBytes(0, input.getArray(), lookahead.skipBytes(length), length));
+    } while (lookahead.skipByteIfEqual(ChunkFormat.DEFINE_ATTRIBUTES));
+    prefetcher.prefetchAll();
+    do {
+      tables.readAttributes(input, inode);
+      definitions.add(new Definition(inode.attributes, inode.attributesIndex));
+    } while (input.skipByteIfEqual(ChunkFormat.DEFINE_ATTRIBUTES));
   }
 
   private void beginRun() {
@@ -138,10 +161,10 @@ final class ChunkDecoder {
     int middleLength =
         input.readBoundedInt("middleLength", Name.MAX_LENGTH - prefixLength - suffixLength);
     int suffixOffset = prefixLength + middleLength;
-    System.arraycopy(previousName.bytes, 0, name.bytes, 0, prefixLength);
-    System.arraycopy(
+    Bytes.copyWords(previousName.bytes, 0, name.bytes, 0, prefixLength);
+    Bytes.copyWords(
         input.getArray(), input.skipBytes(middleLength), name.bytes, prefixLength, middleLength);
-    System.arraycopy(
+    Bytes.copyWords(
         previousName.bytes,
         previousName.length - suffixLength,
         name.bytes,

@@ -160,8 +160,9 @@ final class DirectoryTable implements AutoCloseable {
   }
 
   void unpinRows(PinnedRows pinned) {
-    pinnedRows.remove(pinned);
-    pinned.close();
+    if (pinnedRows.remove(pinned)) {
+      pinned.close();
+    }
   }
 
   @Override

@@ -19,7 +19,7 @@ final class IdRangeBases implements AutoCloseable {
   private static final long SLOT_COUNT = 1 << 22;
   private static final int SLOT_BYTES = 2 * Long.BYTES;
 
-  private final NativeRegion region = NativeRegion.reserve(SLOT_COUNT * SLOT_BYTES);
+  private final NativeRegion region = NativeRegion.reserveSparse(SLOT_COUNT * SLOT_BYTES);
   private final long baseAddress = region.getAddress();
 
   /** Returns a field that {@link #getOrInitializeField} has returned before. */
@@ -30,9 +30,8 @@ final class IdRangeBases implements AutoCloseable {
   /** Returns a field, after setting it to approximately {@code value} if it was not set. */
   long getOrInitializeField(long inodeId, int field, long value) {
     if (getField(inodeId, field) == 0) {
-      long offset = getOffset(inodeId, field);
-      NativeMemory.compareAndSetLong(baseAddress + offset, 0, value | 1);
-      region.pretouchAfter(offset);
+
+      NativeMemory.compareAndSetLong(baseAddress + getOffset(inodeId, field), 0, value | 1);
     }
     return getField(inodeId, field);
   }

@@ -35,7 +35,8 @@ final class Name {
   }
 
   void copyFrom(Name other) {
-    setBytes(other.bytes, 0, other.length);
+    Bytes.copyWords(other.bytes, 0, bytes, 0, other.length);
+    setLength(other.length);
   }
 
   void readFrom(ByteReader input) {
@@ -49,7 +50,20 @@ final class Name {
 
   /** Compares in signed-byte order, as HDFS orders listings. */
   int compareWith(Name other) {
-    return Arrays.compare(bytes, 0, length, other.bytes, 0, other.length);
+    int commonLength = Math.min(length, other.length);
+    int index = getCommonPrefixLength(other);
+    return index < commonLength ? bytes[index] - other.bytes[index] : length - other.length;
+  }
+
+  int getCommonPrefixLength(Name other) {
+    int commonLength = Math.min(length, other.length);
+    for (int offset = 0; offset < commonLength; offset += Long.BYTES) {
+      long difference = getWord(offset) ^ other.getWord(offset);
+      if (difference != 0) {
+        return Math.min(commonLength, offset + (Long.numberOfTrailingZeros(difference) >> 3));
+      }
+    }
+    return commonLength;
   }
 
   byte[] toArray() {

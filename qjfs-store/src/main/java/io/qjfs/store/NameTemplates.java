@@ -23,8 +23,8 @@ final class NameTemplates {
   /** Returns the index of {@code template}, or {@link Dictionary#ABSENT} if it is still rare. */
   int findOrAdmit(Name template) {
     long hash = Hashing.mixBytes(0, template.bytes, 0, template.length);
-    int index = dictionary.findIndex(hash, template.bytes, 0, template.length);
-    if (index != Dictionary.ABSENT) {
+    int index = dictionary.findProbableIndex(hash);
+    if (index != Dictionary.ABSENT && isCompiledFrom(dictionary.getValue(index), template)) {
       return index;
     }
     int slot = (int) (hash >>> 32) & (CANDIDATE_SLOTS - 1);
@@ -45,6 +45,18 @@ final class NameTemplates {
    */
   Dictionary.Reader<long[]> newReader() {
     return dictionary.newReader();
+  }
+
+  /** The caller reads the compiled form next, so comparing with it saves a cache miss. */
+  private static boolean isCompiledFrom(long[] compiled, Name template) {
+    if ((int) compiled[0] != template.length) {
+      return false;
+    }
+    long difference = 0;
+    for (int i = 1, offset = 0; i < compiled.length; i += 2, offset += Long.BYTES) {
+      difference |= compiled[i] ^ template.getWord(offset);
+    }
+    return difference == 0;
   }
 
   private static long[] compileTemplate(byte[] template) {

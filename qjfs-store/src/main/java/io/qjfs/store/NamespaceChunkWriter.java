@@ -2,10 +2,7 @@ package io.qjfs.store;
 
 import io.qjfs.common.ChunkSink;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.Map;
 
 /**
  * Writes checkpoint chunks without a store. Not thread-safe: use one per thread, then pass all
@@ -18,14 +15,21 @@ import java.util.Map;
 public final class NamespaceChunkWriter {
   static final int DEFAULT_CHUNK_BYTES = 1 << 20;
 
+  /** The definitions for this many bytes of records precede them, so a loader can prefetch. */
+  private static final int GROUP_BYTES = 16 << 10;
+
   /** What one writer contributes to the header chunk. */
   public record Totals(long recordDigest, long lastInodeId, long lastBlockId) {}
 
   private final ChunkSink sink;
   private final int chunkBytes;
+  private final ByteWriter chunk = new ByteWriter();
+
+  /** The records that are not yet in {@code chunk}. */
   private final ByteWriter output = new ByteWriter();
+
   private final ValueCodec codec = new ValueCodec();
-  private final Map<InodeAttributes, Integer> attributesIndexes = new HashMap<>();
+  private final ChunkAttributes definedAttributes = new ChunkAttributes();
   private final Name previousName = new Name();
   private final Inode scratch = new Inode();
   private final Counters counters = new Counters();
@@ -38,7 +42,7 @@ public final class NamespaceChunkWriter {
   NamespaceChunkWriter(ChunkSink sink, int chunkBytes) {
     this.sink = sink;
     this.chunkBytes = chunkBytes;
-    output.writeByte(ChunkFormat.VERSION);
+    chunk.writeByte(ChunkFormat.VERSION);
   }
 
   /** Writes a directory that has {@code childCount} children in all, and makes it current. */
@@ -100,7 +104,7 @@ public final class NamespaceChunkWriter {
 
   /** Writes the last chunk of this writer. */
   public Totals finishChunks() throws IOException {
-    if (output.getSize() > 1) {
+    if (getChunkSize() > 1) {
       flushChunk();
     }
     return new Totals(counters.recordDigest, counters.lastInodeId, counters.lastBlockId);
@@ -148,7 +152,7 @@ public final class NamespaceChunkWriter {
           "Names are not in ascending order: directory=%d, previousName=%s, name=%s"
               .formatted(currentDirectory, previousName, entry.name));
     }
-    if (output.getSize() >= chunkBytes) {
+    if (getChunkSize() >= chunkBytes) {
       continueDirectory(currentDirectory);
     }
     if (entry.type == EntryType.FILE) {
@@ -200,21 +204,27 @@ public final class NamespaceChunkWriter {
     codec.advanceBase(inode, attributesIndex);
   }
 
+  /** Must precede the first byte of the record that uses the index. */
   private int defineAttributes(InodeAttributes attributes) {
-    Integer index = attributesIndexes.get(attributes);
-    if (index == null) {
-      index = attributesIndexes.size() + 1;
-      attributesIndexes.put(attributes, index);
-      output.writeByte(ChunkFormat.DEFINE_ATTRIBUTES);
-      output.writeByteString(attributes.encoding);
+    if (output.getSize() >= GROUP_BYTES) {
+      flushGroup();
     }
-    return index;
+    return definedAttributes.getOrAddIndex(attributes);
+  }
+
+  private void flushGroup() {
+    definedAttributes.writeNewDefinitions(chunk);
+    chunk.writeBytes(output.getArray(), 0, output.getSize());
+    output.clear();
+  }
+
+  private int getChunkSize() {
+    return chunk.getSize() + output.getSize();
   }
 
   /** Writes the lengths of the prefix and suffix shared with the previous name, then the rest. */
   private void writeName(Name name) {
-    int prefixLength =
-        Arrays.mismatch(name.bytes, 0, name.length, previousName.bytes, 0, previousName.length);
+    int prefixLength = name.getCommonPrefixLength(previousName);
     int maxSuffixLength = Math.min(name.length, previousName.length) - prefixLength;
     int suffixLength = 0;
     while (suffixLength < maxSuffixLength
@@ -229,16 +239,17 @@ public final class NamespaceChunkWriter {
   }
 
   private void flushIfFull() throws IOException {
-    if (output.getSize() >= chunkBytes) {
+    if (getChunkSize() >= chunkBytes) {
       flushChunk();
     }
   }
 
   private void flushChunk() throws IOException {
-    sink.acceptChunk(ChunkFormat.RECORDS_CHUNK, output.asByteBuffer());
-    output.clear();
-    output.writeByte(ChunkFormat.VERSION);
-    attributesIndexes.clear();
+    flushGroup();
+    sink.acceptChunk(ChunkFormat.RECORDS_CHUNK, chunk.asByteBuffer());
+    chunk.clear();
+    chunk.writeByte(ChunkFormat.VERSION);
+    definedAttributes.clear();
     codec.clearBase();
   }
 }

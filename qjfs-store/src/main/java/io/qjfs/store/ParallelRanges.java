@@ -1,5 +1,6 @@
 package io.qjfs.store;
 
+import io.qjfs.common.ThreadScheduling;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,8 +28,8 @@ final class ParallelRanges {
   }
 
   /**
-   * Runs the first worker on the calling thread and each other one on its own. Returns or throws
-   * only after all have stopped, even if interrupted, because they access native memory.
+   * Runs each worker on its own low-priority thread, or a single one on the calling thread. Returns
+   * or throws only after all have stopped, even if interrupted, because they access native memory.
    */
   static void runWorkers(List<? extends Worker> workers, int limit) throws IOException {
     ParallelRanges ranges = new ParallelRanges(limit);
@@ -36,9 +37,8 @@ final class ParallelRanges {
     workers.forEach(worker -> tasks.add(new FutureTask<>(() -> ranges.processRanges(worker))));
     try (ExecutorService executor =
         Executors.newThreadPerTaskExecutor(
-            Thread.ofPlatform().name("namespace-scan-", 1).daemon().factory())) {
-      tasks.subList(1, tasks.size()).forEach(executor::execute);
-      tasks.getFirst().run();
+            ThreadScheduling.newBackgroundFactory("namespace-scan"))) {
+      tasks.forEach(tasks.size() == 1 ? FutureTask::run : executor::execute);
     }
     for (FutureTask<Boolean> task : tasks) {
       if (task.state() == Future.State.FAILED) {

@@ -24,7 +24,7 @@ final class PinnedRows implements AutoCloseable {
     this.table = table;
     this.undoLimit = undoLimit;
     this.directoryLimit = directoryLimit;
-    region = NativeRegion.reserve((long) directoryLimit * (Integer.BYTES + IMAGE_BYTES));
+    region = NativeRegion.reserveSparse((long) directoryLimit * (Integer.BYTES + IMAGE_BYTES));
   }
 
   /** Returns a bound above every directory number in the snapshot. */
@@ -77,6 +77,6 @@ final class PinnedRows implements AutoCloseable {
 
   @Override
   public void close() {
-    region.close();
+    region.closeInBackground();
   }
 }

@@ -29,7 +29,7 @@ final class TableBuilder {
   private final NodeHeap heap;
   private final DirectoryTable directories;
   private final LeafBuilder leafBuilder;
-  private final BlockEventQueue blockEvents;
+  private final LoadedBlocks blocks;
 
   // The current run.
   private int directory;
@@ -44,7 +44,7 @@ final class TableBuilder {
     directories = tables.directories;
     allocator = new SlabAllocator(heap);
     leafBuilder = new LeafBuilder(tables, allocator);
-    blockEvents = new BlockEventQueue(listener);
+    blocks = new LoadedBlocks(listener);
   }
 
   void beginDirectory(Inode inode) {
@@ -124,8 +124,8 @@ final class TableBuilder {
     reportBlocks(file);
   }
 
-  void flushBlockEvents() {
-    blockEvents.deliverEventsBefore(blockEvents.getTailPosition());
+  void flushBlocks() {
+    blocks.flushBlocks();
   }
 
   private void addLengths(int parent, long addedLength, long addedSpace) {
@@ -135,9 +135,6 @@ final class TableBuilder {
 
   private void reportBlocks(Inode file) {
     counters.blockCount += file.getBlockCount();
-    blockEvents.addFileEvents(BlockEventQueue.ADDED, file, file.attributes.getReplication());
-    if (blockEvents.hasFullPrefetchGroup()) {
-      flushBlockEvents();
-    }
+    blocks.addBlocks(file);
   }
 }

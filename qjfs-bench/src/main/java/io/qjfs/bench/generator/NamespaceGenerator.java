@@ -117,14 +117,17 @@ public final class NamespaceGenerator {
   private InodeAttributes getAttributes() {
     boolean isDirectory = inode.isDirectory();
     int key = (inode.getOwnerIndex() << PERMISSION_BITS) | inode.getPermission();
-    return attributesByKey.computeIfAbsent(
-        isDirectory ? ~key : key,
-        (int _) ->
-            new InodeAttributes(
-                inode.getOwner(),
-                inode.getGroup(),
-                inode.getPermission(),
-                isDirectory ? 0 : SiteModel.REPLICATION,
-                isDirectory ? 0 : SiteModel.BLOCK_SIZE));
+    InodeAttributes attributes = attributesByKey.get(isDirectory ? ~key : key);
+    if (attributes == null) {
+      attributes =
+          new InodeAttributes(
+              inode.getOwner(),
+              inode.getGroup(),
+              inode.getPermission(),
+              isDirectory ? 0 : SiteModel.REPLICATION,
+              isDirectory ? 0 : SiteModel.BLOCK_SIZE);
+      attributesByKey.put(isDirectory ? ~key : key, attributes);
+    }
+    return attributes;
   }
 }

@@ -3,9 +3,13 @@ package io.qjfs.bench.scenario;
 import io.qjfs.bench.workload.LoadSample;
 import io.qjfs.bench.workload.SiteLoad;
 import io.qjfs.harness.ClusterStatus;
+import io.qjfs.harness.Polling;
 import io.qjfs.storagesim.site.SiteModel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /** Scenarios that time how long restarted servers take to become warm. */
 final class RestartScenarios {
@@ -19,9 +23,11 @@ final class RestartScenarios {
     run.getLocal().killNode(standbyId);
     run.getLocal().wipeNode(standbyId);
     run.markFault("Starting " + standbyId + " with an empty disk");
+    Map<String, CompletableFuture<Double>> phases = startPhaseTimers(run);
     run.getLocal().startNode(standbyId);
     run.getCluster().waitUntilHealthy();
     run.getResult().putFigure("rebuildSeconds", ScenarioRun.getSecondsSince(run.getFaultNanos()));
+    phases.forEach((name, seconds) -> run.getResult().putFigure(name, seconds.join()));
     return run.finishLoad();
   }
 
@@ -34,6 +40,7 @@ final class RestartScenarios {
     run.getCluster().recordResourceUsage();
     run.getLocal().killNodes(ids);
     run.markFault("Starting every server after SIGKILL: " + ids);
+    Map<String, CompletableFuture<Double>> phases = startPhaseTimers(run);
     run.getLocal().startAllNodes();
     load.getNamespace().setMinimumLocationCount(1);
     try {
@@ -45,9 +52,32 @@ final class RestartScenarios {
     run.getCluster().waitUntilHealthy();
     load.runReads(PROBE_READ_COUNT);
     run.getResult().putFigure("startSeconds", ScenarioRun.getSecondsSince(run.getFaultNanos()));
+    phases.forEach((name, seconds) -> run.getResult().putFigure(name, seconds.join()));
     load.takeSample();
     load.startSiteLoad();
     ScenarioRun.sleepSeconds(run.getSeconds());
     return run.finishLoad();
+  }
+
+  /** Returns, by field name, the seconds from now until every server has finished a phase. */
+  private static Map<String, CompletableFuture<Double>> startPhaseTimers(ScenarioRun run) {
+    if (!run.getCluster().hasAdmin() || !run.getCluster().hasSimulator()) {
+      return Map.of();
+    }
+    CompletableFuture<Double> loaded =
+        ScenarioRun.startTimedTask(
+            () ->
+                Polling.waitForValue(
+                    "the end of the checkpoint load",
+                    TargetCluster.TIMEOUT,
+                    run.getAdmin()::getStatuses,
+                    statuses -> statuses.stream().allMatch(status -> status.namespace() != null)));
+    CompletableFuture<Double> reported =
+        ScenarioRun.startTimedTask(
+            () -> {
+              loaded.join();
+              return run.getCluster().waitForFullReports();
+            });
+    return new TreeMap<>(Map.of("loadedSeconds", loaded, "reportedSeconds", reported));
   }
 }

@@ -11,6 +11,7 @@ import io.qjfs.harness.Polling;
 import io.qjfs.harness.StockClients;
 import io.qjfs.server.status.NamespaceServerStatus;
 import io.qjfs.storagesim.SimulatorControl;
+import io.qjfs.storagesim.SimulatorStatistics;
 import io.qjfs.storagesim.StoredReplica;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -170,15 +171,19 @@ public final class TargetCluster implements AutoCloseable {
       throw new IllegalStateException("Processes have exited unexpectedly: " + stoppedIds);
     }
     if (simulator != null) {
-      Polling.waitForValue(
-          "full block reports",
-          TIMEOUT,
-          simulator::getStatistics,
-          statistics -> statistics.unreportedSessionCount() == 0);
+      waitForFullReports();
     }
     if (local != null && admin == null) {
       local.waitUntilHealthy();
     }
+  }
+
+  SimulatorStatistics waitForFullReports() {
+    return Polling.waitForValue(
+        "full block reports",
+        TIMEOUT,
+        getSimulator()::getStatistics,
+        statistics -> statistics.unreportedSessionCount() == 0);
   }
 
   private List<String> getObstacles() {

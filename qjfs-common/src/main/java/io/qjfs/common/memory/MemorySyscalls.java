@@ -10,7 +10,9 @@ import java.lang.invoke.MethodHandle;
 
 /** Downcalls to {@code mmap}, {@code munmap} and {@code madvise}. */
 final class MemorySyscalls {
+  static final int MADV_DONTNEED = 4;
   static final int MADV_HUGEPAGE = 14;
+  static final int MADV_NOHUGEPAGE = 15;
   static final int MADV_POPULATE_WRITE = 23;
 
   private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));

@@ -17,9 +17,14 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class NativeRegion implements AutoCloseable {
   private static final long HUGE_PAGE_BYTES = 2L << 20;
   private static final long MAX_PRETOUCH_BYTES = 16L << 20;
-  private static final Executor PRETOUCH_EXECUTOR =
+  private static final Executor BACKGROUND_THREAD =
       Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().name("memory-pretouch").daemon().factory());
+          Thread.ofPlatform().name("native-memory").daemon().factory());
+
+  static {
+    // Started by a low-priority loading thread, it would inherit that priority.
+    BACKGROUND_THREAD.execute(() -> {});
+  }
 
   private final long mappingAddress;
   private final long mappingBytes;
@@ -29,7 +34,10 @@ public final class NativeRegion implements AutoCloseable {
   private final AtomicLong pretouchLimit = new AtomicLong(HUGE_PAGE_BYTES);
   private boolean isClosed;
 
-  private NativeRegion(long sizeBytes) {
+  private NativeRegion(long sizeBytes, int pageSizeAdvice) {
+    if (sizeBytes <= 0) {
+      throw new IllegalArgumentException("sizeBytes must be positive: sizeBytes=" + sizeBytes);
+    }
     this.sizeBytes = sizeBytes;
     mappingBytes = alignToHugePage(sizeBytes) + HUGE_PAGE_BYTES;
     mappingAddress = MemorySyscalls.mapMemory(mappingBytes);
@@ -37,18 +45,21 @@ public final class NativeRegion implements AutoCloseable {
     segment = NativeMemory.getSegment(address, sizeBytes);
     if (sizeBytes > HUGE_PAGE_BYTES) {
       MemorySyscalls.adviseMemory(
-          address + HUGE_PAGE_BYTES,
-          alignToHugePage(sizeBytes) - HUGE_PAGE_BYTES,
-          MemorySyscalls.MADV_HUGEPAGE);
+          address + HUGE_PAGE_BYTES, alignToHugePage(sizeBytes) - HUGE_PAGE_BYTES, pageSizeAdvice);
     }
   }
 
   /** Reserves {@code sizeBytes} of address space, which may exceed physical memory. */
   public static NativeRegion reserve(long sizeBytes) {
-    if (sizeBytes <= 0) {
-      throw new IllegalArgumentException("sizeBytes must be positive: sizeBytes=" + sizeBytes);
-    }
-    return new NativeRegion(sizeBytes);
+    return new NativeRegion(sizeBytes, MemorySyscalls.MADV_HUGEPAGE);
+  }
+
+  /**
+   * Like {@link #reserve}, with small pages only, for first accesses that {@link #pretouchAfter}
+   * cannot anticipate. Such a page fault takes microseconds instead of up to milliseconds.
+   */
+  public static NativeRegion reserveSparse(long sizeBytes) {
+    return new NativeRegion(sizeBytes, MemorySyscalls.MADV_NOHUGEPAGE);
   }
 
   /** Returns the start address, aligned to 2 MiB, for use with {@link NativeMemory}. */
@@ -75,7 +86,7 @@ public final class NativeRegion implements AutoCloseable {
     long previousEnd = pretouchLimit.get();
     if (end > previousEnd && pretouchLimit.compareAndSet(previousEnd, end)) {
       long start = Math.max(previousEnd, usedBytes & -HUGE_PAGE_BYTES);
-      PRETOUCH_EXECUTOR.execute(() -> populatePages(start, end));
+      BACKGROUND_THREAD.execute(() -> populatePages(start, end));
     }
   }
 
@@ -85,6 +96,19 @@ public final class NativeRegion implements AutoCloseable {
       MemorySyscalls.adviseMemory(
           address + offset, HUGE_PAGE_BYTES, MemorySyscalls.MADV_POPULATE_WRITE);
     }
+  }
+
+  /** Like {@link #close}, but returns at once. */
+  public void closeInBackground() {
+    BACKGROUND_THREAD.execute(this::releasePagesAndClose);
+  }
+
+  private synchronized void releasePagesAndClose() {
+    // In steps, because munmap would hold the mmap lock until it has freed every page.
+    for (long offset = 0; offset < sizeBytes && !isClosed; offset += HUGE_PAGE_BYTES) {
+      MemorySyscalls.adviseMemory(address + offset, HUGE_PAGE_BYTES, MemorySyscalls.MADV_DONTNEED);
+    }
+    close();
   }
 
   @Override

@@ -62,6 +62,7 @@ public final class CheckpointLoader {
             .downloadCheckpoint(
                 source.server().getAdminAddress(), txid, loader, threadCount, listener);
       }
+      long readNanos = System.nanoTime() - startNanos;
       ReplicatedState state = loader.finishLoad(txid, limits, threadCount);
       if (state.getCommittedVersion().digest() != source.checkpoint().digest()) {
         state.close();
@@ -69,10 +70,12 @@ public final class CheckpointLoader {
             source.checkpoint(), "the loaded state is " + state.getCommittedVersion());
       }
       LOG.info(
-          "Loaded the checkpoint: txid={}, source={}, sizeBytes={}, durationMillis={}",
+          "Loaded the checkpoint: txid={}, source={}, sizeBytes={}, readMillis={},"
+              + " durationMillis={}",
           txid,
           source.server().id(),
           source.checkpoint().sizeBytes(),
+          TimeUnit.NANOSECONDS.toMillis(readNanos),
           TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
       return state;
     } catch (DamagedCheckpointException e) {

@@ -2,6 +2,7 @@ package io.qjfs.server.checkpoint;
 
 import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.checkpoint.CheckpointWriter;
+import io.qjfs.checkpoint.DiskPriority;
 import io.qjfs.common.ChunkSink;
 import io.qjfs.common.config.CheckpointConfig;
 import io.qjfs.server.state.StateSnapshot;
@@ -114,7 +115,9 @@ public final class Checkpointer {
   private CheckpointInfo writeFile(SnapshotSource snapshots, StateSnapshot snapshot)
       throws IOException {
     try (CheckpointWriter writer =
-        peers.repository().createWriter(snapshot.journaledVersion().txid())) {
+        peers
+            .repository()
+            .createWriter(snapshot.journaledVersion().txid(), DiskPriority.BACKGROUND)) {
       VerifyReply digests = writeChunks(snapshots, snapshot, writer);
       if (digests.recomputedDigest() != digests.journaledDigest()) {
         throw new IOException("Discarded a checkpoint whose digest differs: " + digests);
