@@ -8,7 +8,7 @@ import java.nio.ByteOrder;
  * The unprocessed input of a connection. It borrows the caller's array while frames are processed
  * and copies only a remainder, so a connection without a partial frame holds no memory.
  */
-final class FrameBuffer {
+public final class FrameBuffer {
   private static final byte[] EMPTY = new byte[0];
   private static final VarHandle BIG_ENDIAN_INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
@@ -19,7 +19,7 @@ final class FrameBuffer {
   private boolean borrowed;
 
   /** Appends {@code length} bytes. Call {@link #detach} before {@code source} is reused. */
-  void appendBytes(byte[] source, int length) {
+  public void appendBytes(byte[] source, int length) {
     if (start == end) {
       array = source;
       start = 0;
@@ -52,7 +52,7 @@ final class FrameBuffer {
   }
 
   /** Stops using a borrowed array, and frees an owned one that is mostly consumed. */
-  void detach() {
+  public void detach() {
     if (start == end) {
       clear();
     } else if (borrowed || start > array.length / 2) {
@@ -60,7 +60,7 @@ final class FrameBuffer {
     }
   }
 
-  void clear() {
+  public void clear() {
     array = EMPTY;
     start = 0;
     end = 0;
@@ -79,28 +79,28 @@ final class FrameBuffer {
     borrowed = false;
   }
 
-  byte[] getArray() {
+  public byte[] getArray() {
     return array;
   }
 
-  int getStart() {
+  public int getStart() {
     return start;
   }
 
-  int getSize() {
+  public int getSize() {
     return end - start;
   }
 
   /** Returns the length prefix of the next frame. Requires a size of at least 4. */
-  int peekFrameLength() {
+  public int peekFrameLength() {
     return (int) BIG_ENDIAN_INT.get(array, start);
   }
 
-  boolean hasCompleteFrame() {
+  public boolean hasCompleteFrame() {
     return getSize() >= Integer.BYTES && getSize() - Integer.BYTES >= peekFrameLength();
   }
 
-  void skipBytes(int length) {
+  public void skipBytes(int length) {
     start += length;
   }
 }

@@ -1,24 +1,14 @@
 package io.qjfs.protocol;
 
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.unix.UnixChannelOption;
 import io.netty.util.concurrent.EventExecutor;
-import io.qjfs.common.net.Transport;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 
 /** A Hadoop RPC version 9 server. Start and close it from a thread outside its event loops. */
@@ -30,8 +20,7 @@ public final class RpcServer implements AutoCloseable {
   private static final int LISTENER_COUNT = 16;
 
   private final ServerCounters counters = new ServerCounters();
-  private final Map<EventLoop, ServerLoop> loops = new HashMap<>();
-  private final List<Channel> listeners = new ArrayList<>();
+  private final List<ServerLoop> loops = new ArrayList<>();
   private final InetSocketAddress address;
 
   private RpcServer(InetSocketAddress address) {
@@ -59,11 +48,10 @@ public final class RpcServer implements AutoCloseable {
     long budgetBytes = limits.maxBufferedBytes() / eventLoops.size();
     for (EventLoop eventLoop : eventLoops) {
       RpcHandler handler = handlerFactory.apply(eventLoop);
-      server.loops.put(
-          eventLoop,
+      server.loops.add(
           new ServerLoop(eventLoop, handler, authentication, limits, budgetBytes, server.counters));
     }
-    server.bindListeners(group);
+    server.bindListeners();
     return server;
   }
 
@@ -83,29 +71,22 @@ public final class RpcServer implements AutoCloseable {
         "Cannot listen on address=" + address + ": " + cause.getMessage(), cause);
   }
 
-  private void bindListeners(EventLoopGroup group) throws IOException {
-    ServerBootstrap bootstrap =
-        Transport.newServerBootstrap(group, group)
-            .option(UnixChannelOption.SO_REUSEPORT, true)
-            // Netty sets TCP_NODELAY on every epoll socket; a second system call is redundant.
-            .childOption(ChannelOption.TCP_NODELAY, null)
-            // If the process dies, a reset is cheaper than an orderly close for both peers.
-            .childOption(ChannelOption.SO_LINGER, 0)
-            .childHandler(
-                new ChannelInitializer<SocketChannel>() {
-                  @Override
-                  protected void initChannel(SocketChannel channel) {
-                    Objects.requireNonNull(loops.get(channel.eventLoop())).addConnection(channel);
-                  }
-                });
-    for (int index = 0; index < LISTENER_COUNT; index++) {
-      ChannelFuture bound = bootstrap.bind(address).awaitUninterruptibly();
+  private void bindListeners() throws IOException {
+    int listenerCount = Math.ceilDiv(LISTENER_COUNT, loops.size()) * loops.size();
+    for (int index = 0; index < Math.min(listenerCount, 2 * LISTENER_COUNT); index++) {
+      ServerLoop loop = loops.get(index % loops.size());
+      Future<?> bound =
+          loop.eventLoop
+              .submit(
+                  () -> {
+                    loop.addListener(address, loops);
+                    return true;
+                  })
+              .awaitUninterruptibly();
       if (!bound.isSuccess()) {
         close();
         throw createBindException(address, bound.cause());
       }
-      Transport.closeFirstAtExit(bound.channel());
-      listeners.add(bound.channel());
     }
   }
 
@@ -121,16 +102,10 @@ public final class RpcServer implements AutoCloseable {
   /** Stops listening and closes every connection. */
   @Override
   public void close() {
-    for (Channel listener : listeners) {
-      if (listener.isOpen()) {
-        listener.close().awaitUninterruptibly();
+    for (ServerLoop loop : loops) {
+      if (!loop.eventLoop.isShuttingDown()) {
+        loop.eventLoop.submit(loop::close).awaitUninterruptibly();
       }
     }
-    loops.forEach(
-        (eventLoop, loop) -> {
-          if (!eventLoop.isShuttingDown()) {
-            eventLoop.submit(loop::close).awaitUninterruptibly();
-          }
-        });
   }
 }

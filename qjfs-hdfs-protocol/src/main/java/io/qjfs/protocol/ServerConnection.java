@@ -4,11 +4,10 @@ import static io.qjfs.protocol.LargeFrameBudget.MAX_SMALL_FRAME_BYTES;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.socket.SocketChannel;
+import io.netty.buffer.ByteBufAllocator;
+import io.qjfs.protocol.socket.SocketHandler;
+import io.qjfs.protocol.socket.SocketLoop;
+import io.qjfs.protocol.socket.TcpSocket;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -18,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Framing and flow control of one connection. Confined to its event loop. */
-final class ServerConnection extends ChannelInboundHandlerAdapter implements RpcConnection {
+final class ServerConnection implements RpcConnection, SocketHandler {
   private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
 
   /** Outside the user's quota, so that a heartbeat or status call never waits for other calls. */
@@ -33,7 +32,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Rpc
   private static final int MIN_OUTPUT_BYTES = 256;
 
   private final ServerLoop loop;
-  private final SocketChannel channel;
+  private final TcpSocket socket;
   private final InetSocketAddress remoteAddress;
   private final FrameBuffer input = new FrameBuffer();
 
@@ -45,7 +44,6 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Rpc
   private @Nullable ArrayDeque<Runnable> deferredTasks;
 
   private volatile boolean open = true;
-  private boolean readEnabled = true;
   private boolean resumeScheduled;
 
   /** Whether buffered input waits for the server, not for more bytes from the client. */
@@ -62,24 +60,21 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Rpc
   private long lastFrameMillis;
   private long lastWriteMillis;
 
-  ServerConnection(ServerLoop loop, SocketChannel channel) {
+  ServerConnection(ServerLoop loop, InetSocketAddress remoteAddress, int descriptor) {
     this.loop = loop;
-    this.channel = channel;
-    remoteAddress = channel.remoteAddress();
+    this.remoteAddress = remoteAddress;
     lastFrameMillis = loop.getTimeMillis();
     handshake = new Handshake(this, loop, remoteAddress.getAddress());
+    socket = TcpSocket.adoptDescriptor(loop.sockets, descriptor, this);
   }
 
   @Override
-  public void channelRead(ChannelHandlerContext context, Object message) {
-    ByteBuf received = (ByteBuf) message;
-    int length = received.readableBytes();
-    received.readBytes(loop.readArray, 0, length).release();
+  public void handleInput(byte[] array, int length) {
     if (open) {
       if (getInputBytes() == 0 && handshake == null) {
         lastFrameMillis = loop.getTimeMillis();
       }
-      input.appendBytes(loop.readArray, length);
+      input.appendBytes(array, length);
       processInput();
     }
   }
@@ -108,11 +103,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Rpc
       securityLayer.getInput().detach();
     }
     // Stopping only above a threshold saves two epoll_ctl calls for each short wait.
-    boolean shouldRead = !inputBlocked || getInputBytes() < SharedReadBufferAllocator.READ_BYTES;
-    if (shouldRead != readEnabled) {
-      readEnabled = shouldRead;
-      channel.config().setAutoRead(shouldRead);
-    }
+    socket.setReadEnabled(!inputBlocked || getInputBytes() < SocketLoop.READ_BYTES);
     updateBufferedBytes();
   }
 
@@ -157,8 +148,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Rpc
       inputBlocked = !loop.largeFrames.tryReserve(this, length);
       if (!inputBlocked) {
         frameReservationBytes = length;
-        frames.ensureCapacity(
-            Integer.BYTES + length + SharedReadBufferAllocator.READ_BYTES, loop.frameArrays);
+        frames.ensureCapacity(Integer.BYTES + length + SocketLoop.READ_BYTES, loop.frameArrays);
       }
     }
     return false;
@@ -261,7 +251,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Rpc
         securityLayer == null ? plainFrame : securityLayer.wrapFrame(plainFrame, loop.encoder);
     int length = frame.readableBytes();
     if (output == null) {
-      output = channel.alloc().directBuffer(Math.max(outputSizeHint, length));
+      output = ByteBufAllocator.DEFAULT.directBuffer(Math.max(outputSizeHint, length));
       loop.scheduleFlush(this);
     }
     if (unsentBytes == 0) {
@@ -285,18 +275,18 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Rpc
     }
     int length = replies.readableBytes();
     outputSizeHint = Math.clamp(2L * length, MIN_OUTPUT_BYTES, MAX_UNSENT_BYTES / 4);
-    ChannelFuture written = channel.writeAndFlush(replies);
-    if (written.isDone()) {
-      handleWriteComplete(length);
+    socket.writeBuffer(replies);
+    if (socket.getUnsentBytes() < unsentBytes) {
+      handleOutputProgress();
     } else {
-      written.addListener(_ -> handleWriteComplete(length));
       updateBufferedBytes();
     }
     resumeQuotaWaiter();
   }
 
-  private void handleWriteComplete(int length) {
-    unsentBytes -= length;
+  @Override
+  public void handleOutputProgress() {
+    unsentBytes = socket.getUnsentBytes() + (output == null ? 0 : output.readableBytes());
     lastWriteMillis = loop.getTimeMillis();
     updateBufferedBytes();
     if (inputBlocked || deferredTasks != null) {
@@ -419,8 +409,8 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Rpc
     writeFrame(loop.encoder.encodeFatal(failure));
     flushReplies();
     releaseResources();
-    channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> channel.shutdownOutput());
-    channel.config().setAutoRead(true);
+    socket.shutdownOutput();
+    socket.setReadEnabled(true);
   }
 
   void closeForLimit(String reason) {
@@ -445,11 +435,10 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Rpc
   public void close() {
     flushReplies();
     releaseResources();
-    if (channel.isOpen()) {
-      // Unlike a reset, an orderly close delivers the replies that the kernel has accepted.
-      channel.config().setSoLinger(-1);
-      channel.close();
-    }
+    // Unlike a reset, an orderly close delivers the replies that the kernel has accepted.
+    socket.disableReset();
+    socket.close();
+    loop.removeConnection(this);
   }
 
   private void releaseResources() {
@@ -473,14 +462,9 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Rpc
   }
 
   @Override
-  public void channelUnregistered(ChannelHandlerContext context) {
+  public void handleDisconnect(IOException cause) {
     releaseResources();
     loop.removeConnection(this);
-  }
-
-  @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    closeAfterException(cause);
   }
 
   @Override

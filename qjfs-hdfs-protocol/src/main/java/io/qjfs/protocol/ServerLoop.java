@@ -1,8 +1,11 @@
 package io.qjfs.protocol;
 
 import io.netty.channel.EventLoop;
-import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.ScheduledFuture;
+import io.qjfs.protocol.socket.SocketLoop;
+import io.qjfs.protocol.socket.TcpListener;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,7 +16,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,9 +39,12 @@ final class ServerLoop {
   final FrameArrayPool frameArrays;
   final RequestDecoder decoder = new RequestDecoder();
   final ReplyEncoder encoder = new ReplyEncoder();
-  final byte[] readArray = new byte[SharedReadBufferAllocator.READ_BYTES];
+  final SocketLoop sockets;
 
-  private final SharedReadBufferAllocator readAllocator = new SharedReadBufferAllocator();
+  /** Includes connections that another event loop is passing to this one. */
+  private final AtomicInteger assignedCount = new AtomicInteger();
+
+  private final List<TcpListener> listeners = new ArrayList<>();
   private final Set<ServerConnection> connections = new HashSet<>();
   private final Map<String, UserQuota> quotas = new HashMap<>();
   private final ArrayDeque<ServerConnection> flushQueue = new ArrayDeque<>();
@@ -71,6 +79,7 @@ final class ServerLoop {
     this.limits = limits;
     this.budgetBytes = budgetBytes;
     this.counters = counters;
+    sockets = new SocketLoop(eventLoop);
     largeFrames = new LargeFrameBudget(budgetBytes);
     frameArrays = new FrameArrayPool(budgetBytes);
     long shortestTimeout =
@@ -81,26 +90,63 @@ final class ServerLoop {
             this::handleTick, tickMillis, tickMillis, TimeUnit.MILLISECONDS);
   }
 
-  void addConnection(SocketChannel channel) {
+  /** Adds a listener whose connections are divided among {@code allLoops}. */
+  void addListener(InetSocketAddress address, List<ServerLoop> allLoops) throws IOException {
+    listeners.add(
+        new TcpListener(
+            eventLoop,
+            address,
+            (peer, descriptor) -> selectOwner(allLoops).assignConnection(peer, descriptor)));
+  }
+
+  /** Avoids a task for another thread unless this loop has 1/8 more connections than that one. */
+  private ServerLoop selectOwner(List<ServerLoop> allLoops) {
+    ServerLoop owner = this;
+    int ownCount = assignedCount.get();
+    int thresholdCount = ownCount - ownCount / 8;
+    for (ServerLoop other : allLoops) {
+      int count = other.assignedCount.get();
+      if (count < thresholdCount) {
+        thresholdCount = count;
+        owner = other;
+      }
+    }
+    return owner;
+  }
+
+  /** Callable from any thread. */
+  private void assignConnection(InetSocketAddress peer, int descriptor) {
+    assignedCount.incrementAndGet();
+    if (eventLoop.inEventLoop()) {
+      addConnection(peer, descriptor);
+      return;
+    }
+    try {
+      eventLoop.execute(() -> addConnection(peer, descriptor));
+    } catch (RejectedExecutionException e) {
+      TcpListener.rejectConnection(descriptor);
+    }
+  }
+
+  private void addConnection(InetSocketAddress peer, int descriptor) {
     if (counters.openConnections.incrementAndGet() > limits.maxConnections() || closed) {
       counters.openConnections.decrementAndGet();
       if (!closed) {
         counters.limitedConnections.increment();
-        logClose("client=" + channel.remoteAddress(), "maxConnections=" + limits.maxConnections());
+        logClose("client=" + peer, "maxConnections=" + limits.maxConnections());
       }
-      channel.config().setSoLinger(-1);
-      channel.close();
+      assignedCount.decrementAndGet();
+      TcpListener.rejectConnection(descriptor);
       return;
     }
-    ServerConnection connection = new ServerConnection(this, channel);
-    connections.add(connection);
-    channel.config().setRecvByteBufAllocator(readAllocator);
-    channel.pipeline().addLast("rpc", connection);
+    connections.add(new ServerConnection(this, peer, descriptor));
   }
 
   void removeConnection(ServerConnection connection) {
-    connections.remove(connection);
-    counters.openConnections.decrementAndGet();
+    if (connections.remove(connection)) {
+      assignedCount.decrementAndGet();
+      counters.openConnections.decrementAndGet();
+    }
   }
 
   UserQuota acquireQuota(String user) {
@@ -222,8 +268,8 @@ final class ServerLoop {
     if (!closed) {
       closed = true;
       timer.cancel(false);
+      listeners.forEach(TcpListener::close);
       List.copyOf(connections).forEach(ServerConnection::close);
-      readAllocator.releaseBuffer();
     }
   }
 }

@@ -30,7 +30,7 @@ public final class Transport {
 
   private static final int F_DUPFD_CLOEXEC = 1030;
   private static final int MAX_DESCRIPTOR_TABLE_SIZE = 1 << 18;
-  private static final int HIGH_DESCRIPTOR_COUNT = 256;
+  public static final int HIGH_DESCRIPTOR_COUNT = 256;
 
   /** On fewer cores, polling would take CPU time from threads that have work. */
   private static final int MIN_POLLING_CORE_COUNT = 16;
@@ -93,13 +93,21 @@ public final class Transport {
    * later doubling would block accept for about 25 ms. See journal/reconnection.md.
    */
   public static void closeFirstAtExit(Channel channel) {
+    Runnable duplicateCloser = closeFirstAtExit(((UnixChannel) channel).fd().intValue());
+    channel.closeFuture().addListener(_ -> duplicateCloser.run());
+  }
+
+  /** The same for a bare socket. The caller runs the result once, when it closes the socket. */
+  public static Runnable closeFirstAtExit(int descriptor) {
+    int duplicate = Libc.fcntl(descriptor, F_DUPFD_CLOEXEC, getFirstHighDescriptor());
+    return duplicate < 0 ? () -> {} : () -> Libc.close(duplicate);
+  }
+
+  /** Returns the first of the HIGH_DESCRIPTOR_COUNT descriptors that closeFirstAtExit uses. */
+  public static int getFirstHighDescriptor() {
     var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-    int limit = (int) Math.min(system.getMaxFileDescriptorCount(), MAX_DESCRIPTOR_TABLE_SIZE);
-    int descriptor = ((UnixChannel) channel).fd().intValue();
-    int duplicate = Libc.fcntl(descriptor, F_DUPFD_CLOEXEC, limit - HIGH_DESCRIPTOR_COUNT);
-    if (duplicate >= 0) {
-      channel.closeFuture().addListener(_ -> Libc.close(duplicate));
-    }
+    return (int) Math.min(system.getMaxFileDescriptorCount(), MAX_DESCRIPTOR_TABLE_SIZE)
+        - HIGH_DESCRIPTOR_COUNT;
   }
 
   /** Closes the group's channels and waits for its threads. Not callable from those threads. */

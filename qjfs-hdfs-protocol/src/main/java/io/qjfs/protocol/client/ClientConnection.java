@@ -2,31 +2,28 @@ package io.qjfs.protocol.client;
 
 import static io.qjfs.protocol.ProtoReader.LENGTH_DELIMITED;
 import static io.qjfs.protocol.ProtoReader.VARINT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.handler.codec.ByteToMessageDecoder;
-import io.qjfs.common.net.Transport;
-import io.qjfs.protocol.ProtoMessages;
+import io.qjfs.protocol.FrameBuffer;
+import io.qjfs.protocol.MalformedMessageException;
 import io.qjfs.protocol.ProtoReader;
 import io.qjfs.protocol.ProtoWriter;
 import io.qjfs.protocol.RemoteError;
-import java.io.EOFException;
+import io.qjfs.protocol.socket.SocketHandler;
+import io.qjfs.protocol.socket.TcpSocket;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
 import java.nio.channels.ClosedChannelException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.apache.hadoop.ipc.protobuf.IpcConnectionContextProtos.IpcConnectionContextProto;
-import org.apache.hadoop.ipc.protobuf.IpcConnectionContextProtos.UserInformationProto;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +45,9 @@ public final class ClientConnection {
   /** Magic, version 9, service class 0, no SASL. */
   private static final byte[] PREAMBLE = {'h', 'r', 'p', 'c', 9, 0, 0};
 
+  /** An estimate; the output buffer grows if necessary. */
+  private static final int HANDSHAKE_BYTES = 128;
+
   private static final int CONNECTION_CONTEXT_CALL_ID = -3;
   private static final int PING_CALL_ID = -4;
   private static final int NO_RETRY_COUNT = -1;
@@ -58,15 +58,17 @@ public final class ClientConnection {
 
   private final RpcClient client;
   private final InetSocketAddress address;
-  private final String protocol;
-  private final String user;
+  private final byte[] protocol;
+  private final byte[] user;
+  private final FrameBuffer input = new FrameBuffer();
   private final Int2ObjectHashMap<ReplyHandler> pendingCalls = new Int2ObjectHashMap<>();
   private @Nullable InetSocketAddress localAddress;
-  private @Nullable Channel channel;
+  private @Nullable TcpSocket socket;
   private @Nullable ByteBuf output;
   private ClientId lastClientId = new ClientId(0, 0);
   private int lastCallId;
   private int headersLength;
+  private @Nullable IOException connectFailure;
   private boolean connected;
   private boolean timerRunning;
   private long lastActivityNanos;
@@ -75,8 +77,8 @@ public final class ClientConnection {
   ClientConnection(RpcClient client, InetSocketAddress address, String protocol, String user) {
     this.client = client;
     this.address = address;
-    this.protocol = protocol;
-    this.user = user;
+    this.protocol = protocol.getBytes(UTF_8);
+    this.user = user.getBytes(UTF_8);
   }
 
   /** Sets the source address of later connection attempts. */
@@ -115,10 +117,13 @@ public final class ClientConnection {
 
   /** Queues the request with {@code trailingFields} appended without a copy, and releases them. */
   public void sendCall(ReplyHandler handler, ByteBuf trailingFields) {
-    Channel current = queueRequest(handler, trailingFields.readableBytes());
-    current.write(output, current.voidPromise());
-    output = null;
-    current.write(trailingFields, current.voidPromise());
+    queueRequest(handler, trailingFields.readableBytes());
+    flushOutput();
+    if (socket == null) {
+      trailingFields.release();
+    } else {
+      socket.writeBuffer(trailingFields);
+    }
   }
 
   /** Sends an encoded request from any thread. The future completes as in {@link FutureReply}. */
@@ -136,10 +141,12 @@ public final class ClientConnection {
 
   /** Closes the socket and fails the pending calls. A later call opens a new socket. */
   public void disconnect() {
-    failConnection(channel, new ClosedChannelException());
+    for (ReplyHandler handler : closeSocket()) {
+      handler.handleConnectionFailure(new ClosedChannelException());
+    }
   }
 
-  private Channel queueRequest(ReplyHandler handler, int trailingLength) {
+  private void queueRequest(ReplyHandler handler, int trailingLength) {
     if (pendingCalls.putIfAbsent(lastCallId, handler) != null) {
       throw new IllegalStateException("Call is already pending: callId=" + lastCallId);
     }
@@ -150,70 +157,73 @@ public final class ClientConnection {
       timerRunning = true;
       client.startTimer(this);
     }
-    Channel current = channel == null ? openChannel() : channel;
     ByteBuf request = client.getRequestBuffer();
     int bodyLength = request.writerIndex() - headersLength;
     int copiedLength =
         request.writerIndex() + ProtoWriter.getVarintSize(bodyLength + trailingLength);
     if (output == null) {
-      output = current.alloc().directBuffer(Integer.BYTES + copiedLength);
+      output =
+          ByteBufAllocator.DEFAULT.directBuffer(
+              Integer.BYTES + copiedLength + (socket == null ? HANDSHAKE_BYTES : 0));
+      if (socket == null) {
+        writeHandshake(output);
+      }
       client.scheduleFlush(this);
     }
     output.writeInt(copiedLength + trailingLength);
     output.writeBytes(request.array(), 0, headersLength);
     ProtoWriter.writeVarint(output, bodyLength + trailingLength);
     output.writeBytes(request.array(), headersLength, bodyLength);
-    return current;
   }
 
-  private Channel openChannel() {
-    ChannelFuture connectFuture =
-        Transport.newBootstrap(client.getEventLoop())
-            .option(
-                ChannelOption.CONNECT_TIMEOUT_MILLIS, client.getTimeouts().connectTimeoutMillis())
-            .option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, localAddress == null ? null : true)
-            .handler(new ReplyDecoder())
-            .connect(address, localAddress);
-    Channel opened = connectFuture.channel();
-    channel = opened;
-    // A separate task, so that no handler runs inside sendCall.
-    connectFuture.addListener(
-        _ -> client.getEventLoop().execute(() -> handleConnectResult(connectFuture)));
-
-    ByteBuf context = Unpooled.buffer();
-    writeRequestHeader(context, CONNECTION_CONTEXT_CALL_ID, NO_RETRY_COUNT);
-    ProtoMessages.writeDelimited(
-        context,
-        IpcConnectionContextProto.newBuilder()
-            .setUserInfo(UserInformationProto.newBuilder().setEffectiveUser(user))
-            .setProtocol(protocol)
-            .build());
-    opened.write(Unpooled.wrappedBuffer(PREAMBLE));
-    writeFrame(opened, context);
-    return opened;
+  private void writeHandshake(ByteBuf frames) {
+    int frame = beginFrame(frames.writeBytes(PREAMBLE), CONNECTION_CONTEXT_CALL_ID);
+    int context = ProtoWriter.beginDelimited(frames);
+    int userInfo = ProtoWriter.beginMessage(frames, 2);
+    ProtoWriter.writeBytesField(frames, 1, user);
+    ProtoWriter.endMessage(frames, userInfo);
+    ProtoWriter.writeBytesField(frames, 3, protocol);
+    ProtoWriter.endMessage(frames, context);
+    endFrame(frames, frame);
   }
 
-  private void handleConnectResult(ChannelFuture result) {
-    if (!result.isSuccess()) {
-      failConnection(result.channel(), toIoException(result.cause()));
-    } else if (result.channel().equals(channel)) {
-      connected = true;
-      resetTimeout();
-      flushOutput();
-    }
+  /** Writes the header of a frame that is not a call. Returns the argument of {@link #endFrame}. */
+  private int beginFrame(ByteBuf frames, int callId) {
+    int contentIndex = frames.writeInt(0).writerIndex();
+    writeRequestHeader(frames, callId, NO_RETRY_COUNT);
+    return contentIndex;
+  }
+
+  private static void endFrame(ByteBuf frames, int contentIndex) {
+    frames.setInt(contentIndex - Integer.BYTES, frames.writerIndex() - contentIndex);
   }
 
   void flushOutput() {
-    Channel current = channel;
-    if (current == null || !connected) {
+    ByteBuf frames = output;
+    if (frames == null || connectFailure != null) {
       return;
     }
-    if (output != null) {
-      ByteBuf frames = output;
-      output = null;
-      current.write(frames, current.voidPromise());
+    if (socket == null) {
+      try {
+        socket =
+            TcpSocket.openConnection(
+                client.getSockets(), address, localAddress, new ReplyDecoder());
+      } catch (IOException e) {
+        connectFailure = e;
+        // A separate task, so that no handler runs inside sendCall.
+        client.getEventLoop().execute(this::reportConnectFailure);
+        return;
+      }
     }
-    current.flush();
+    output = null;
+    socket.writeBuffer(frames);
+    connected = socket.isConnected();
+  }
+
+  private void reportConnectFailure() {
+    if (connectFailure != null) {
+      failConnection(connectFailure);
+    }
   }
 
   /** Sends a ping or fails the pending calls when due. Returns whether the timer must continue. */
@@ -222,23 +232,29 @@ public final class ClientConnection {
       timerRunning = false;
       return false;
     }
-    long deadlineMillis = (pingCount + 1L) * client.getTimeouts().pingIntervalMillis();
-    Channel current = channel;
-    if (current != null
-        && connected
-        && nowNanos - lastActivityNanos >= TimeUnit.MILLISECONDS.toNanos(deadlineMillis)) {
-      if (deadlineMillis >= client.getTimeouts().readTimeoutMillis()) {
-        failConnection(
-            current,
-            new SocketTimeoutException(
-                "Read timeout: address=%s, timeoutMillis=%d".formatted(address, deadlineMillis)));
-      } else {
-        pingCount++;
-        ByteBuf ping = Unpooled.buffer();
-        writeRequestHeader(ping, PING_CALL_ID, NO_RETRY_COUNT);
-        writeFrame(current, ping);
-        current.flush();
-      }
+    RpcTimeouts timeouts = client.getTimeouts();
+    long silentMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - lastActivityNanos);
+    long deadlineMillis =
+        connected
+            ? (pingCount + 1L) * timeouts.pingIntervalMillis()
+            : timeouts.connectTimeoutMillis();
+    TcpSocket current = socket;
+    if (current == null || silentMillis < deadlineMillis) {
+      return true;
+    }
+    if (!connected) {
+      failConnection(
+          new ConnectException(
+              "Connect timeout: address=" + address + ", timeoutMillis=" + deadlineMillis));
+    } else if (deadlineMillis >= timeouts.readTimeoutMillis()) {
+      failConnection(
+          new SocketTimeoutException(
+              "Read timeout: address=" + address + ", timeoutMillis=" + deadlineMillis));
+    } else {
+      pingCount++;
+      ByteBuf ping = Unpooled.buffer();
+      endFrame(ping, beginFrame(ping, PING_CALL_ID));
+      current.writeBuffer(ping);
     }
     return true;
   }
@@ -246,11 +262,6 @@ public final class ClientConnection {
   private void resetTimeout() {
     lastActivityNanos = System.nanoTime();
     pingCount = 0;
-  }
-
-  private static void writeFrame(Channel destination, ByteBuf content) {
-    destination.write(Unpooled.copyInt(content.readableBytes()));
-    destination.write(content);
   }
 
   private void writeRequestHeader(ByteBuf request, int callId, int retryCount) {
@@ -265,7 +276,7 @@ public final class ClientConnection {
     ProtoWriter.endMessage(request, header);
   }
 
-  private void dispatchReply(Channel source, ProtoReader reply) throws IOException {
+  private void dispatchReply(ProtoReader reply) throws IOException {
     int callId = -1;
     int status = STATUS_FATAL;
     String className = "";
@@ -284,7 +295,7 @@ public final class ClientConnection {
     reply.endMessage(frameLimit);
     if (status == STATUS_FATAL) {
       var error = new RemoteError(className, message);
-      closeChannel(source).forEach(handler -> handler.handleError(error));
+      closeSocket().forEach(handler -> handler.handleError(error));
       return;
     }
     if (status == STATUS_SUCCESS) {
@@ -306,66 +317,78 @@ public final class ClientConnection {
     }
   }
 
-  /** Fails the pending calls, unless {@code failedChannel} has already been replaced. */
-  private void failConnection(@Nullable Channel failedChannel, IOException failure) {
-    if (failedChannel != null && failedChannel.equals(channel)) {
-      closeChannel(failedChannel).forEach(handler -> handler.handleConnectionFailure(failure));
+  private void failConnection(IOException failure) {
+    for (ReplyHandler handler : closeSocket()) {
+      handler.handleConnectionFailure(failure);
     }
   }
 
   /** Returns the handlers of the calls that were pending, or none during event loop shutdown. */
-  private List<ReplyHandler> closeChannel(Channel current) {
-    channel = null;
-    connected = false;
+  private List<ReplyHandler> closeSocket() {
+    if (socket != null) {
+      socket.close();
+      socket = null;
+    }
     if (output != null) {
       output.release();
       output = null;
     }
-    List<ReplyHandler> handlers = List.copyOf(pendingCalls.values());
-    pendingCalls.clear();
-    if (current.isRegistered()) {
-      current.close();
+    connected = false;
+    connectFailure = null;
+    input.clear();
+    List<ReplyHandler> handlers = new ArrayList<>(pendingCalls.size());
+    if (!pendingCalls.isEmpty() && !client.getEventLoop().isShuttingDown()) {
+      pendingCalls.forEachInt((_, handler) -> handlers.add(handler));
     }
-    return client.getEventLoop().isShuttingDown() ? List.of() : handlers;
+    pendingCalls.clear();
+    return handlers;
   }
 
-  private static IOException toIoException(Throwable cause) {
-    return cause instanceof IOException failure ? failure : new IOException(cause);
-  }
-
-  private final class ReplyDecoder extends ByteToMessageDecoder {
+  private final class ReplyDecoder implements SocketHandler {
     @Override
-    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> messages)
-        throws IOException {
+    public void handleInput(byte[] array, int length) {
       resetTimeout();
-      while (input.readableBytes() >= Integer.BYTES && context.channel().equals(channel)) {
-        int length = input.getInt(input.readerIndex());
+      input.appendBytes(array, length);
+      try {
+        decodeFrames();
+      } catch (IOException e) {
+        failConnection(e);
+      } catch (MalformedMessageException e) {
+        failConnection(new IOException(e));
+      } finally {
+        input.detach();
+      }
+    }
+
+    /** A handler that closes the socket also clears the input, which ends the loop. */
+    private void decodeFrames() throws IOException {
+      while (input.getSize() >= Integer.BYTES) {
+        int length = input.peekFrameLength();
         if (length <= 0 || length > MAXIMUM_REPLY_LENGTH) {
           throw new IOException(
               "Invalid reply frame: address=%s, length=%d".formatted(address, length));
         }
-        if (input.readableBytes() < Integer.BYTES + length) {
+        if (!input.hasCompleteFrame()) {
           return;
         }
         ProtoReader reply = client.getReplyReader();
-        reply.reset(input, input.readerIndex() + Integer.BYTES, length);
+        reply.reset(input.getArray(), input.getStart() + Integer.BYTES, length);
         input.skipBytes(Integer.BYTES + length);
-        dispatchReply(context.channel(), reply);
+        dispatchReply(reply);
       }
     }
 
     @Override
-    public void channelInactive(ChannelHandlerContext context) throws Exception {
-      super.channelInactive(context);
-      failConnection(context.channel(), new EOFException("Connection closed: address=" + address));
+    public void handleOutputProgress() {
+      if (!connected) {
+        connected = true;
+        resetTimeout();
+      }
     }
 
     @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      // Before the connection is established, handleConnectResult reports the actual cause.
-      if (connected) {
-        failConnection(context.channel(), toIoException(cause));
-      }
+    public void handleDisconnect(IOException cause) {
+      failConnection(cause);
     }
   }
 }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import io.qjfs.protocol.ProtoReader;
+import io.qjfs.protocol.socket.SocketLoop;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +18,7 @@ public final class RpcClient {
 
   private final EventLoop eventLoop;
   private final RpcTimeouts timeouts;
+  private final SocketLoop sockets;
   private final ByteBuf requestBuffer = Unpooled.buffer();
   private final ProtoReader replyReader = new ProtoReader();
   private final ArrayDeque<ClientConnection> unflushedConnections = new ArrayDeque<>();
@@ -28,6 +30,7 @@ public final class RpcClient {
   public RpcClient(EventLoop eventLoop, RpcTimeouts timeouts) {
     this.eventLoop = eventLoop;
     this.timeouts = timeouts;
+    sockets = new SocketLoop(eventLoop);
   }
 
   /** Returns a connection that connects on its first call. Callable from any thread. */
@@ -37,6 +40,10 @@ public final class RpcClient {
 
   public EventLoop getEventLoop() {
     return eventLoop;
+  }
+
+  SocketLoop getSockets() {
+    return sockets;
   }
 
   RpcTimeouts getTimeouts() {

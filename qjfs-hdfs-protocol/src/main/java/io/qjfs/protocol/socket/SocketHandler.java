@@ -1,0 +1,15 @@
+package io.qjfs.protocol.socket;
+
+import java.io.IOException;
+
+/** Receives the events of one {@link TcpSocket}, never from within one of the socket's methods. */
+public interface SocketHandler {
+  /** The first {@code length} bytes of {@code array} are valid until this method returns. */
+  void handleInput(byte[] array, int length);
+
+  /** The kernel has accepted output that had to wait. */
+  void handleOutputProgress();
+
+  /** The peer has closed the connection, or it has failed. The socket is already closed. */
+  void handleDisconnect(IOException cause);
+}
