@@ -25,7 +25,8 @@ class WarmUpTest {
       assertThat(cluster.readLog(standbyId)).contains("Warmed up the serving path");
 
       Matcher holder =
-          Pattern.compile("address space holder: pid=(\\d+)").matcher(cluster.readLog(activeId));
+          Pattern.compile("address space holders: pids=\\[(\\d+)")
+              .matcher(cluster.readLog(activeId));
       assertThat(holder.find()).isTrue();
       Path holderExecutable = Path.of("/proc", holder.group(1), "exe");
       assertThat(holderExecutable).exists();
