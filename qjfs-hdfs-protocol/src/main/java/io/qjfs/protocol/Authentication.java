@@ -1,6 +1,9 @@
 package io.qjfs.protocol;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.net.InetAddress;
+import java.security.MessageDigest;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -12,6 +15,7 @@ public final class Authentication {
   private final Predicate<InetAddress> trustedNetworks;
   private final @Nullable SaslAcceptor saslAcceptor;
   private final Map<String, ImpersonationRule> impersonationRules;
+  private final byte @Nullable [] secretRealm;
 
   /**
    * Creates a policy.
@@ -25,6 +29,16 @@ public final class Authentication {
       Predicate<InetAddress> trustedNetworks,
       @Nullable SaslAcceptor saslAcceptor,
       Map<String, ImpersonationRule> impersonationRules) {
+    this(groupResolver, trustedNetworks, saslAcceptor, impersonationRules, null);
+  }
+
+  private Authentication(
+      GroupResolver groupResolver,
+      Predicate<InetAddress> trustedNetworks,
+      @Nullable SaslAcceptor saslAcceptor,
+      Map<String, ImpersonationRule> impersonationRules,
+      byte @Nullable [] secretRealm) {
+    this.secretRealm = secretRealm;
     this.groupResolver = groupResolver;
     this.trustedNetworks = trustedNetworks;
     this.saslAcceptor = saslAcceptor;
@@ -42,6 +56,12 @@ public final class Authentication {
     return new Authentication(groupResolver, trustedNetworks, null, Map.of());
   }
 
+  /** Accepts only loopback clients that state their user as {@code name@secretRealm}. */
+  public static Authentication createPrivate(GroupResolver groupResolver, String secretRealm) {
+    return new Authentication(
+        groupResolver, InetAddress::isLoopbackAddress, null, Map.of(), secretRealm.getBytes(UTF_8));
+  }
+
   GroupResolver getGroupResolver() {
     return groupResolver;
   }
@@ -56,6 +76,12 @@ public final class Authentication {
 
   /** A Kerberos client that falls back to simple authentication states its full principal. */
   UserNames resolveSimpleNames(UserNames statedNames) throws RemoteError {
+    if (secretRealm != null) {
+      String statedRealm = statedNames.user().substring(statedNames.user().indexOf('@') + 1);
+      if (!MessageDigest.isEqual(secretRealm, statedRealm.getBytes(UTF_8))) {
+        throw new RemoteError(ErrorType.ACCESS_CONTROL, "This port serves its own process only");
+      }
+    }
     return statedNames.toShortNames(
         saslAcceptor == null ? PrincipalMapper.FIRST_COMPONENT : saslAcceptor.getPrincipalMapper());
   }

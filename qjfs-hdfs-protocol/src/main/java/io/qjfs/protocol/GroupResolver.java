@@ -5,11 +5,14 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +28,8 @@ public final class GroupResolver {
   private static final int NEGATIVE_CACHE_TIME_DIVISOR = 10;
   private static final int MAX_CACHED_USERS = 200_000;
   private static final int THREAD_COUNT = 8;
+  private static final int REFRESH_DELAY_DIVISOR = 300;
+  private static final long REFRESH_INTERVAL_NANOS = 4_000_000;
 
   /** A source of group memberships, which may block. An unknown user has no groups. */
   @FunctionalInterface
@@ -40,6 +45,11 @@ public final class GroupResolver {
 
   private final Map<String, CompletableFuture<Set<String>>> staticGroups = new HashMap<>();
   private final Map<String, CacheEntry> cache = new ConcurrentHashMap<>();
+
+  /** At most one per cache entry. */
+  private final Queue<Runnable> dueRefreshes = new ConcurrentLinkedQueue<>();
+
+  private final AtomicBoolean refreshScheduled = new AtomicBoolean();
   private final WorkerPool workers = new WorkerPool("group-lookup", THREAD_COUNT);
   private final GroupSource source;
   private final long cacheNanos;
@@ -76,7 +86,7 @@ public final class GroupResolver {
       entry = cache.computeIfAbsent(user, _ -> new CacheEntry());
     }
     if (System.nanoTime() - entry.expiryNanos >= 0 && entry.refreshing.compareAndSet(false, true)) {
-      startRefresh(user, entry);
+      scheduleRefresh(user, entry);
     }
     return entry.groups;
   }
@@ -84,6 +94,31 @@ public final class GroupResolver {
   Set<String> getCachedGroups(String user, Set<String> fallback) {
     CompletableFuture<Set<String>> groups = resolveGroups(user);
     return groups.state() == Future.State.SUCCESS ? groups.resultNow() : fallback;
+  }
+
+  /** A first lookup starts at once. Refreshes wait, so that they do not prolong a failover. */
+  private void scheduleRefresh(String user, CacheEntry entry) {
+    if (!entry.groups.isDone()) {
+      startRefresh(user, entry);
+      return;
+    }
+    dueRefreshes.add(() -> startRefresh(user, entry));
+    scheduleNextRefreshes(cacheNanos / REFRESH_DELAY_DIVISOR);
+  }
+
+  private void scheduleNextRefreshes(long delayNanos) {
+    if (!dueRefreshes.isEmpty() && refreshScheduled.compareAndSet(false, true)) {
+      CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run)
+          .execute(this::startNextRefreshes);
+    }
+  }
+
+  private void startNextRefreshes() {
+    for (int count = 0; count < THREAD_COUNT && !dueRefreshes.isEmpty(); count++) {
+      dueRefreshes.remove().run();
+    }
+    refreshScheduled.set(false);
+    scheduleNextRefreshes(REFRESH_INTERVAL_NANOS);
   }
 
   private void startRefresh(String user, CacheEntry entry) {

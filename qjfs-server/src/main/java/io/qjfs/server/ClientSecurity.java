@@ -29,6 +29,13 @@ final class ClientSecurity {
         throw new RemoteError(ErrorType.STANDBY, "The namespace is not loaded");
       };
 
+  /** Applies one policy to both ports, without delegation tokens. */
+  ClientSecurity(Authentication authentication) {
+    clientAuthentication = authentication;
+    storageAuthentication = authentication;
+    tokens = null;
+  }
+
   /** Checks the keytab and the principal rules, so that an error precedes the checkpoint load. */
   ClientSecurity(SecurityConfig config, NamespaceServerConfig server) throws IOException {
     KerberosConfig kerberos = config.kerberos().orElse(null);

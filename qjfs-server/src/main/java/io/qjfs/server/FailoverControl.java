@@ -1,8 +1,11 @@
 package io.qjfs.server;
 
+import io.qjfs.common.Failures;
 import io.qjfs.common.admin.AdminClient;
 import io.qjfs.common.admin.AdminException;
 import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.journal.JournalClient;
+import io.qjfs.journal.JournalServerStatus;
 import io.qjfs.server.status.AdminApi;
 import io.qjfs.server.status.AdminApi.FailoverReply;
 import io.qjfs.server.status.AdminApi.FailoverRequest;
@@ -15,9 +18,13 @@ import org.jspecify.annotations.Nullable;
 /** Planned failover. The methods block until the successor is active. */
 record FailoverControl(ClusterConfig config, String localId, AdminClient adminClient) {
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
-  /** Passes the active role from this server to targetId, or to any standby if it is null. */
+  /**
+   * Passes the active role from this server to targetId, or to any standby if it is null. Refuses a
+   * successor that is not ready, because clients would wait for its replay and block reports.
+   */
   FailoverReply handOver(NamespaceService service, @Nullable String targetId) throws IOException {
     if (!service.isActive()) {
       throw new AdminException(AdminException.CONFLICT, localId + " is not the active");
@@ -25,12 +32,54 @@ record FailoverControl(ClusterConfig config, String localId, AdminClient adminCl
     if (localId.equals(targetId)) {
       return new FailoverReply(localId);
     }
+    return transferLease(service, selectSuccessor(service, targetId));
+  }
+
+  /** For a server that stops: prefers a ready standby, but accepts one that is catching up. */
+  FailoverReply handOverBeforeStop(NamespaceService service) throws IOException {
+    String successorId;
+    try {
+      successorId = selectSuccessor(service, null);
+    } catch (AdminException e) {
+      successorId = null;
+    }
+    return transferLease(service, successorId);
+  }
+
+  private String selectSuccessor(NamespaceService service, @Nullable String targetId)
+      throws AdminException {
+    StringBuilder obstacles = new StringBuilder();
+    for (JournalServerStatus.Standby standby :
+        service.callJournal(JournalClient::getStatus).standbys()) {
+      if (targetId == null || targetId.equals(standby.id())) {
+        String obstacle = findObstacle(standby.id());
+        if (obstacle == null) {
+          return standby.id();
+        }
+        obstacles.append("; ").append(standby.id()).append(": ").append(obstacle);
+      }
+    }
+    throw new AdminException(AdminException.CONFLICT, describeRefusal(targetId) + obstacles);
+  }
+
+  private @Nullable String findObstacle(String serverId) {
+    try {
+      return fetchStatus(serverId, READINESS_TIMEOUT).takeoverObstacle();
+    } catch (IOException | IllegalArgumentException e) {
+      return Failures.describeFailure(e);
+    }
+  }
+
+  private static String describeRefusal(@Nullable String targetId) {
+    return targetId == null
+        ? "No standby is ready to take over"
+        : targetId + " is not ready to take over";
+  }
+
+  private FailoverReply transferLease(NamespaceService service, @Nullable String targetId)
+      throws IOException {
     if (!service.callJournal(client -> client.handOver(targetId))) {
-      throw new AdminException(
-          AdminException.CONFLICT,
-          targetId == null
-              ? "No standby is ready to take over"
-              : targetId + " is not ready to take over");
+      throw new AdminException(AdminException.CONFLICT, describeRefusal(targetId));
     }
     long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
     while (System.nanoTime() - deadlineNanos < 0) {
@@ -59,12 +108,14 @@ record FailoverControl(ClusterConfig config, String localId, AdminClient adminCl
   }
 
   private boolean isActive(String serverId) throws IOException {
-    NamespaceServerStatus status =
-        adminClient.call(
-            config.getNamespaceServer(serverId).getAdminAddress(),
-            AdminApi.STATUS_PATH,
-            NamespaceServerStatus.class,
-            HANDOVER_TIMEOUT);
-    return status.state() == NamespaceServerStatus.State.ACTIVE;
+    return fetchStatus(serverId, HANDOVER_TIMEOUT).state() == NamespaceServerStatus.State.ACTIVE;
+  }
+
+  private NamespaceServerStatus fetchStatus(String serverId, Duration timeout) throws IOException {
+    return adminClient.call(
+        config.getNamespaceServer(serverId).getAdminAddress(),
+        AdminApi.STATUS_PATH,
+        NamespaceServerStatus.class,
+        timeout);
   }
 }

@@ -44,6 +44,9 @@ public final class NamespaceServer implements AutoCloseable {
   /** The warm-up takes seconds of CPU time, which a trial cluster's traffic would not repay. */
   private static final long MIN_WARM_UP_INODES = 100_000;
 
+  /** A former active that has served this many changes needs no warm-up. */
+  private static final long WARM_CHANGE_COUNT = 50_000;
+
   private final ServerResources resources;
   private final ServerContext context;
   private final CheckpointLoader loader;
@@ -132,7 +135,8 @@ public final class NamespaceServer implements AutoCloseable {
     if (current != null && current.isActive()) {
       try {
         LOG.info(
-            "Handed over before stopping: {}", context.failoverControl().handOver(current, null));
+            "Handed over before stopping: {}",
+            context.failoverControl().handOverBeforeStop(current));
       } catch (IOException e) {
         LOG.warn("Stopping without a handover: {}", Failures.describeFailure(e));
       }
@@ -247,7 +251,10 @@ public final class NamespaceServer implements AutoCloseable {
   }
 
   private boolean needsWarmUp(NamespaceService current) {
-    return !isWarmedUp && !current.isActive() && current.getInodeCount() >= MIN_WARM_UP_INODES;
+    return !isWarmedUp
+        && !current.isActive()
+        && current.getInodeCount() >= MIN_WARM_UP_INODES
+        && context.recorders().changes().getCalls().count() < WARM_CHANGE_COUNT;
   }
 
   private void warmUpIfNeeded() {

@@ -20,11 +20,20 @@ record ServerContext(
 
   static ServerContext open(
       ClusterConfig config, NamespaceServerConfig server, TlsIdentity identity) throws IOException {
+    return open(config, server, identity, new ClientSecurity(config.security(), server));
+  }
+
+  static ServerContext open(
+      ClusterConfig config,
+      NamespaceServerConfig server,
+      TlsIdentity identity,
+      ClientSecurity security)
+      throws IOException {
     return new ServerContext(
         config,
         server,
         identity,
-        new ClientSecurity(config.security(), server),
+        security,
         new FailoverControl(config, server.id(), new AdminClient(identity)),
         new RebuildRequests(),
         new TakeoverHistory(),

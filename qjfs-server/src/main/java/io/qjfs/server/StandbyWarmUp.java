@@ -8,6 +8,8 @@ import io.qjfs.common.config.JournalServerConfig;
 import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.runtime.JournalFormatter;
 import io.qjfs.journal.runtime.JournalServerRuntime;
+import io.qjfs.protocol.Authentication;
+import io.qjfs.protocol.GroupResolver;
 import io.qjfs.server.retry.RetryTable;
 import io.qjfs.server.state.ReplicatedState;
 import io.qjfs.server.warmup.WarmUpLoad;
@@ -16,6 +18,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
@@ -25,7 +29,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes a standby take over and serve once, in a scratch cluster inside its own process, so that a
  * real takeover runs compiled code. The scratch cluster has its own ID, namespace and journal, and
- * listens on loopback for a few seconds. See journal/standby-warm-up.md.
+ * listens on loopback for a few seconds. Its clients prove a secret that never leaves this process.
+ * See journal/standby-warm-up.md.
  */
 final class StandbyWarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(StandbyWarmUp.class);
@@ -72,9 +77,12 @@ final class StandbyWarmUp {
     JournalServerConfig journal = config.journalServers().getFirst();
     Path journalDirectory = directory.resolve(JournalServerProcess.JOURNAL_DIRECTORY);
     JournalFormatter.format(journalDirectory, config.clusterId());
+    String secretRealm = UUID.randomUUID().toString();
+    var security =
+        new ClientSecurity(Authentication.createPrivate(new GroupResolver(Map.of()), secretRealm));
     try (ServerContext context =
             ServerContext.open(
-                config, config.namespaceServers().getFirst(), realContext.identity());
+                config, config.namespaceServers().getFirst(), realContext.identity(), security);
         JournalServerRuntime _ =
             JournalServerRuntime.start(
                 config.clusterId(),
@@ -93,7 +101,10 @@ final class StandbyWarmUp {
         Thread.sleep(10);
       }
       WarmUpLoad.runJobs(
-          context.server().getClientAddress(), config.namespace().getSuperuser(), isCancelled);
+          context.server().getClientAddress(),
+          config.namespace().getSuperuser(),
+          secretRealm,
+          isCancelled);
     }
   }
 

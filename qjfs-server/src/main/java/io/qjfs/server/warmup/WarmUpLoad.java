@@ -27,8 +27,9 @@ public final class WarmUpLoad {
 
   /** Loads the scratch server at address until the jobs are done or isCancelled is true. */
   public static void runJobs(
-      InetSocketAddress address, String superuser, BooleanSupplier isCancelled)
+      InetSocketAddress address, String superuserName, String realm, BooleanSupplier isCancelled)
       throws IOException, InterruptedException, ExecutionException {
+    String superuser = superuserName + "@" + realm;
     EventLoopGroup eventLoops = Transport.newEventLoopGroup("warm-up", 1);
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       RpcClient rpc = new RpcClient(eventLoops.next(), TIMEOUTS);
@@ -41,7 +42,7 @@ public final class WarmUpLoad {
         String user = "user" + index;
         WarmUpClient client =
             new WarmUpClient(
-                new WarmUpConnection(rpc, address, Protocols.CLIENT, user),
+                new WarmUpConnection(rpc, address, Protocols.CLIENT, user + "@" + realm),
                 nodes,
                 ROOT_PATH + "/" + user + "/project/run/output");
         tasks.add(() -> runClient(client, nodes, isCancelled));
