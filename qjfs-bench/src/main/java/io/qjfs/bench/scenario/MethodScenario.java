@@ -3,84 +3,183 @@ package io.qjfs.bench.scenario;
 import io.qjfs.bench.driver.Measurement;
 import io.qjfs.bench.workload.LoadSample;
 import io.qjfs.bench.workload.MethodCall;
+import io.qjfs.bench.workload.MethodSequence;
 import io.qjfs.bench.workload.SiteLoad;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 
 /**
- * Times client methods one at a time, with one client and with many, in a small and in a huge
- * directory. Each method acts on the entries that the methods before it have left.
+ * Times client methods one at a time, in a small and in a huge directory: with many clients of the
+ * fast driver, with one stock client, and as shell commands.
  */
 final class MethodScenario {
-  private static final int CALLS_FOR_ONE_CLIENT = 500;
+  private static final int CALLS_FOR_ONE_CLIENT = 300;
   private static final int CALLS_FOR_MANY_CLIENTS = 20_000;
+  private static final int RARE_CALL_DIVISOR = 20;
+  private static final int ENTRY_COMMAND_COUNT = 100;
+  private static final int DIRECTORY_COMMAND_COUNT = 3;
   private static final int MANY_CLIENTS = 2000;
   private static final int SMALL_DIRECTORY_SIZE = 10;
   private static final int MAXIMUM_HUGE_DIRECTORY_SIZE = 1_000_000;
 
-  private MethodScenario() {}
+  /** The paths of new entries, and a directory of the same size that has existing ones. */
+  private record Layout(String name, String filledDirectory, LongFunction<String> pathByIndex) {
+    List<String> createPaths(int count) {
+      return LongStream.range(0, count).mapToObj(pathByIndex).toList();
+    }
+
+    List<MethodCall.Entry> createEntries(int count) {
+      return createPaths(count).stream().map(MethodCall.Entry::new).toList();
+    }
+  }
+
+  private final SiteLoad load;
+  private final double scale;
+  private final List<MethodCall> methods = new ArrayList<>(MethodSequence.CLUSTER_CALLS);
+  private final Map<String, Map<String, Long>> methodFigures = new LinkedHashMap<>();
+  private final Map<String, Map<String, Long>> commandFigures = new LinkedHashMap<>();
+  private final Measurement total = new Measurement();
+
+  private MethodScenario(SiteLoad load, boolean hasStorageNodes) {
+    this.load = load;
+    scale = load.getNamespace().getModel().getParameters().scale();
+    methods.addAll(MethodSequence.ENTRY_CALLS);
+    if (hasStorageNodes) {
+      methods.addAll(MethodSequence.BLOCK_CALLS);
+    }
+  }
+
+  static LoadSample runMethods(ScenarioRun run) throws IOException {
+    run.getLoad().stopLoad();
+    String directory = run.getLoad().getRunDirectory() + "/methods";
+    try (DistributedFileSystem fileSystem = run.getLoad().openSuperuserFileSystem()) {
+      LoadSample sample =
+          new MethodScenario(run.getLoad(), fileSystem.getStatus().getCapacity() > 0)
+              .timeEverything(run, directory, fileSystem.getConf());
+      fileSystem.delete(new org.apache.hadoop.fs.Path(directory), true);
+      return sample;
+    }
+  }
+
+  private LoadSample timeEverything(ScenarioRun run, String directory, Configuration configuration)
+      throws IOException {
+    var small =
+        new Layout(
+            "Small",
+            directory + "/filled",
+            index ->
+                directory + "/small/" + index / SMALL_DIRECTORY_SIZE + "/" + createName(index));
+    var huge =
+        new Layout("Huge", directory + "/huge", index -> directory + "/huge/" + createName(index));
+    // Full size from scale 0.01, because Apache HDFS is compared at small scales.
+    long hugeSize = Math.round(MAXIMUM_HUGE_DIRECTORY_SIZE * Math.min(1, 100 * scale));
+    fillDirectory(small, SMALL_DIRECTORY_SIZE);
+    fillDirectory(huge, hugeSize);
+    run.getResult().putValue("hugeDirectoryEntries", hugeSize);
+    run.getResult().putValue("methods", methodFigures);
+    run.getResult().putValue("commands", commandFigures);
+    long startNanos = System.nanoTime();
+    // The first pass only compiles each method. The last one overwrites its figures.
+    for (Layout layout : List.of(small, huge, small)) {
+      run.printEvent("Timing methods: directory=" + layout.name());
+      timeManyClients(layout);
+      timeOneClient(layout, configuration);
+      timeCommands(layout, configuration);
+    }
+    return new LoadSample(
+        ScenarioRun.getSecondsSince(startNanos), total, new Measurement(), new Measurement());
+  }
+
+  private void fillDirectory(Layout layout, long entryCount) {
+    load.writeEmptyFiles(
+        entryCount, index -> layout.filledDirectory() + "/" + createName(index) + ".existing");
+  }
+
+  private void timeManyClients(Layout layout) {
+    int clientCount = scaleCount(MANY_CLIENTS);
+    List<MethodCall.Entry> entries = layout.createEntries(scaleCount(CALLS_FOR_MANY_CLIENTS));
+    // Opens the connections.
+    load.runOperations(
+        clientCount, entries.size(), _ -> methods.getFirst().newOperation(entries.getFirst()));
+    for (MethodCall method : methods) {
+      long startNanos = System.nanoTime();
+      Measurement calls =
+          load.runOperations(
+              clientCount,
+              countCalls(method, entries),
+              index -> method.newOperation(entries.get((int) index)));
+      putFigure(
+          methodFigures,
+          method.getLabel(),
+          "callsPerSecond" + layout.name(),
+          Math.round((double) calls.getOperationCount() / ScenarioRun.getSecondsSince(startNanos)));
+      total.addMeasurement(calls);
+    }
+  }
+
+  private void timeOneClient(Layout layout, Configuration configuration) throws IOException {
+    List<MethodCall.Entry> entries = layout.createEntries(scaleCount(CALLS_FOR_ONE_CLIENT));
+    try (StockRpcClient client = StockRpcClient.connectToActive(configuration)) {
+      for (MethodCall method : methods) {
+        List<Long> nanos = new ArrayList<>();
+        for (MethodCall.Entry entry : entries.subList(0, countCalls(method, entries))) {
+          nanos.add(client.timeCall(method.newOperation(entry)));
+        }
+        putFigure(
+            methodFigures,
+            method.getLabel(),
+            "p50Micros" + layout.name(),
+            computeMedianMicros(nanos));
+      }
+    }
+  }
+
+  private void timeCommands(Layout layout, Configuration configuration) throws IOException {
+    Map<String, List<Long>> nanosByCommand =
+        ShellTimings.timeCommands(
+            configuration,
+            ShellTimings.ENTRY_COMMANDS,
+            layout.createPaths(scaleCount(ENTRY_COMMAND_COUNT)));
+    nanosByCommand.putAll(
+        ShellTimings.timeCommands(
+            configuration,
+            ShellTimings.DIRECTORY_COMMANDS,
+            Collections.nCopies(DIRECTORY_COMMAND_COUNT, layout.filledDirectory())));
+    nanosByCommand.forEach(
+        (command, nanos) ->
+            putFigure(
+                commandFigures, command, "p50Micros" + layout.name(), computeMedianMicros(nanos)));
+  }
+
+  /** Reduces {@code count} below scale 0.001. */
+  private int scaleCount(int count) {
+    return Math.clamp(Math.round(count * 1000.0 * scale), 2, count);
+  }
+
+  private static int countCalls(MethodCall method, List<MethodCall.Entry> entries) {
+    return Math.ceilDiv(entries.size(), method.isRare() ? RARE_CALL_DIVISOR : 1);
+  }
 
   /** Returns distinct names whose order is unrelated to that of the indexes. */
   private static String createName(long index) {
     return "sample-" + HexFormat.of().toHexDigits((int) index * 0x9E3779B1);
   }
 
-  static LoadSample runMethods(ScenarioRun run) throws IOException {
-    SiteLoad load = run.getLoad();
-    load.stopLoad();
-    String directory = load.getRunDirectory() + "/methods";
-    // Full size from scale 0.01, because Apache HDFS is compared at small scales.
-    double size = Math.min(1, 100 * load.getNamespace().getModel().getParameters().scale());
-    long hugeSize = Math.round(MAXIMUM_HUGE_DIRECTORY_SIZE * size);
-    load.writeEmptyFiles(hugeSize, index -> directory + "/huge/" + createName(index) + ".existing");
-    run.getResult().putValue("hugeDirectoryEntries", hugeSize);
-    Map<String, LongFunction<String>> layouts = new LinkedHashMap<>();
-    layouts.put(
-        "Small",
-        index -> directory + "/small/" + index / SMALL_DIRECTORY_SIZE + "/" + createName(index));
-    layouts.put("Huge", index -> directory + "/huge/" + createName(index));
-    Map<String, Map<String, Object>> figures = new LinkedHashMap<>();
-    run.getResult().putValue("methods", figures);
-    var total = new Measurement();
-    long startNanos = System.nanoTime();
-    // Many clients come first, so that the servers have compiled each method for the single client.
-    for (int clientCount : new int[] {(int) Math.max(2, MANY_CLIENTS * size), 1}) {
-      long callCount =
-          (long)
-              Math.ceil(size * (clientCount == 1 ? CALLS_FOR_ONE_CLIENT : CALLS_FOR_MANY_CLIENTS));
-      for (Map.Entry<String, LongFunction<String>> layout : layouts.entrySet()) {
-        run.printEvent(
-            "Timing methods: clientCount=%d, directory=%s".formatted(clientCount, layout.getKey()));
-        for (MethodCall method : MethodCall.SEQUENCE) {
-          long methodStartNanos = System.nanoTime();
-          Measurement calls =
-              load.runOperations(
-                  clientCount,
-                  callCount,
-                  index -> method.newOperation(layout.getValue().apply(index)));
-          double callsPerSecond =
-              (double) calls.getOperationCount() / ScenarioRun.getSecondsSince(methodStartNanos);
-          Map<String, Object> row =
-              figures.computeIfAbsent(method.getName(), _ -> new LinkedHashMap<>());
-          if (clientCount == 1) {
-            row.put(
-                "p50Micros" + layout.getKey(),
-                calls.getLatencies(_ -> true).getValueAtPercentile(50));
-          } else {
-            row.put("callsPerSecond" + layout.getKey(), Math.round(callsPerSecond));
-          }
-          total.addMeasurement(calls);
-        }
-      }
-    }
-    try (DistributedFileSystem fileSystem = load.openSuperuserFileSystem()) {
-      fileSystem.delete(new org.apache.hadoop.fs.Path(directory), true);
-    }
-    return new LoadSample(
-        ScenarioRun.getSecondsSince(startNanos), total, new Measurement(), new Measurement());
+  private static long computeMedianMicros(List<Long> nanos) {
+    return nanos.stream().sorted().toList().get(nanos.size() / 2) / 1000;
+  }
+
+  private static void putFigure(
+      Map<String, Map<String, Long>> table, String row, String column, long value) {
+    table.computeIfAbsent(row, _ -> new LinkedHashMap<>()).put(column, value);
   }
 }

@@ -16,8 +16,11 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.ClientNamenodeProtocol;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
 import org.apache.hadoop.thirdparty.protobuf.Descriptors.MethodDescriptor;
 import org.apache.hadoop.thirdparty.protobuf.DynamicMessage;
 import org.apache.hadoop.thirdparty.protobuf.Message;
@@ -26,75 +29,32 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One client method with a request and an expected reply in protobuf text format. In the request, a
- * string that starts with {@code @} is the entry's path followed by the rest of the string. The
- * reply must contain the expected fields and may have others.
+ * string that starts with {@code @} is the entry's path followed by the rest of the string, and
+ * {@code @..} is its parent. The reply must contain the expected fields and may have others.
  */
 public final class MethodCall {
   private static final String PATH_MARKER = "@";
-  private static final String TRUE = "result: true";
-  private static final String ATTRIBUTE = "{ namespace: USER name: 'sample' value: 'NA12878' }";
-  private static final String ACL_ENTRY =
-      "{ type: USER scope: ACCESS permissions: READ name: 'guest' }";
 
-  /** The life of an entry: it is absent before the first call and after the last. */
-  public static final List<MethodCall> SEQUENCE =
-      List.of(
-          defineRead("msync", "", ""),
-          defineRead("getServerDefaults", "", "serverDefaults { blockSize: 134217728 }"),
-          defineRead("getFsStats", "", "missing_blocks: 0"),
-          defineChange("mkdirs", "src: '@' masked { perm: 0755 } createParent: true", TRUE),
-          defineChange("setQuota", "path: '@' namespaceQuota: 100 storagespaceQuota: 1000", ""),
-          defineRead("getQuotaUsage", "path: '@'", "usage { fileAndDirectoryCount: 1 quota: 100 }"),
-          defineRead(
-              "getContentSummary", "path: '@'", "summary { directoryCount: 1 spaceQuota: 1000 }"),
-          defineChange("rename2", "src: '@' dst: '@.directory' overwriteDest: false", ""),
-          defineChange("delete", "src: '@.directory' recursive: true", TRUE),
-          defineChange(
-              "create",
-              "src: '@' masked { perm: 0644 } clientName: 'writer' createFlag: 1 createParent:"
-                  + " false replication: 3 blockSize: 134217728",
-              "fs { fileType: IS_FILE length: 0 }"),
-          defineChange("complete", "src: '@' clientName: 'writer'", TRUE),
-          defineChange("append", "src: '@' clientName: 'writer' flag: 4", "stat { length: 0 }"),
-          defineChange("fsync", "src: '@' client: 'writer'", ""),
-          defineRead("renewLease", "clientName: 'writer'", ""),
-          defineRead("isFileClosed", "src: '@'", "result: false"),
-          defineChange("recoverLease", "src: '@' clientName: 'other'", TRUE),
-          defineChange("truncate", "src: '@' newLength: 0 clientName: 'writer'", TRUE),
-          defineChange("setPermission", "src: '@' permission { perm: 0640 }", ""),
-          defineChange("setOwner", "src: '@' username: 'analyst1' groupname: 'lab001'", ""),
-          defineChange("setTimes", "src: '@' mtime: 1000 atime: 2000", ""),
-          defineChange("setReplication", "src: '@' replication: 2", TRUE),
-          defineRead(
-              "getFileInfo",
-              "src: '@'",
-              "fs { permission { perm: 0640 } owner: 'analyst1' modification_time: 1000"
-                  + " block_replication: 2 }"),
-          defineRead(
-              "getLocatedFileInfo", "src: '@'", "fs { locations { underConstruction: false } }"),
-          defineRead(
-              "getBlockLocations", "src: '@' offset: 0 length: 1", "locations { fileLength: 0 }"),
-          defineRead(
-              "getListing",
-              "src: '@' startAfter: '' needLocation: false",
-              "dirList { partialListing { group: 'lab001' } remainingEntries: 0 }"),
-          defineRead("getPreferredBlockSize", "filename: '@'", "bsize: 134217728"),
-          defineRead("checkAccess", "path: '@' mode: READ", ""),
-          defineChange("setXAttr", "src: '@' flag: 1 xAttr " + ATTRIBUTE, ""),
-          defineRead("getXAttrs", "src: '@'", "xAttrs " + ATTRIBUTE),
-          defineRead("listXAttrs", "src: '@'", "xAttrs { name: 'sample' }"),
-          defineChange("removeXAttr", "src: '@' xAttr " + ATTRIBUTE, ""),
-          defineChange("modifyAclEntries", "src: '@' aclSpec " + ACL_ENTRY, ""),
-          defineRead("getAclStatus", "src: '@'", "result { entries " + ACL_ENTRY + " }"),
-          defineChange("removeAcl", "src: '@'", ""),
-          defineChange("rename", "src: '@' dst: '@.file'", TRUE),
-          defineChange("delete", "src: '@.file' recursive: false", TRUE));
+  /** A path, and the block that replies have assigned to it. One call at a time uses it. */
+  public static final class Entry {
+    private final String path;
+    LocatedBlockProto allocation = LocatedBlockProto.getDefaultInstance();
+    ExtendedBlockProto latestBlock = ExtendedBlockProto.getDefaultInstance();
+
+    public Entry(String path) {
+      this.path = path;
+    }
+  }
 
   private final CallType type;
   private final RpcMethod method;
   private final Map<Integer, String> pathSuffixByField = new TreeMap<>();
   private final byte[] constantFields;
   private final Message expectedReply;
+  private final boolean returnsBlock;
+  private String label;
+  private boolean isRare;
+  private @Nullable Function<Entry, Message.Builder> blockFields;
 
   private MethodCall(CallType type, String name, String requestText, String replyText) {
     this.type = type;
@@ -120,22 +80,44 @@ public final class MethodCall {
             });
     constantFields = request.buildPartial().toByteArray();
     expectedReply = reply.buildPartial();
+    returnsBlock = name.equals("addBlock") || name.equals("updateBlockForPipeline");
+    label = name;
   }
 
-  private static MethodCall defineRead(String name, String request, String reply) {
+  static MethodCall defineRead(String name, String request, String reply) {
     return new MethodCall(CallType.OTHER_READ, name, request, reply);
   }
 
-  private static MethodCall defineChange(String name, String request, String reply) {
+  static MethodCall defineChange(String name, String request, String reply) {
     return new MethodCall(CallType.OTHER_CHANGE, name, request, reply);
   }
 
-  public String getName() {
-    return method.getName();
+  MethodCall setLabel(String newLabel) {
+    label = newLabel;
+    return this;
   }
 
-  public Operation newOperation(String path) {
-    return new Invocation(path);
+  MethodCall setRare() {
+    isRare = true;
+    return this;
+  }
+
+  MethodCall setBlockFields(Function<Entry, Message.Builder> fields) {
+    blockFields = fields;
+    return this;
+  }
+
+  public String getLabel() {
+    return label;
+  }
+
+  /** Returns whether a server may walk the whole directory, so that fewer calls must suffice. */
+  public boolean isRare() {
+    return isRare;
+  }
+
+  public Operation newOperation(Entry entry) {
+    return new Invocation(entry);
   }
 
   /** A repeated field must start with the expected elements. */
@@ -156,10 +138,12 @@ public final class MethodCall {
   }
 
   private final class Invocation implements Operation {
+    private final Entry entry;
     private final String path;
 
-    Invocation(String path) {
-      this.path = path;
+    Invocation(Entry entry) {
+      this.entry = entry;
+      path = entry.path;
     }
 
     @Override
@@ -174,16 +158,32 @@ public final class MethodCall {
 
     @Override
     public void writeRequest(ByteBuf request, ClientIdentity client) {
-      pathSuffixByField.forEach((field, suffix) -> writeStringField(request, field, path + suffix));
+      pathSuffixByField.forEach(
+          (field, suffix) ->
+              writeStringField(
+                  request,
+                  field,
+                  suffix.equals("..") ? path.substring(0, path.lastIndexOf('/')) : path + suffix));
       request.writeBytes(constantFields);
+      if (blockFields != null) {
+        request.writeBytes(blockFields.apply(entry).buildPartial().toByteArray());
+      }
     }
 
     @Override
     public long processReply(ProtoReader reply) {
+      if (expectedReply.getSerializedSize() == 0) {
+        // Decoding a page of a listing would cost the driver more than encoding it costs a server.
+        return FINISHED;
+      }
       Message.Builder actual = expectedReply.newBuilderForType();
       try {
         actual.mergeFrom(
             reply.getArray(), reply.getPosition(), reply.getLimit() - reply.getPosition());
+        if (returnsBlock) {
+          reply.readTag();
+          storeBlock(LocatedBlockProto.parseFrom(reply.readBytes()));
+        }
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -194,6 +194,13 @@ public final class MethodCall {
             TextFormat.shortDebugString(actual));
       }
       return FINISHED;
+    }
+
+    private void storeBlock(LocatedBlockProto block) {
+      entry.latestBlock = block.getB();
+      if (method.getName().equals("addBlock")) {
+        entry.allocation = block;
+      }
     }
 
     @Override
