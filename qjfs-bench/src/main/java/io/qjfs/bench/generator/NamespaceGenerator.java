@@ -6,7 +6,6 @@ import io.qjfs.common.ChunkSink;
 import io.qjfs.storagesim.site.SiteInode;
 import io.qjfs.storagesim.site.SiteModel;
 import io.qjfs.storagesim.site.SiteParameters;
-import io.qjfs.store.InodeAttributes;
 import io.qjfs.store.NamespaceChunkWriter;
 import io.qjfs.store.NamespaceView;
 import java.io.IOException;
@@ -15,20 +14,19 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import org.agrona.collections.Int2ObjectHashMap;
 
 /** Encodes a {@link SiteModel} as checkpoint chunks. Each thread has one instance. */
 public final class NamespaceGenerator {
   private static final int DIRECTORIES_PER_TASK = 4096;
-  private static final int PERMISSION_BITS = 9;
 
   private final NamespaceChunkWriter writer;
   private final SiteInode inode;
   private final byte[] name = new byte[SiteInode.MAXIMUM_NAME_LENGTH];
-  private final Int2ObjectHashMap<InodeAttributes> attributesByKey = new Int2ObjectHashMap<>();
+  private final SiteAttributes attributes;
   private long[] blockIds = new long[0];
 
-  private NamespaceGenerator(SiteModel model, ChunkSink sink) {
+  private NamespaceGenerator(SiteModel model, SiteAttributes attributes, ChunkSink sink) {
+    this.attributes = attributes;
     writer = new NamespaceChunkWriter(sink);
     inode = model.newInode();
   }
@@ -44,12 +42,13 @@ public final class NamespaceGenerator {
 
   /** Writes the namespace's chunks, using every core, and returns its digest. */
   public static long writeChunks(SiteModel model, ChunkSink sink) throws IOException {
+    var attributes = new SiteAttributes();
     var nextDirectory = new AtomicLong();
     try {
       List<NamespaceChunkWriter.Totals> totals =
           IntStream.range(0, Runtime.getRuntime().availableProcessors())
               .parallel()
-              .mapToObj(_ -> new NamespaceGenerator(model, sink))
+              .mapToObj(_ -> new NamespaceGenerator(model, attributes, sink))
               .map(generator -> generator.runTasks(nextDirectory, model.getDirectoryCount()))
               .toList();
       return NamespaceChunkWriter.writeHeader(sink, totals);
@@ -78,7 +77,7 @@ public final class NamespaceGenerator {
     writer.beginDirectory(
         getDirectoryNumber(),
         inode.getInodeId(),
-        getAttributes(),
+        attributes.getAttributes(inode),
         inode.getModificationTime(),
         childCount);
     for (int position = 0; position < childCount; position++) {
@@ -103,7 +102,7 @@ public final class NamespaceGenerator {
         name,
         nameLength,
         inode.getInodeId(),
-        getAttributes(),
+        attributes.getAttributes(inode),
         inode.getModificationTime(),
         inode.getAccessTime(),
         inode.getLength(),
@@ -112,22 +111,5 @@ public final class NamespaceGenerator {
 
   private int getDirectoryNumber() {
     return Math.toIntExact(NamespaceView.ROOT_DIRECTORY + inode.getIndex());
-  }
-
-  private InodeAttributes getAttributes() {
-    boolean isDirectory = inode.isDirectory();
-    int key = (inode.getOwnerIndex() << PERMISSION_BITS) | inode.getPermission();
-    InodeAttributes attributes = attributesByKey.get(isDirectory ? ~key : key);
-    if (attributes == null) {
-      attributes =
-          new InodeAttributes(
-              inode.getOwner(),
-              inode.getGroup(),
-              inode.getPermission(),
-              isDirectory ? 0 : SiteModel.REPLICATION,
-              isDirectory ? 0 : SiteModel.BLOCK_SIZE);
-      attributesByKey.put(isDirectory ? ~key : key, attributes);
-    }
-    return attributes;
   }
 }

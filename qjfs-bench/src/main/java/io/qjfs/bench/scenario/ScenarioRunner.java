@@ -7,6 +7,7 @@ import io.qjfs.bench.report.TimelineFiles;
 import io.qjfs.bench.workload.LoadSample;
 import io.qjfs.bench.workload.Mix;
 import io.qjfs.bench.workload.SiteLoad;
+import io.qjfs.blocks.BlockStatistics;
 import io.qjfs.common.Failures;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.server.status.NamespaceServerStatus;
@@ -231,6 +232,10 @@ public final class ScenarioRunner {
     if (!cluster.hasAdmin()) {
       return;
     }
+    BlockStatistics blocks =
+        cluster.getAdmin().getNamespace(cluster.getAdmin().getServerIds().getFirst()).blocks();
+    result.putValue("blocks", blocks.blockCount());
+    result.putValue("replicas", blocks.replicaCount());
     List<Long> digests = cluster.getAdmin().getDigestsAtEqualTxid();
     log.printEvent(
         "Digests of the namespace servers: " + digests.stream().map(Long::toHexString).toList());

@@ -3,8 +3,11 @@ package io.qjfs.bench.store;
 import static io.qjfs.store.EditBuilder.NO_EXTENSION;
 import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
 import static io.qjfs.store.NamespaceView.ROOT_DIRECTORY;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.qjfs.bench.generator.NamespaceGenerator;
+import io.qjfs.bench.generator.SiteAttributes;
+import io.qjfs.storagesim.site.SiteInode;
 import io.qjfs.storagesim.site.SiteModel;
 import io.qjfs.storagesim.site.SiteParameters;
 import io.qjfs.store.BlockListener;
@@ -17,15 +20,17 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /**
- * Measures the store's memory for a generated namespace: loaded from a checkpoint, built through
- * edits, and after each round of replacing as many random files as it has. The arguments are the
- * scale and the number of rounds; with 0 rounds it only loads.
+ * Measures the store's memory for a generated namespace: loaded from a checkpoint, and after each
+ * round of replacing as many random files as it has. The arguments are the scale and the number of
+ * rounds, or {@code built} to build the namespace through edits instead.
  */
 public final class MemoryBenchmark {
   private static final long MEMORY_LIMIT_BYTES = 64L << 30;
-  private static final int EDITS_PER_VERSION = 8;
+  private static final int EDITS_PER_VERSION = 32;
   private static final int CREATES_PER_SECOND = 4500;
   private static final long START_TIME_MILLIS = 1_800_000_000_000L;
   private static final byte[] EMPTY = new byte[0];
@@ -45,52 +50,77 @@ public final class MemoryBenchmark {
     this.store = store;
     view = store.getLatestView();
     edit.reset(view);
+    nextBlockId = view.getLastBlockId() + 1;
   }
 
   public static void main(String[] arguments) throws IOException {
     SiteModel model = new SiteModel(new SiteParameters(Double.parseDouble(arguments[0]), 1));
+    if (arguments[1].equals("built")) {
+      measureBuiltStore(model);
+      return;
+    }
     int roundCount = Integer.parseInt(arguments[1]);
     try (var loader = NamespaceStore.newLoader(MEMORY_LIMIT_BYTES, BlockListener.NONE)) {
       NamespaceGenerator.writeChunks(model, loader);
       try (var loaded = loader.finishLoad(0, Runtime.getRuntime().availableProcessors())) {
         StoreBenchmark.printMemory("loaded", loaded);
-        if (roundCount > 0) {
-          measureEditedCopy(loaded.getLatestView(), roundCount);
+        var benchmark = new MemoryBenchmark(loaded);
+        for (int round = 1; round <= roundCount; round++) {
+          benchmark.replaceFiles();
+          StoreBenchmark.printMemory("round" + round, loaded);
         }
       }
     }
   }
 
-  private static void measureEditedCopy(NamespaceView source, int roundCount) {
-    Inode root = new Inode();
-    source.readDirectory(ROOT_DIRECTORY, root);
+  private static void measureBuiltStore(SiteModel model) {
+    var attributes = new SiteAttributes();
+    SiteInode source = model.newInode();
     try (NamespaceStore store =
-        NamespaceStore.createEmpty(MEMORY_LIMIT_BYTES, BlockListener.NONE, root.getAttributes())) {
+        NamespaceStore.createEmpty(
+            MEMORY_LIMIT_BYTES, BlockListener.NONE, attributes.getAttributes(source))) {
       var benchmark = new MemoryBenchmark(store);
-      benchmark.copyDirectory(source, ROOT_DIRECTORY, ROOT_DIRECTORY);
-      StoreBenchmark.printMemory("built", store);
-      benchmark.nextBlockId = source.getLastBlockId() + 1;
-      for (int round = 1; round <= roundCount; round++) {
-        benchmark.replaceFiles();
-        StoreBenchmark.printMemory("round" + round, store);
+      for (long index = 1; index < model.getDirectoryCount(); index++) {
+        benchmark.writeDirectory(source.selectInode(index), attributes);
       }
+      StoreBenchmark.printMemory("built", store);
     }
   }
 
-  private void copyDirectory(NamespaceView source, int sourceDirectory, int directory) {
-    List<byte[]> names = listNames(source, sourceDirectory);
-    Collections.shuffle(names, random);
-    for (byte[] name : names) {
-      source.lookup(sourceDirectory, name, inode);
-      long time = inode.getModificationTime();
-      if (inode.isDirectory()) {
-        int child =
-            edit.addDirectory(
-                directory, name, inode.getId(), inode.getAttributes(), time, NO_EXTENSION);
-        applyEdit();
-        copyDirectory(source, inode.getDirectory(), child);
-      } else {
-        writeFile(directory, inode.getId(), time, 0);
+  /** Adds a directory, whose parent exists, and its files in random order. */
+  private void writeDirectory(SiteInode source, SiteAttributes attributes) {
+    long index = source.getIndex();
+    int parent = Math.toIntExact(ROOT_DIRECTORY + source.getParentIndex());
+    int directory =
+        edit.addDirectory(
+            parent,
+            source.getName().getBytes(US_ASCII),
+            source.getInodeId(),
+            attributes.getAttributes(source),
+            source.getModificationTime(),
+            NO_EXTENSION);
+    applyEdit();
+    List<Integer> positions =
+        new ArrayList<>(IntStream.range(0, source.getChildCount()).boxed().toList());
+    Collections.shuffle(positions, random);
+    for (int position : positions) {
+      if (!source.selectChild(index, position).isDirectory()) {
+        long id = source.getInodeId();
+        edit.addFile(
+            directory,
+            source.getName().getBytes(US_ASCII),
+            id,
+            attributes.getAttributes(source),
+            source.getAccessTime(),
+            NO_EXTENSION,
+            EMPTY,
+            EMPTY);
+        finishFile(
+            id,
+            source.getBlockCount(),
+            source::getBlockId,
+            source::getBlockLength,
+            source.getModificationTime());
       }
     }
   }
@@ -125,10 +155,19 @@ public final class MemoryBenchmark {
     long accessTime = time + inode.getAccessTime() - inode.getModificationTime();
     edit.addFile(
         directory, name, id, inode.getAttributes(), accessTime, NO_EXTENSION, EMPTY, EMPTY);
-    applyEdit();
-    for (int i = 0; i < inode.getBlockCount(); i++) {
-      long blockId = inode.getBlockId(i) + blockIdOffset;
-      edit.appendBlock(id, blockId, INITIAL_GENERATION_STAMP, inode.getBlockLength(i), null);
+    finishFile(
+        id,
+        inode.getBlockCount(),
+        i -> inode.getBlockId(i) + blockIdOffset,
+        inode::getBlockLength,
+        time);
+  }
+
+  private void finishFile(
+      long id, int blockCount, IntToLongFunction blockIds, IntToLongFunction lengths, long time) {
+    for (int i = 0; i < blockCount; i++) {
+      edit.appendBlock(
+          id, blockIds.applyAsLong(i), INITIAL_GENERATION_STAMP, lengths.applyAsLong(i), null);
     }
     edit.closeFile(id, time);
     applyEdit();

@@ -74,6 +74,11 @@ public final class SiteInode {
     return index;
   }
 
+  /** Returns -1 for the root. A directory follows its parent in index order. */
+  public long getParentIndex() {
+    return parentIndex;
+  }
+
   public boolean isDirectory() {
     return index < directoryCount;
   }
