@@ -23,7 +23,7 @@ nodes that follow the rules of Apache's `BPOfferService`.
    because it checks only whether the *sender* is active at execution time. B cannot prevent this.
    So A does: while it has an unacknowledged deletion from an earlier epoch, it answers X as a
    standby and sends register commands through the same queue until they come back
-   (`CommandBarrier`). `NodeCommandTest.drainsCommandQueueOfNodeBeforeAnnouncingLaterEpoch` keeps it.
+   (`CommandBarrier`). The last section replaces it.
 2. **A constant txid per epoch was a wrong guess** (seed 114). After one `STANDBY` reply a node needs
    a strictly higher txid, and ignored the active for the rest of the epoch. The low bits now count.
 3. **Lost commands blocked repair** (seeds 33 and 239). The first version counted commands per replica
@@ -42,7 +42,7 @@ nodes that follow the rules of Apache's `BPOfferService`.
    replica: a stalled queue held more than 16 register commands, and the uncounted ones passed for a drain.
    The resend interval now doubles up to 64 heartbeats. The cap remains an assumption.
 
-The final version passes 54,600 seeds (`-Dqjfs.seedCount=N`); CI runs 150.
+That version passed 54,600 seeds (`-Dqjfs.seedCount=N`); CI runs 150.
 
 ## The test can fail
 
@@ -66,8 +66,35 @@ a backlog has complete locations before any incremental report. At first a full 
 a target at once if it omitted it. That is wrong for a block written while the report is in flight,
 so the omission now takes effect two heartbeats later.
 
-## Open question
+## The barrier was the wrong design
 
-A registration resets the backoff between register commands even while a drain is pending. By reading
-only, a queue that is slow rather than stalled could therefore exceed the 16 tracked commands sooner than
-a stalled one does. Resetting the backoff only when no drain is pending may close that; it is untested.
+Items 1 to 6 tried to prove that a node has no deletion pending. The remaining assumption was a limit of
+16 queued register commands. The plan was to remove it with a nonce in the registration reply, which the
+DataNode echoes. Reading further, into `FsDatasetImpl`, showed that no such proof exists:
+
+- In Hadoop 3.5, executing a deletion command only queues a task for the disk. The replica stays in full
+  reports until the task runs, and the task does not check the sender's role again. Our documented
+  assumption that a report omits such a replica was false.
+- One failover and one slow disk suffice: A deletes on X, B receives a report from X that still lists the
+  replica, and B deletes on Y. Deletions of orphans share that disk queue, 32,768 per heartbeat.
+
+With this behavior in `ReplicaSafetyTest`, and commands that outlast a restart of their sender, release 0.1.0
+fails within CI's 150 seeds (for example seed 61).
+
+| Option | Assessment |
+|---|---|
+| A nonce in place of counted register commands | Not built: it drains the command queue, not the disk queue. |
+| Journal each deletion before sending it | Not built. An entry can be dropped only when its command can no longer run, which is unknown after a lost reply. It also changes the edit format. |
+| Keep exactly the highest-ranked replicas | Not built: the choice would ignore racks and free space. |
+| Delete an intact replica only in favor of one with a higher rank | Chosen |
+
+The proof needs no state. Take the highest-ranked node that ever reported an intact replica of the block
+with its current stamp. A deletion for it would need a report from a higher-ranked node, so none is ever
+sent, by any server in any epoch. Commands that name another stamp do not affect it.
+
+`CommandBarrier` and the counter in the heartbeat txid (item 2) are gone, and so is the full report after
+each drain. The cost: with r + 1 replicas, the fullest node keeps its replica in one of r + 1 cases.
+
+The rank cannot apply to damaged replicas: on three nodes, a third of them could never be replaced. Their
+deletion, like a failed disk, can remove the replica on which pending deletions relied. Reports of the
+current epoch and the one-hour command history limit that case; they do not exclude it.

@@ -8,7 +8,6 @@ import io.qjfs.protocol.RemoteError;
 import io.qjfs.protocol.RpcCall;
 import java.net.InetAddress;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeRegistrationProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ErrorReportRequestProto;
@@ -47,9 +46,6 @@ final class DatanodeService {
   private final BlockContext context;
   private final ReportProcessor reportProcessor;
   private final ReplicaUpdater updater;
-
-  /** The low bits of the txid. After a STANDBY reply, a node requires a strictly higher txid. */
-  private final AtomicInteger claimSequence = new AtomicInteger();
 
   DatanodeService(BlockContext context, ReportProcessor reportProcessor, ReplicaUpdater updater) {
     this.context = context;
@@ -160,13 +156,11 @@ final class DatanodeService {
     StorageNode node = findNode(request.getRegistration(), call);
     if (node == null) {
       long key = NodeKeys.computeKey(request.getRegistration().getDatanodeID().getDatanodeUuid());
-      // The node may have queued commands of this server's previous process.
-      requestRegistration(call, context.registry.findOrAddNode(key), StorageNode.NO_EPOCH);
+      requestRegistration(call, context.registry.findOrAddNode(key), epoch);
       return;
     }
     recordHeartbeat(node, request);
-    if (node.getBarrier().blocksEpoch(epoch)
-        || (!request.getRequestFullBlockReportLease() && tryRequestReport(node))) {
+    if (!request.getRequestFullBlockReportLease() && tryRequestReport(node)) {
       requestRegistration(call, node, epoch);
       return;
     }
@@ -200,14 +194,8 @@ final class DatanodeService {
   }
 
   private void requestRegistration(RpcCall call, @Nullable StorageNode node, long epoch) {
-    claimSequence.incrementAndGet();
-    boolean isBlocked = node != null && node.getBarrier().blocksEpoch(epoch);
-    boolean isDue = node == null || node.getBarrier().trySendRegisterCommand();
-    sendHeartbeatReply(
-        call,
-        isBlocked ? StorageNode.NO_EPOCH : epoch,
-        0,
-        isDue ? NodeCommands::writeRegisterCommand : _ -> {});
+    boolean isDue = node == null || node.getRegisterBackoff().trySendCommand();
+    sendHeartbeatReply(call, epoch, 0, isDue ? NodeCommands::writeRegisterCommand : _ -> {});
   }
 
   private void recordHeartbeat(StorageNode node, HeartbeatRequestProto request) {
@@ -239,7 +227,7 @@ final class DatanodeService {
   private void sendHeartbeatReply(
       RpcCall call, long epoch, long leaseId, Consumer<ByteBuf> commandWriter) {
     boolean isActive = epoch != StorageNode.NO_EPOCH;
-    long txid = (epoch << EPOCH_SHIFT) | Integer.toUnsignedLong(claimSequence.get());
+    long txid = epoch << EPOCH_SHIFT;
     NNHAStatusHeartbeatProto.Builder status =
         NNHAStatusHeartbeatProto.newBuilder()
             .setState(

@@ -6,36 +6,50 @@ import java.util.List;
 /**
  * Decides whether a replica of a live block may be deleted. Thread-safe.
  *
- * <p>A deletion relies on <em>survivors</em>: valid finalized replicas that no outstanding command
- * can delete. Their nodes have reported under a lease of this epoch, so they ignore earlier
- * actives, and cannot have a deletion of this server queued for them.
+ * <p>A node may execute a deletion at any later time, and lists the replica in its reports until
+ * then. Safety therefore cannot depend on knowing which commands are pending. Instead, every server
+ * ranks a block's holders in the same order, and deletes an intact replica only in favor of one
+ * with a higher rank. No server ever sends a deletion for the highest-ranked intact replica.
+ *
+ * <p>The other conditions preserve the full replication, and protect blocks whose replicas are lost
+ * or damaged. See journal/replica-deletion.md.
  */
 final class DeletionPolicy {
-  private static final int MAX_OUTSTANDING_DELETIONS = 1 << 20;
-  private static final int MAX_ACKNOWLEDGED_DELETIONS = 1 << 20;
+  private static final int MAX_TRACKED_DELETIONS = 1 << 20;
   private static final int COMMAND_TIMEOUT_HEARTBEATS = 20;
+  private static final int HISTORY_HEARTBEATS = 1200;
 
   private record ReplicaId(StorageNode node, long blockId) {}
 
-  private record Command(long deadlineMillis, long drainNumber) {}
-
   private final BlockContext context;
 
-  /** The unacknowledged commands of any epoch, ordered by deadline. */
-  private final LinkedHashMap<ReplicaId, Command> outstanding = new LinkedHashMap<>();
+  /** The deadlines of the unacknowledged commands of any epoch, in ascending order. */
+  private final LinkedHashMap<ReplicaId, Long> outstanding = new LinkedHashMap<>();
 
   /**
-   * Drain numbers of the commands whose replica was reported as deleted. If the deletion had
-   * another cause, the command is still queued, and would delete a new replica on the same node.
+   * The expiry times of all recent commands, in ascending order. If a reported deletion had another
+   * cause, the command is still pending, and would delete a new replica on the same node.
    */
-  private final LinkedHashMap<ReplicaId, Long> acknowledged = new LinkedHashMap<>();
+  private final LinkedHashMap<ReplicaId, Long> history = new LinkedHashMap<>();
 
   DeletionPolicy(BlockContext context) {
     this.context = context;
   }
 
+  /**
+   * Returns a value that differs for any two nodes. Servers of all releases must compute the same.
+   */
+  static long computeRank(long blockId, long nodeKey) {
+    long hash = (nodeKey ^ blockId) * 0x9E37_79B9_7F4A_7C15L;
+    return (hash ^ (hash >>> 32)) * 0xBF58_476D_1CE4_E5B9L;
+  }
+
   synchronized boolean hasOutstandingDeletion(BlockRecord block, StorageNode node) {
     return outstanding.containsKey(new ReplicaId(node, block.blockId));
+  }
+
+  synchronized boolean hasRecentDeletion(BlockRecord block, StorageNode node) {
+    return history.containsKey(new ReplicaId(node, block.blockId));
   }
 
   synchronized boolean isDeletable(BlockRecord block, Replica candidate, long epoch) {
@@ -45,42 +59,57 @@ final class DeletionPolicy {
     List<StorageNode> survivors =
         block.selectNodes(
             replica -> !replica.equals(candidate) && isSurvivor(block, replica, epoch));
-    if (survivors.isEmpty()) {
+    return block.isValid(candidate)
+        ? isExcessReplicaDeletable(block, candidate.node, survivors)
+        : isInvalidReplicaDeletable(block, candidate, survivors);
+  }
+
+  private boolean isExcessReplicaDeletable(
+      BlockRecord block, StorageNode holder, List<StorageNode> survivors) {
+    return survivors.size() >= block.replication
+        && survivors.stream()
+            .anyMatch(node -> hasHigherRank(block, node, holder) && !hasRecentDeletion(block, node))
+        && (block.replication == 1
+            || ReplicaPlacement.spansRacks(survivors)
+            || survivors.getFirst().getRack().equals(holder.getRack()));
+  }
+
+  private static boolean hasHigherRank(BlockRecord block, StorageNode node, StorageNode other) {
+    return computeRank(block.blockId, node.getKey()) > computeRank(block.blockId, other.getKey());
+  }
+
+  private boolean isInvalidReplicaDeletable(
+      BlockRecord block, Replica candidate, List<StorageNode> survivors) {
+    if (survivors.stream().allMatch(node -> hasRecentDeletion(block, node))) {
       return false;
     }
-    if (block.isValid(candidate)) {
-      return survivors.size() >= block.replication
-          && (block.replication == 1
-              || ReplicaPlacement.spansRacks(survivors)
-              || survivors.getFirst().getRack().equals(candidate.node.getRack()));
+    // A command deletes only the stamp that it names, and an old stamp never becomes current.
+    if (candidate.generationStamp < block.generationStamp) {
+      return true;
+    }
+    // The node may have finalized the replica after it created its last full report.
+    if (candidate.state == ReplicaState.UNFINALIZED
+        && !candidate.node.getReports().hasSentLaterChanges()) {
+      return false;
     }
     // A damaged replica may still help a manual repair, so keep it until it has been replaced,
     // unless it occupies the only node that could take the replacement.
     return survivors.size() >= block.replication
-        || candidate.generationStamp < block.generationStamp
         || block.selectNodes(Replica::isPresent).size() >= context.placement.getLiveNodeCount();
   }
 
   private boolean isSurvivor(BlockRecord block, Replica replica, long epoch) {
-    // The order matters: a registration revokes the verification before it lifts the barrier, and a
-    // report omits replicas before it sets the verification.
-    return !replica.node.getBarrier().blocksEpoch(epoch)
+    // The order matters: a report omits replicas before it sets the verification.
+    return replica.state == ReplicaState.FINALIZED
         && replica.node.getReports().isVerifiedIn(epoch)
-        && replica.state == ReplicaState.FINALIZED
         && replica.node.isResponsive()
         && block.isReadable(replica)
-        && !hasOutstandingDeletion(block, replica.node)
-        && replica.node.getBarrier().hasDrained(getDrainNumber(block, replica.node));
+        && !hasOutstandingDeletion(block, replica.node);
   }
 
-  private long getDrainNumber(BlockRecord block, StorageNode node) {
-    return acknowledged.getOrDefault(new ReplicaId(node, block.blockId), 0L);
-  }
-
-  /** Asks the block's holders for the reports and drained queues that a deletion needs. */
-  synchronized void requestVerification(BlockRecord block, long epoch) {
+  /** Asks the block's holders for the reports that a deletion needs. */
+  void requestVerification(BlockRecord block, long epoch) {
     for (StorageNode node : block.selectNodes(block::isReadable)) {
-      node.getBarrier().requireDrain(getDrainNumber(block, node));
       NodeReportState reports = node.getReports();
       if (!reports.isVerifiedIn(epoch) && reports.hasReported() && !reports.isReportRequired()) {
         reports.requireReport();
@@ -90,38 +119,42 @@ final class DeletionPolicy {
 
   /** Records a deletion command. Returns false if it must not be sent now. */
   synchronized boolean tryBeginDeletion(BlockRecord block, Replica replica, long epoch) {
-    if (outstanding.size() >= MAX_OUTSTANDING_DELETIONS
+    if (outstanding.size() >= MAX_TRACKED_DELETIONS
         || hasOutstandingDeletion(block, replica.node)
         || !isDeletable(block, replica, epoch)) {
       return false;
     }
-    long timeoutMillis = COMMAND_TIMEOUT_HEARTBEATS * context.options.heartbeatIntervalMillis();
-    long drainNumber = replica.node.getBarrier().recordDeletionCommand(epoch);
-    outstanding.put(
-        new ReplicaId(replica.node, block.blockId),
-        new Command(context.clock.getTimeMillis() + timeoutMillis, drainNumber));
+    var replicaId = new ReplicaId(replica.node, block.blockId);
+    outstanding.put(replicaId, getDeadlineMillis(COMMAND_TIMEOUT_HEARTBEATS));
+    if (replica.generationStamp >= block.generationStamp) {
+      history.putLast(replicaId, getDeadlineMillis(HISTORY_HEARTBEATS));
+    }
+    if (history.size() > MAX_TRACKED_DELETIONS) {
+      history.pollFirstEntry();
+    }
     return true;
+  }
+
+  private long getDeadlineMillis(int heartbeatCount) {
+    return context.clock.getTimeMillis()
+        + heartbeatCount * context.options.heartbeatIntervalMillis();
   }
 
   /** Acknowledges a command, after the replica has been removed from the index. */
   synchronized void finishDeletion(StorageNode node, long blockId) {
-    var replicaId = new ReplicaId(node, blockId);
-    Command command = outstanding.remove(replicaId);
-    if (command != null) {
-      acknowledged.putLast(replicaId, command.drainNumber());
-    }
-    if (acknowledged.size() > MAX_ACKNOWLEDGED_DELETIONS) {
-      var oldest = acknowledged.pollFirstEntry();
-      oldest.getKey().node().getBarrier().requireDrain(oldest.getValue());
-    }
+    outstanding.remove(new ReplicaId(node, blockId));
   }
 
-  /** Replaces each overdue command by a barrier for its node, which is safe at any time. */
+  /** Allows overdue commands to be sent again. */
   synchronized void expireDeletions() {
-    while (!outstanding.isEmpty()
-        && outstanding.firstEntry().getValue().deadlineMillis() < context.clock.getTimeMillis()) {
-      var overdue = outstanding.pollFirstEntry();
-      overdue.getKey().node().getBarrier().requireDrain(overdue.getValue().drainNumber());
+    removeExpiredEntries(outstanding);
+    removeExpiredEntries(history);
+  }
+
+  private void removeExpiredEntries(LinkedHashMap<ReplicaId, Long> deadlines) {
+    while (!deadlines.isEmpty()
+        && deadlines.firstEntry().getValue() < context.clock.getTimeMillis()) {
+      deadlines.pollFirstEntry();
     }
   }
 }

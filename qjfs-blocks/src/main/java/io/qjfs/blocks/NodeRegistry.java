@@ -159,7 +159,7 @@ final class NodeRegistry {
       declareDead(replacedNode);
     }
     node.getReports().recordRegistration();
-    node.getBarrier().recordRegistration();
+    node.getRegisterBackoff().recordRegistration();
     node.setLocation(location);
     node.setLastContactMillis(clock.getTimeMillis());
     node.setLiveness(StorageNode.Liveness.LIVE);

@@ -116,7 +116,7 @@ final class RepairScheduler {
   private void proposeDeletion(BlockRecord block) {
     Comparator<Replica> preference =
         Comparator.<Replica, Boolean>comparing(block::isValid)
-            .thenComparing(replica -> !deletionPolicy.hasOutstandingDeletion(block, replica.node))
+            .thenComparing(replica -> !deletionPolicy.hasRecentDeletion(block, replica.node))
             .thenComparingLong(replica -> replica.node.getUsage().remainingBytes());
     Optional<Replica> choice =
         block.getReplicas().stream()

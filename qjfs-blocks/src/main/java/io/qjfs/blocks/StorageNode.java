@@ -32,7 +32,7 @@ final class StorageNode {
   private final int index;
   private final NodeReportState reports = new NodeReportState();
   private final DeletionQueue deletions = new DeletionQueue();
-  private final CommandBarrier barrier = new CommandBarrier();
+  private final RegisterCommandBackoff registerBackoff = new RegisterCommandBackoff();
   private volatile long key;
   private volatile long evenReplicaCount;
   private volatile long oddReplicaCount;
@@ -68,8 +68,8 @@ final class StorageNode {
     return deletions;
   }
 
-  CommandBarrier getBarrier() {
-    return barrier;
+  RegisterCommandBackoff getRegisterBackoff() {
+    return registerBackoff;
   }
 
   void setLiveness(Liveness liveness) {

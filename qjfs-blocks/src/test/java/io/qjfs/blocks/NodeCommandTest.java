@@ -7,6 +7,7 @@ import io.qjfs.protocol.FakeCall;
 import io.qjfs.store.BlockConstruction;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -190,75 +191,77 @@ class NodeCommandTest {
     assertThat(collectCommands(liveNodes)).as("reissued after the timeout").containsKey(node.uuid);
   }
 
-  @Test
-  void drainsCommandQueueOfNodeBeforeAnnouncingLaterEpoch() {
-    node.remainingBytes = 1;
-    server.sendHeartbeat(node, false);
+  /** Returns the holders of a new block with one excess replica, the lower rank first. */
+  private List<TestNode> addBlockWithExcessReplica() {
     addBlock(BLOCK, 1, 0, 1);
-    assertThat(collectCommands(nodes)).containsOnlyKeys(node.uuid);
-    server.becomeActive(3);
-    assertThat(server.sendHeartbeat(nodes.get(1), false).getHaStatus().getTxid())
-        .isEqualTo(3L << 32);
-    HeartbeatResponseProto reply = server.sendHeartbeat(node, false);
-    assertThat(reply.getHaStatus().getState()).isEqualTo(NNHAStatusHeartbeatProto.State.STANDBY);
-    assertThat(reply.getCmds(0).hasRegisterCmd()).isTrue();
-    server.registerNode(node);
-    assertThat(server.sendHeartbeat(node, false).getHaStatus().getTxid() >> 32).isEqualTo(3);
-  }
-
-  /**
-   * The node reports a deletion that another active caused, while this server's is still queued.
-   */
-  private void reportDeletionWithCommandQueued() {
-    node.remainingBytes = 1;
-    server.sendHeartbeat(node, false);
-    addBlock(BLOCK, 1, 0, 1);
-    assertThat(collectCommands(nodes)).containsOnlyKeys(node.uuid);
-    server.sendIncrementalReport(node, node.storeReplica(BLOCK).withState(ReplicaState.DELETED));
+    return nodes.subList(0, 2).stream()
+        .sorted(Comparator.comparingLong(holder -> DeletionPolicy.computeRank(BLOCK, holder.key)))
+        .toList();
   }
 
   @Test
-  void reportedDeletionDoesNotReplaceDrainBeforeLaterEpoch() {
-    reportDeletionWithCommandQueued();
-    server.becomeActive(3);
-    assertThat(server.sendHeartbeat(node, false).getHaStatus().getState())
-        .isEqualTo(NNHAStatusHeartbeatProto.State.STANDBY);
+  void rankIsTheSameInEveryRelease() {
+    assertThat(DeletionPolicy.computeRank(BLOCK, 12_345)).isEqualTo(0xBA67903E595523C2L);
   }
 
   @Test
-  void neverReliesOnRecreatedReplicaBeforeDrain() {
-    reportDeletionWithCommandQueued();
-    node.remainingBytes = 2;
-    nodes.get(1).remainingBytes = 1;
-    collectCommands(nodes);
-    server.sendIncrementalReport(node, node.storeReplica(BLOCK));
-    assertThat(collectCommands(nodes)).doesNotContainKey(nodes.get(1).uuid);
-  }
+  void newActiveKeepsSameReplicaWhileDeletionWaitsForDisk() {
+    List<TestNode> holders = addBlockWithExcessReplica();
+    assertThat(collectCommands(nodes)).containsOnlyKeys(holders.getFirst().uuid);
 
-  @Test
-  void registerCommandsOfStalledQueueDoNotProveDrainOfLaterDeletion() {
-    var barrier = new CommandBarrier();
-    int queuedCount = 0;
-    for (int heartbeat = 0; heartbeat < 600; heartbeat++) {
-      queuedCount += barrier.trySendRegisterCommand() ? 1 : 0;
+    holders.getLast().remainingBytes = 1;
+    try (TestServer successor = new TestServer().finishEmptyLoad()) {
+      successor.addCompleteBlock(BLOCK, 1);
+      successor.becomeActive(2);
+      successor.joinNodes(nodes);
+      successor.advanceSeconds(15);
+      assertThat(successor.sendHeartbeat(holders.getLast(), false).getCmdsList()).isEmpty();
+      assertThat(successor.sendHeartbeat(holders.getFirst(), false).getCmdsList()).hasSize(1);
     }
-    barrier.recordDeletionCommand(1);
-    for (int i = 0; i < queuedCount; i++) {
-      barrier.recordRegistration();
+  }
+
+  @Test
+  void resendsOverdueDeletion() {
+    String uuid = addBlockWithExcessReplica().getFirst().uuid;
+    assertThat(collectCommands(nodes)).containsOnlyKeys(uuid);
+    for (int i = 0; i < 4; i++) {
+      assertThat(collectCommands(nodes)).isEmpty();
     }
-    assertThat(barrier.blocksEpoch(2)).isTrue();
+    assertThat(collectCommands(nodes)).containsOnlyKeys(uuid);
+  }
+
+  /** The reported deletion may be another active's, while this server's is still pending. */
+  @Test
+  void neverReliesOnRecreatedReplica() {
+    TestNode holder = addBlockWithExcessReplica().getLast();
+    server.manager.reportBadReplica(BLOCK, 1001, holder.key);
+    assertThat(collectCommands(nodes)).containsOnlyKeys(holder.uuid);
+    server.sendIncrementalReport(
+        holder, holder.storeReplica(BLOCK).withState(ReplicaState.DELETED));
+
+    server.sendIncrementalReport(holder, holder.storeReplica(BLOCK));
+    assertThat(collectCommands(nodes)).isEmpty();
   }
 
   @Test
   void neverReliesOnReplicaWithUnacknowledgedDeletion() {
-    node.remainingBytes = 1;
-    server.sendHeartbeat(node, false);
-    addBlock(BLOCK, 1, 0, 1);
-    assertThat(collectCommands(nodes)).containsOnlyKeys(node.uuid);
-    server.manager.reportBadReplica(BLOCK, 1001, nodes.get(1).key);
-    for (int i = 0; i < 5; i++) {
-      assertThat(collectCommands(nodes).values()).allMatch(DatanodeCommandProto::hasRegisterCmd);
+    List<TestNode> holders = addBlockWithExcessReplica();
+    assertThat(collectCommands(nodes)).containsOnlyKeys(holders.getFirst().uuid);
+
+    server.manager.reportBadReplica(BLOCK, 1001, holders.getLast().key);
+    for (int i = 0; i < 20; i++) {
+      assertThat(collectCommands(nodes)).isEmpty();
     }
+  }
+
+  @Test
+  void keepsUnfinalizedReplicaUntilNodeHasSentLaterChanges() {
+    addBlock(BLOCK, 1, 1);
+    node.storeReplica(StoredReplica.createFinalized(BLOCK).withState(ReplicaState.UNFINALIZED));
+    server.sendFullReport(node);
+    assertThat(collectCommands(nodes)).isEmpty();
+    collectCommands(nodes);
+    assertThat(collectCommands(nodes)).containsOnlyKeys(node.uuid);
   }
 
   @Test

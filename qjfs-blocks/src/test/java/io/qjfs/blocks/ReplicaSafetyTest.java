@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -16,6 +17,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockCommandProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeCommandProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatResponseProto;
@@ -25,23 +27,41 @@ import org.junit.jupiter.api.Test;
 /**
  * Runs three block managers through random failovers, replay lag, restarts, and delayed or lost
  * reports and commands. Nodes follow the rules of the Apache DataNode and never lose data by
- * themselves. Set {@code -Dqjfs.seedCount} for a longer run.
+ * themselves: commands outlast restarts of their sender, and an accepted deletion takes effect at
+ * any later time. Set {@code -Dqjfs.seedCount} and {@code -Dqjfs.firstSeed} for other runs.
  */
 class ReplicaSafetyTest {
+  private record Result(int liveDeletionCount, long traceHash) {}
+
   @Test
   void neverDeletesLastReplicaAndConverges() {
-    long liveDeletionCount = 0;
+    int firstSeed = Integer.getInteger("qjfs.firstSeed", 0);
     int seedCount = Integer.getInteger("qjfs.seedCount", 150);
-    for (int seed = 0; seed < seedCount; seed++) {
-      try (Scenario scenario = new Scenario(seed)) {
-        scenario.runFaults();
-        scenario.checkConvergence();
-        liveDeletionCount += scenario.liveDeletionCount;
-      } catch (AssertionError | RuntimeException e) {
-        throw new AssertionError("Failed with seed=" + seed + ": " + e.getMessage(), e);
-      }
-    }
+    long liveDeletionCount =
+        IntStream.range(firstSeed, firstSeed + seedCount)
+            .parallel()
+            .mapToLong(seed -> runScenario(seed).liveDeletionCount())
+            .sum();
     assertThat(liveDeletionCount).isGreaterThan(10L * seedCount);
+  }
+
+  @Test
+  void seedDeterminesEveryReply() {
+    for (int seed = 0; seed < 10; seed++) {
+      assertThat(runScenario(seed)).as("seed=%d", seed).isEqualTo(runScenario(seed));
+    }
+  }
+
+  private static Result runScenario(int seed) {
+    try (Scenario scenario = new Scenario(seed)) {
+      scenario.runFaults();
+      scenario.checkConvergence();
+      return new Result(
+          scenario.liveDeletionCount,
+          scenario.sessions.stream().mapToLong(session -> session.traceHash).sum());
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError("Failed with seed=" + seed + ": " + e.getMessage(), e);
+    }
   }
 
   private static final class Server {
@@ -64,6 +84,11 @@ class ReplicaSafetyTest {
   private static final class Node {
     final TestNode storage;
     final List<Session> sessions = new ArrayList<>();
+
+    /** Block IDs of the deletions that wait for the disk. Reports still list these replicas. */
+    final List<Long> acceptedDeletions = new ArrayList<>();
+
+    boolean isDiskStalled;
     Session activeSession;
     long activeTxid;
 
@@ -83,6 +108,7 @@ class ReplicaSafetyTest {
     final Map<Long, StoredReplica> unreportedChanges = new TreeMap<>();
     final Queue<DatanodeCommandProto> commands = new ArrayDeque<>();
     FakeCall pendingHeartbeat;
+    long traceHash;
     long leaseId;
     boolean isReportDue;
     boolean isPartitioned;
@@ -101,6 +127,7 @@ class ReplicaSafetyTest {
         return;
       }
       HeartbeatResponseProto reply = pendingHeartbeat.parseReply(HeartbeatResponseProto.parser());
+      traceHash = 31 * traceHash + Arrays.hashCode(pendingHeartbeat.reply);
       pendingHeartbeat = null;
       if (reply.getFullBlockReportLeaseId() != 0) {
         leaseId = reply.getFullBlockReportLeaseId();
@@ -151,6 +178,7 @@ class ReplicaSafetyTest {
     private static final int STEP_COUNT = 20_000;
 
     final Random random;
+    final int diskStallTenths;
     final List<Server> servers = List.of(new Server(), new Server(), new Server());
     final List<Node> nodes = TestNode.createNodes(4, 2).stream().map(Node::new).toList();
     final List<Session> sessions = new ArrayList<>();
@@ -163,6 +191,7 @@ class ReplicaSafetyTest {
 
     Scenario(long seed) {
       random = new Random(seed);
+      diskStallTenths = random.nextInt(11);
       for (Node node : nodes) {
         servers.forEach(server -> node.sessions.add(new Session(node, server)));
         sessions.addAll(node.sessions);
@@ -186,6 +215,8 @@ class ReplicaSafetyTest {
           session.server.process.advanceSeconds(1);
         } else if (choice < 10) {
           applyEdits(session.server, random.nextInt(8));
+        } else if (choice < 16 && !session.node.isDiskStalled) {
+          finishDeletion(session.node);
         } else if (choice < 30 && !session.isExecutionStalled) {
           executeCommand(session);
         } else if (choice < 50 && !session.isPartitioned) {
@@ -203,6 +234,7 @@ class ReplicaSafetyTest {
         case 3 -> {
           session.node.activeSession = null;
           session.node.activeTxid = 0;
+          session.node.acceptedDeletions.clear();
           for (Session each : session.node.sessions) {
             each.dropMessages();
             each.unreportedChanges.clear();
@@ -219,6 +251,7 @@ class ReplicaSafetyTest {
         default -> {
           session.isPartitioned = random.nextInt(5) == 0;
           session.isExecutionStalled = random.nextInt(5) == 0;
+          session.node.isDiskStalled = random.nextInt(10) < diskStallTenths;
           // Free space decides which excess replica a server prefers to delete.
           session.node.storage.remainingBytes = random.nextLong(1 << 20, 1 << 30);
         }
@@ -238,12 +271,11 @@ class ReplicaSafetyTest {
                   : CompletableFuture.failedFuture(new IOException("fenced")));
     }
 
-    /** A node's command queue is assumed not to outlast a restart; see docs/storage-nodes.md. */
     void restartServer(Server server) {
       server.process.close();
       server.process = Server.createProcess();
       server.appliedEditCount = 0;
-      sessions.stream().filter(session -> session.server == server).forEach(Session::dropMessages);
+
       if (server == active) {
         promoteServer(chooseElement(servers));
       }
@@ -306,12 +338,32 @@ class ReplicaSafetyTest {
               .getTargets(i)
               .getDatanodesList()
               .forEach(target -> copyReplica(blockId, target.getId().getDatanodeUuid()));
-          continue;
+        } else {
+          node.acceptedDeletions.add(blockId);
+          checkReplicaRemains(blockId);
         }
-        node.recordChange(node.storage.replicas.remove(blockId).withState(ReplicaState.DELETED));
-        if (replicationByBlock.containsKey(blockId)) {
-          liveDeletionCount++;
-          assertThat(findHolders(blockId)).as("replicas of live blockId=%d", blockId).isNotEmpty();
+      }
+    }
+
+    /** Every accepted deletion may take effect now, so one replica must have none. */
+    void checkReplicaRemains(long blockId) {
+      if (replicationByBlock.containsKey(blockId)) {
+        liveDeletionCount++;
+        assertThat(nodes)
+            .as("nodes that keep live blockId=%d", blockId)
+            .anyMatch(
+                node ->
+                    node.storage.replicas.containsKey(blockId)
+                        && !node.acceptedDeletions.contains(blockId));
+      }
+    }
+
+    void finishDeletion(Node node) {
+      if (!node.acceptedDeletions.isEmpty()) {
+        long blockId = node.acceptedDeletions.remove(random.nextInt(node.acceptedDeletions.size()));
+        StoredReplica replica = node.storage.replicas.remove(blockId);
+        if (replica != null) {
+          node.recordChange(replica.withState(ReplicaState.DELETED));
         }
       }
     }
@@ -343,6 +395,9 @@ class ReplicaSafetyTest {
           } while (session.pendingHeartbeat != null);
           while (!session.commands.isEmpty()) {
             executeCommand(session);
+          }
+          while (!session.node.acceptedDeletions.isEmpty()) {
+            finishDeletion(session.node);
           }
           session.sendReports();
         }

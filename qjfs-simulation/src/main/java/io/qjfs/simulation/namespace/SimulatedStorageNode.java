@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Holds replicas, and chooses the active whose commands it obeys as Hadoop's DataNode does. */
 final class SimulatedStorageNode {
+  private static final double SLOW_DISK_PROBABILITY = 0.2;
+
   private final NamespaceWorkload workload;
   private final World world;
   private final String id;
@@ -74,7 +76,7 @@ final class SimulatedStorageNode {
     for (int index = 0; index < command.getBlocksCount(); index++) {
       BlockProto replica = replicas.get(command.getBlocks(index).getBlockId());
       if (replica != null && command.getAction() == BlockCommandProto.Action.INVALIDATE) {
-        deleteReplica(replica);
+        acceptDeletion(replica);
       } else if (replica != null) {
         for (DatanodeInfoProto target : command.getTargets(index).getDatanodesList()) {
           world.countPath("storage.replica_transferred");
@@ -86,10 +88,21 @@ final class SimulatedStorageNode {
     }
   }
 
+  /** Reports list the replica until the disk has deleted it, whichever server is active then. */
+  private void acceptDeletion(BlockProto block) {
+    if (world.drawBoolean(SLOW_DISK_PROBABILITY)) {
+      world.schedule(world.getRandom().nextLong(8 * World.SECOND), () -> deleteReplica(block));
+    } else {
+      deleteReplica(block);
+    }
+  }
+
   private void deleteReplica(BlockProto block) {
     long blockId = block.getBlockId();
+    if (replicas.remove(blockId) == null) {
+      return;
+    }
     world.countPath("storage.replica_deleted");
-    replicas.remove(blockId);
     reportReplica(block, ReceivedDeletedBlockInfoProto.BlockStatus.DELETED);
     workload
         .invariants
