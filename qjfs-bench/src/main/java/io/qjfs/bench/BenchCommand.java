@@ -10,6 +10,8 @@ import io.qjfs.bench.workload.LoadSettings;
 import io.qjfs.bench.workload.Mix;
 import io.qjfs.bench.workload.SiteLoad;
 import io.qjfs.bench.workload.SiteNamespace;
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.harness.ClusterNetwork;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.storagesim.site.SiteModel;
 import io.qjfs.storagesim.site.SiteParameters;
@@ -19,8 +21,11 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -76,6 +81,13 @@ public final class BenchCommand implements Callable<Integer> {
   @Nullable Double seconds;
 
   @Option(
+      names = "--scenario-seconds",
+      split = ",",
+      paramLabel = "SCENARIO=N",
+      description = "Like --seconds, for single scenarios.")
+  Map<Scenario, Double> secondsByScenario = new HashMap<>();
+
+  @Option(
       names = "--warmup-seconds",
       paramLabel = "N",
       description = "Unmeasured load before the first scenario (default: 10).")
@@ -127,6 +139,11 @@ public final class BenchCommand implements Callable<Integer> {
           "Create the namespace through client calls. Implied by a --cluster other than qjfs.")
   boolean writeNamespace;
 
+  @Option(
+      names = "--generate-namespace",
+      description = "Let another launcher generate the namespace, as peer/hdfs-cluster can.")
+  boolean generateNamespace;
+
   @Mixin ClusterOptions clusterOptions = new ClusterOptions();
 
   /** Runs while the cluster starts. */
@@ -149,7 +166,7 @@ public final class BenchCommand implements Callable<Integer> {
         Objects.requireNonNullElse(storageNodeCount, SiteParameters.getDefaultNodeCount(scale));
     boolean qjfs = clusterOptions.isQjfs();
     var model = new SiteModel(new SiteParameters(scale, seed, nodeCount, emptyFiles || !qjfs));
-    var namespace = new SiteNamespace(model, qjfs && !writeNamespace);
+    var namespace = new SiteNamespace(model, (qjfs || generateNamespace) && !writeNamespace);
     if (clusterOptions.clientDirectory != null) {
       List<InetSocketAddress> simulators =
           clusterOptions.simulators.stream().map(NetUtils::createSocketAddr).toList();
@@ -168,8 +185,9 @@ public final class BenchCommand implements Callable<Integer> {
         "Starting a cluster for %,d inodes and %,d blocks in %s"
             .formatted(model.getInodeCount(), model.getBlockCount(), directory));
     boolean passed = false;
-    try (LocalCluster cluster = startCluster(directory, namespace)) {
-      TargetCluster target = TargetCluster.openLocal(cluster, qjfs);
+    try (ClusterNetwork network = createNetwork(directory);
+        LocalCluster cluster = startCluster(directory, namespace)) {
+      TargetCluster target = TargetCluster.openLocal(cluster, network, qjfs);
       passed = runOnCluster(target, namespace, log, output);
       if (passed && clusterOptions.directory == null) {
         target.killAllNodes();
@@ -190,7 +208,13 @@ public final class BenchCommand implements Callable<Integer> {
     checkPositive("--warmup-seconds", warmupSeconds);
     checkPositive("--connections", getConnectionCount());
     checkPositive("--driver-threads", threadCount);
+    secondsByScenario.values().forEach(value -> checkPositive("--scenario-seconds", value));
     scenarios.forEach(clusterOptions::checkSupport);
+    clusterOptions.checkActiveCores();
+    if (scenarios.contains(Scenario.JOURNAL_DELAYS) && Set.copyOf(scenarios).size() > 1) {
+      throw new IllegalArgumentException(
+          "journal-delays routes edits through proxies, so it cannot run with other scenarios");
+    }
     if (clusterOptions.directory != null && Files.exists(clusterOptions.directory)) {
       throw new IllegalArgumentException("--dir already exists: " + clusterOptions.directory);
     }
@@ -226,6 +250,17 @@ public final class BenchCommand implements Callable<Integer> {
         connectionCount, LoadSettings.getDefaultConnectionCount(load));
   }
 
+  private ClusterNetwork createNetwork(Path directory) throws IOException {
+    var network =
+        new ClusterNetwork(directory, () -> ClusterConfig.load(directory.resolve("qjfs.yaml")));
+    if (scenarios.contains(Scenario.JOURNAL_DELAYS)) {
+      network.addDelayedJournalLinks(
+          LocalCluster.createIds("ns", clusterOptions.topology.namespaceServerCount),
+          LocalCluster.createIds("jn", clusterOptions.topology.journalServerCount));
+    }
+    return network;
+  }
+
   private LocalCluster startCluster(Path directory, SiteNamespace namespace) {
     SiteParameters site = namespace.getModel().getParameters();
     LocalCluster.Builder builder =
@@ -243,7 +278,16 @@ public final class BenchCommand implements Callable<Integer> {
         builder.addArguments("--generate-empty-files");
       }
     }
-    if (scenarios.contains(Scenario.SLOW_JOURNAL)) {
+    if (clusterOptions.activeCoreCount != null) {
+      // Either server can become the active, so both size their thread pools for these cores.
+      String variable = "QJFS_NAMESPACE_SERVER_OPTS";
+      builder.setEnvironment(
+          variable,
+          System.getenv().getOrDefault(variable, "")
+              + " -XX:ActiveProcessorCount="
+              + clusterOptions.activeCoreCount);
+    }
+    if (scenarios.contains(Scenario.SLOW_JOURNAL) || scenarios.contains(Scenario.JOURNAL_DELAYS)) {
       builder.enableDiskFaults();
     }
     return builder.start();
@@ -259,7 +303,13 @@ public final class BenchCommand implements Callable<Integer> {
         new LoadSettings(load, getConnectionCount(), threadCount, clusterOptions.isQjfs());
     var settings =
         new ScenarioRunner.Settings(
-            mixes, seconds, warmupSeconds, outputDirectory, clusterOptions.getSystemName());
+            mixes,
+            scenario ->
+                secondsByScenario.containsKey(scenario) ? secondsByScenario.get(scenario) : seconds,
+            warmupSeconds,
+            outputDirectory,
+            clusterOptions.getSystemName(),
+            clusterOptions.activeCoreCount);
     try (cluster;
         SiteLoad siteLoad = cluster.createLoad(namespace, loadSettings)) {
       var runner = new ScenarioRunner(cluster, siteLoad, log, settings);

@@ -30,6 +30,12 @@ final class ClusterOptions {
   @Mixin TopologyOptions topology = new TopologyOptions();
 
   @Option(
+      names = "--active-cores",
+      paramLabel = "N",
+      description = "Size the namespace servers for N cores, and confine the active to N cores.")
+  @Nullable Integer activeCoreCount;
+
+  @Option(
       names = "--dir",
       paramLabel = "DIR",
       description =
@@ -68,6 +74,20 @@ final class ClusterOptions {
 
   boolean isQjfs() {
     return getSystemName().equals("qjfs");
+  }
+
+  void checkActiveCores() {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    if (activeCoreCount == null) {
+      return;
+    }
+    if (clientDirectory != null || !isQjfs()) {
+      throw new IllegalArgumentException("--active-cores needs a local qjfs cluster");
+    }
+    if (activeCoreCount < 1 || activeCoreCount > coreCount) {
+      throw new IllegalArgumentException(
+          "--active-cores must be between 1 and %d: %d".formatted(coreCount, activeCoreCount));
+    }
   }
 
   /** Throws if this kind of cluster cannot run {@code scenario}. */

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
@@ -134,6 +135,11 @@ public final class LocalCluster implements AutoCloseable {
   /** Returns a builder for a cluster in {@code directory}, which is new, empty or a cluster's. */
   public static Builder newBuilder(Path directory) {
     return new Builder(directory);
+  }
+
+  /** Returns the IDs that a launcher gives to the nodes of one role, such as jn1, jn2 and jn3. */
+  public static List<String> createIds(String prefix, int count) {
+    return IntStream.rangeClosed(1, count).mapToObj(number -> prefix + number).toList();
   }
 
   /** Returns the property {@code qjfs.launcher}, or bin/qjfs in or above the working directory. */

@@ -35,6 +35,7 @@ final class RateSearch {
   /** Estimates the limit with short probes, then lowers the rate until it holds. */
   static LoadSample findHighestRate(ScenarioRun run) throws IOException {
     double saturationRate = ThroughputScenarios.findSaturation(run).operationsPerSecond();
+    run.getResult().putFigure("saturationOperationsPerSecond", saturationRate);
     if (saturationRate == 0) {
       throw new IllegalStateException("No operation succeeded in the closed loop");
     }

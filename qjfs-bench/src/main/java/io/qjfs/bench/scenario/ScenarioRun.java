@@ -104,6 +104,10 @@ final class ScenarioRun {
   /** Prints {@code event} and makes the current time the origin of the latency timeline. */
   void markFault(String event) {
     printEvent(event);
+    resetFaultTime();
+  }
+
+  void resetFaultTime() {
     faultNanos = System.nanoTime();
   }
 

@@ -9,6 +9,7 @@ import io.qjfs.bench.workload.Mix;
 import io.qjfs.bench.workload.SiteLoad;
 import io.qjfs.blocks.BlockStatistics;
 import io.qjfs.common.Failures;
+import io.qjfs.harness.CpuAffinity;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.server.status.NamespaceServerStatus;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs scenarios one after another on one cluster, and verifies the namespace after each. */
@@ -32,26 +34,31 @@ public final class ScenarioRunner {
    * @param warmupSeconds unmeasured load before the first scenario
    * @param outputDirectory where timelines and plots are written, or null
    * @param systemName the name of the cluster's software in timelines and plots
+   * @param activeCoreCount the number of cores to which the active is confined, or null
    */
   public record Settings(
       List<Mix> mixes,
-      @Nullable Double seconds,
+      Function<Scenario, @Nullable Double> seconds,
       double warmupSeconds,
       @Nullable Path outputDirectory,
-      String systemName) {}
+      String systemName,
+      @Nullable Integer activeCoreCount) {}
 
   private final TargetCluster cluster;
   private final SiteLoad load;
   private final ProgressLog log;
   private final Settings settings;
+  private final List<Integer> cores;
   private double warmupSeconds;
   private boolean failed;
 
-  public ScenarioRunner(TargetCluster cluster, SiteLoad load, ProgressLog log, Settings settings) {
+  public ScenarioRunner(TargetCluster cluster, SiteLoad load, ProgressLog log, Settings settings)
+      throws IOException {
     this.cluster = cluster;
     this.load = load;
     this.log = log;
     this.settings = settings;
+    cores = CpuAffinity.getAllowedCores();
     warmupSeconds = settings.warmupSeconds();
   }
 
@@ -87,6 +94,7 @@ public final class ScenarioRunner {
   public void runScenario(Scenario scenario, Consumer<ScenarioResult> output) {
     for (Mix mix : scenario.usesMix() ? settings.mixes() : List.of(Mix.SITE)) {
       var result = new ScenarioResult(scenario.toString());
+      result.putValue("scale", load.getNamespace().getModel().getParameters().scale());
       if (scenario.usesMix()) {
         result.putValue("mix", mix.name().toLowerCase(Locale.ROOT));
       }
@@ -116,16 +124,21 @@ public final class ScenarioRunner {
       load.stopLoad();
     }
     cluster.waitUntilHealthy();
+    double seconds =
+        Objects.requireNonNullElse(
+            settings.seconds().apply(scenario), (double) scenario.getDefaultSeconds());
+    var run = new ScenarioRun(cluster, load, log, result, mix, seconds);
+    if (settings.activeCoreCount() != null) {
+      cluster.confineActive(run.findActive(), cores, settings.activeCoreCount());
+    }
     log.printEvent("%s: the load starts".formatted(scenario));
     load.startSiteLoad();
     ScenarioRun.sleepSeconds(warmupSeconds);
     warmupSeconds = Math.min(warmupSeconds, REPEATED_WARMUP_SECONDS);
     long startMillis = System.currentTimeMillis();
     int startFailoverCount = load.getFailoverCount();
-    double seconds =
-        Objects.requireNonNullElse(settings.seconds(), (double) scenario.getDefaultSeconds());
-    var run = new ScenarioRun(cluster, load, log, result, mix, seconds);
     var meter = new ResourceMeter(run);
+    run.resetFaultTime();
     load.takeSample();
     LoadSample sample = scenario.getBody().runScenario(run);
     load.stopLoad();

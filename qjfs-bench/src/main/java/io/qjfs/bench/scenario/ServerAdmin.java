@@ -16,10 +16,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
 /** The administration endpoints of a qjfs cluster's namespace servers. Thread-safe. */
-final class ServerAdmin {
+final class ServerAdmin implements ServerProbe {
+  private static final Pattern LOAD_MESSAGE =
+      Pattern.compile("Loaded the checkpoint: .*durationMillis=(\\d+)");
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(30);
 
@@ -73,15 +76,20 @@ final class ServerAdmin {
             client.call(getAddress(id), AdminApi.CHECKPOINT_PATH, JsonNode.class, COMMAND_TIMEOUT));
   }
 
-  /** Returns as soon as the server has applied {@code txid}. */
-  void waitForTxid(String id, long txid) throws IOException {
-    long deadlineNanos = System.nanoTime() + COMMAND_TIMEOUT.toNanos();
-    while (getNamespace(id).appliedTxid() < txid) {
-      if (System.nanoTime() - deadlineNanos > 0) {
-        throw new IOException("Timeout while waiting for txid=%d on id=%s".formatted(txid, id));
-      }
-      Polling.sleepFor(Duration.ofMillis(5));
-    }
+  @Override
+  public long getAppliedTxid(String id) throws IOException {
+    return getNamespace(id).appliedTxid();
+  }
+
+  @Override
+  public long getOffHeapBytes(String id) throws IOException {
+    return getNamespace(id).storeBytes();
+  }
+
+  @Override
+  public Duration parseLoadDuration(String log) {
+    return Duration.ofMillis(
+        Long.parseLong(LOAD_MESSAGE.matcher(log).results().toList().getLast().group(1)));
   }
 
   /**

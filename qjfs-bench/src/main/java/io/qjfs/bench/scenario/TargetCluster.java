@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.qjfs.bench.workload.LoadSettings;
 import io.qjfs.bench.workload.SiteLoad;
 import io.qjfs.bench.workload.SiteNamespace;
+import io.qjfs.harness.ClusterNetwork;
 import io.qjfs.harness.ClusterStatus;
+import io.qjfs.harness.CpuAffinity;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
 import io.qjfs.harness.StockClients;
@@ -36,6 +38,7 @@ public final class TargetCluster implements AutoCloseable {
   public static final Duration TIMEOUT = Duration.ofMinutes(10);
 
   private final @Nullable LocalCluster local;
+  private final @Nullable ClusterNetwork network;
   private final @Nullable ServerAdmin admin;
   private final @Nullable SimulatorControl simulator;
   private final Configuration clientConfiguration;
@@ -47,12 +50,14 @@ public final class TargetCluster implements AutoCloseable {
 
   private TargetCluster(
       @Nullable LocalCluster local,
+      @Nullable ClusterNetwork network,
       ClusterStatus topology,
       Configuration clientConfiguration,
       @Nullable Path configFile,
       List<InetSocketAddress> simulatorAddresses)
       throws IOException {
     this.local = local;
+    this.network = network;
     this.topology = topology;
     this.clientConfiguration = clientConfiguration;
     this.simulatorAddresses = simulatorAddresses;
@@ -61,7 +66,8 @@ public final class TargetCluster implements AutoCloseable {
   }
 
   /** The caller closes {@code cluster} after the returned object. */
-  public static TargetCluster openLocal(LocalCluster cluster, boolean qjfs) throws IOException {
+  public static TargetCluster openLocal(LocalCluster cluster, ClusterNetwork network, boolean qjfs)
+      throws IOException {
     ClusterStatus status = cluster.getStatus();
     List<InetSocketAddress> storageAddresses =
         status.getNodes(ClusterStatus.STORAGE_ROLE).stream()
@@ -69,6 +75,7 @@ public final class TargetCluster implements AutoCloseable {
             .toList();
     return new TargetCluster(
         cluster,
+        network,
         status,
         cluster.loadClientConfiguration(),
         qjfs ? cluster.getDirectory().resolve("qjfs.yaml") : null,
@@ -80,6 +87,7 @@ public final class TargetCluster implements AutoCloseable {
       Path clientDirectory, @Nullable Path configFile, List<InetSocketAddress> simulatorAddresses)
       throws IOException {
     return new TargetCluster(
+        null,
         null,
         new ClusterStatus(null, List.of()),
         StockClients.loadConfiguration(clientDirectory),
@@ -126,6 +134,14 @@ public final class TargetCluster implements AutoCloseable {
 
   ServerAdmin getAdmin() {
     return requireNonNull(admin, "The cluster has no qjfs administration endpoints");
+  }
+
+  ServerProbe getProbe() {
+    return admin != null ? admin : new NameNodeProbe(topology);
+  }
+
+  ClusterNetwork getNetwork() {
+    return requireNonNull(network, "The cluster was not started by the benchmark");
   }
 
   SimulatorControl getSimulator() {
@@ -226,6 +242,21 @@ public final class TargetCluster implements AutoCloseable {
       } else {
         getLocal().startNode(node.id());
       }
+    }
+  }
+
+  /**
+   * Confines the active to the first {@code coreCount} of {@code cores}. If that leaves at least
+   * half of them, every other process, this one included, is confined to the rest.
+   */
+  void confineActive(String activeId, List<Integer> cores, int coreCount) {
+    List<Integer> otherCores =
+        2 * coreCount <= cores.size() ? cores.subList(coreCount, cores.size()) : cores;
+    CpuAffinity.setAllowedCores(ProcessHandle.current().pid(), otherCores);
+    for (ClusterStatus.Node node : topology.nodes()) {
+      CpuAffinity.setAllowedCores(
+          getLocal().getPid(node.id()),
+          node.id().equals(activeId) ? cores.subList(0, coreCount) : otherCores);
     }
   }
 

@@ -46,8 +46,7 @@ final class ThroughputScenarios {
     return runWithPipelining(run, ThroughputScenarios::measureOverload);
   }
 
-  private static LoadSample runWithPipelining(ScenarioRun run, Scenario.Body body)
-      throws IOException {
+  static LoadSample runWithPipelining(ScenarioRun run, Scenario.Body body) throws IOException {
     setPipelined(run, true);
     try {
       return body.runScenario(run);
@@ -96,7 +95,6 @@ final class ThroughputScenarios {
         break;
       }
     }
-    run.getResult().putFigure("saturationOperationsPerSecond", best.operationsPerSecond());
     return best;
   }
 
@@ -114,6 +112,7 @@ final class ThroughputScenarios {
 
   private static LoadSample measureOverload(ScenarioRun run) {
     double saturationRate = findSaturation(run).operationsPerSecond();
+    run.getResult().putFigure("saturationOperationsPerSecond", saturationRate);
     LoadSample total = run.measureLoad(0);
     List<Map<String, Object>> steps = new ArrayList<>();
     run.getResult().putValue("steps", steps);

@@ -4,6 +4,7 @@ import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.faulttests.workload.ClusterEndpoints;
 import io.qjfs.faulttests.workload.Workload;
 import io.qjfs.faulttests.workload.WorkloadReport;
+import io.qjfs.harness.ClusterNetwork;
 import io.qjfs.harness.ClusterStatus;
 import io.qjfs.harness.DiskFaults;
 import io.qjfs.harness.LocalCluster;
@@ -21,7 +22,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.jspecify.annotations.Nullable;
@@ -74,8 +74,8 @@ public final class FaultCluster implements AutoCloseable {
       throw new IllegalArgumentException(
           "Fault tests damage data and need a new cluster, but one exists in " + directory);
     }
-    journalIds = createIds("jn", topology.journalServerCount());
-    namespaceIds = createIds("ns", topology.namespaceServerCount());
+    journalIds = LocalCluster.createIds("jn", topology.journalServerCount());
+    namespaceIds = LocalCluster.createIds("ns", topology.namespaceServerCount());
     network = new ClusterNetwork(directory, this::getConfig);
     try {
       if (topology.proxied()) {
@@ -332,9 +332,5 @@ public final class FaultCluster implements AutoCloseable {
 
   private Path getSavedDisk(String id) {
     return directory.resolve(id).resolve("saved-data");
-  }
-
-  private static List<String> createIds(String prefix, int count) {
-    return IntStream.rangeClosed(1, count).mapToObj(number -> prefix + number).toList();
   }
 }

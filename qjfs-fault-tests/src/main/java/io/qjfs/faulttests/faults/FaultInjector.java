@@ -1,8 +1,9 @@
 package io.qjfs.faulttests.faults;
 
-import static io.qjfs.faulttests.faults.ClusterNetwork.CLIENTS;
+import static io.qjfs.harness.ClusterNetwork.CLIENTS;
 import static io.qjfs.harness.DiskFaults.NO_ERROR;
 
+import io.qjfs.harness.ClusterNetwork;
 import io.qjfs.harness.DiskFaults;
 import io.qjfs.harness.Polling;
 import java.io.IOException;

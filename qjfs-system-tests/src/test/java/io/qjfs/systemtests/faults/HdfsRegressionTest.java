@@ -1,7 +1,7 @@
 package io.qjfs.systemtests.faults;
 
-import static io.qjfs.faulttests.faults.ClusterNetwork.CLIENTS;
-import static io.qjfs.faulttests.faults.ClusterNetwork.STORAGE;
+import static io.qjfs.harness.ClusterNetwork.CLIENTS;
+import static io.qjfs.harness.ClusterNetwork.STORAGE;
 import static io.qjfs.harness.DiskFaults.EIO;
 import static io.qjfs.harness.DiskFaults.NO_ERROR;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,8 +1,8 @@
 package io.qjfs.systemtests.faults;
 
-import static io.qjfs.faulttests.faults.ClusterNetwork.STORAGE;
 import static io.qjfs.faulttests.faults.DiskDamage.CHECKPOINT_PREFIX;
 import static io.qjfs.faulttests.faults.DiskDamage.SEGMENT_PREFIX;
+import static io.qjfs.harness.ClusterNetwork.STORAGE;
 import static io.qjfs.harness.DiskFaults.EIO;
 import static io.qjfs.harness.DiskFaults.ENOSPC;
 import static io.qjfs.harness.DiskFaults.NO_ERROR;

@@ -1,4 +1,4 @@
-package io.qjfs.faulttests.faults;
+package io.qjfs.harness;
 
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -6,11 +6,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.ServerConfig;
-import io.qjfs.faulttests.faults.TcpProxy.Direction;
+import io.qjfs.harness.TcpProxy.Direction;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -31,13 +32,13 @@ public final class ClusterNetwork implements AutoCloseable {
   private final List<Link> links = new ArrayList<>();
 
   /** {@code config} is first evaluated when a connection arrives. */
-  ClusterNetwork(Path clusterDirectory, Supplier<ClusterConfig> config) {
+  public ClusterNetwork(Path clusterDirectory, Supplier<ClusterConfig> config) {
     this.clusterDirectory = clusterDirectory;
     this.config = config;
   }
 
   /** Adds the links of a cluster that has not started, through the nodes' override files. */
-  void addLinks(List<String> namespaceIds, List<String> journalIds) throws IOException {
+  public void addLinks(List<String> namespaceIds, List<String> journalIds) throws IOException {
     for (String namespaceId : namespaceIds) {
       addLink(CLIENTS, namespaceId, "client-port");
       overridePort(STORAGE, "namespace-servers", namespaceId, "storage-port");
@@ -53,8 +54,24 @@ public final class ClusterNetwork implements AutoCloseable {
     }
   }
 
+  /** Like {@link #addLinks}, but only for edits and with support for {@link #setRoundTripTime}. */
+  public void addDelayedJournalLinks(List<String> namespaceIds, List<String> journalIds)
+      throws IOException {
+    for (String namespaceId : namespaceIds) {
+      for (String journalId : journalIds) {
+        overridePort(namespaceId, "journal-servers", journalId, "journal-port");
+      }
+    }
+    setRoundTripTime(Duration.ZERO);
+  }
+
+  /** Adds half of {@code roundTripTime} to each direction of every link. */
+  public void setRoundTripTime(Duration roundTripTime) {
+    links.forEach(link -> link.proxy().setDelay(roundTripTime.dividedBy(2)));
+  }
+
   /** Replaces the server addresses in a client configuration with those of the proxies. */
-  void routeClients(Configuration configuration) {
+  public void routeClients(Configuration configuration) {
     for (Link link : links) {
       if (link.source().equals(CLIENTS)) {
         configuration.set(

@@ -1,4 +1,6 @@
-package io.qjfs.faulttests.faults;
+package io.qjfs.harness;
+
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -6,11 +8,19 @@ import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Forwards loopback connections to one target. A blocked direction behaves like a link that drops
@@ -19,6 +29,11 @@ import org.agrona.CloseHelper;
 public final class TcpProxy implements AutoCloseable {
   private static final int BUFFER_BYTES = 64 << 10;
   private static final int ACCEPT_BACKLOG = 1024;
+  private static final int MAXIMUM_DELAYED_CHUNKS = 1024;
+
+  // Platform threads, so that a busy workload in this JVM does not delay the cluster's traffic.
+  private static final ThreadFactory THREAD_FACTORY =
+      Thread.ofPlatform().name("tcp-proxy").daemon().factory();
 
   /** A direction of every connection. */
   public enum Direction {
@@ -30,6 +45,7 @@ public final class TcpProxy implements AutoCloseable {
   private final Supplier<InetSocketAddress> target;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final Set<Direction> blockedDirections = EnumSet.noneOf(Direction.class);
+  private volatile @Nullable Duration delay;
 
   /** Listens on a free port. {@code target} is evaluated for each connection. */
   public TcpProxy(Supplier<InetSocketAddress> target) throws IOException {
@@ -40,6 +56,14 @@ public final class TcpProxy implements AutoCloseable {
 
   public int getPort() {
     return listener.getLocalPort();
+  }
+
+  /**
+   * Delays the bytes of each direction without limiting their rate. Connections that were opened
+   * before the first call are never delayed.
+   */
+  public void setDelay(Duration delay) {
+    this.delay = delay;
   }
 
   public synchronized void blockDirection(Direction direction) {
@@ -94,6 +118,10 @@ public final class TcpProxy implements AutoCloseable {
   }
 
   private void copyBytes(Socket input, Socket output, Direction direction) {
+    if (delay != null) {
+      copyDelayedBytes(input, output, direction);
+      return;
+    }
     byte[] buffer = new byte[BUFFER_BYTES];
     int length;
     do {
@@ -101,6 +129,31 @@ public final class TcpProxy implements AutoCloseable {
       waitUntilUnblocked(direction);
     } while (length >= 0 && writeBytes(output, buffer, length));
     // This ends the opposite direction too, which closes input once it is unblocked.
+    closeSocket(output);
+  }
+
+  private void copyDelayedBytes(Socket input, Socket output, Direction direction) {
+    var freeChunks = new Semaphore(MAXIMUM_DELAYED_CHUNKS);
+    byte[] buffer = new byte[BUFFER_BYTES];
+    try (ExecutorService writer = Executors.newSingleThreadExecutor(THREAD_FACTORY)) {
+      int length;
+      while ((length = readBytes(input, buffer)) >= 0) {
+        long dueNanos = System.nanoTime() + requireNonNull(delay).toNanos();
+        byte[] chunk = Arrays.copyOf(buffer, length);
+        waitUntilUnblocked(direction);
+        freeChunks.acquireUninterruptibly();
+        writer.execute(
+            () -> {
+              while (dueNanos - System.nanoTime() > 0) {
+                LockSupport.parkNanos(dueNanos - System.nanoTime());
+              }
+              // After a failure, the opposite direction closes input.
+              writeBytes(output, chunk, chunk.length);
+              freeChunks.release();
+            });
+      }
+    }
+    waitUntilUnblocked(direction);
     closeSocket(output);
   }
 
@@ -136,8 +189,7 @@ public final class TcpProxy implements AutoCloseable {
     CloseHelper.quietClose(socket);
   }
 
-  // Platform threads, so that a busy workload in this JVM does not delay the cluster's traffic.
   private static void startThread(Runnable task) {
-    Thread.ofPlatform().name("tcp-proxy").daemon().start(task);
+    THREAD_FACTORY.newThread(task).start();
   }
 }
