@@ -2,9 +2,8 @@ package io.qjfs.bench.workload;
 
 import io.netty.buffer.ByteBuf;
 import io.qjfs.storagesim.site.SiteModel;
-import org.jspecify.annotations.Nullable;
 
-/** What replies about an inode must say. {@link #UNKNOWN} or null disables the check of a field. */
+/** What replies about an inode must say. {@link #UNKNOWN} disables the check of a field. */
 interface ExpectedInode {
   int UNKNOWN = -1;
 
@@ -21,9 +20,8 @@ interface ExpectedInode {
 
   int getPermission();
 
-  @Nullable String getOwner();
-
-  @Nullable String getGroup();
+  /** Throws if a known owner or group differs from that in {@code status}. */
+  void checkOwnership(FileStatusReply status);
 
   long getModificationTime();
 
@@ -33,8 +31,8 @@ interface ExpectedInode {
 
   long getGenerationStamp(int blockIndex);
 
-  /** Returns the index of the storage node that holds a replica. */
-  int getReplicaNode(int blockIndex, int replicaIndex);
+  /** Stores the indexes of the storage nodes that hold a block in {@code nodeIndexes}. */
+  void getReplicaNodes(int blockIndex, int[] nodeIndexes);
 
   /** Returns how many locations each block must have; reports of the others may be in transit. */
   int getMinimumLocationCount();

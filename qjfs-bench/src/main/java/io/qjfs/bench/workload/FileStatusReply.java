@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.qjfs.bench.driver.WrongAnswerException;
 import io.qjfs.protocol.ProtoReader;
+import io.qjfs.storagesim.site.WordTable;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,12 @@ final class FileStatusReply {
       }
       if (!equal) {
         throw new WrongAnswerException(field, expected, this);
+      }
+    }
+
+    void checkEquals(String field, WordTable words, int expectedIndex) {
+      if (!words.matchesWord(expectedIndex, array, offset, length)) {
+        throw new WrongAnswerException(field, words.getWord(expectedIndex), this);
       }
     }
 

@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.qjfs.protocol.ProtoWriter;
 import io.qjfs.storagesim.site.SiteInode;
 import io.qjfs.storagesim.site.SiteModel;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 
 /** An inode of the site's namespace. */
 final class ModelInode implements ExpectedInode {
@@ -22,6 +22,11 @@ final class ModelInode implements ExpectedInode {
 
   SiteInode getSiteInode() {
     return inode;
+  }
+
+  /** Returns a view of the root, which the caller moves to other inodes. */
+  ModelInode newView() {
+    return new ModelInode(namespace, model.newInode());
   }
 
   ModelInode getChild(int position) {
@@ -64,13 +69,11 @@ final class ModelInode implements ExpectedInode {
   }
 
   @Override
-  public @Nullable String getOwner() {
-    return generated ? inode.getOwner() : null;
-  }
-
-  @Override
-  public @Nullable String getGroup() {
-    return generated ? inode.getGroup() : null;
+  public void checkOwnership(FileStatusReply status) {
+    if (generated) {
+      status.owner.checkEquals("owner", SiteModel.OWNER_NAMES, inode.getOwnerIndex());
+      status.group.checkEquals("group", SiteModel.GROUP_NAMES, inode.getGroupIndex());
+    }
   }
 
   @Override
@@ -94,8 +97,12 @@ final class ModelInode implements ExpectedInode {
   }
 
   @Override
-  public int getReplicaNode(int blockIndex, int replicaIndex) {
-    return generated ? model.getReplicaNode(inode.getBlockId(blockIndex), replicaIndex) : UNKNOWN;
+  public void getReplicaNodes(int blockIndex, int[] nodeIndexes) {
+    if (generated) {
+      model.getReplicaNodes(inode.getBlockId(blockIndex), nodeIndexes);
+    } else {
+      Arrays.fill(nodeIndexes, UNKNOWN);
+    }
   }
 
   @Override

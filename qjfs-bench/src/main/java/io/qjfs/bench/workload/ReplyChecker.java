@@ -25,6 +25,7 @@ final class ReplyChecker {
   private final LocatedBlockReply block = new LocatedBlockReply();
   private final byte[] name = new byte[SiteInode.MAXIMUM_NAME_LENGTH];
 
+  private final int[] expectedNodes = new int[REPLICATION];
   private final LongFunction<Set<Integer>> replicaNodesByBlock;
 
   /** {@code replicaNodesByBlock} may block; it is called only for an unexpected location. */
@@ -86,8 +87,7 @@ final class ReplyChecker {
     checkValue("replication", directory ? 0 : REPLICATION, status.replication);
     checkValue("blockSize", directory ? 0 : BLOCK_SIZE, status.blockSize);
     checkValue("childCount", expected.getChildCount(), status.childCount);
-    status.owner.checkEquals("owner", expected.getOwner());
-    status.group.checkEquals("group", expected.getGroup());
+    expected.checkOwnership(status);
   }
 
   /** Returns the inode ID of the new file. */
@@ -117,15 +117,24 @@ final class ReplyChecker {
     int underConstruction = -1;
     int blockCount = 0;
     int lastBlockCount = 0;
+    int checkedStart = 0;
+    int checkedEnd = 0;
     while (reply.hasRemaining()) {
       int tag = reply.readTag();
       switch (tag) {
         case (1 << 3) | VARINT -> length = reply.readVarint();
-        case (2 << 3) | LENGTH_DELIMITED ->
-            checkBlock(reply, expected, expectedLength, blockCount++);
+        case (2 << 3) | LENGTH_DELIMITED -> {
+          checkedStart = reply.getPosition();
+          checkBlock(reply, expected, expectedLength, blockCount++);
+          checkedEnd = reply.getPosition();
+        }
         case (3 << 3) | VARINT -> underConstruction = reply.readInt();
         case (4 << 3) | LENGTH_DELIMITED -> {
-          checkBlock(reply, expected, expectedLength, Math.max(0, expectedBlockCount - 1));
+          if (blockCount == expectedBlockCount && isRepeated(reply, checkedStart, checkedEnd)) {
+            reply.skipField(tag);
+          } else {
+            checkBlock(reply, expected, expectedLength, Math.max(0, expectedBlockCount - 1));
+          }
           lastBlockCount++;
         }
         default -> reply.skipField(tag);
@@ -135,6 +144,14 @@ final class ReplyChecker {
     checkValue("underConstruction", 0, underConstruction);
     checkValue("blockCount", Math.min(expectedBlockCount, PREFETCH_BLOCK_COUNT), blockCount);
     checkValue("lastBlockCount", Math.min(expectedBlockCount, 1), lastBlockCount);
+  }
+
+  /** Returns whether the next bytes repeat those from {@code start} to {@code end}. */
+  private static boolean isRepeated(ProtoReader reply, int start, int end) {
+    int position = reply.getPosition();
+    int nextEnd = Math.min(reply.getLimit(), position + end - start);
+    return end > start
+        && Arrays.equals(reply.getArray(), start, end, reply.getArray(), position, nextEnd);
   }
 
   private void checkBlock(
@@ -149,22 +166,24 @@ final class ReplyChecker {
     checkValue("blockOffset", offset, block.fileOffset);
     checkValue("blockLength", Math.min(BLOCK_SIZE, fileLength - offset), block.length);
     checkValue("corrupt", 0, block.corrupt ? 1 : 0);
-    int unmatchedMask = (1 << block.locationCount) - 1;
-    for (int replicaIndex = 0; replicaIndex < REPLICATION; replicaIndex++) {
-      int node = expected.getReplicaNode(blockIndex, replicaIndex);
-      for (int index = 0; index < block.locationCount; index++) {
-        if (node == block.nodeIndexes[index] || node == ExpectedInode.UNKNOWN) {
-          unmatchedMask &= ~(1 << index);
-        }
+    expected.getReplicaNodes(blockIndex, expectedNodes);
+    int unmatchedMask = 0;
+    for (int index = 0; index < block.locationCount; index++) {
+      // No branch for each node, because the order of the locations is unpredictable.
+      int smallestDifference = Integer.MAX_VALUE;
+      for (int node : expectedNodes) {
+        smallestDifference =
+            Math.min(smallestDifference, Math.abs(node - block.nodeIndexes[index]));
+      }
+      if (smallestDifference != 0 && expectedNodes[0] != ExpectedInode.UNKNOWN) {
+        unmatchedMask |= 1 << index;
       }
     }
     if (block.locationCount < expected.getMinimumLocationCount()
         || (unmatchedMask != 0 && !areReplicasStored(unmatchedMask))) {
       throw new WrongAnswerException(
           "locations of block " + block.blockId,
-          IntStream.range(0, REPLICATION)
-              .mapToObj(index -> expected.getReplicaNode(blockIndex, index))
-              .toList(),
+          Arrays.toString(expectedNodes),
           Arrays.toString(Arrays.copyOf(block.nodeIndexes, block.locationCount)));
     }
   }
@@ -186,6 +205,7 @@ final class ReplyChecker {
     int expectedEnd = Math.min(childCount, firstPosition + pageSize);
     int position = firstPosition;
     int remainingCount = -1;
+    ModelInode child = directory.newView();
     while (reply.hasRemaining()) {
       int tag = reply.readTag();
       switch (tag) {
@@ -193,7 +213,7 @@ final class ReplyChecker {
           if (position == expectedEnd) {
             throw new WrongAnswerException("entryCount", expectedEnd - firstPosition, "more");
           }
-          ModelInode child = directory.getChild(position++);
+          child.getSiteInode().selectChild(directory.getSiteInode().getIndex(), position++);
           checkStatus(reply, child);
           status.name.checkEquals("name", name, child.getSiteInode().writeName(name, 0));
         }

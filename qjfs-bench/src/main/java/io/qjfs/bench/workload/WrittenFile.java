@@ -92,13 +92,8 @@ final class WrittenFile implements ExpectedInode {
   }
 
   @Override
-  public @Nullable String getOwner() {
-    return owner;
-  }
-
-  @Override
-  public @Nullable String getGroup() {
-    return null;
+  public void checkOwnership(FileStatusReply status) {
+    status.owner.checkEquals("owner", owner);
   }
 
   @Override
@@ -122,8 +117,10 @@ final class WrittenFile implements ExpectedInode {
   }
 
   @Override
-  public int getReplicaNode(int blockIndex, int replicaIndex) {
-    return (int) blocks[blockIndex * BLOCK_STRIDE + NODES_OFFSET + replicaIndex];
+  public void getReplicaNodes(int blockIndex, int[] nodeIndexes) {
+    for (int index = 0; index < SiteModel.REPLICATION; index++) {
+      nodeIndexes[index] = (int) blocks[blockIndex * BLOCK_STRIDE + NODES_OFFSET + index];
+    }
   }
 
   @Override

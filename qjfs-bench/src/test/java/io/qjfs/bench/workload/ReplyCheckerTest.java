@@ -91,6 +91,7 @@ class ReplyCheckerTest {
         located.toBuilder().addBlocks(block),
         located.toBuilder().clearLastBlock(),
         located.toBuilder().setLastBlock(block),
+        located.toBuilder().setLastBlock(located.getLastBlock().toBuilder().setCorrupt(true)),
         replaceBlock.apply(block.toBuilder().removeLocs(2)),
         replaceBlock.apply(block.toBuilder().setLocs(2, block.getLocs(0))),
         replaceBlock.apply(block.toBuilder().setLocs(2, PBHelperClient.convert(createNode(999)))),
@@ -164,6 +165,8 @@ class ReplyCheckerTest {
   }
 
   private static LocatedBlock createBlock(ModelInode file, int index) {
+    int[] nodeIndexes = new int[SiteModel.REPLICATION];
+    file.getReplicaNodes(index, nodeIndexes);
     var block =
         new LocatedBlock(
             new ExtendedBlock(
@@ -172,7 +175,7 @@ class ReplyCheckerTest {
                 file.getSiteInode().getBlockLength(index),
                 SiteModel.GENERATION_STAMP),
             IntStream.of(2, 0, 1)
-                .mapToObj(replica -> createNode(file.getReplicaNode(index, replica)))
+                .mapToObj(replica -> createNode(nodeIndexes[replica]))
                 .toArray(DatanodeInfo[]::new));
     block.setStartOffset(index * SiteModel.BLOCK_SIZE);
     return block;

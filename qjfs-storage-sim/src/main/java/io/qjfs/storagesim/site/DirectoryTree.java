@@ -28,6 +28,8 @@ final class DirectoryTree {
   private final ProjectTemplate template;
   private final long[] firstFilesByProject;
   private final long[] fileOffsetsInProject;
+  private final RangeIndex projectsByFile;
+  private final RangeIndex directoriesByFileOffset;
   private final long largestDirectory;
 
   DirectoryTree(
@@ -58,6 +60,8 @@ final class DirectoryTree {
     }
     fileOffsetsInProject = distributeFiles(templateFileCount, projectSize - 1, random);
     template = chooseTemplate(random);
+    projectsByFile = new RangeIndex(firstFilesByProject);
+    directoriesByFileOffset = new RangeIndex(fileOffsetsInProject);
   }
 
   long getDirectoryCount() {
@@ -137,9 +141,9 @@ final class DirectoryTree {
   }
 
   long findDirectoryOfFile(long fileIndex) {
-    int project = findFloorIndex(firstFilesByProject, fileIndex);
+    int project = projectsByFile.findRange(fileIndex);
     return getProjectRoot(project)
-        + findFloorIndex(fileOffsetsInProject, fileIndex - firstFilesByProject[project]);
+        + directoriesByFileOffset.findRange(fileIndex - firstFilesByProject[project]);
   }
 
   long getLargestDirectory() {
@@ -200,15 +204,5 @@ final class DirectoryTree {
           Math.round(cumulativeWeights[index] / cumulativeWeights[directoryCount] * fileCount);
     }
     return offsets;
-  }
-
-  /** Returns the highest index whose value is at most {@code key}. */
-  private static int findFloorIndex(long[] sortedValues, long key) {
-    int index = 0;
-    for (int length = sortedValues.length; length > 1; length -= length / 2) {
-      long isAtMostKeyMask = (sortedValues[index + length / 2] - key - 1) >> 63;
-      index += (length / 2) & (int) isAtMostKeyMask;
-    }
-    return index;
   }
 }

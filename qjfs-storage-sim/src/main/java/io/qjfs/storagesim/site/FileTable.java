@@ -3,6 +3,7 @@ package io.qjfs.storagesim.site;
 import static io.qjfs.storagesim.site.SiteModel.BLOCK_SIZE;
 
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.SplittableRandom;
 
 /**
@@ -23,13 +24,21 @@ final class FileTable {
   private static final int PERIOD_TICKS = 1 << 30;
   private static final int MEAN_BLOCK_INTERVAL_TICKS = PERIOD_TICKS / 30;
 
+  private static final int FIELD_BITS = 21;
+  private static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
+
   private final long periodCount;
   private final int periodFileCount;
   private final long[] cumulativeLengths;
   private final int[] cumulativeBlockCounts;
-  private final int[] creationRanks;
   private final int[] slotsByBlock;
   private final int[] lengthsBySlot;
+
+  /**
+   * For each file of the period, its length and then a word with three fields: its creation rank,
+   * its first block's slot and that block's position in slotsByBlock. Most files need nothing else.
+   */
+  private final long[] rows;
 
   FileTable(long approximateFileCount, boolean emptyFiles, SplittableRandom random) {
     periodCount = Math.ceilDiv(approximateFileCount, MAXIMUM_PERIOD_FILE_COUNT);
@@ -50,12 +59,18 @@ final class FileTable {
     for (int file = 0; file < periodFileCount; file++) {
       creationTicks[file] = sampleAllocationTicks(file, allocationTicks, random);
     }
-    creationRanks = computeRanks(creationTicks);
+    int[] creationRanks = computeRanks(creationTicks);
     slotsByBlock = computeRanks(allocationTicks);
 
     lengthsBySlot = new int[slotsByBlock.length];
+    rows = new long[2 * periodFileCount];
     for (int file = 0; file < periodFileCount; file++) {
       long remainingLength = cumulativeLengths[file + 1] - cumulativeLengths[file];
+      int firstBlock = Objects.checkIndex(cumulativeBlockCounts[file], FIELD_MASK);
+      long firstSlot = remainingLength > 0 ? slotsByBlock[firstBlock] : 0;
+      rows[2 * file] = remainingLength;
+      rows[2 * file + 1] =
+          creationRanks[file] | firstSlot << FIELD_BITS | (long) firstBlock << (2 * FIELD_BITS);
       for (int block = cumulativeBlockCounts[file]; remainingLength > 0; block++) {
         lengthsBySlot[slotsByBlock[block]] = (int) Math.min(remainingLength, BLOCK_SIZE);
         remainingLength -= BLOCK_SIZE;
@@ -81,19 +96,33 @@ final class FileTable {
         + cumulativeLengths[(int) (fileIndex % periodFileCount)];
   }
 
-  long getLength(long fileIndex) {
-    int file = (int) (fileIndex % periodFileCount);
-    return cumulativeLengths[file + 1] - cumulativeLengths[file];
-  }
+  /** Reusable view of one file. It loads the row at once, so the cache miss overlaps other work. */
+  final class Row {
+    private long period;
+    private long length;
+    private long fields;
 
-  long getCreationRank(long fileIndex) {
-    int file = (int) (fileIndex % periodFileCount);
-    return fileIndex - file + creationRanks[file];
-  }
+    void selectFile(long fileIndex) {
+      period = fileIndex / periodFileCount;
+      int file = (int) (fileIndex - period * periodFileCount);
+      length = rows[2 * file];
+      fields = rows[2 * file + 1];
+    }
 
-  long getBlockSlot(long fileIndex, int blockIndex) {
-    return fileIndex / periodFileCount * getPeriodBlockCount()
-        + slotsByBlock[cumulativeBlockCounts[(int) (fileIndex % periodFileCount)] + blockIndex];
+    long getLength() {
+      return length;
+    }
+
+    long getCreationRank() {
+      return period * periodFileCount + (fields & FIELD_MASK);
+    }
+
+    long getBlockSlot(int blockIndex) {
+      return period * getPeriodBlockCount()
+          + (blockIndex == 0
+              ? (fields >>> FIELD_BITS) & FIELD_MASK
+              : slotsByBlock[(int) (fields >>> (2 * FIELD_BITS)) + blockIndex]);
+    }
   }
 
   int getBlockLength(int slotInPeriod) {

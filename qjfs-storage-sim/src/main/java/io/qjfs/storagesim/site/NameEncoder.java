@@ -1,8 +1,9 @@
 package io.qjfs.storagesim.site;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
-import java.util.Arrays;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.List;
 
 /**
  * Writes names such as {@code sample-017-9f3a61c2.fastq.gz}: a stem, the zero-padded position,
@@ -23,48 +24,47 @@ final class NameEncoder {
               + " .parquet .tsv .vcf.gz");
 
   private static final int MAXIMUM_STEMS_PER_DIRECTORY = 4;
-  private static final byte[] HEXADECIMAL_DIGITS = "0123456789abcdef".getBytes(US_ASCII);
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
 
-  private final byte[][] stems;
-  private final byte[][] extensions;
+  private final WordTable stems;
+  private final WordTable extensions;
 
   private NameEncoder(String sortedStems, String extensions) {
-    this.stems = splitWords(sortedStems);
-    this.extensions = splitWords(extensions);
+    this.stems = new WordTable(List.of(sortedStems.split(" ", -1)));
+    this.extensions = new WordTable(List.of(extensions.split(" ", -1)));
   }
 
-  /** Writes the name of entry {@code position} of {@code count} and returns the end offset. */
+  /**
+   * Writes the name of entry {@code position} of {@code count} and returns the end offset. It has
+   * no branch that depends on the name, and therefore also overwrites some bytes after the end.
+   */
   int writeName(
       long parentHash, long inodeHash, int position, int count, byte[] output, int offset) {
     int stemCount = 1 + PseudoRandom.reduceHash(parentHash, MAXIMUM_STEMS_PER_DIRECTORY);
-    int firstStem = PseudoRandom.reduceHash(parentHash >>> 32, stems.length - stemCount + 1);
-    int end = copyBytes(stems[firstStem + position * stemCount / count], output, offset);
+    int firstStem = PseudoRandom.reduceHash(parentHash >>> 32, stems.getSize() - stemCount + 1);
+    int end = stems.writeWord(firstStem + position * stemCount / count, output, offset);
     output[end++] = '-';
-    int firstDigitOffset = end++;
-    for (int limit = 10; limit < count; limit *= 10) {
-      end++;
-    }
-    int remainder = position;
-    for (int digitOffset = end - 1; digitOffset >= firstDigitOffset; digitOffset--) {
-      output[digitOffset] = (byte) ('0' + remainder % 10);
-      remainder /= 10;
-    }
+    int omittedDigitCount = Long.numberOfTrailingZeros(toDecimalDigits(count - 1) | 1L << 56) / 8;
+    LONG_VIEW.set(
+        output, end, (toDecimalDigits(position) + '0' * EACH_BYTE) >>> (8 * omittedDigitCount));
+    end += Long.BYTES - omittedDigitCount;
     output[end++] = '-';
-    for (int shift = 0; shift < 32; shift += 4) {
-      output[end++] = HEXADECIMAL_DIGITS[(int) (inodeHash >>> shift) & 15];
-    }
-    return copyBytes(
-        extensions[PseudoRandom.reduceHash(inodeHash >>> 32, extensions.length)], output, end);
+    long nibbles = Long.expand(inodeHash, 0x0F * EACH_BYTE);
+    long letterFlags = ((nibbles + 6 * EACH_BYTE) >>> 4) & EACH_BYTE;
+    LONG_VIEW.set(output, end, nibbles + '0' * EACH_BYTE + letterFlags * ('a' - '0' - 10));
+    return extensions.writeWord(
+        PseudoRandom.reduceHash(inodeHash >>> 32, extensions.getSize()), output, end + Long.BYTES);
   }
 
-  private static int copyBytes(byte[] source, byte[] output, int offset) {
-    System.arraycopy(source, 0, output, offset, source.length);
-    return offset + source.length;
-  }
-
-  private static byte[][] splitWords(String words) {
-    return Arrays.stream(words.split(" ", -1))
-        .map(word -> word.getBytes(US_ASCII))
-        .toArray(byte[][]::new);
+  /** Returns the eight decimal digits of {@code value}, the first one in the lowest byte. */
+  private static long toDecimalDigits(int value) {
+    long quads = value / 10_000 | (long) (value % 10_000) << 32;
+    // Multiplications by the reciprocals of 100 and 10 divide every lane at once.
+    long hundreds = (quads * 10_486 >>> 20) & 0x7F_0000_007FL;
+    long pairs = hundreds | (quads - 100 * hundreds) << 16;
+    long tens = (pairs * 103 >>> 10) & 0x000F_000F_000F_000FL;
+    return tens | (pairs - 10 * tens) << 8;
   }
 }

@@ -50,9 +50,20 @@ final class ReplicaPlacement {
   }
 
   int getNodeIndex(long slot, int replicaIndex) {
-    long rowHash = getRowHash(slot / nodeCount);
-    int column = addOnRing((int) (slot % nodeCount), getColumnRotation(rowHash));
+    return getNodeIndex(getRowHash(slot / nodeCount), (int) (slot % nodeCount), replicaIndex);
+  }
+
+  private int getNodeIndex(long rowHash, int slotInRow, int replicaIndex) {
+    int column = addOnRing(slotInRow, getColumnRotation(rowHash));
     return addOnRing(nodesByColumn[column * REPLICATION + replicaIndex], getNodeRotation(rowHash));
+  }
+
+  void getNodeIndexes(long slot, int[] nodeIndexes) {
+    long row = slot / nodeCount;
+    long rowHash = getRowHash(row);
+    for (int index = 0; index < REPLICATION; index++) {
+      nodeIndexes[index] = getNodeIndex(rowHash, (int) (slot - row * nodeCount), index);
+    }
   }
 
   long getRowHash(long row) {

@@ -40,6 +40,7 @@ public final class SiteInode {
 
   private final DirectoryTree tree;
   private final FileTable files;
+  private final FileTable.Row file;
   private final long seed;
   private final long directoryCount;
   private long index = ROOT_INDEX;
@@ -49,13 +50,19 @@ public final class SiteInode {
     this.tree = tree;
     this.files = files;
     this.seed = seed;
+    file = files.new Row();
     directoryCount = tree.getDirectoryCount();
   }
 
   /** Moves this view to {@code inodeIndex} and returns it. */
   public SiteInode selectInode(long inodeIndex) {
     index = Objects.checkIndex(inodeIndex, directoryCount + files.getFileCount());
-    parentIndex = isDirectory() ? tree.getParent(index) : tree.findDirectoryOfFile(getFileIndex());
+    if (isDirectory()) {
+      parentIndex = tree.getParent(index);
+    } else {
+      file.selectFile(getFileIndex());
+      parentIndex = tree.findDirectoryOfFile(getFileIndex());
+    }
     return this;
   }
 
@@ -67,6 +74,9 @@ public final class SiteInode {
         filePosition < 0
             ? tree.getSubdirectory(directoryIndex, position)
             : directoryCount + tree.getFirstFile(directoryIndex) + filePosition;
+    if (filePosition >= 0) {
+      file.selectFile(getFileIndex());
+    }
     return this;
   }
 
@@ -94,10 +104,13 @@ public final class SiteInode {
 
   public long getInodeId() {
     return SiteModel.ROOT_INODE_ID
-        + (isDirectory() ? index : directoryCount + files.getCreationRank(getFileIndex()));
+        + (isDirectory() ? index : directoryCount + file.getCreationRank());
   }
 
-  /** Writes the ASCII name, which is empty for the root, and returns the end offset. */
+  /**
+   * Writes the ASCII name, which is empty for the root, and returns the end offset. It may
+   * overwrite {@link #MAXIMUM_NAME_LENGTH} bytes.
+   */
   public int writeName(byte[] output, int offset) {
     if (isDirectory()) {
       return index == ROOT_INDEX ? offset : writeDirectoryName(index, parentIndex, output, offset);
@@ -170,7 +183,7 @@ public final class SiteInode {
   }
 
   public long getLength() {
-    return isDirectory() ? 0 : files.getLength(getFileIndex());
+    return isDirectory() ? 0 : file.getLength();
   }
 
   public int getBlockCount() {
@@ -178,7 +191,7 @@ public final class SiteInode {
   }
 
   public long getBlockId(int blockIndex) {
-    return SiteModel.FIRST_BLOCK_ID + files.getBlockSlot(getFileIndex(), blockIndex);
+    return SiteModel.FIRST_BLOCK_ID + file.getBlockSlot(blockIndex);
   }
 
   public long getBlockLength(int blockIndex) {

@@ -1,7 +1,6 @@
 package io.qjfs.storagesim.site;
 
 import java.util.Comparator;
-import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -31,14 +30,17 @@ public final class SiteModel {
   private static final int ANALYST_COUNT = 3000;
   private static final long SITE_DIRECTORY_COUNT = 32_000_000;
   private static final long SITE_FILE_COUNT = 368_000_000;
-  private static final List<String> OWNER_NAMES =
-      IntStream.range(0, OWNER_COUNT)
-          .mapToObj(index -> (index < ANALYST_COUNT ? "analyst" : "pipeline") + index)
-          .toList();
-  private static final List<String> GROUP_NAMES =
-      IntStream.range(0, GROUP_COUNT)
-          .mapToObj(index -> String.format(Locale.ROOT, "lab%03d", index))
-          .toList();
+
+  public static final WordTable OWNER_NAMES =
+      new WordTable(
+          IntStream.range(0, OWNER_COUNT)
+              .mapToObj(index -> (index < ANALYST_COUNT ? "analyst" : "pipeline") + index)
+              .toList());
+  public static final WordTable GROUP_NAMES =
+      new WordTable(
+          IntStream.range(0, GROUP_COUNT)
+              .mapToObj(index -> String.format(Locale.ROOT, "lab%03d", index))
+              .toList());
 
   private final SiteParameters parameters;
   private final long inodeSeed;
@@ -64,11 +66,11 @@ public final class SiteModel {
   }
 
   public static String getOwnerName(int ownerIndex) {
-    return OWNER_NAMES.get(ownerIndex);
+    return OWNER_NAMES.getWord(ownerIndex);
   }
 
   public static String getGroupName(int groupIndex) {
-    return GROUP_NAMES.get(groupIndex);
+    return GROUP_NAMES.getWord(groupIndex);
   }
 
   public SiteParameters getParameters() {
@@ -130,6 +132,11 @@ public final class SiteModel {
   /** Returns the index of the node that holds replica 0, 1 or 2 of a generated block. */
   public int getReplicaNode(long blockId, int replicaIndex) {
     return placement.getNodeIndex(blockId - FIRST_BLOCK_ID, replicaIndex);
+  }
+
+  /** Stores the results of {@link #getReplicaNode} for every replica in {@code nodeIndexes}. */
+  public void getReplicaNodes(long blockId, int[] nodeIndexes) {
+    placement.getNodeIndexes(blockId - FIRST_BLOCK_ID, nodeIndexes);
   }
 
   public ReplicaCursor newReplicaCursor(int nodeIndex) {
