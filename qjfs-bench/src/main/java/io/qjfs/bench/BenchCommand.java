@@ -267,7 +267,9 @@ public final class BenchCommand implements Callable<Integer> {
         LocalCluster.newBuilder(directory)
             .setTimeout(TargetCluster.TIMEOUT)
             .addArguments(clusterOptions.topology.getStartArguments().toArray(String[]::new))
-            .addArguments("--storage-nodes=" + (clusterOptions.isQjfs() ? site.nodeCount() : 0))
+            .addArguments(
+                "--storage-nodes="
+                    + (clusterOptions.isQjfs() || storageNodeCount != null ? site.nodeCount() : 0))
             .addArguments(clusterOptions.startArguments.toArray(String[]::new));
     if (clusterOptions.launcher != null) {
       builder.setLauncher(clusterOptions.getLauncherCommand());

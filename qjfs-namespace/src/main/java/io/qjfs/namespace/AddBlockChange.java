@@ -18,24 +18,20 @@ import io.qjfs.store.NamespaceView;
 import java.nio.ByteBuffer;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AddBlockRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AddBlockResponseProto;
-import org.jspecify.annotations.Nullable;
 
 /**
  * {@code addBlock}. After its format byte, the outcome has the varints block ID, generation stamp
  * and offset, then eight bytes for the key of each target.
  */
-final class AddBlockChange extends LeasedFileChange {
+final class AddBlockChange extends BlockCommitChange {
   private static final long[] NO_NODES = {};
 
-  private final @Nullable ClientBlock previous;
   private final long[] excludedKeys;
   private long[] targetKeys = NO_NODES;
 
-  /** The field numbers are those of {@code AddBlockRequestProto}. */
-  private AddBlockChange(Caller caller, MessageFields request, long[] excludedKeys)
+  private AddBlockChange(Caller caller, byte[] bytes, MessageFields request, long[] excludedKeys)
       throws RemoteError {
-    super(caller, request.getPath(1), request.getLongOrZero(5), request.getBytes(2));
-    previous = ClientBlock.fromField(request, 3);
+    super(caller, bytes, request, AddBlockRequestProto.FILEID_FIELD_NUMBER, false);
     this.excludedKeys = excludedKeys;
   }
 
@@ -46,11 +42,12 @@ final class AddBlockChange extends LeasedFileChange {
             ? PipelineMethods.computeNodeKeys(
                 parseMessage(AddBlockRequestProto.parser(), bytes).getExcludeNodesList())
             : NO_NODES;
-    return new AddBlockChange(caller, request, excludedKeys);
+    return new AddBlockChange(caller, bytes, request, excludedKeys);
   }
 
   @Override
   public void prepare(CallContext context) throws NotReadyException {
+    super.prepare(context);
     boolean hasAllTargets;
     try {
       Inode file = leasedFile.findInode(context);
@@ -71,25 +68,25 @@ final class AddBlockChange extends LeasedFileChange {
     return context.blocks.chooseTargets(
         attributes.getReplication(),
         attributes.getBlockSize(),
-        leasedFile.caller().remoteAddress(),
+        leasedFile.getCaller().remoteAddress(),
         excludedKeys,
         NO_NODES);
   }
 
   @Override
   public void addPrefetchHints(NamespacePrefetcher prefetcher) {
-    prefetcher.addOpenFile(leasedFile.fileId(), false);
+    super.addPrefetchHints(prefetcher);
+    prefetcher.addLoadedValue(targetKeys.length == 0 ? 0 : targetKeys[targetKeys.length - 1]);
   }
 
   @Override
   byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
-    if (previous != null) {
-      previous.checkPool(context);
-    }
+    checkPool(context);
     Inode file = leasedFile.getFile(context);
     InodeAttributes attributes = file.getAttributes();
     int lastIndex = file.getBlockCount() - 1;
-    if (!ClientBlock.matchesBlock(previous, file, lastIndex) && !isAppendAtBlockBoundary(file)) {
+    if (!ClientBlock.matchesBlock(finishedBlock, file, lastIndex)
+        && !isAppendAtBlockBoundary(file)) {
       return repeatAllocation(file);
     }
     context.checkCapacity();
@@ -98,14 +95,13 @@ final class AddBlockChange extends LeasedFileChange {
       targetKeys = chooseTargets(context, file);
     }
     long offset = file.getLength();
-    if (previous != null && file.getConstruction() != null) {
-      LeasedFile.commitLastBlock(file, previous, edit);
-      offset += previous.length() - file.getBlockLength(lastIndex);
+    if (finishedBlock != null && file.getConstruction() != null) {
+      LeasedFile.commitLastBlock(file, finishedBlock, edit);
+      offset += finishedBlock.length() - file.getBlockLength(lastIndex);
     }
     long spaceConsumed = (offset + attributes.getBlockSize()) * attributes.getReplication();
     try {
-      Quotas.checkFileGrowth(
-          context, file, leasedFile.path(), spaceConsumed - file.getSpaceConsumed());
+      Quotas.checkFileGrowth(context, file, leasedFile, spaceConsumed - file.getSpaceConsumed());
     } catch (RemoteError error) {
       // As in HDFS, the previous block is committed although no new one is allocated.
       return Outcomes.encodeError(error);
@@ -119,7 +115,7 @@ final class AddBlockChange extends LeasedFileChange {
 
   /** {@code append} returns no block if the last one is full, so the client cannot name it. */
   private boolean isAppendAtBlockBoundary(Inode file) {
-    return previous == null
+    return finishedBlock == null
         && file.getConstruction() == null
         && file.getBlockLength(file.getBlockCount() - 1) >= file.getAttributes().getBlockSize();
   }
@@ -130,9 +126,9 @@ final class AddBlockChange extends LeasedFileChange {
     BlockConstruction construction = file.getConstruction();
     if (construction == null
         || file.getBlockLength(lastIndex) != 0
-        || !ClientBlock.matchesBlock(previous, file, lastIndex - 1)) {
+        || !ClientBlock.matchesBlock(finishedBlock, file, lastIndex - 1)) {
       throw new RemoteError(
-          ErrorType.IO, "previous=" + previous + " is not the last block of " + leasedFile);
+          ErrorType.IO, "previous=" + finishedBlock + " is not the last block of " + leasedFile);
     }
     return encodeOutcome(
         file.getBlockId(lastIndex),

@@ -29,6 +29,8 @@ public final class CallContext {
   /** For scans and quota checks, which must not overwrite {@link #inode}. */
   final Inode scratchInode = new Inode();
 
+  final FileTemplate.Cache fileTemplates = new FileTemplate.Cache();
+
   private final ReplicaWaits replicaWaits;
   private final BooleanSupplier hasCapacity;
   private @Nullable NamespaceView view;

@@ -35,8 +35,12 @@ record ClientBlock(String poolId, long blockId, long generationStamp, long lengt
         && block.generationStamp == file.getBlockGenerationStamp(index);
   }
 
+  boolean isInPool(CallContext context) {
+    return poolId.equals(context.blocks.getBlockPoolId());
+  }
+
   void checkPool(CallContext context) throws RemoteError {
-    if (!poolId.equals(context.blocks.getBlockPoolId())) {
+    if (!isInPool(context)) {
       throw new RemoteError(
           ErrorType.IO, this + " is not in blockPoolId=" + context.blocks.getBlockPoolId());
     }

@@ -5,29 +5,27 @@ import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.EditBuilder;
 import io.qjfs.store.Inode;
-import io.qjfs.store.NamespacePrefetcher;
-import org.jspecify.annotations.Nullable;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CompleteRequestProto;
 
 /**
  * {@code complete}. It waits for a report of the last block, because a false result makes the
  * client sleep for 400 ms.
  */
-final class CompleteChange extends LeasedFileChange {
-  private final @Nullable ClientBlock last;
-  private boolean isLastReported;
+final class CompleteChange extends BlockCommitChange {
 
-  /** The field numbers are those of {@code CompleteRequestProto}. */
-  private CompleteChange(Caller caller, MessageFields request) throws RemoteError {
-    super(caller, request.getPath(1), request.getLongOrZero(4), request.getBytes(2));
-    last = ClientBlock.fromField(request, 3);
+  private boolean mayClose;
+
+  private CompleteChange(Caller caller, byte[] bytes, MessageFields request) throws RemoteError {
+    super(caller, bytes, request, CompleteRequestProto.FILEID_FIELD_NUMBER, true);
   }
 
   static Change parse(Caller caller, byte[] request) throws RemoteError {
-    return new CompleteChange(caller, new MessageFields(request, 4));
+    return new CompleteChange(caller, request, new MessageFields(request, 4));
   }
 
   @Override
   public void prepare(CallContext context) throws NotReadyException {
+    super.prepare(context);
     Inode file;
     try {
       file = leasedFile.getFile(context);
@@ -35,28 +33,23 @@ final class CompleteChange extends LeasedFileChange {
       return;
     }
     int lastIndex = file.getBlockCount() - 1;
-    if (last == null
+    if (finishedBlock == null
         || file.getConstruction() == null
-        || !ClientBlock.matchesBlock(last, file, lastIndex)) {
+        || !ClientBlock.matchesBlock(finishedBlock, file, lastIndex)) {
       return;
     }
-    isLastReported =
-        context.blocks.hasFinalizedReplica(last.blockId(), last.generationStamp(), last.length());
-    if (!isLastReported) {
-      context.waitForReplica(last.blockId());
+    mayClose =
+        !context.options.closeWaitsForReport()
+            || context.blocks.hasFinalizedReplica(
+                finishedBlock.blockId(), finishedBlock.generationStamp(), finishedBlock.length());
+    if (!mayClose) {
+      context.waitForReplica(finishedBlock.blockId());
     }
-  }
-
-  @Override
-  public void addPrefetchHints(NamespacePrefetcher prefetcher) {
-    prefetcher.addOpenFile(leasedFile.fileId(), true);
   }
 
   @Override
   byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
-    if (last != null) {
-      last.checkPool(context);
-    }
+    checkPool(context);
     Inode inode = leasedFile.findInode(context);
     if (inode != null && !inode.isDirectory() && !inode.isOpen() && isLastBlockOf(inode)) {
       // A resend with a new call ID.
@@ -64,20 +57,20 @@ final class CompleteChange extends LeasedFileChange {
     }
     Inode file = leasedFile.checkLease(inode);
     if (file.getConstruction() != null) {
-      if (last != null && !isLastBlockOf(file)) {
+      if (finishedBlock != null && !isLastBlockOf(file)) {
         throw new RemoteError(
-            ErrorType.IO, "last=" + last + " is not the last block of " + leasedFile);
+            ErrorType.IO, "last=" + finishedBlock + " is not the last block of " + leasedFile);
       }
-      if (last == null || !isLastReported) {
+      if (finishedBlock == null || !mayClose) {
         return Outcomes.FALSE;
       }
-      LeasedFile.commitLastBlock(file, last, edit);
+      LeasedFile.commitLastBlock(file, finishedBlock, edit);
     }
     edit.closeFile(file.getId(), timeMillis);
     return Outcomes.TRUE;
   }
 
   private boolean isLastBlockOf(Inode file) {
-    return ClientBlock.matchesBlock(last, file, file.getBlockCount() - 1);
+    return ClientBlock.matchesBlock(finishedBlock, file, file.getBlockCount() - 1);
   }
 }

@@ -33,8 +33,8 @@ final class ConcatChange extends PathChange {
 
   @Override
   public void prepare(CallContext context) {
-    lookup.prepare(context);
-    sources.forEach(source -> source.prepare(context));
+    lookup.prepareParent(context);
+    sources.forEach(source -> source.prepareParent(context));
   }
 
   @Override

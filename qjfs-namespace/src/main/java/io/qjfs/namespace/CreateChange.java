@@ -13,9 +13,7 @@ import io.qjfs.protocol.ProtoWriter;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.EditBuilder;
 import io.qjfs.store.Inode;
-import io.qjfs.store.InodeAttributes;
 import io.qjfs.store.NamespacePrefetcher;
-import java.util.Arrays;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CreateFlagProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CreateResponseProto;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * (with the ACL bit), replication and block size, then the owner and group with length prefixes.
  */
 final class CreateChange extends PathChange {
-  private static final int MAX_FIXED_OUTCOME_BYTES = 48;
 
   private final RequestedMode mode;
   private final LeaseHolder holder;
@@ -33,7 +30,7 @@ final class CreateChange extends PathChange {
   private final boolean createsParents;
   private final int replication;
   private final long blockSize;
-  private @Nullable InodeAttributes cachedAttributes;
+  private @Nullable FileTemplate template;
 
   /** The field numbers are those of {@code CreateRequestProto}. */
   private CreateChange(Caller caller, MessageFields request) throws RemoteError {
@@ -57,9 +54,10 @@ final class CreateChange extends PathChange {
 
   @Override
   public void prepare(CallContext context) {
-    lookup.prepare(context);
-    if (lookup.getPath().getDepth() > 0) {
-      getAttributes(InodeCreator.computeInheritance(lookup, mode, false).mode());
+    lookup.prepareParent(context);
+    template = null;
+    if (lookup.getDepth() > 0) {
+      getTemplate(context, InodeCreator.computeInheritance(lookup, mode, false));
     }
     context.leaseTimers.renewLease(holder.name());
   }
@@ -67,9 +65,11 @@ final class CreateChange extends PathChange {
   @Override
   public void addPrefetchHints(NamespacePrefetcher prefetcher) {
     super.addPrefetchHints(prefetcher);
-    if (cachedAttributes != null) {
-      prefetcher.addAttributes(cachedAttributes);
+    if (template != null) {
+      prefetcher.addAttributes(template.attributes());
+      prefetcher.addLoadedValue(template.outcomeSuffix().length);
     }
+    prefetcher.addLoadedValue((long) mode.masked() + holder.name().length + holder.host().length);
   }
 
   @Override
@@ -120,32 +120,35 @@ final class CreateChange extends PathChange {
     int parent =
         InodeCreator.addParents(
             context, lookup, new RequestedMode(parentMode, parentMode), timeMillis, edit);
-    int depth = lookup.getPath().getDepth();
+    int depth = lookup.getDepth();
     long inodeId = InodeCreator.getNewInodeId(context, lookup, depth);
     Inheritance inheritance = InodeCreator.computeInheritance(lookup, mode, false);
-    InodeAttributes attributes = getAttributes(inheritance.mode());
+    FileTemplate fileTemplate = getTemplate(context, inheritance);
     edit.addFile(
         parent,
-        lookup.getPath().getName(depth),
+        lookup.getLastName(),
         inodeId,
-        attributes,
+        fileTemplate.attributes(),
         timeMillis,
         inheritance.extension(),
         holder.name(),
         holder.host());
-    return encodeOutcome(inodeId, timeMillis, attributes, inheritance.extension());
+    return encodeOutcome(inodeId, timeMillis, fileTemplate.outcomeSuffix());
   }
 
-  /** Reuses the attributes that {@link #prepare} encoded, unless the parent changed since. */
-  private InodeAttributes getAttributes(int permission) {
-    String group = lookup.getAncestorAttributes().getGroup();
-    if (cachedAttributes == null
-        || cachedAttributes.getPermission() != permission
-        || !cachedAttributes.getGroup().equals(group)) {
-      cachedAttributes =
-          new InodeAttributes(lookup.getCaller().user(), group, permission, replication, blockSize);
+  /** Reuses the template from {@link #prepare}, unless the parent changed since. */
+  private FileTemplate getTemplate(CallContext context, Inheritance inheritance) {
+    if (template == null || !lookup.hasValidLastName()) {
+      template =
+          context.fileTemplates.getTemplate(
+              new FileTemplate.Key(
+                  lookup.getCaller().user(),
+                  lookup.getAncestorAttributes().getGroup(),
+                  StatusWriter.getWirePermission(inheritance.mode(), inheritance.extension()),
+                  replication,
+                  blockSize));
     }
-    return cachedAttributes;
+    return template;
   }
 
   private boolean hasFlag(int flag) {
@@ -157,26 +160,18 @@ final class CreateChange extends PathChange {
         ErrorType.FILE_ALREADY_EXISTS, lookup.getPath() + " already exists as a " + inodeType);
   }
 
-  private static byte[] encodeOutcome(
-      long inodeId, long timeMillis, InodeAttributes attributes, byte[] extension) {
-    byte[] owner = attributes.getOwnerBytes();
-    byte[] group = attributes.getGroupBytes();
-    byte[] outcome = new byte[MAX_FIXED_OUTCOME_BYTES + owner.length + group.length];
+  private static byte[] encodeOutcome(long inodeId, long timeMillis, byte[] suffix) {
+    byte[] outcome =
+        new byte
+            [1
+                + ProtoWriter.getVarintSize(inodeId)
+                + ProtoWriter.getVarintSize(timeMillis)
+                + suffix.length];
     outcome[0] = Outcomes.CREATE_FORMAT;
-    int size = ProtoWriter.putVarint(outcome, 1, inodeId);
-    size = ProtoWriter.putVarint(outcome, size, timeMillis);
-    size =
-        ProtoWriter.putVarint(outcome, size, StatusWriter.getWirePermission(attributes, extension));
-    size = ProtoWriter.putVarint(outcome, size, attributes.getReplication());
-    size = ProtoWriter.putVarint(outcome, size, attributes.getBlockSize());
-    size = putByteString(outcome, size, owner);
-    return Arrays.copyOf(outcome, putByteString(outcome, size, group));
-  }
-
-  private static int putByteString(byte[] output, int offset, byte[] value) {
-    int valueOffset = ProtoWriter.putVarint(output, offset, value.length);
-    System.arraycopy(value, 0, output, valueOffset, value.length);
-    return valueOffset + value.length;
+    int size =
+        ProtoWriter.putVarint(outcome, ProtoWriter.putVarint(outcome, 1, inodeId), timeMillis);
+    System.arraycopy(suffix, 0, outcome, size, suffix.length);
+    return outcome;
   }
 
   static boolean writeReply(byte[] outcome, ByteBuf reply) throws RemoteError {

@@ -1,13 +1,10 @@
 package io.qjfs.namespace;
 
-import static io.qjfs.protocol.ProtoMessages.parseMessage;
-
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.EditBuilder;
 import io.qjfs.store.Inode;
-import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DeleteRequestProto;
 import org.jspecify.annotations.Nullable;
 
 /** {@code delete}. */
@@ -15,13 +12,14 @@ final class DeleteChange extends PathChange {
   private final boolean isRecursive;
   private @Nullable SubtreeAccessCheck preparedCheck;
 
-  private DeleteChange(Caller caller, DeleteRequestProto request) throws RemoteError {
-    super(caller, PathName.parse(request.getSrcBytes()));
-    isRecursive = request.getRecursive();
+  /** The field numbers are those of {@code DeleteRequestProto}. */
+  private DeleteChange(Caller caller, MessageFields request) throws RemoteError {
+    super(caller, request.getPath(1));
+    isRecursive = request.getBoolean(2);
   }
 
   static Change parse(Caller caller, byte[] request) throws RemoteError {
-    return new DeleteChange(caller, parseMessage(DeleteRequestProto.parser(), request));
+    return new DeleteChange(caller, new MessageFields(request, 2));
   }
 
   @Override
@@ -43,7 +41,7 @@ final class DeleteChange extends PathChange {
             ErrorType.PATH_IS_NOT_EMPTY_DIRECTORY, lookup.getPath() + " is non empty");
       }
     }
-    if (lookup.getPath().getDepth() == 0) {
+    if (lookup.getDepth() == 0) {
       return Outcomes.FALSE;
     }
     edit.remove(inode, timeMillis);

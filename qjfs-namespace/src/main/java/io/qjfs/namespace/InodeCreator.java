@@ -1,7 +1,5 @@
 package io.qjfs.namespace;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.qjfs.namespace.attribute.Acl;
 import io.qjfs.namespace.attribute.InodeExtension;
 import io.qjfs.protocol.ErrorType;
@@ -11,7 +9,6 @@ import io.qjfs.store.InodeAttributes;
 
 /** Adds the missing inodes of a resolved path, each with what it inherits from its parent. */
 final class InodeCreator {
-  private static final byte[] SNAPSHOT_NAME = ".snapshot".getBytes(UTF_8);
 
   /** The owner needs these bits on an implicitly created parent to reach its child. */
   private static final int OWNER_WRITE_EXECUTE = 0300;
@@ -56,26 +53,27 @@ final class InodeCreator {
 
   /** Checks the limits and quotas for creating every name below the ancestor. */
   static void checkNewNames(CallContext context, PathLookup lookup) throws RemoteError {
-    PathName path = lookup.getPath();
+
     int firstDepth = lookup.getAncestorDepth() + 1;
-    for (int depth = firstDepth; depth <= path.getDepth(); depth++) {
+    for (int depth = firstDepth; depth <= lookup.getDepth(); depth++) {
       try {
-        checkNameLength(path, depth);
+        checkNameLength(lookup, depth);
         if (depth == firstDepth) {
           checkEntryCount(context, lookup);
         }
-        checkNotReserved(path, depth);
+        checkNotReserved(lookup, depth);
       } catch (RemoteError error) {
         // HDFS adds one name at a time, so the quota error of an earlier name takes precedence.
         Quotas.checkGrowth(context, lookup, depth - firstDepth, 0);
         throw error;
       }
     }
-    Quotas.checkGrowth(context, lookup, path.getDepth() - lookup.getAncestorDepth(), 0);
+    Quotas.checkGrowth(context, lookup, lookup.getDepth() - lookup.getAncestorDepth(), 0);
   }
 
-  static void checkNameLength(PathName path, int depth) throws RemoteError {
-    if (path.getNameLength(depth) > PathName.MAX_NAME_BYTES) {
+  static void checkNameLength(PathLookup lookup, int depth) throws RemoteError {
+    PathName path = lookup.getPath();
+    if (!lookup.hasValidLastName() && path.getNameLength(depth) > PathName.MAX_NAME_BYTES) {
       throw new RemoteError(
           ErrorType.NAME_TOO_LONG,
           "The last component of %s is too long: length=%d, limit=%d"
@@ -84,8 +82,9 @@ final class InodeCreator {
     }
   }
 
-  static void checkNotReserved(PathName path, int depth) throws RemoteError {
-    if (path.hasName(depth, SNAPSHOT_NAME)) {
+  static void checkNotReserved(PathLookup lookup, int depth) throws RemoteError {
+    PathName path = lookup.getPath();
+    if (!lookup.hasValidLastName() && path.isSnapshotName(depth)) {
       throw new RemoteError(
           ErrorType.HADOOP_ILLEGAL_ARGUMENT, "The name .snapshot is reserved: " + path);
     }
@@ -115,7 +114,7 @@ final class InodeCreator {
       EditBuilder edit) {
     context.accessChanges.recordInsertion(context.getView(), lookup);
     int parent = lookup.getAncestor();
-    for (int depth = lookup.getAncestorDepth() + 1; depth < lookup.getPath().getDepth(); depth++) {
+    for (int depth = lookup.getAncestorDepth() + 1; depth < lookup.getDepth(); depth++) {
       parent = addDirectory(context, lookup, parent, depth, mode, timeMillis, edit);
     }
     return parent;

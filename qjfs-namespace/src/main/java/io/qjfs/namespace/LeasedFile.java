@@ -9,21 +9,55 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A writer's reference to its open file.
- *
- * @param path the path when the file was opened; it identifies the file only if {@code fileId} is 0
- * @param holder the writer's {@code clientName}
+ * A writer's reference to its open file. The request's path is that of the file when it was opened.
+ * It identifies the file only if the ID is 0, so it is parsed on demand.
  */
-record LeasedFile(Caller caller, PathName path, long fileId, byte[] holder) {
+final class LeasedFile {
+  private final Caller caller;
+  private final byte[] request;
+  private final int pathField;
+  private final long fileId;
+
+  /** The writer's {@code clientName}. */
+  private byte[] holder;
+
+  LeasedFile(Caller caller, byte[] request, int pathField, long fileId, byte[] holder) {
+    this.caller = caller;
+    this.request = request;
+    this.pathField = pathField;
+    this.fileId = fileId;
+    this.holder = holder;
+  }
+
+  Caller getCaller() {
+    return caller;
+  }
+
+  long getFileId() {
+    return fileId;
+  }
+
+  private PathLookup createLookup() throws RemoteError {
+    return new PathLookup(caller, new MessageFields(request, pathField).getPath(pathField));
+  }
+
+  String formatPath() {
+    try {
+      return createLookup().getPath().toString();
+    } catch (RemoteError _) {
+      return "(invalid path)";
+    }
+  }
+
   /** Returns the inode in {@link CallContext#inode}. Only open files are found after a rename. */
   @Nullable Inode findInode(CallContext context) throws RemoteError {
     if (fileId == 0) {
-      return new PathLookup(caller, path).findInode(context);
+      return createLookup().findInode(context);
     }
     if (context.getView().readOpenFile(fileId, context.inode)) {
       return context.inode;
     }
-    Inode inode = new PathLookup(caller, path).resolvePath(context, context.inode);
+    Inode inode = createLookup().resolvePath(context, context.inode);
     return inode != null && inode.getId() == fileId ? inode : null;
   }
 
@@ -40,6 +74,8 @@ record LeasedFile(Caller caller, PathName path, long fileId, byte[] holder) {
       throw new RemoteError(ErrorType.LEASE_EXPIRED, "File is not open for writing: " + this);
     }
     checkHolder(inode, holder, this);
+    // The next check, on the sequencer, then compares references and loads neither array.
+    holder = inode.getHolder();
     if (LeaseRecovery.isUnderRecovery(inode)) {
       throw new RemoteError(ErrorType.IO, "The last block is under recovery: " + this);
     }
@@ -66,6 +102,6 @@ record LeasedFile(Caller caller, PathName path, long fileId, byte[] holder) {
 
   @Override
   public String toString() {
-    return path + " (inode " + fileId + ")";
+    return formatPath() + " (inode " + fileId + ")";
   }
 }

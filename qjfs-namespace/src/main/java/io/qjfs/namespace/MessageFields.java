@@ -23,17 +23,22 @@ final class MessageFields {
   private int delimitedFields;
 
   MessageFields(byte[] message, int lastField) throws RemoteError {
+    this(message, 0, message.length, lastField);
+  }
+
+  private MessageFields(byte[] message, int offset, int length, int lastField) throws RemoteError {
     this.message = message;
     values = new long[lastField + 1];
     try {
-      indexFields();
+      indexFields(offset, length);
     } catch (MalformedMessageException e) {
       throw e.toRemoteError();
     }
   }
 
-  private void indexFields() {
-    ProtoReader reader = new ProtoReader(message);
+  private void indexFields(int offset, int messageLength) {
+    ProtoReader reader = new ProtoReader();
+    reader.reset(message, offset, messageLength);
     while (reader.hasRemaining()) {
       int tag = reader.readTag();
       int field = tag >>> 3;
@@ -77,7 +82,11 @@ final class MessageFields {
 
   /** Returns the empty string for an absent field. */
   String getString(int field) throws RemoteError {
-    return hasField(field) ? new String(getBytes(field), UTF_8) : "";
+    if (!hasField(field)) {
+      return "";
+    }
+    long range = getValue(field, delimitedFields);
+    return new String(message, (int) (range >>> 32), (int) range, UTF_8);
   }
 
   PathName getPath(int field) throws RemoteError {
@@ -85,7 +94,8 @@ final class MessageFields {
   }
 
   MessageFields getMessage(int field, int lastField) throws RemoteError {
-    return new MessageFields(getBytes(field), lastField);
+    long range = getValue(field, delimitedFields);
+    return new MessageFields(message, (int) (range >>> 32), (int) range, lastField);
   }
 
   private long getValue(int field, int presentFields) throws RemoteError {

@@ -10,6 +10,7 @@ import java.time.Duration;
  * @param leaseSoftLimit time without renewal after which another client may take over a file
  * @param leaseHardLimit time without renewal after which the server recovers and closes a file
  * @param trashInterval the trash interval announced to clients; zero leaves it to each client
+ * @param closeWaitsForReport whether {@code complete} requires a report of the last block
  */
 public record NamespaceOptions(
     String superuser,
@@ -20,7 +21,8 @@ public record NamespaceOptions(
     int maxDirectoryEntries,
     Duration leaseSoftLimit,
     Duration leaseHardLimit,
-    Duration trashInterval) {
+    Duration trashInterval,
+    boolean closeWaitsForReport) {
 
   /** Returns the defaults of Apache HDFS. */
   public static NamespaceOptions createDefault(String superuser) {
@@ -33,6 +35,7 @@ public record NamespaceOptions(
         1 << 20,
         Duration.ofMinutes(1),
         Duration.ofMinutes(20),
-        Duration.ZERO);
+        Duration.ZERO,
+        true);
   }
 }

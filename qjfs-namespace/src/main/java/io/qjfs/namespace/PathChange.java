@@ -38,7 +38,7 @@ abstract class PathChange extends GuardedChange {
 
   @Override
   public void prepare(CallContext context) throws NotReadyException {
-    lookup.prepare(context);
+    lookup.prepareParent(context);
   }
 
   @Override

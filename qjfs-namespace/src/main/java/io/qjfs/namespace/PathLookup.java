@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class PathLookup {
   private final Caller caller;
   private final PathName path;
+  private final int pathDepth;
 
   /** Directory numbers by depth, valid through {@link #ancestorDepth}. */
   private final int[] directories;
@@ -37,80 +38,127 @@ final class PathLookup {
   private @Nullable RemoteError traversalError;
   private long preparedVersion;
 
+  // What prepareParent found, so that the sequencer loads neither the path nor the caller. Cleared
+  // when the path is resolved again.
+  private byte @Nullable [] validLastName;
+  private boolean isParentWritable;
+  private boolean isRemovalUnrestricted;
+
   PathLookup(Caller caller, PathName path) {
     this.caller = caller;
     this.path = path;
-    directories = new int[Math.max(1, path.getDepth())];
+    pathDepth = path.getDepth();
+    directories = new int[Math.max(1, pathDepth)];
   }
 
   PathLookup(Caller caller, ByteString path) throws RemoteError {
     this(caller, PathName.parse(path));
   }
 
-  /** Resolves the path in the committed view. Returns the inode, or null. */
+  /** Like {@link #prepareParent}. Returns the inode in the committed view, or null. */
   @Nullable Inode prepare(CallContext context) {
-    preparedVersion = 0;
-    Inode inode = resolvePath(context, context.inode);
-    preparedVersion = context.getView().getVersion();
+    prepareParent(context);
+    Inode inode = resolveLastName(context.getView(), context.inode);
     return traversalError == null ? inode : null;
+  }
+
+  /**
+   * Resolves all but the last name in the committed view, and does the checks that need no more.
+   */
+  void prepareParent(CallContext context) {
+    startAtRoot(context, context.inode);
+    resolveAncestor(context.getView(), context.inode);
+    preparedVersion = context.getView().getVersion();
+    if (hasParent() && path.isCreatable()) {
+      validLastName = path.getName(pathDepth);
+      isParentWritable = hasAccess(getAncestorAttributes(), ancestorExtension, Permissions.WRITE);
+      isRemovalUnrestricted = !Permissions.restrictsRemoval(caller, getAncestorAttributes());
+    }
   }
 
   /** Adds the first directory that {@link #resolvePath} will search after {@link #prepare}. */
   void addPrefetchHint(NamespacePrefetcher prefetcher) {
-    if (preparedVersion != 0 && path.getDepth() > 0) {
+    if (preparedVersion != 0 && pathDepth > 0) {
       prefetcher.addDirectory(getAncestor());
+    }
+    if (validLastName != null) {
+      prefetcher.addLoadedValue(validLastName[validLastName.length - 1]);
     }
   }
 
   /** Loads the inode into {@code result}, or returns null. Defers {@link #checkTraversal}. */
   @Nullable Inode resolvePath(CallContext context, Inode result) {
     NamespaceView view = context.getView();
-    hasFileAsAncestor = false;
-    if (path.getDepth() == 0 || !isPreparedPrefixValid(view)) {
-      isSuperuser = context.isSuperuser(caller);
-      traversalError = null;
-      hasQuota = false;
-      preparedVersion = 0;
-      view.readDirectory(NamespaceView.ROOT_DIRECTORY, result);
-      if (path.getDepth() == 0) {
-        return result;
-      }
-      enterDirectory(0, result);
-      applyPathHint(context, result);
+    if (pathDepth == 0 || !isPreparedPrefixValid(view)) {
+      startAtRoot(context, result);
     }
-    skipUnrestrictedDirectories(view, result);
-    for (int depth = ancestorDepth + 1; ; depth++) {
-      int nameLength = path.getNameLength(depth);
-      if (nameLength > PathName.MAX_NAME_BYTES
-          || !view.lookup(
-              getAncestor(), path.getBytes(), path.getNameOffset(depth), nameLength, result)) {
-        loadSkippedAncestor(view, result);
-        return null;
-      }
-      if (depth == path.getDepth()) {
-        return result;
-      }
-      if (!result.isDirectory()) {
-        hasFileAsAncestor = true;
-        loadSkippedAncestor(view, result);
-        return null;
-      }
-      enterDirectory(depth, result);
-    }
+    resolveAncestor(view, result);
+    return resolveLastName(view, result);
   }
 
-  private void applyPathHint(CallContext context, Inode scratch) {
+  private void startAtRoot(CallContext context, Inode scratch) {
+    isSuperuser = context.isSuperuser(caller);
+    traversalError = null;
+    hasQuota = false;
+    hasFileAsAncestor = false;
+    preparedVersion = 0;
+    validLastName = null;
+    isParentWritable = false;
+    isRemovalUnrestricted = false;
+    if (pathDepth == 0) {
+      return;
+    }
+    context.getView().readDirectory(NamespaceView.ROOT_DIRECTORY, scratch);
+    enterDirectory(0, scratch);
     PathHint hint = context.getPathHint();
     int depth = hint == null ? 0 : hint.copyPrefix(context.getView(), path.getBytes(), directories);
     if (depth > 0) {
-      context.getView().readDirectory(directories[depth], scratch);
-      enterDirectory(depth, scratch);
+      // Only reads have hints, and they need no attributes of a parent that everyone may traverse.
+      ancestorDepth = depth;
+      ancestorAttributes = null;
     }
+  }
+
+  private void resolveAncestor(NamespaceView view, Inode scratch) {
+    if (ancestorDepth >= pathDepth - 1) {
+      return;
+    }
+    hasFileAsAncestor = false;
+    skipUnrestrictedDirectories(view, scratch);
+    while (!hasParent()) {
+      boolean exists = lookUpName(view, ancestorDepth + 1, scratch);
+      if (!exists || !scratch.isDirectory()) {
+        hasFileAsAncestor = exists;
+        loadSkippedAncestor(view, scratch);
+        return;
+      }
+      enterDirectory(ancestorDepth + 1, scratch);
+    }
+  }
+
+  private @Nullable Inode resolveLastName(NamespaceView view, Inode result) {
+    if (validLastName != null) {
+      return view.lookup(getAncestor(), validLastName, result) ? result : null;
+    }
+    if (pathDepth == 0) {
+      view.readDirectory(NamespaceView.ROOT_DIRECTORY, result);
+      return result;
+    }
+    return hasParent() && lookUpName(view, pathDepth, result) ? result : null;
+  }
+
+  private boolean lookUpName(NamespaceView view, int depth, Inode result) {
+    return view.lookup(
+        getAncestor(),
+        path.getBytes(),
+        path.getNameOffset(depth),
+        path.getNameLength(depth),
+        result);
   }
 
   /** Advances toward the parent's parent, and loads only the directories that need a check. */
   private void skipUnrestrictedDirectories(NamespaceView view, Inode scratch) {
-    for (int depth = ancestorDepth + 1; depth < path.getDepth() - 1; depth++) {
+    for (int depth = ancestorDepth + 1; depth < pathDepth - 1; depth++) {
       int child =
           view.traverseChild(
               getAncestor(),
@@ -182,7 +230,9 @@ final class PathLookup {
 
   /** Like {@link #findInode}, with the errors of a path that is about to be created. */
   @Nullable Inode findDestination(CallContext context, Inode result) throws RemoteError {
-    path.checkSyntax();
+    if (validLastName == null) {
+      path.checkSyntax();
+    }
     Inode inode = resolvePath(context, result);
     checkTraversal(ErrorType.PARENT_NOT_DIRECTORY);
     return inode;
@@ -224,7 +274,7 @@ final class PathLookup {
     if (!hasParent()) {
       throw new RemoteError(
           ErrorType.FILE_NOT_FOUND,
-          "Parent directory does not exist: " + path.formatPrefix(path.getDepth() - 1));
+          "Parent directory does not exist: " + path.formatPrefix(pathDepth - 1));
     }
   }
 
@@ -243,7 +293,8 @@ final class PathLookup {
 
   /** Checks the permission to add a name below the ancestor. */
   void checkInsertion() throws RemoteError {
-    if (path.getDepth() > 0
+    if (!isParentWritable
+        && pathDepth > 0
         && !hasAccess(getAncestorAttributes(), ancestorExtension, Permissions.WRITE)) {
       throw createAncestorError(Permissions.WRITE);
     }
@@ -255,6 +306,7 @@ final class PathLookup {
       return;
     }
     if (inode != null
+        && !isRemovalUnrestricted
         && Permissions.restrictsRemoval(caller, getAncestorAttributes())
         && !Permissions.isOwner(caller, inode.getAttributes())) {
       throw Permissions.createStickyBitError(caller, path.toString());
@@ -283,9 +335,23 @@ final class PathLookup {
     return path;
   }
 
+  int getDepth() {
+    return pathDepth;
+  }
+
+  /** The caller must not modify the array. */
+  byte[] getLastName() {
+    return validLastName != null ? validLastName : path.getName(pathDepth);
+  }
+
+  /** Returns true only if the parent exists and {@link PathName#isCreatable} holds. */
+  boolean hasValidLastName() {
+    return validLastName != null;
+  }
+
   /** Returns whether the ancestor is the parent. False for the root. */
   boolean hasParent() {
-    return ancestorDepth == path.getDepth() - 1;
+    return ancestorDepth == pathDepth - 1;
   }
 
   boolean hasFileAsAncestor() {

@@ -25,6 +25,7 @@ final class PathName {
 
   private static final byte SEPARATOR = '/';
   private static final byte[] RESERVED_NAME = ".reserved".getBytes(UTF_8);
+  private static final byte[] SNAPSHOT_NAME = ".snapshot".getBytes(UTF_8);
   private static final long LOW_BITS = 0x0101_0101_0101_0101L;
   private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
   private static final VarHandle LONG_VIEW =
@@ -139,8 +140,18 @@ final class PathName {
     }
   }
 
-  /** Rejects a path with a name that may be looked up but not created. */
-  void checkSyntax() throws RemoteError {
+  /**
+   * Returns whether the path has valid syntax, and its last name is neither too long nor reserved.
+   */
+  boolean isCreatable() {
+    return hasValidNames() && getNameLength(depth) <= MAX_NAME_BYTES && !isSnapshotName(depth);
+  }
+
+  boolean isSnapshotName(int nameDepth) {
+    return hasName(nameDepth, SNAPSHOT_NAME);
+  }
+
+  private boolean hasValidNames() {
     boolean valid = hasValidSyntax;
     for (int index = 1; index <= depth && valid; index++) {
       valid =
@@ -148,7 +159,12 @@ final class PathName {
               || bytes[getNameOffset(index)] != '.'
               || bytes[ends[index] - 1] != '.';
     }
-    if (!valid) {
+    return valid;
+  }
+
+  /** Rejects a path with a name that may be looked up but not created. */
+  void checkSyntax() throws RemoteError {
+    if (!hasValidNames()) {
       throw new RemoteError(
           ErrorType.INVALID_PATH,
           "Invalid path name " + this + ": a component is empty, is '.' or '..', or contains ':'");
@@ -183,7 +199,7 @@ final class PathName {
     return Arrays.copyOfRange(bytes, getNameOffset(nameDepth), ends[nameDepth]);
   }
 
-  boolean hasName(int nameDepth, byte[] name) {
+  private boolean hasName(int nameDepth, byte[] name) {
     return Arrays.equals(bytes, getNameOffset(nameDepth), ends[nameDepth], name, 0, name.length);
   }
 

@@ -59,10 +59,12 @@ final class PipelineMethods {
   private static Change parseFsync(Caller caller, byte[] bytes) throws RemoteError {
     var request = parseMessage(FsyncRequestProto.parser(), bytes);
     return new LeasedFileChange(
-        caller,
-        PathName.parse(request.getSrcBytes()),
-        request.getFileId(),
-        request.getClientBytes().toByteArray()) {
+        new LeasedFile(
+            caller,
+            bytes,
+            FsyncRequestProto.SRC_FIELD_NUMBER,
+            request.getFileId(),
+            request.getClientBytes().toByteArray())) {
       @Override
       byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
         Inode file = leasedFile.getFile(context);
@@ -82,10 +84,12 @@ final class PipelineMethods {
   private static Change parseAbandonBlock(Caller caller, byte[] bytes) throws RemoteError {
     var request = parseMessage(AbandonBlockRequestProto.parser(), bytes);
     return new LeasedFileChange(
-        caller,
-        PathName.parse(request.getSrcBytes()),
-        request.getFileId(),
-        request.getHolderBytes().toByteArray()) {
+        new LeasedFile(
+            caller,
+            bytes,
+            AbandonBlockRequestProto.SRC_FIELD_NUMBER,
+            request.getFileId(),
+            request.getHolderBytes().toByteArray())) {
       @Override
       byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
         Inode file = leasedFile.getFile(context);
@@ -107,7 +111,8 @@ final class PipelineMethods {
     Inode file =
         new LeasedFile(
                 caller,
-                PathName.parse(request.getSrcBytes()),
+                bytes,
+                GetAdditionalDatanodeRequestProto.SRC_FIELD_NUMBER,
                 request.getFileId(),
                 request.getClientNameBytes().toByteArray())
             .getFile(context);

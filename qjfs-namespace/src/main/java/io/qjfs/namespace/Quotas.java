@@ -50,15 +50,18 @@ final class Quotas {
     checkAncestors(context, destination, firstDepth, new Growth(0, nameDelta, spaceDelta));
   }
 
-  /** Checks growth of a file that was found by inode ID. {@code path} serves only the message. */
-  static void checkFileGrowth(CallContext context, Inode file, PathName path, long spaceDelta)
-      throws RemoteError {
+  /** Checks growth of a file that was found by inode ID. */
+  static void checkFileGrowth(
+      CallContext context, Inode file, LeasedFile reference, long spaceDelta) throws RemoteError {
     NamespaceView view = context.getView();
     for (int directory = view.findAncestorWithExtension(file.getParent());
         directory != NamespaceView.NO_DIRECTORY;
         directory = view.findAncestorWithExtension(view.getParent(directory))) {
       checkDirectory(
-          context, directory, new Growth(0, 0, spaceDelta), () -> "a directory above " + path);
+          context,
+          directory,
+          new Growth(0, 0, spaceDelta),
+          () -> "a directory above " + reference.formatPath());
     }
   }
 

@@ -1,7 +1,5 @@
 package io.qjfs.namespace;
 
-import static io.qjfs.protocol.ProtoMessages.parseMessage;
-
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
@@ -9,27 +7,29 @@ import io.qjfs.store.EditBuilder;
 import io.qjfs.store.Inode;
 import io.qjfs.store.NamespacePrefetcher;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.Rename2RequestProto;
-import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.RenameRequestProto;
-import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 
 /** {@code rename}, which reports most failures as false, and {@code rename2}, which throws. */
 abstract class RenameChange extends PathChange {
   final PathLookup destination;
 
-  private RenameChange(Caller caller, ByteString source, ByteString destinationPath)
-      throws RemoteError {
-    super(caller, PathName.parse(source));
-    destination = new PathLookup(caller, destinationPath);
+  /** Whether the destination path equals the source path or is below it. */
+  final boolean isDestinationInSource;
+
+  /** The requests of both methods have the paths in fields 1 and 2. */
+  private RenameChange(Caller caller, MessageFields request) throws RemoteError {
+    super(caller, request.getPath(1));
+    destination = new PathLookup(caller, request.getPath(2));
     destination.getPath().checkLength();
+    isDestinationInSource = destination.getPath().startsWith(lookup.getPath());
   }
 
   static Change parseRename(Caller caller, byte[] request) throws RemoteError {
-    return new Rename(caller, parseMessage(RenameRequestProto.parser(), request));
+    return new Rename(caller, new MessageFields(request, 2));
   }
 
   static Change parseRename2(Caller caller, byte[] request) throws RemoteError {
-    return new Rename2(caller, parseMessage(Rename2RequestProto.parser(), request));
+    return new Rename2(caller, new MessageFields(request, 4));
   }
 
   @Override
@@ -53,30 +53,30 @@ abstract class RenameChange extends PathChange {
       long timeMillis,
       EditBuilder edit)
       throws RemoteError {
-    PathName path = target.getPath();
-    InodeCreator.checkNameLength(path, path.getDepth());
+
+    InodeCreator.checkNameLength(target, target.getDepth());
     if (target.getAncestor() != lookup.getAncestor()) {
       InodeCreator.checkEntryCount(context, target);
       Quotas.checkMove(context, lookup, inode, target, replaced);
     }
-    InodeCreator.checkNotReserved(path, path.getDepth());
+    InodeCreator.checkNotReserved(target, target.getDepth());
     if (replaced != null) {
       edit.remove(replaced, timeMillis);
     }
     context.accessChanges.recordInsertion(context.getView(), target);
     context.accessChanges.recordMove(context.getView(), inode);
-    edit.move(inode, target.getAncestor(), path.getName(path.getDepth()), timeMillis);
+    edit.move(inode, target.getAncestor(), target.getLastName(), timeMillis);
   }
 
   private static final class Rename extends RenameChange {
-    Rename(Caller caller, RenameRequestProto request) throws RemoteError {
-      super(caller, request.getSrcBytes(), request.getDstBytes());
+    Rename(Caller caller, MessageFields request) throws RemoteError {
+      super(caller, request);
     }
 
     @Override
     public void prepare(CallContext context) {
-      lookup.prepare(context);
-      destination.prepare(context);
+      lookup.prepareParent(context);
+      destination.prepareParent(context);
     }
 
     @Override
@@ -84,23 +84,22 @@ abstract class RenameChange extends PathChange {
       PathName sourcePath = lookup.getPath();
       Inode source = lookup.findInode(context);
       PathLookup target = destination;
+      boolean isTargetInSource = isDestinationInSource;
       Inode existing = target.findDestination(context, context.destinationInode);
-      if (existing != null && existing.isDirectory() && sourcePath.getDepth() > 0) {
-        byte[] childPath =
-            target.getPath().appendName(sourcePath.getName(sourcePath.getDepth())).getBytes();
+      if (existing != null && existing.isDirectory() && lookup.getDepth() > 0) {
+        byte[] childPath = target.getPath().appendName(lookup.getLastName()).getBytes();
         target = new PathLookup(lookup.getCaller(), PathName.parse(childPath));
         existing = target.resolvePath(context, context.destinationInode);
         target.checkTraversal();
+        isTargetInSource = target.getPath().startsWith(sourcePath);
       }
       lookup.checkRemoval(source);
       target.checkInsertion();
-      if (source == null || sourcePath.getDepth() == 0) {
+      if (source == null || lookup.getDepth() == 0) {
         return Outcomes.FALSE;
       }
-      if (target.getPath().startsWith(sourcePath)) {
-        return target.getPath().getDepth() == sourcePath.getDepth()
-            ? Outcomes.TRUE
-            : Outcomes.FALSE;
+      if (isTargetInSource) {
+        return target.getDepth() == lookup.getDepth() ? Outcomes.TRUE : Outcomes.FALSE;
       }
       if (existing != null || !target.hasParent()) {
         return Outcomes.FALSE;
@@ -118,15 +117,15 @@ abstract class RenameChange extends PathChange {
 
     private @Nullable SubtreeAccessCheck preparedCheck;
 
-    Rename2(Caller caller, Rename2RequestProto request) throws RemoteError {
-      super(caller, request.getSrcBytes(), request.getDstBytes());
-      overwrites = request.getOverwriteDest();
-      movesToTrash = request.getMoveToTrash();
+    Rename2(Caller caller, MessageFields request) throws RemoteError {
+      super(caller, request);
+      overwrites = request.getBoolean(Rename2RequestProto.OVERWRITEDEST_FIELD_NUMBER);
+      movesToTrash = request.getLongOrZero(Rename2RequestProto.MOVETOTRASH_FIELD_NUMBER) != 0;
     }
 
     @Override
     public void prepare(CallContext context) throws NotReadyException {
-      destination.prepare(context);
+      destination.prepareParent(context);
       Inode source = lookup.prepare(context);
       if (movesToTrash) {
         preparedCheck = RemovalCheck.prepareCheck(context, lookup, source);
@@ -153,13 +152,12 @@ abstract class RenameChange extends PathChange {
     }
 
     private void checkPaths() throws RemoteError {
-      PathName sourcePath = lookup.getPath();
-      PathName destinationPath = destination.getPath();
-      if (sourcePath.getDepth() == 0 || destinationPath.getDepth() == 0) {
+
+      if (lookup.getDepth() == 0 || destination.getDepth() == 0) {
         throw createError(ErrorType.IO, "neither path may be the root");
       }
-      if (destinationPath.startsWith(sourcePath)) {
-        throw destinationPath.getDepth() == sourcePath.getDepth()
+      if (isDestinationInSource) {
+        throw destination.getDepth() == lookup.getDepth()
             ? createError(ErrorType.FILE_ALREADY_EXISTS, "the paths are equal")
             : createError(ErrorType.IO, "the destination is below the source");
       }

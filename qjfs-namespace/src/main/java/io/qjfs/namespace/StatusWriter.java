@@ -9,6 +9,8 @@ import static io.qjfs.protocol.ProtoWriter.writeVarintField;
 import io.netty.buffer.ByteBuf;
 import io.qjfs.namespace.attribute.InodeExtension;
 import io.qjfs.protocol.Caller;
+import io.qjfs.protocol.ProtoReader;
+import io.qjfs.protocol.ProtoWriter;
 import io.qjfs.store.BlockConstruction;
 import io.qjfs.store.Inode;
 import io.qjfs.store.InodeAttributes;
@@ -23,11 +25,11 @@ final class StatusWriter {
 
   private StatusWriter() {}
 
-  static int getWirePermission(InodeAttributes attributes, byte[] extension) {
+  static int getWirePermission(int mode, byte[] extension) {
     boolean hasAcl =
         InodeExtension.hasFlag(
             extension, InodeExtension.HAS_ACCESS_ACL | InodeExtension.HAS_DEFAULT_ACL);
-    return attributes.getPermission() | (hasAcl ? ACL_BIT : 0);
+    return mode | (hasAcl ? ACL_BIT : 0);
   }
 
   /**
@@ -44,7 +46,7 @@ final class StatusWriter {
       boolean includesName,
       boolean includesLocations) {
     InodeAttributes attributes = inode.getAttributes();
-    int permission = getWirePermission(attributes, inode.getExtension());
+    int permission = getWirePermission(attributes.getPermission(), inode.getExtension());
     int start = beginMessage(output, fieldNumber);
     writeEntry(
         output,
@@ -145,11 +147,13 @@ final class StatusWriter {
         LocatedBlocksProto.FILELENGTH_FIELD_NUMBER,
         isLastComplete ? file.getLength() : lastOffset);
     long blockOffset = 0;
+    int lastBlockStart = -1;
     for (int index = 0;
         index <= lastIndex && (blockOffset <= offset || blockOffset - offset < length);
         index++) {
       long blockEnd = blockOffset + file.getBlockLength(index);
       if (blockEnd > offset || blockEnd == 0) {
+        lastBlockStart = index == lastIndex ? output.writerIndex() : -1;
         isReady &=
             writeBlock(
                 context,
@@ -162,8 +166,14 @@ final class StatusWriter {
       }
       blockOffset = blockEnd;
     }
+    int blocksEnd = output.writerIndex();
     writeBooleanField(output, LocatedBlocksProto.UNDERCONSTRUCTION_FIELD_NUMBER, file.isOpen());
-    if (lastIndex >= 0) {
+    if (lastBlockStart >= 0) {
+      // Copies the encoded block, after its one-byte tag.
+      ProtoWriter.writeTag(
+          output, LocatedBlocksProto.LASTBLOCK_FIELD_NUMBER, ProtoReader.LENGTH_DELIMITED);
+      output.writeBytes(output, lastBlockStart + 1, blocksEnd - lastBlockStart - 1);
+    } else if (lastIndex >= 0) {
       isReady &=
           writeBlock(
               context,

@@ -72,6 +72,25 @@ class FileLifecycleTest {
   }
 
   @Test
+  void completeNeedsNoReportIfConfigured() throws Exception {
+    try (NamespaceFixture other = new NamespaceFixture(NamespaceFixture.createOptions(false))) {
+      other.blocks.unreportedBlockIds.add(other.blocks.allocateBlockId(0));
+
+      other.writeFile(ALICE, "/file", 10);
+
+      assertThat(other.isClosed("/file")).isTrue();
+    }
+  }
+
+  @Test
+  void lastBlockIsTheSameWithinAndOutsideTheRange() throws Exception {
+    namespace.writeFile(ALICE, "/file", 100, 100, 10);
+
+    assertThat(namespace.getLocations("/file", 0, 300).getLastBlock())
+        .isEqualTo(namespace.getLocations("/file", 0, 1).getLastBlock());
+  }
+
+  @Test
   void appendAfterFullBlockNeedsNoReport() throws Exception {
     namespace.blocks.unreportedBlockIds.add(
         namespace.writeFile(ALICE, "/file", NamespaceFixture.BLOCK_SIZE).getBlockId());

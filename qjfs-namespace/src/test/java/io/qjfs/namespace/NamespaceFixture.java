@@ -43,32 +43,45 @@ final class NamespaceFixture implements AutoCloseable {
   static final String COMMIT_RECOVERY = "commitBlockSynchronization";
   static final long BLOCK_SIZE = 100;
   static final long TIME_MILLIS = 1_800_000_000_000L;
-  static final NamespaceOptions OPTIONS =
-      new NamespaceOptions(
-          "root",
-          "supergroup",
-          3,
-          BLOCK_SIZE,
-          1,
-          20_000,
-          Duration.ofMinutes(1),
-          Duration.ofMinutes(20),
-          Duration.ofHours(1));
+  static final NamespaceOptions OPTIONS = createOptions(true);
 
   final FakeBlockService blocks = new FakeBlockService();
   boolean hasCapacity = true;
-  final ClientMethods methods =
-      new ClientMethods(
-          OPTIONS, blocks, () -> hasCapacity, () -> CompletableFuture.completedFuture(true));
+  final ClientMethods methods;
 
   private final NamespaceStore store =
       NamespaceStore.createEmpty(
           1L << 30, BlockListener.NONE, new InodeAttributes("root", "supergroup", 0777, 0, 0));
   private final NamespaceReader reader = store.newReader();
-  private final CallContext context = methods.newContext();
+  private final CallContext context;
   private final EditBuilder edit = new EditBuilder();
   private long txid;
   private long timeMillis = TIME_MILLIS;
+
+  NamespaceFixture() {
+    this(OPTIONS);
+  }
+
+  NamespaceFixture(NamespaceOptions options) {
+    methods =
+        new ClientMethods(
+            options, blocks, () -> hasCapacity, () -> CompletableFuture.completedFuture(true));
+    context = methods.newContext();
+  }
+
+  static NamespaceOptions createOptions(boolean closeWaitsForReport) {
+    return new NamespaceOptions(
+        "root",
+        "supergroup",
+        3,
+        BLOCK_SIZE,
+        1,
+        20_000,
+        Duration.ofMinutes(1),
+        Duration.ofMinutes(20),
+        Duration.ofHours(1),
+        closeWaitsForReport);
+  }
 
   static List<String> getClientMethodNames() {
     return ClientNamenodeProtocol.getDescriptor().getMethods().stream()

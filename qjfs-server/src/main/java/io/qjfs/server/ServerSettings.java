@@ -91,6 +91,7 @@ final class ServerSettings {
         namespace.maxDirectoryEntries(),
         namespace.leaseSoftLimit(),
         namespace.leaseHardLimit(),
-        namespace.trashInterval());
+        namespace.trashInterval(),
+        namespace.closeWaitsForReport());
   }
 }

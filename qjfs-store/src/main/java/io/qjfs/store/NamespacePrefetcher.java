@@ -43,6 +43,11 @@ public final class NamespacePrefetcher {
     }
   }
 
+  /** Consumes a field of an object that a change will read, so that the compiler keeps the load. */
+  public void addLoadedValue(long value) {
+    loadedSum += value;
+  }
+
   /** Adds the attributes of a new inode. */
   public void addAttributes(InodeAttributes attributes) {
     addAttributesHash(attributes.hash);

@@ -2,12 +2,10 @@ package io.qjfs.store;
 
 import java.util.ArrayDeque;
 import java.util.function.LongPredicate;
-import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Multi-version map from inode ID to open file. The sequencer writes; any thread reads. */
 final class OpenFileTable {
-  private static final long NO_ID = 0;
 
   /** A file from one version on. A null file means closed or removed. */
   private static final class Revision {
@@ -39,7 +37,7 @@ final class OpenFileTable {
   private final ArrayDeque<Revision> recentRevisions = new ArrayDeque<>();
 
   /** The incomplete blocks of the latest version. Sequencer only. */
-  private final Long2LongHashMap inodeIdsByBlockId = new Long2LongHashMap(NO_ID);
+  private final IncompleteBlockIndex incompleteBlocks = new IncompleteBlockIndex();
 
   private long latestVersion;
 
@@ -105,16 +103,16 @@ final class OpenFileTable {
 
   /** Returns the ID of the file whose incomplete block this is in the latest version, or 0. */
   long findInodeId(long blockId) {
-    return inodeIdsByBlockId.get(blockId);
+    return incompleteBlocks.findInodeId(blockId);
   }
 
   private void updateBlockIndex(
       long inodeId, @Nullable OpenFile oldFile, @Nullable OpenFile newFile) {
     if (oldFile != null && oldFile.construction() != null) {
-      inodeIdsByBlockId.remove(oldFile.blocks().blockId);
+      incompleteBlocks.removeBlock(oldFile.blocks().blockId);
     }
     if (newFile != null && newFile.construction() != null) {
-      inodeIdsByBlockId.put(newFile.blocks().blockId, inodeId);
+      incompleteBlocks.addBlock(newFile.blocks().blockId, inodeId);
     }
   }
 }

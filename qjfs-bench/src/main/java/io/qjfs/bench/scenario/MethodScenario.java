@@ -88,8 +88,9 @@ final class MethodScenario {
     run.getResult().putValue("methods", methodFigures);
     run.getResult().putValue("commands", commandFigures);
     long startNanos = System.nanoTime();
-    // The first pass only compiles each method. The last one overwrites its figures.
-    for (Layout layout : List.of(small, huge, small)) {
+    // The last pass overwrites the figures of the warm-up.
+    boolean warmsUp = scaleCount(MANY_CLIENTS) == MANY_CLIENTS;
+    for (Layout layout : warmsUp ? List.of(small, huge, small) : List.of(small, huge)) {
       run.printEvent("Timing methods: directory=" + layout.name());
       timeManyClients(layout);
       timeOneClient(layout, configuration);

@@ -11,6 +11,9 @@ import java.util.Optional;
  * @param leaseSoftLimit time without renewal after which another client may take over a file
  * @param leaseHardLimit time without renewal after which the server recovers and closes a file
  * @param trashInterval the trash interval announced to clients; zero leaves it to each client
+ * @param closeWaitsForReport false saves each close up to one incremental report interval, so set
+ *     it where storage nodes batch their reports. It is not the default, because the report is the
+ *     only check of the length that the writer names. See journal/replica-waits.md.
  */
 public record NamespaceConfig(
     Optional<String> superuser,
@@ -21,7 +24,8 @@ public record NamespaceConfig(
     @Default("1048576") @Range(min = 1) int maxDirectoryEntries,
     @Default("1m") Duration leaseSoftLimit,
     @Default("20m") Duration leaseHardLimit,
-    @Default("0s") Duration trashInterval) {
+    @Default("0s") Duration trashInterval,
+    @Default("true") boolean closeWaitsForReport) {
 
   public String getSuperuser() {
     return superuser.orElseGet(() -> System.getProperty("user.name"));

@@ -40,6 +40,8 @@ class HadoopCommandsTest {
             .addArguments("--data-nodes", "1")
             .setConfig("storage.heartbeat-interval", "1s")
             .setConfig("namespace.trash-interval", "60m")
+            // The other tests with Apache DataNodes use the default.
+            .setConfig("namespace.close-waits-for-report", "false")
             .start();
     cluster.waitUntilHealthy();
     configuration = loadToolConfiguration();
