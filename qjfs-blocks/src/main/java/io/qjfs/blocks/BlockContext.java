@@ -22,6 +22,8 @@ final class BlockContext {
   final ReplicaPlacement placement;
   final OrphanedReplicas orphans;
   final ReportLeases leases;
+  final EditApplier editApplier;
+  final EditQueue edits;
   final DeletionPolicy deletionPolicy = new DeletionPolicy(this);
 
   /** Null on a standby. */
@@ -46,6 +48,8 @@ final class BlockContext {
     placement = new ReplicaPlacement(registry, randomSource);
     orphans = new OrphanedReplicas(options.maxQueuedDeletions());
     leases = new ReportLeases(options, clock, randomSource);
+    editApplier = new EditApplier(this);
+    edits = new EditQueue(this, editApplier);
   }
 
   /** Reports that some block may need repair. */
@@ -86,6 +90,7 @@ final class BlockContext {
     try {
       isClosed = true;
       index.close();
+      edits.close();
     } finally {
       closeLock.writeLock().unlock();
     }

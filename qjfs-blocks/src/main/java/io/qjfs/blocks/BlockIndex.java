@@ -8,16 +8,17 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * Maps block IDs to {@link BlockRecord}s. A block is stored in its table row if it fits {@link
  * RowFormat}, and otherwise in the side table. Thread-safe.
+ *
+ * <p>Whoever locks a block calls {@link #unlockBlock} in a {@code finally} clause.
  */
 final class BlockIndex implements AutoCloseable {
-  /** Result of {@link #tryMarkFinalized}: the case needs a {@link BlockRecord}. */
-  static final int NOT_APPLIED = -1;
 
   private static final long NOT_INLINE = -1;
 
   private final BlockTable table = new BlockTable();
   private final OverflowColumn highLaps = new OverflowColumn();
   private final OverflowColumn highLengths = new OverflowColumn();
+  private final ReplicaChecksums checksums = new ReplicaChecksums();
   private final NodeRegistry registry;
   private final SideTable sideTable;
   private final AtomicLong lastBlockId = new AtomicLong();
@@ -31,15 +32,19 @@ final class BlockIndex implements AutoCloseable {
     return table;
   }
 
+  ReplicaChecksums getChecksums() {
+    return checksums;
+  }
+
   /**
-   * Returns the highest committed block ID. A block at or below it that a <em>later</em> lookup
-   * does not find has been deleted permanently.
+   * Returns the highest applied block ID. A block at or below it that a <em>later</em> lookup does
+   * not find has been deleted permanently.
    */
   long getLastBlockId() {
     return lastBlockId.get();
   }
 
-  /** Sequencer only, after the block is stored. */
+  /** One thread at a time, after the block is stored. */
   void raiseLastBlockId(long blockId) {
     lastBlockId.setRelease(Math.max(lastBlockId.getPlain(), blockId));
   }
@@ -54,27 +59,34 @@ final class BlockIndex implements AutoCloseable {
     return table.getUsedBytes() + overflowBytes * table.getSlotLimit();
   }
 
-  /** Loads the block's cache lines and returns an unspecified value. */
-  long prefetchBlock(long blockId) {
-    long slot = BlockIds.getSlot(blockId);
-    if (slot >= table.getSlotLimit()) {
-      return 0;
-    }
-    return table.getWord(BlockTable.getWordOffset(slot))
-        + highLaps.getValue(slot)
-        + highLengths.getValue(slot);
+  /**
+   * Like {@link BlockTable#prefetchRows}, including the overflow columns. {@code rowAddresses} has
+   * more than {@code count} elements.
+   */
+  void prefetchBlocks(long[] blockIds, int count, long[] rowAddresses) {
+    long sum = table.prefetchRows(blockIds, count, rowAddresses);
+    sum += highLaps.prefetchValues(blockIds, count, table.getSlotLimit());
+    sum += highLengths.prefetchValues(blockIds, count, table.getSlotLimit());
+    // Storing the sum keeps the loads from being optimized away.
+    rowAddresses[count] = sum;
   }
 
-  /** Like {@link BlockTable#prefetchRows}, including the overflow columns. */
-  void prefetchBlocks(long[] blockIds, int firstIndex, int count, long[] addresses) {
-    long sum = table.prefetchRows(blockIds, firstIndex, count, addresses);
-    if (highLaps.getBytesPerSlot() + highLengths.getBytesPerSlot() > 0) {
-      for (int i = 0; i < count; i++) {
-        sum += prefetchBlock(blockIds[firstIndex + i]);
+  /** Returns the first index in a range whose lap or length differs from the overflow columns. */
+  int matchHighBits(long[] blockIds, long[] lengths, int startIndex, int endIndex) {
+    boolean hasOverflow = highLaps.getBytesPerSlot() + highLengths.getBytesPerSlot() > 0;
+    for (int i = startIndex; i < endIndex; i++) {
+      long lapDifference = BlockIds.getLap(blockIds[i]) >>> RowFormat.LAP_BITS;
+      long lengthDifference = lengths[i] >>> RowFormat.LENGTH_BITS;
+      if (hasOverflow) {
+        long slot = Math.min(BlockIds.getSlot(blockIds[i]), table.getSlotLimit());
+        lapDifference ^= highLaps.getValue(slot);
+        lengthDifference ^= highLengths.getValue(slot);
+      }
+      if ((lapDifference | lengthDifference) != 0) {
+        return i;
       }
     }
-    // Storing the sum keeps the loads from being optimized away.
-    addresses[0] = sum;
+    return endIndex;
   }
 
   /** Like {@link #readSlot}, but returns false unless the slot holds {@code blockId}. */
@@ -88,14 +100,14 @@ final class BlockIndex implements AutoCloseable {
    * are consistent, but the length and lap may mix two versions.
    */
   boolean readSlot(long slot, BlockRecord block) {
-    long wordOffset = BlockTable.getWordOffset(slot);
+    long rowAddress = table.getRowAddress(slot);
     while (true) {
-      long word = table.getWord(wordOffset);
+      long word = BlockTable.getWord(rowAddress);
       if (word == 0) {
         return false;
       }
       if (word != RowFormat.SIDE_TABLE_WORD) {
-        decodeRow(slot, wordOffset, word, block);
+        decodeRow(slot, rowAddress, word, block);
         return true;
       }
       if (sideTable.readRecord(slot, block)) {
@@ -104,9 +116,9 @@ final class BlockIndex implements AutoCloseable {
     }
   }
 
-  private void decodeRow(long slot, long wordOffset, long word, BlockRecord block) {
+  private void decodeRow(long slot, long rowAddress, long word, BlockRecord block) {
     block.resetBlock(BlockIds.composeId(getLap(slot, word), slot));
-    block.length = getLength(slot, wordOffset, word);
+    block.length = getLength(slot, rowAddress, word);
     block.replication = RowFormat.getReplication(word);
     if ((word & RowFormat.CONSTRUCTION_FLAG) != 0) {
       block.constructionState = BlockConstruction.State.UNDER_CONSTRUCTION;
@@ -125,13 +137,13 @@ final class BlockIndex implements AutoCloseable {
     }
   }
 
-  private long getLap(long slot, long word) {
+  long getLap(long slot, long word) {
     return (highLaps.getValue(slot) << RowFormat.LAP_BITS) | RowFormat.getLowLap(word);
   }
 
-  private long getLength(long slot, long wordOffset, long word) {
+  long getLength(long slot, long rowAddress, long word) {
     return (highLengths.getValue(slot) << RowFormat.LENGTH_BITS)
-        | RowFormat.getLowLength(word, table.getExtension(wordOffset));
+        | RowFormat.getLowLength(word, BlockTable.getExtension(rowAddress));
   }
 
   /** Locks and decodes a block. Returns false, holding no lock, if the block is absent. */
@@ -143,38 +155,48 @@ final class BlockIndex implements AutoCloseable {
     if (lockSlot(slot, block) && block.blockId == blockId) {
       return true;
     }
-    unlockSlot(slot);
+    unlockBlock(block);
     return false;
   }
 
   /** Locks a slot, whether in use or not, and returns the result of {@link #readSlot}. */
   boolean lockSlot(long slot, BlockRecord block) {
-    table.lockRow(BlockTable.getWordOffset(slot));
-    return readSlot(slot, block);
+    long rowAddress = table.getRowAddress(slot);
+    BlockTable.lockRow(rowAddress);
+    block.lockedRowAddress = rowAddress;
+    try {
+      return readSlot(slot, block);
+    } catch (RuntimeException | Error e) {
+      unlockBlock(block);
+      throw e;
+    }
   }
 
-  void unlockSlot(long slot) {
-    table.unlockRow(BlockTable.getWordOffset(slot));
+  /** Releases the lock that was acquired with {@code block}, if it is still held. */
+  void unlockBlock(BlockRecord block) {
+    if (block.lockedRowAddress != 0) {
+      BlockTable.unlockRow(block.lockedRowAddress);
+      block.lockedRowAddress = 0;
+    }
   }
 
   /** Decodes one exact version of a block. Returns false if the block is absent. */
   boolean snapshotBlock(long blockId, BlockRecord block) {
     boolean isPresent = lockBlock(blockId, block);
-    if (isPresent) {
-      unlockSlot(BlockIds.getSlot(blockId));
-    }
+    unlockBlock(block);
     return isPresent;
   }
 
   void storeAndUnlock(BlockRecord block) {
     long slot = BlockIds.getSlot(block.blockId);
+    updateChecksums(slot, block);
     long length = getInlineLength(block);
     if (length == NOT_INLINE) {
       sideTable.putRecord(slot, block);
-      replaceWordAndUnlock(slot, RowFormat.SIDE_TABLE_WORD);
+      replaceWordAndUnlock(block, RowFormat.SIDE_TABLE_WORD);
       return;
     }
-    long word = storeFields(block.blockId, block.replication, length);
+    long word = storeFields(block.blockId, block.lockedRowAddress, block.replication, length);
     if (!block.isComplete()) {
       word |= RowFormat.CONSTRUCTION_FLAG;
     }
@@ -184,16 +206,24 @@ final class BlockIndex implements AutoCloseable {
       int code = RowFormat.encodeReplica(replica.node.getIndex(), replica.mark, isFinalized);
       word = RowFormat.setCode(word, position, code);
     }
-    replaceWordAndUnlock(slot, word);
+    replaceWordAndUnlock(block, word);
+  }
+
+  private void updateChecksums(long slot, BlockRecord block) {
+    BlockRecord previous = block.getScratchRecord();
+    if (!readSlot(slot, previous)) {
+      previous.resetBlock(block.blockId);
+    }
+    checksums.replaceEntries(previous, block);
   }
 
   /** Stores the parts of a row that are outside its word, and returns the word without replicas. */
-  private long storeFields(long blockId, int replication, long length) {
+  long storeFields(long blockId, long rowAddress, int replication, long length) {
     long slot = BlockIds.getSlot(blockId);
     long lap = BlockIds.getLap(blockId);
     highLaps.setValue(slot, lap >>> RowFormat.LAP_BITS);
     highLengths.setValue(slot, length >>> RowFormat.LENGTH_BITS);
-    table.setExtension(BlockTable.getWordOffset(slot), length & BlockTable.EXTENSION_MASK);
+    BlockTable.setExtension(rowAddress, length & BlockTable.EXTENSION_MASK);
     return RowFormat.encodeBlock(replication, lap, length);
   }
 
@@ -222,55 +252,30 @@ final class BlockIndex implements AutoCloseable {
     return length;
   }
 
-  private static boolean isInlineReplication(int replication) {
+  static boolean isInlineReplication(int replication) {
     return replication >= 1 && replication <= BlockRecord.INLINE_REPLICA_COUNT;
   }
 
-  /** Frees the slot of a locked block whose replicas have been removed. */
+  /** Frees the slot of a locked block. {@code block} still lists the replicas afterwards. */
   void freeAndUnlock(BlockRecord block) {
-    long slot = BlockIds.getSlot(block.blockId);
-    table.addUsedSlots(slot, -1);
-    replaceWordAndUnlock(slot, 0);
+    int rangeIndex = ReplicaChecksums.getRangeIndex(block.blockId);
+    for (int i = 0; i < block.getReplicaCount(); i++) {
+      Replica replica = block.getReplica(i);
+      replica.node.addReplicas(replica.mark, -1);
+      checksums.addToChecksum(
+          replica.node.getIndex(), rangeIndex, -ReplicaChecksums.hashEntry(block, replica));
+    }
+    table.addUsedSlots(BlockIds.getSlot(block.blockId), -1);
+    replaceWordAndUnlock(block, 0);
   }
 
-  private void replaceWordAndUnlock(long slot, long word) {
-    long wordOffset = BlockTable.getWordOffset(slot);
-    long previousWord = table.getWord(wordOffset);
-    table.setWord(wordOffset, word);
+  private void replaceWordAndUnlock(BlockRecord block, long word) {
+    long previousWord = BlockTable.getWord(block.lockedRowAddress);
+    BlockTable.setWord(block.lockedRowAddress, word);
     if (previousWord == RowFormat.SIDE_TABLE_WORD && word != previousWord) {
-      sideTable.removeRecord(slot);
+      sideTable.removeRecord(BlockIds.getSlot(block.blockId));
     }
-    table.unlockRow(wordOffset);
-  }
-
-  /**
-   * Fast path of reports: stores {@code code} for a finalized replica with the initial generation
-   * stamp, if the block's row has this length and a position for the node.
-   *
-   * @return the node's previous replica code, 0 if it had none, or {@link #NOT_APPLIED}
-   */
-  int tryMarkFinalized(long blockId, long length, int code) {
-    long slot = BlockIds.getSlot(blockId);
-    if (slot >= table.getSlotLimit()) {
-      return NOT_APPLIED;
-    }
-    long wordOffset = BlockTable.getWordOffset(slot);
-    int previousCode = NOT_APPLIED;
-    table.lockRow(wordOffset);
-    long word = table.getWord(wordOffset);
-    // Unused positions are last, so the node's own position takes precedence.
-    int position =
-        Math.min(
-            RowFormat.findPosition(word, RowFormat.getNodeIndex(code)),
-            RowFormat.findPosition(word, 0));
-    if (position < RowFormat.getReplication(word)
-        && getLap(slot, word) == BlockIds.getLap(blockId)
-        && getLength(slot, wordOffset, word) == length) {
-      previousCode = RowFormat.getCode(word, position);
-      table.setWord(wordOffset, RowFormat.setCode(word, position, code));
-    }
-    table.unlockRow(wordOffset);
-    return previousCode;
+    unlockBlock(block);
   }
 
   @Override
@@ -278,5 +283,6 @@ final class BlockIndex implements AutoCloseable {
     table.close();
     highLaps.close();
     highLengths.close();
+    checksums.close();
   }
 }

@@ -20,24 +20,33 @@ final class BlockMaintenance {
   private long nextNodeCheckMillis;
   private long membershipVersion;
   private boolean hasOmittedReplicas;
-  private boolean hasMostLocations;
+  private volatile boolean hasMostLocations;
   private volatile long loadEndMillis;
   private volatile boolean isWarm;
 
   /** The required replica count from which {@code isWarm} was last computed. */
   private volatile long evaluatedReplicaCount;
 
-  BlockMaintenance(BlockContext context, EditApplier editApplier, ReportProcessor reportProcessor) {
+  BlockMaintenance(BlockContext context, ReportProcessor reportProcessor) {
     this.context = context;
-    this.editApplier = editApplier;
+    editApplier = context.editApplier;
     this.reportProcessor = reportProcessor;
     scanner = new IndexScanner(context);
   }
 
-  /** Returns whether a running node may not yet have noticed that this server has started. */
+  /** Returns whether a node that has not registered would not yet count as stale. */
   boolean isAwaitingRegistrations() {
-    return context.clock.getTimeMillis() - loadEndMillis
-        <= JOIN_TIMEOUT_HEARTBEATS * context.options.heartbeatIntervalMillis();
+    return context.clock.getTimeMillis() - loadEndMillis <= context.options.staleTimeoutMillis();
+  }
+
+  /** Returns whether a block without a location is more likely unreported than lost. */
+  boolean isAwaitingReports() {
+    // Nodes that start late are not dead sooner than nodes that fall silent.
+    return !isWarmForCurrentBlocks()
+        || (isAwaitingRegistrations())
+        || (!hasMostLocations
+            && context.clock.getTimeMillis() - loadEndMillis
+                <= context.options.deadTimeoutMillis());
   }
 
   boolean isWarm() {
@@ -67,7 +76,7 @@ final class BlockMaintenance {
     }
     // Read first, so that the backlog is processed after the edits of the takeover.
     RepairScheduler scheduler = context.scheduler;
-    editApplier.applyRemovals();
+    context.edits.applyChangesAndRemovals();
     reportProcessor.processBacklog();
     if (!isWarm || context.clock.getTimeMillis() >= nextNodeCheckMillis) {
       nextNodeCheckMillis = context.clock.getTimeMillis() + NODE_CHECK_INTERVAL_MILLIS;

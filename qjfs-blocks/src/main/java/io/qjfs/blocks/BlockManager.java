@@ -1,6 +1,7 @@
 package io.qjfs.blocks;
 
 import io.netty.buffer.ByteBuf;
+import io.qjfs.common.ThreadScheduling;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.protocol.RpcCall;
@@ -13,10 +14,8 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -33,10 +32,11 @@ import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageReportProto;
  */
 public final class BlockManager implements BlockService, AutoCloseable {
   private static final long MAINTENANCE_INTERVAL_MILLIS = 20;
+  private static final long EDIT_INTERVAL_MILLIS = 10;
 
   private final BlockContext context;
   private final BlockIdAllocator allocator;
-  private final EditApplier editApplier;
+
   private final ReplicaUpdater updater;
   private final ReportProcessor reportProcessor;
   private final DatanodeService datanodeService;
@@ -56,62 +56,49 @@ public final class BlockManager implements BlockService, AutoCloseable {
       Supplier<RandomGenerator> randomSource) {
     context = new BlockContext(options, nanoClock, randomSource);
     allocator = new BlockIdAllocator(context.index, options.minReusableSlots());
-    editApplier = new EditApplier(context);
+
     updater = new ReplicaUpdater(context);
     reportProcessor = new ReportProcessor(context, updater, workers);
     datanodeService = new DatanodeService(context, reportProcessor, updater);
-    maintenance = new BlockMaintenance(context, editApplier, reportProcessor);
+    maintenance = new BlockMaintenance(context, reportProcessor);
   }
 
   /**
    * Creates a manager with its own threads. Their failures go to the uncaught exception handler.
    */
   public static BlockManager start(BlockOptions options) {
-    int threadCount = options.reportThreadCount();
-    ThreadPoolExecutor workers =
-        new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            0,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name("block-report-", 0).daemon().factory());
-    ScheduledExecutorService timer =
-        Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("block-maintenance").daemon().factory());
+    // At most one task per storage node is queued.
+    ExecutorService workers =
+        Executors.newFixedThreadPool(
+            options.reportThreadCount(), ThreadScheduling.newBackgroundFactory("block-report"));
     BlockManager manager =
         new BlockManager(options, System::nanoTime, workers, ThreadLocalRandom::current);
-    manager.ownedExecutors.addAll(List.of(workers, timer));
-    timer.scheduleWithFixedDelay(
-        () -> {
-          manager.runScheduledMaintenance();
-          // A warm server already knows the locations, so client latency takes priority.
-          resizePool(workers, manager.isWarm() ? Math.ceilDiv(threadCount, 2) : threadCount);
-        },
-        0,
-        MAINTENANCE_INTERVAL_MILLIS,
-        TimeUnit.MILLISECONDS);
+    manager.ownedExecutors.add(workers);
+    manager.context.edits.pretouchQueues();
+    manager.startTimer(
+        "block-maintenance", MAINTENANCE_INTERVAL_MILLIS, manager.maintenance::runStep);
+    manager.startTimer("block-edits", EDIT_INTERVAL_MILLIS, manager.context.edits::applyChanges);
     return manager;
   }
 
-  private static void resizePool(ThreadPoolExecutor pool, int threadCount) {
-    if (threadCount != pool.getCorePoolSize()) {
-      // The core size must not exceed the maximum at any time.
-      pool.setCorePoolSize(Math.min(threadCount, pool.getCorePoolSize()));
-      pool.setMaximumPoolSize(threadCount);
-      pool.setCorePoolSize(threadCount);
-    }
-  }
-
-  private void runScheduledMaintenance() {
-    try {
-      runMaintenance();
-    } catch (RuntimeException | Error e) {
-      // A scheduled executor would store the failure in a future that nobody reads.
-      Thread.currentThread()
-          .getUncaughtExceptionHandler()
-          .uncaughtException(Thread.currentThread(), e);
-    }
+  private void startTimer(String threadName, long intervalMillis, Runnable task) {
+    ScheduledExecutorService timer =
+        Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name(threadName).daemon().factory());
+    ownedExecutors.add(timer);
+    timer.scheduleWithFixedDelay(
+        () -> {
+          try {
+            context.runIfOpen(task);
+          } catch (RuntimeException | Error e) {
+            // A scheduled executor would store the failure in a future that nobody reads.
+            Thread thread = Thread.currentThread();
+            thread.getUncaughtExceptionHandler().uncaughtException(thread, e);
+          }
+        },
+        0,
+        intervalMillis,
+        TimeUnit.MILLISECONDS);
   }
 
   /** Runs one bounded step of background work. Call every 20 to 500 ms, from one thread. */
@@ -120,7 +107,12 @@ public final class BlockManager implements BlockService, AutoCloseable {
   }
 
   public BlockListener getBlockListener() {
-    return editApplier;
+    return context.edits;
+  }
+
+  /** Returns the number of full reports for which checksums sufficed. */
+  long getComparedReportCount() {
+    return reportProcessor.getComparedReportCount();
   }
 
   /** Ends the checkpoint load. {@code lastBlockId} is the store's counter, or 0 if it is new. */
@@ -128,7 +120,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
     if (context.isLoaded) {
       throw new IllegalStateException("finishLoad was already called: lastBlockId=" + lastBlockId);
     }
-    editApplier.finishLoad(lastBlockId);
+    context.editApplier.finishLoad(lastBlockId);
     maintenance.finishLoad();
     context.isLoaded = true;
   }
@@ -229,7 +221,17 @@ public final class BlockManager implements BlockService, AutoCloseable {
     List<NodeLocation> locations = buffers.encoder().resetLocations();
     boolean isCurrent = false;
     boolean isCorrupt = false;
-    if (findLocations(blockId, block, clientAddress, locations)) {
+    boolean isFound = findLocations(blockId, block, clientAddress, locations);
+    if (!isFound
+        || !block.isComplete()
+        || block.generationStamp != generationStamp
+        || locations.size() < block.replication) {
+      // The caller's view may include changes that are still queued.
+      context.edits.applyChanges();
+      locations.clear();
+      isFound = findLocations(blockId, block, clientAddress, locations);
+    }
+    if (isFound) {
       isCurrent =
           block.generationStamp == generationStamp
               && (locations.size() >= block.replication || maintenance.isWarmForCurrentBlocks());
@@ -240,6 +242,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
                 replica -> replica.isPresent() && replica.generationStamp >= generationStamp)
             .forEach(node -> locations.add(node.getLocation()));
         isCorrupt = !locations.isEmpty();
+        isCurrent &= isCorrupt || !maintenance.isAwaitingReports();
       }
     }
     buffers
@@ -279,9 +282,12 @@ public final class BlockManager implements BlockService, AutoCloseable {
     addReadableLocations(block, clientAddress, locations);
     // A replica looks omitted if its node's full report ended after the row was read.
     if (locations.size() < block.getReplicaCount() && context.index.lockBlock(blockId, block)) {
-      locations.clear();
-      addReadableLocations(block, clientAddress, locations);
-      context.index.unlockSlot(BlockIds.getSlot(blockId));
+      try {
+        locations.clear();
+        addReadableLocations(block, clientAddress, locations);
+      } finally {
+        context.index.unlockBlock(block);
+      }
     }
     return true;
   }
@@ -324,14 +330,19 @@ public final class BlockManager implements BlockService, AutoCloseable {
 
   @Override
   public long[] getReplicaNodeKeys(long blockId) {
+    context.edits.applyChanges();
     BlockRecord block = ThreadBuffers.getBuffers().block();
     if (!context.index.lockBlock(blockId, block)) {
       return new long[0];
     }
-    List<StorageNode> nodes =
-        block.isComplete() ? block.selectNodes(block::isReadable) : block.selectPossibleHolders();
-    context.index.unlockSlot(BlockIds.getSlot(blockId));
-    return collectKeys(nodes);
+    try {
+      return collectKeys(
+          block.isComplete()
+              ? block.selectNodes(block::isReadable)
+              : block.selectPossibleHolders());
+    } finally {
+      context.index.unlockBlock(block);
+    }
   }
 
   @Override
@@ -341,6 +352,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
 
   @Override
   public boolean isMissing(long blockId) {
+    context.edits.applyChanges();
     BlockRecord block = ThreadBuffers.getBuffers().block();
     return context.index.readBlock(blockId, block)
         && block.isComplete()
@@ -350,6 +362,11 @@ public final class BlockManager implements BlockService, AutoCloseable {
   @Override
   public boolean isWarm() {
     return maintenance.isWarm();
+  }
+
+  @Override
+  public boolean isAwaitingReports() {
+    return maintenance.isAwaitingReports();
   }
 
   @Override

@@ -18,6 +18,7 @@ import java.util.function.Predicate;
  * @param maxDeferredReplicas reported replicas kept until the edit of their block arrives
  * @param maxQueuedDeletions replicas of deleted blocks kept until their node's next heartbeat
  * @param minReusableSlots free table slots required before the allocator starts a new lap
+ * @param minChecksumReplicas known replicas from which a node's reports are compared by checksum
  * @param topology rack by IP address or host name
  * @param allowedHosts addresses that may act as storage nodes
  */
@@ -34,6 +35,7 @@ public record BlockOptions(
     long maxDeferredReplicas,
     long maxQueuedDeletions,
     long minReusableSlots,
+    long minChecksumReplicas,
     Map<String, String> topology,
     Predicate<InetAddress> allowedHosts) {
 
@@ -64,6 +66,7 @@ public record BlockOptions(
     private long maxDeferredReplicas = 1 << 22;
     private long maxQueuedDeletions = 1 << 24;
     private long minReusableSlots = 1 << 22;
+    private long minChecksumReplicas = 1 << 14;
     private Map<String, String> topology = Map.of();
     private Predicate<InetAddress> allowedHosts = InetAddress::isLoopbackAddress;
 
@@ -126,6 +129,11 @@ public record BlockOptions(
       return this;
     }
 
+    public Builder setMinChecksumReplicas(long minChecksumReplicas) {
+      this.minChecksumReplicas = minChecksumReplicas;
+      return this;
+    }
+
     public Builder setTopology(Map<String, String> topology) {
       this.topology = topology;
       return this;
@@ -150,6 +158,7 @@ public record BlockOptions(
           maxDeferredReplicas,
           maxQueuedDeletions,
           minReusableSlots,
+          minChecksumReplicas,
           Map.copyOf(topology),
           allowedHosts);
     }

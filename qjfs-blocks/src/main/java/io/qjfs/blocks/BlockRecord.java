@@ -35,8 +35,20 @@ final class BlockRecord {
 
   long recoveryId;
 
+  /** The row that {@link BlockIndex} has locked for this record, or 0. */
+  long lockedRowAddress;
+
   private Replica[] replicas = new Replica[INLINE_REPLICA_COUNT];
   private int replicaCount;
+  private @Nullable BlockRecord scratchRecord;
+
+  /** Returns a second record for the owner of this one. */
+  BlockRecord getScratchRecord() {
+    if (scratchRecord == null) {
+      scratchRecord = new BlockRecord();
+    }
+    return scratchRecord;
+  }
 
   boolean isComplete() {
     return constructionState == null;

@@ -80,6 +80,9 @@ public interface BlockService {
   /** Returns whether the initial full reports have been applied, or have stopped arriving. */
   boolean isWarm();
 
+  /** Returns whether a block without a location is more likely unreported than lost. */
+  boolean isAwaitingReports();
+
   /** Takes time proportional to the number of storage nodes. */
   BlockStatistics getStatistics();
 

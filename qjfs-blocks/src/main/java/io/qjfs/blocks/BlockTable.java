@@ -40,13 +40,20 @@ final class BlockTable implements AutoCloseable {
       NativeRegion.reserve(getWordOffset(BlockIds.SLOT_COUNT + PAGE_SLOTS));
   private final NativeRegion pageRegion =
       NativeRegion.reserve(getPageOffset(BlockIds.SLOT_COUNT + PAGE_SLOTS));
-  private final long rowAddress = rowRegion.getAddress();
+
+  /** Preceded by one group that stays free. */
+  private final long baseAddress = rowRegion.getAddress() + GROUP_BYTES;
+
   private final MemorySegment pageCounts = pageRegion.getSegment();
   private final AtomicLong slotLimit = new AtomicLong();
   private final LongAdder usedSlotCount = new LongAdder();
 
-  /** Returns the offset that identifies the row of {@code slot} in the other methods. */
-  static long getWordOffset(long slot) {
+  /** Returns the address of the word of {@code slot}, which identifies its row. */
+  long getRowAddress(long slot) {
+    return baseAddress + getWordOffset(slot);
+  }
+
+  private static long getWordOffset(long slot) {
     return (slot + slot / GROUP_SLOTS) * Long.BYTES;
   }
 
@@ -54,68 +61,91 @@ final class BlockTable implements AutoCloseable {
     return slot / PAGE_SLOTS * Integer.BYTES;
   }
 
-  private static int getExtensionShift(long wordOffset) {
-    return ((int) wordOffset & (GROUP_BYTES - 1)) / Long.BYTES * EXTENSION_BITS;
+  private static int getExtensionShift(long rowAddress) {
+    return (((int) rowAddress & (GROUP_BYTES - 1)) >>> 3) * EXTENSION_BITS;
   }
 
-  long getWord(long wordOffset) {
-    long word = NativeMemory.getLong(rowAddress + wordOffset);
+  static long getWord(long rowAddress) {
+    long word = NativeMemory.getLong(rowAddress);
     VarHandle.acquireFence();
     return word;
+  }
+
+  /** Maps no page for a slot beyond the limit. */
+  long getWordOrZero(long slot) {
+    return slot < getSlotLimit() ? getWord(getRowAddress(slot)) : 0;
   }
 
   /**
    * Loads the rows of {@code count} blocks and returns an unspecified value. The loop of loads is
    * minimal, because the processor overlaps only the misses within its instruction window.
    *
-   * @param addresses overwritten; at least {@code count} elements
+   * @param rowAddresses receives the addresses; that of a free row for a slot beyond the limit
    */
-  long prefetchRows(long[] blockIds, int firstIndex, int count, long[] addresses) {
+  long prefetchRows(long[] blockIds, int count, long[] rowAddresses) {
     long limit = getSlotLimit();
     for (int i = 0; i < count; i++) {
-      addresses[i] =
-          rowAddress + getWordOffset(Math.min(BlockIds.getSlot(blockIds[firstIndex + i]), limit));
+      long slot = BlockIds.getSlot(blockIds[i]);
+      rowAddresses[i] = slot < limit ? getRowAddress(slot) : baseAddress - GROUP_BYTES;
     }
     long sum = 0;
     for (int i = 0; i < count; i++) {
-      sum += NativeMemory.getLong(addresses[i]);
+      sum += NativeMemory.getLong(rowAddresses[i]);
     }
     return sum;
   }
 
-  long getExtension(long wordOffset) {
-    long extensions = NativeMemory.getLong(rowAddress + (wordOffset | EXTENSIONS_OFFSET));
-    return (extensions >>> getExtensionShift(wordOffset)) & EXTENSION_MASK;
+  static long getExtension(long rowAddress) {
+    long extensions = NativeMemory.getLong(rowAddress | EXTENSIONS_OFFSET);
+    return (extensions >>> getExtensionShift(rowAddress)) & EXTENSION_MASK;
   }
 
   /** Requires the row's lock. */
-  void setWord(long wordOffset, long word) {
+  static void setWord(long rowAddress, long word) {
     VarHandle.releaseFence();
-    NativeMemory.putLong(rowAddress + wordOffset, word);
+    NativeMemory.putLong(rowAddress, word);
   }
 
   /** Requires the row's lock. */
-  void setExtension(long wordOffset, long extension) {
-    long address = rowAddress + (wordOffset | EXTENSIONS_OFFSET);
-    int shift = getExtensionShift(wordOffset);
+  static void setExtension(long rowAddress, long extension) {
+    long address = rowAddress | EXTENSIONS_OFFSET;
+    int shift = getExtensionShift(rowAddress);
     long otherBits = NativeMemory.getLong(address) & ~(EXTENSION_MASK << shift);
     NativeMemory.putLong(address, otherBits | (extension << shift));
   }
 
+  /** Stores {@code word} if the row is unlocked and has the expected content. */
+  static boolean tryReplaceWord(
+      long rowAddress, long expectedWord, long expectedExtension, long word) {
+    long address = rowAddress | EXTENSIONS_OFFSET;
+    long unlocked = NativeMemory.getLong(address) & ~LOCK_BIT;
+    if (((unlocked >>> getExtensionShift(rowAddress)) & EXTENSION_MASK) != expectedExtension
+        || !NativeMemory.compareAndSetLong(address, unlocked, unlocked | LOCK_BIT)) {
+      return false;
+    }
+    boolean isUnchanged = NativeMemory.getLong(rowAddress) == expectedWord;
+    if (isUnchanged) {
+      NativeMemory.putLong(rowAddress, word);
+    }
+    VarHandle.releaseFence();
+    NativeMemory.putLong(address, unlocked);
+    return isUnchanged;
+  }
+
   /** Not reentrant. A thread holds at most one row lock. */
-  void lockRow(long wordOffset) {
-    long address = rowAddress + (wordOffset | EXTENSIONS_OFFSET);
+  static void lockRow(long rowAddress) {
+    long address = rowAddress | EXTENSIONS_OFFSET;
     if (!tryLock(address)) {
       awaitLock(address);
     }
   }
 
-  private boolean tryLock(long address) {
+  private static boolean tryLock(long address) {
     long unlocked = NativeMemory.getLong(address) & ~LOCK_BIT;
     return NativeMemory.compareAndSetLong(address, unlocked, unlocked | LOCK_BIT);
   }
 
-  private void awaitLock(long address) {
+  private static void awaitLock(long address) {
     for (long attempt = 0; !tryLock(address); attempt++) {
       if (attempt < MAX_SPIN_COUNT) {
         Thread.onSpinWait();
@@ -125,8 +155,8 @@ final class BlockTable implements AutoCloseable {
     }
   }
 
-  void unlockRow(long wordOffset) {
-    long address = rowAddress + (wordOffset | EXTENSIONS_OFFSET);
+  static void unlockRow(long rowAddress) {
+    long address = rowAddress | EXTENSIONS_OFFSET;
     VarHandle.releaseFence();
     NativeMemory.putLong(address, NativeMemory.getLong(address) & ~LOCK_BIT);
   }
@@ -168,7 +198,7 @@ final class BlockTable implements AutoCloseable {
       long pageEnd = (slot / PAGE_SLOTS + 1) * PAGE_SLOTS;
       if ((int) INT.getOpaque(pageCounts, getPageOffset(slot)) < PAGE_SLOTS) {
         for (; slot < pageEnd; slot++) {
-          if (getWord(getWordOffset(slot)) == 0) {
+          if (getWord(getRowAddress(slot)) == 0) {
             return slot;
           }
         }

@@ -173,6 +173,7 @@ final class DatanodeService {
             : 0;
     NodeCommands commands = new NodeCommands(context);
     if (scheduler != null) {
+      context.edits.applyChanges();
       scheduler.collectCommands(node, request.getXmitsInProgress(), commands);
     }
     if (scheduler == null || commands.isEmpty()) {

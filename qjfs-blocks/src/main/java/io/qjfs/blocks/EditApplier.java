@@ -1,31 +1,30 @@
 package io.qjfs.blocks;
 
+import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
+
 import io.qjfs.store.BlockConstruction;
-import io.qjfs.store.BlockListener;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies committed block changes to the index. Removals, which miss the cache and feed the
- * deletion queues, are passed to the maintenance thread.
+ * Applies committed block changes to the index, in the order that {@link EditQueue} maintains. A
+ * removal may run concurrently with changes of other blocks.
  */
-final class EditApplier implements BlockListener {
+final class EditApplier {
   private static final long MIN_PARALLEL_PAGE_COUNT = 1024;
 
   private final BlockContext context;
   private final BlockIndex index;
   private final BlockTable table;
-  private final RemovalQueue removals = new RemovalQueue();
+  private final StandardRows standardRows;
   private final LongAdder requiredReplicaCount = new LongAdder();
-  private final BlockRecord sequencerBlock = new BlockRecord();
-  private final BlockRecord removedBlock = new BlockRecord();
-  private final long[] prefetchAddresses = new long[ReplicaBatch.CAPACITY];
 
   EditApplier(BlockContext context) {
     this.context = context;
     index = context.index;
     table = index.getTable();
+    standardRows = new StandardRows(context);
   }
 
   /** Returns the sum of the replication of all blocks. */
@@ -33,72 +32,90 @@ final class EditApplier implements BlockListener {
     return requiredReplicaCount.sum();
   }
 
-  @Override
-  public long prefetchBlock(long blockId) {
-    return index.prefetchBlock(blockId);
-  }
-
-  @Override
-  public void onBlockAdded(
+  /** Stores a new block but not its counters. Callable from many threads. */
+  void loadBlock(
       long blockId,
       long generationStamp,
       long length,
       int replication,
       @Nullable BlockConstruction construction) {
-    boolean isLoaded = context.isLoaded;
-    long slot = BlockIds.getSlot(blockId);
-    if (table.includeSlot(slot) && isLoaded) {
-      table.pretouchRows();
-    }
-    BlockRecord block = isLoaded ? sequencerBlock : ThreadBuffers.getBuffers().block();
-    lockFreeSlot(blockId, block);
-    block.resetBlock(blockId);
-    updateBlock(block, generationStamp, length, replication, construction);
-    context.commitBlock(block);
-    if (isLoaded) {
-      table.addUsedSlots(slot, 1);
-      requiredReplicaCount.add(replication);
-      index.raiseLastBlockId(blockId);
+    table.includeSlot(BlockIds.getSlot(blockId));
+    if (!StandardRows.isStandardBlock(generationStamp, replication, construction)
+        || !standardRows.tryAddBlock(blockId, length, replication, construction)) {
+      storeNewRecord(blockId, generationStamp, length, replication, construction);
     }
   }
 
-  private void lockFreeSlot(long blockId, BlockRecord block) {
-    long slot = BlockIds.getSlot(blockId);
-    if (index.lockSlot(slot, block)) {
-      // The active has reused a slot whose removal is still queued here.
-      index.unlockSlot(slot);
-      applyRemovals();
-      if (index.lockSlot(slot, block)) {
-        index.unlockSlot(slot);
+  private void storeNewRecord(
+      long blockId,
+      long generationStamp,
+      long length,
+      int replication,
+      @Nullable BlockConstruction construction) {
+    BlockRecord block = new BlockRecord();
+    try {
+      if (index.lockSlot(BlockIds.getSlot(blockId), block)) {
         throw new IllegalStateException(
             "Block slot is in use: blockId=%d, existingBlockId=%d"
                 .formatted(blockId, block.blockId));
       }
+      block.resetBlock(blockId);
+      updateBlock(block, generationStamp, length, replication, construction);
+      index.storeAndUnlock(block);
+    } finally {
+      index.unlockBlock(block);
     }
   }
 
-  @Override
-  public void onBlockChanged(
+  void addBlock(
       long blockId,
       long generationStamp,
       long length,
       int replication,
       @Nullable BlockConstruction construction) {
-    BlockRecord block = sequencerBlock;
+    long slot = BlockIds.getSlot(blockId);
+    if (table.includeSlot(slot)) {
+      table.pretouchRows();
+    }
+    loadBlock(blockId, generationStamp, length, replication, construction);
+    if (construction == null) {
+      context.requestScan();
+    }
+    table.addUsedSlots(slot, 1);
+    requiredReplicaCount.add(replication);
+    index.raiseLastBlockId(blockId);
+  }
+
+  void changeBlock(
+      long blockId,
+      long generationStamp,
+      long length,
+      int replication,
+      @Nullable BlockConstruction construction,
+      BlockRecord block) {
+    if (construction == null
+        && generationStamp == INITIAL_GENERATION_STAMP
+        && standardRows.tryCompleteBlock(blockId, length, replication)) {
+      return;
+    }
     if (!index.lockBlock(blockId, block)) {
       throw new IllegalStateException("Changed block is not in the index: blockId=" + blockId);
     }
-    if (replication != block.replication) {
-      requiredReplicaCount.add(replication - block.replication);
-      context.requestScan();
-    }
     long previousRecoveryId = block.recoveryId;
-    block.purgeReplicas();
-    if (block.isComplete() && construction != null) {
-      excludeInvalidReplicas(block);
+    try {
+      if (replication != block.replication) {
+        requiredReplicaCount.add(replication - block.replication);
+        context.requestScan();
+      }
+      block.purgeReplicas();
+      if (block.isComplete() && construction != null) {
+        excludeInvalidReplicas(block);
+      }
+      updateBlock(block, generationStamp, length, replication, construction);
+      context.commitBlock(block);
+    } finally {
+      index.unlockBlock(block);
     }
-    updateBlock(block, generationStamp, length, replication, construction);
-    context.commitBlock(block);
     RepairScheduler scheduler = context.scheduler;
     if (block.isUnderRecovery() && block.recoveryId != previousRecoveryId && scheduler != null) {
       scheduler.getRecoveries().addRecovery(block);
@@ -144,39 +161,25 @@ final class EditApplier implements BlockListener {
     }
   }
 
-  @Override
-  public void onBlockRemoved(long blockId, long generationStamp) {
-    while (!removals.offerBlock(blockId)) {
-      applyRemovals();
-    }
-  }
-
-  /** Frees the slots of removed blocks and queues the deletion of their replicas. */
-  synchronized void applyRemovals() {
-    long[] blockIds = removals.takeBlocks();
-    for (int start = 0; start < blockIds.length; start += ReplicaBatch.CAPACITY) {
-      int end = Math.min(blockIds.length, start + ReplicaBatch.CAPACITY);
-      index.prefetchBlocks(blockIds, start, end - start, prefetchAddresses);
-      for (int i = start; i < end; i++) {
-        removeBlock(blockIds[i], removedBlock);
-      }
-    }
-  }
-
-  private void removeBlock(long blockId, BlockRecord block) {
+  /** Frees the block's slot and queues the deletion of its replicas. */
+  void removeBlock(long blockId, BlockRecord block) {
     if (!index.lockBlock(blockId, block)) {
       throw new IllegalStateException("Removed block is not in the index: blockId=" + blockId);
     }
-    if (block.needsRepair()) {
-      context.requestScan();
+    try {
+      if (block.needsRepair()) {
+        context.requestScan();
+      }
+      index.freeAndUnlock(block);
+    } finally {
+      index.unlockBlock(block);
     }
+    // After the checksums have changed: a report that discards these entries must find them again.
     for (int i = 0; i < block.getReplicaCount(); i++) {
       Replica replica = block.getReplica(i);
       context.orphans.addReplica(replica.node, blockId, replica.generationStamp);
     }
     requiredReplicaCount.add(-block.replication);
-    block.removeReplicas(_ -> true);
-    index.freeAndUnlock(block);
   }
 
   /** Computes the counters that the loading threads skip in order to share no cache line. */
@@ -193,7 +196,7 @@ final class EditApplier implements BlockListener {
     int blockCount = 0;
     long replicationSum = 0;
     for (long slot = firstSlot; slot < firstSlot + BlockTable.PAGE_SLOTS; slot++) {
-      long word = table.getWord(BlockTable.getWordOffset(slot));
+      long word = BlockTable.getWord(table.getRowAddress(slot));
       blockCount += word == 0 ? 0 : 1;
       replicationSum +=
           word == RowFormat.SIDE_TABLE_WORD && index.readSlot(slot, block)

@@ -120,7 +120,7 @@ final class IndexScanner {
     int decodedCount = 0;
     int maxCode = weights.length - 1;
     for (int i = 0; i < BlockTable.PAGE_SLOTS; i++) {
-      long word = table.getWord(BlockTable.getWordOffset(firstSlot + i));
+      long word = BlockTable.getWord(table.getRowAddress(firstSlot + i));
       int weight = 0;
       for (int position = 0; position < BlockRecord.INLINE_REPLICA_COUNT; position++) {
         weight += weights[Math.min(RowFormat.getCode(word, position), maxCode)];
@@ -135,19 +135,20 @@ final class IndexScanner {
   }
 
   private void visitSlot(long slot) {
-    if (!context.index.lockSlot(slot, block)) {
-      context.index.unlockSlot(slot);
-      return;
-    }
-    int replicaCount = block.getReplicaCount();
-    block.purgeReplicas();
-    if (isCounting && block.isComplete()) {
-      expireExpectedReplicas();
-    }
-    if (block.isComplete() && block.getReplicaCount() == replicaCount) {
-      context.index.unlockSlot(slot);
-    } else {
-      context.index.storeAndUnlock(block);
+    try {
+      if (!context.index.lockSlot(slot, block)) {
+        return;
+      }
+      int replicaCount = block.getReplicaCount();
+      block.purgeReplicas();
+      if (isCounting && block.isComplete()) {
+        expireExpectedReplicas();
+      }
+      if (!block.isComplete() || block.getReplicaCount() != replicaCount) {
+        context.index.storeAndUnlock(block);
+      }
+    } finally {
+      context.index.unlockBlock(block);
     }
     if (isCounting && block.needsRepair()) {
       countUnhealthyBlock();

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ final class NodeRegistry {
   private final Map<String, StorageNode> nodesByEndpoint = new HashMap<>();
   private final AtomicLong membershipVersion = new AtomicLong();
   private final AtomicLong declaredDeadCount = new AtomicLong();
+  private final AtomicLongArray entryCounts = StorageNode.createEntryCounts();
 
   /** The node with index i is at position i - 1. */
   private volatile StorageNode[] nodes = new StorageNode[INITIAL_CAPACITY];
@@ -101,7 +103,7 @@ final class NodeRegistry {
       nodes = Arrays.copyOf(nodes, 2 * count);
       rebuildKeyTable();
     }
-    node = new StorageNode(count + 1, key);
+    node = new StorageNode(count + 1, key, entryCounts);
     nodes[count] = node;
     nodeCount = count + 1;
     insertNode(nodesByKey, node);
@@ -112,7 +114,7 @@ final class NodeRegistry {
     for (StorageNode node : getNodes()) {
       if (!node.isLive()
           && node.getEntryCount() == 0
-          && node.getReports().minDeferredBlockId == Long.MAX_VALUE) {
+          && node.getReports().deferredReplicas.getMinBlockId() == Long.MAX_VALUE) {
         if (node.hasLocation()) {
           nodesByUuid.remove(node.getLocation().info().getId().getDatanodeUuid(), node);
           nodesByEndpoint.remove(node.getLocation().getEndpoint(), node);

@@ -2,24 +2,17 @@ package io.qjfs.blocks;
 
 import java.util.ArrayDeque;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Progress and ordering of one node's block reports. Thread-safe unless noted. */
 final class NodeReportState {
-  /** A reported replica whose block ID is above the last committed one. */
-  record DeferredReplica(ReplicaState state, long generationStamp, long length) {}
 
   /** A full report of which some RPCs have been applied. */
   private record PartialReport(long reportId, long leaseId, boolean isExact, BitSet rpcIndexes) {}
 
-  /** Accessed only by the thread that runs this node's reports. */
-  final Map<Long, DeferredReplica> deferredReplicas = new LinkedHashMap<>();
-
-  volatile long minDeferredBlockId = Long.MAX_VALUE;
+  final DeferredReplicas deferredReplicas = new DeferredReplicas();
 
   private final Queue<Runnable> queuedTasks = new ArrayDeque<>(1);
   private boolean isRunning;
@@ -29,6 +22,7 @@ final class NodeReportState {
   private volatile long verifiedEpoch = StorageNode.NO_EPOCH;
   private volatile int heartbeatsSinceReport;
   private volatile boolean hasReported;
+  private volatile boolean hasEverReported;
   private volatile boolean isReportRequired;
 
   /** Acquires the exclusive right to apply this node's reports, until {@link #pollTask} ends it. */
@@ -53,6 +47,11 @@ final class NodeReportState {
   /** Returns whether a full report has been applied since the registration. */
   boolean hasReported() {
     return hasReported;
+  }
+
+  /** Returns whether a full report has been applied since this server started. */
+  boolean hasEverReported() {
+    return hasEverReported;
   }
 
   /**
@@ -101,8 +100,12 @@ final class NodeReportState {
     leaseEpoch = epoch;
   }
 
-  /** Starts one RPC of a full report. Returns whether it is the first RPC of that report. */
-  synchronized boolean beginReportRpc(StorageNode node, ReportHeader header) {
+  /**
+   * Starts one RPC of a full report. Returns whether it is the first RPC of that report.
+   *
+   * @param usesMarks false if the caller proves the absence of omissions or abandons the report
+   */
+  synchronized boolean beginReportRpc(StorageNode node, ReportHeader header, boolean usesMarks) {
     if (header.leaseId() == 0 || header.leaseId() != leaseId) {
       // The report may be older than those already applied.
       verifiedEpoch = StorageNode.NO_EPOCH;
@@ -112,10 +115,15 @@ final class NodeReportState {
         && partialReport.leaseId() == header.leaseId()) {
       return false;
     }
-    boolean isExact = node.tryFlipMark();
+    boolean isExact = !usesMarks || node.tryFlipMark();
     partialReport = new PartialReport(header.reportId(), header.leaseId(), isExact, new BitSet());
     isReportRequired = !isExact || (header.leaseId() != 0 && header.leaseId() != leaseId);
     return true;
+  }
+
+  /** Makes the next RPC the first of a report. */
+  synchronized void abandonReport() {
+    partialReport = null;
   }
 
   /** Ends one RPC of a full report. Returns whether the report is now complete. */
@@ -133,6 +141,7 @@ final class NodeReportState {
       leaseId = 0;
     }
     hasReported = true;
+    hasEverReported = true;
     return true;
   }
 }

@@ -21,6 +21,20 @@ final class OverflowColumn implements AutoCloseable {
     return value;
   }
 
+  /** Loads the values of {@code count} blocks and returns an unspecified value. */
+  long prefetchValues(long[] blockIds, int count, long slotLimit) {
+    long sum = 0;
+    for (NativeRegion array : byteArrays) {
+      long address = array.getAddress();
+      for (int i = 0; i < count; i++) {
+        sum +=
+            NativeMemory.getUnsignedByte(
+                address + Math.min(BlockIds.getSlot(blockIds[i]), slotLimit));
+      }
+    }
+    return sum;
+  }
+
   void setValue(long slot, long value) {
     if (getValue(slot) == value) {
       return;

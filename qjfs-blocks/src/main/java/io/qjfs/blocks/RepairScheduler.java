@@ -204,11 +204,14 @@ final class RepairScheduler {
     BlockRecord block = candidateBlock;
     // The lock keeps a concurrent report from changing what the marks of the replicas mean.
     if (context.index.lockBlock(blockId, block)) {
-      Replica replica = block.findReplica(node);
-      if (replica != null && deletionPolicy.tryBeginDeletion(block, replica, epoch)) {
-        commands.addDeletion(blockId, replica.generationStamp);
+      try {
+        Replica replica = block.findReplica(node);
+        if (replica != null && deletionPolicy.tryBeginDeletion(block, replica, epoch)) {
+          commands.addDeletion(blockId, replica.generationStamp);
+        }
+      } finally {
+        context.index.unlockBlock(block);
       }
-      context.index.unlockSlot(BlockIds.getSlot(blockId));
     }
   }
 }

@@ -12,88 +12,66 @@ final class ReplicaUpdater {
 
   private final BlockContext context;
   private final BlockIndex index;
+  private final StandardRows standardRows;
   private final AtomicLong deferredCount = new AtomicLong();
 
   ReplicaUpdater(BlockContext context) {
     this.context = context;
     index = context.index;
+    standardRows = new StandardRows(context);
   }
 
   long getDeferredCount() {
     return deferredCount.get();
   }
 
+  /** Leaves the term of each resulting index entry in {@link ReplicaBatch#hashes}. */
   void applyBatch(StorageNode node, ReplicaBatch batch, boolean isFullReport, BlockRecord block) {
-    index.prefetchBlocks(batch.blockIds, 0, batch.count, batch.prefetchAddresses);
-    NodeReportState reports = node.getReports();
-    for (int i = 0; i < batch.count; i++) {
-      // A deferred entry must not overwrite a later report of the same block.
-      i = applyStandardReplicas(node, batch, i, reports.minDeferredBlockId);
-      if (i < batch.count) {
-        long blockId = batch.blockIds[i];
-        if (blockId >= reports.minDeferredBlockId
-            && reports.deferredReplicas.remove(blockId) != null) {
-          deferredCount.decrementAndGet();
-        }
-        applyReplica(
-            node,
-            blockId,
-            batch.getState(i),
-            batch.generationStamps[i],
-            batch.lengths[i],
-            isFullReport,
-            block);
-      }
-    }
+    // One value for both steps, so that no deferred entry follows a later report of its block.
+    long lastBlockId = index.getLastBlockId();
+    applyDeferredReplicas(node, lastBlockId, block);
+    applyEntries(node, batch, isFullReport, lastBlockId, block);
   }
 
-  /** Runs the fast path from {@code firstIndex}, and returns the first index that it skipped. */
-  private int applyStandardReplicas(
-      StorageNode node, ReplicaBatch batch, int firstIndex, long blockIdLimit) {
-    int mark = node.getCurrentMark();
-    int code = RowFormat.encodeReplica(node.getIndex(), mark, true);
-    int addedCount = 0;
-    int remarkedCount = 0;
-    int i = firstIndex;
-    for (; i < batch.count && batch.isStandard(i) && batch.blockIds[i] < blockIdLimit; i++) {
-      int previousCode = index.tryMarkFinalized(batch.blockIds[i], batch.lengths[i], code);
-      if (previousCode == BlockIndex.NOT_APPLIED) {
-        break;
+  private void applyEntries(
+      StorageNode node,
+      ReplicaBatch batch,
+      boolean isFullReport,
+      long lastBlockId,
+      BlockRecord block) {
+    batch.computeHashes();
+    index.prefetchBlocks(batch.blockIds, batch.count, batch.rowAddresses);
+    for (int i = 0; i < batch.count; i++) {
+      i = standardRows.markFinalizedReplicas(node, batch, i, lastBlockId);
+      if (i == batch.count) {
+        return;
       }
-      if (previousCode == 0) {
-        addedCount++;
-      } else {
-        remarkedCount += RowFormat.getMark(previousCode) ^ mark;
+      batch.hashes[i] = 0;
+      if (batch.blockIds[i] < BlockIds.FIRST_ID) {
+        // This file system never allocates such an ID, so it does not own the replica.
+        continue;
+      }
+      if (batch.blockIds[i] > lastBlockId) {
+        deferReplica(node, batch, i);
+        continue;
+      }
+      try {
+        applyReplica(node, batch, i, isFullReport, block);
+      } finally {
+        index.unlockBlock(block);
       }
     }
-    if (addedCount + remarkedCount > 0) {
-      node.addReplicas(mark, addedCount + remarkedCount);
-      node.addReplicas(1 - mark, -remarkedCount);
-    }
-    if (addedCount > 0) {
-      context.requestScan();
-    }
-    return i;
   }
 
   private void applyReplica(
       StorageNode node,
-      long blockId,
-      ReplicaState state,
-      long generationStamp,
-      long length,
+      ReplicaBatch batch,
+      int entryIndex,
       boolean isFullReport,
       BlockRecord block) {
-    if (blockId < BlockIds.FIRST_ID) {
-      // This file system never allocates such an ID, so it does not own the replica.
-      return;
-    }
-    if (blockId > index.getLastBlockId()) {
-      deferReplica(
-          node, blockId, new NodeReportState.DeferredReplica(state, generationStamp, length));
-      return;
-    }
-
+    long blockId = batch.blockIds[entryIndex];
+    long generationStamp = batch.generationStamps[entryIndex];
+    ReplicaState state = batch.getState(entryIndex);
     if (!index.lockBlock(blockId, block)) {
       if (state != ReplicaState.DELETED) {
         context.orphans.addReplica(node, blockId, generationStamp);
@@ -111,8 +89,9 @@ final class ReplicaUpdater {
         // The counts of unhealthy blocks may change.
         context.requestScan();
       }
-      updateReplica(block, node, state, generationStamp, length, isFullReport);
+      updateReplica(block, node, state, generationStamp, batch.lengths[entryIndex], isFullReport);
       context.commitBlock(block);
+      batch.hashes[entryIndex] = ReplicaChecksums.hashEntry(block, block.findReplica(node));
     }
   }
 
@@ -152,66 +131,53 @@ final class ReplicaUpdater {
     }
   }
 
-  private void deferReplica(
-      StorageNode node, long blockId, NodeReportState.DeferredReplica replica) {
+  private void deferReplica(StorageNode node, ReplicaBatch batch, int entryIndex) {
     NodeReportState reports = node.getReports();
     if (deferredCount.get() >= context.options.maxDeferredReplicas()) {
       reports.requireReport();
       return;
     }
     deferredCount.incrementAndGet();
-    reports.deferredReplicas.put(blockId, replica);
-    if (blockId < reports.minDeferredBlockId) {
-      reports.minDeferredBlockId = blockId;
-    }
+    reports.deferredReplicas.addReplica(batch, entryIndex);
   }
 
-  /** Applies the deferred replicas whose edits have arrived. */
-  void applyDeferredReplicas(StorageNode node, BlockRecord block) {
-    NodeReportState reports = node.getReports();
-    long lastBlockId = index.getLastBlockId();
-    long minRemainingId = Long.MAX_VALUE;
-    for (var entries = reports.deferredReplicas.entrySet().iterator(); entries.hasNext(); ) {
-      var entry = entries.next();
-      long blockId = entry.getKey();
-      if (blockId > lastBlockId) {
-        minRemainingId = Math.min(minRemainingId, blockId);
-        continue;
-      }
-      NodeReportState.DeferredReplica replica = entry.getValue();
-      applyReplica(
-          node,
-          blockId,
-          replica.state(),
-          replica.generationStamp(),
-          replica.length(),
-          false,
-          block);
-      entries.remove();
-      deferredCount.decrementAndGet();
+  /** Applies the deferred replicas with IDs up to {@code lastBlockId}. */
+  void applyDeferredReplicas(StorageNode node, long lastBlockId, BlockRecord block) {
+    DeferredReplicas deferred = node.getReports().deferredReplicas;
+    if (deferred.getMinBlockId() <= lastBlockId) {
+      deferred.removeReplicas(
+          lastBlockId,
+          ThreadBuffers.getBuffers().deferredBatch(),
+          batch -> {
+            deferredCount.addAndGet(-batch.count);
+            applyEntries(node, batch, false, lastBlockId, block);
+          });
     }
-    reports.minDeferredBlockId = minRemainingId;
   }
 
   /** Discards the node's queued state, which a full report supersedes. */
   void discardQueuedState(StorageNode node) {
-    NodeReportState reports = node.getReports();
-    deferredCount.addAndGet(-reports.deferredReplicas.size());
-    reports.deferredReplicas.clear();
-    reports.minDeferredBlockId = Long.MAX_VALUE;
+    DeferredReplicas deferred = node.getReports().deferredReplicas;
+    deferredCount.addAndGet(-deferred.getReplicaCount());
+    deferred.clear();
     context.orphans.discardReplicas(node, Integer.MAX_VALUE);
   }
 
   /** Needs no exclusive right, because it changes neither marks nor counters. */
   void markCorrupt(long blockId, long generationStamp, long nodeKey) {
+    context.edits.applyChanges();
     StorageNode node = context.registry.findNode(nodeKey);
     BlockRecord block = new BlockRecord();
     if (node != null && index.lockBlock(blockId, block)) {
-      Replica replica = block.findReplica(node);
-      if (replica != null && replica.generationStamp == generationStamp) {
-        replica.state = ReplicaState.CORRUPT;
+      try {
+        Replica replica = block.findReplica(node);
+        if (replica != null && replica.generationStamp == generationStamp) {
+          replica.state = ReplicaState.CORRUPT;
+        }
+        context.commitBlock(block);
+      } finally {
+        index.unlockBlock(block);
       }
-      context.commitBlock(block);
     }
   }
 }

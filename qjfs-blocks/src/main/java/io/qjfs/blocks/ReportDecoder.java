@@ -2,7 +2,6 @@ package io.qjfs.blocks;
 
 import static io.qjfs.protocol.ProtoReader.LENGTH_DELIMITED;
 import static io.qjfs.protocol.ProtoReader.VARINT;
-import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
 
 import io.qjfs.protocol.MalformedMessageException;
 import io.qjfs.protocol.ProtoReader;
@@ -11,11 +10,15 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ReceivedDeletedBlockInfoProto;
 
 /**
  * Streams the replicas of a report request in batches, in constant memory. Invalid input throws
  * {@link MalformedMessageException}, possibly after some batches. Reusable, not thread-safe.
+ *
+ * <p>A full report passes through a buffer of fixed size. Each filling is a numbered
+ * <em>window</em>, which a second decoding can skip.
  */
 final class ReportDecoder {
   private static final int STORAGES_FIELD = 3;
@@ -46,6 +49,14 @@ final class ReportDecoder {
   private int windowPosition;
   private int windowLimit;
 
+  // The results of decoding each window of the last full report.
+  private int[] windowEndPositions = new int[0];
+  private int[] windowRecordCounts = new int[0];
+
+  static int getMaxWindowCount(ByteBuffer request) {
+    return request.remaining() / (WINDOW_BYTES - MAX_RECORD_BYTES) + 1;
+  }
+
   /** Advances to the next length-delimited field with this number. Returns false at the end. */
   static boolean seekField(ProtoReader reader, int fieldNumber) {
     while (reader.hasRemaining()) {
@@ -60,17 +71,26 @@ final class ReportDecoder {
 
   /** Decodes a {@code BlockReportRequestProto}. */
   void decodeFullReport(ByteBuffer request, Consumer<ReplicaBatch> sink) {
-    batch.count = 0;
+    windowEndPositions = new int[getMaxWindowCount(request)];
+    windowRecordCounts = new int[windowEndPositions.length];
+    decodeWindows(request, _ -> true, sink);
+  }
+
+  /** Repeats the last {@link #decodeFullReport}, for at least the windows that match the filter. */
+  void decodeWindows(ByteBuffer request, IntPredicate windowFilter, Consumer<ReplicaBatch> sink) {
+    batch.clear();
+    batch.windowIndex = 0;
     ProtoReader reader = new ProtoReader(request);
     while (seekField(reader, STORAGES_FIELD)) {
       int requestLimit = reader.beginMessage();
-      decodeStorage(reader, sink);
+      decodeStorage(reader, windowFilter, sink);
       reader.endMessage(requestLimit);
     }
-    flushBatch(sink);
+    batch.flushTo(sink);
   }
 
-  private void decodeStorage(ProtoReader reader, Consumer<ReplicaBatch> sink) {
+  private void decodeStorage(
+      ProtoReader reader, IntPredicate windowFilter, Consumer<ReplicaBatch> sink) {
     windowPosition = 0;
     windowLimit = 0;
     long declaredCount = 0;
@@ -82,7 +102,7 @@ final class ReportDecoder {
         case (2 << 3) | VARINT ->
             throw new MalformedMessageException("field blocks must be packed");
         case (3 << 3) | VARINT -> declaredCount = reader.readVarint();
-        case (4 << 3) | LENGTH_DELIMITED -> decodedCount += decodeChunk(reader, sink);
+        case (4 << 3) | LENGTH_DELIMITED -> decodedCount += decodeChunk(reader, windowFilter, sink);
         default -> reader.skipField(tag);
       }
     }
@@ -94,68 +114,90 @@ final class ReportDecoder {
     }
   }
 
-  private long decodeChunk(ProtoReader reader, Consumer<ReplicaBatch> sink) {
+  private long decodeChunk(
+      ProtoReader reader, IntPredicate windowFilter, Consumer<ReplicaBatch> sink) {
     long recordCount = 0;
     for (int remaining = reader.readLength(); remaining > 0; ) {
-      int carriedBytes = windowLimit - windowPosition;
-      int copiedBytes = Math.min(remaining, WINDOW_BYTES - carriedBytes);
-      System.arraycopy(window, windowPosition, window, 0, carriedBytes);
-      System.arraycopy(reader.getArray(), reader.getPosition(), window, carriedBytes, copiedBytes);
+      int copiedBytes = Math.min(remaining, WINDOW_BYTES - windowLimit);
+      System.arraycopy(reader.getArray(), reader.getPosition(), window, windowLimit, copiedBytes);
       reader.skipBytes(copiedBytes);
       remaining -= copiedBytes;
-      windowPosition = 0;
-      windowLimit = carriedBytes + copiedBytes;
-      recordCount += decodeRecords(windowLimit - MAX_RECORD_BYTES, sink);
+      windowLimit += copiedBytes;
+      if (windowLimit == WINDOW_BYTES) {
+        recordCount += decodeFullWindow(windowFilter, sink);
+      }
     }
     return recordCount;
+  }
+
+  private int decodeFullWindow(IntPredicate windowFilter, Consumer<ReplicaBatch> sink) {
+    int windowIndex = batch.windowIndex;
+    if (windowFilter.test(windowIndex)) {
+      windowRecordCounts[windowIndex] = decodeRecords(WINDOW_BYTES - MAX_RECORD_BYTES, sink);
+      windowEndPositions[windowIndex] = windowPosition;
+    }
+    batch.flushTo(sink);
+    batch.windowIndex++;
+    windowLimit = WINDOW_BYTES - windowEndPositions[windowIndex];
+    System.arraycopy(window, windowEndPositions[windowIndex], window, 0, windowLimit);
+    windowPosition = 0;
+    return windowRecordCounts[windowIndex];
   }
 
   /** Decodes the records that start before {@code endPosition} and returns their number. */
   private int decodeRecords(int endPosition, Consumer<ReplicaBatch> sink) {
     int recordCount = 0;
     while (windowPosition < endPosition) {
-      int previousCount = batch.count;
-      decodeStandardRecords(endPosition);
-      if (batch.count == previousCount) {
+      int endIndex = decodeStandardRecords(endPosition);
+      if (endIndex > batch.count) {
+        recordCount += endIndex - batch.count;
+        batch.addStandardReplicas(endIndex, sink);
+      } else {
         long blockId = decodeZigZag(readWindowVarint());
         long length = readWindowVarint() & LENGTH_MASK;
         long generationStamp = readWindowVarint();
+        recordCount++;
         batch.addReplica(
-            blockId, generationStamp, length, convertFullReportState(readWindowVarint()));
-      }
-      recordCount += batch.count - previousCount;
-      if (batch.count == ReplicaBatch.CAPACITY) {
-        flushBatch(sink);
+            blockId, generationStamp, length, convertFullReportState(readWindowVarint()), sink);
       }
     }
     return recordCount;
   }
 
   /**
-   * Decodes finalized replicas with the initial stamp, up to the first other record. Needs no
-   * branch per byte, which the varying sizes of lengths would make unpredictable.
+   * Stores the IDs and lengths of finalized replicas with the initial stamp, up to the first other
+   * record, and returns the next batch index. Needs no branch per byte, which the varying sizes of
+   * lengths would make unpredictable.
    */
-  private void decodeStandardRecords(int endPosition) {
+  private int decodeStandardRecords(int endPosition) {
+    byte[] bytes = window;
+    long[] blockIds = batch.blockIds;
+    long[] lengths = batch.lengths;
     int position = windowPosition;
-    while (position < endPosition && batch.count < ReplicaBatch.CAPACITY) {
-      long idBytes = (long) LITTLE_ENDIAN_LONG.get(window, position);
-      int idSize = getVarintSize(idBytes);
-      long lengthBytes = (long) LITTLE_ENDIAN_LONG.get(window, position + idSize);
+    int index = batch.count;
+    int idSize = 0;
+    while (index < ReplicaBatch.CAPACITY && position < endPosition) {
+      long idBytes = (long) LITTLE_ENDIAN_LONG.get(bytes, position);
+      if (getVarintSize(idBytes) != idSize) {
+        // This branch is predictable, so the load of the length need not wait for that of the ID.
+        idSize = getVarintSize(idBytes);
+        if (idSize > Long.BYTES) {
+          break;
+        }
+        continue;
+      }
+      long lengthBytes = (long) LITTLE_ENDIAN_LONG.get(bytes, position + idSize);
       int lengthSize = getVarintSize(lengthBytes);
-      long suffix = (long) LITTLE_ENDIAN_LONG.get(window, position + idSize + lengthSize);
-      if (idSize > Long.BYTES
-          || lengthSize > Long.BYTES
-          || (suffix & SUFFIX_MASK) != STANDARD_SUFFIX) {
+      if (lengthSize > Long.BYTES - SUFFIX_BYTES
+          || ((lengthBytes >>> (lengthSize * Byte.SIZE)) & SUFFIX_MASK) != STANDARD_SUFFIX) {
         break;
       }
-      batch.addReplica(
-          decodeZigZag(getVarintValue(idBytes)),
-          INITIAL_GENERATION_STAMP,
-          getVarintValue(lengthBytes) & LENGTH_MASK,
-          ReplicaState.FINALIZED);
-      position += idSize + lengthSize + SUFFIX_BYTES;
+      blockIds[index] = decodeZigZag(getVarintValue(idBytes));
+      lengths[index++] = getVarintValue(lengthBytes);
+      position += idSize + SUFFIX_BYTES + lengthSize;
     }
     windowPosition = position;
+    return index;
   }
 
   /** Returns 9 if the varint does not end within {@code bytes}. */
@@ -188,7 +230,7 @@ final class ReportDecoder {
     for (long i = 0; i != finalizedCount; i++) {
       long blockId = reader.readVarint();
       long length = reader.readVarint();
-      addReplica(blockId, reader.readVarint(), length, ReplicaState.FINALIZED, sink);
+      batch.addReplica(blockId, reader.readVarint(), length, ReplicaState.FINALIZED, sink);
     }
     for (int i = 0; i < DELIMITER_VALUE_COUNT && reader.hasRemaining(); i++) {
       if (reader.readVarint() != -1) {
@@ -199,7 +241,7 @@ final class ReportDecoder {
       long blockId = reader.readVarint();
       long length = reader.readVarint();
       long generationStamp = reader.readVarint();
-      addReplica(
+      batch.addReplica(
           blockId, generationStamp, length, convertFullReportState(reader.readVarint()), sink);
     }
     if (reader.hasRemaining()) {
@@ -215,7 +257,7 @@ final class ReportDecoder {
 
   /** Decodes a {@code BlockReceivedAndDeletedRequestProto}. */
   void decodeIncrementalReport(ByteBuffer request, Consumer<ReplicaBatch> sink) {
-    batch.count = 0;
+    batch.clear();
     ProtoReader reader = new ProtoReader(request);
     while (seekField(reader, STORAGES_FIELD)) {
       int requestLimit = reader.beginMessage();
@@ -226,7 +268,7 @@ final class ReportDecoder {
       }
       reader.endMessage(requestLimit);
     }
-    flushBatch(sink);
+    batch.flushTo(sink);
   }
 
   private void decodeIncrementalEntry(ProtoReader reader, Consumer<ReplicaBatch> sink) {
@@ -262,23 +304,6 @@ final class ReportDecoder {
           case ReceivedDeletedBlockInfoProto.BlockStatus.DELETED_VALUE -> ReplicaState.DELETED;
           default -> throw new MalformedMessageException("invalid replica status=" + status);
         };
-    addReplica(blockId, generationStamp, length, state, sink);
-  }
-
-  private void addReplica(
-      long blockId,
-      long generationStamp,
-      long length,
-      ReplicaState state,
-      Consumer<ReplicaBatch> sink) {
-    batch.addReplica(blockId, generationStamp, length, state);
-    if (batch.count == ReplicaBatch.CAPACITY) {
-      flushBatch(sink);
-    }
-  }
-
-  private void flushBatch(Consumer<ReplicaBatch> sink) {
-    sink.accept(batch);
-    batch.count = 0;
+    batch.addReplica(blockId, generationStamp, length, state, sink);
   }
 }

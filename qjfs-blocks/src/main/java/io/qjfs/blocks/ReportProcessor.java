@@ -23,6 +23,7 @@ final class ReportProcessor {
   private final Executor workers;
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicLong fullReportCount = new AtomicLong();
+  private final AtomicLong comparedReportCount = new AtomicLong();
   private volatile long lastInitialReportMillis;
 
   ReportProcessor(BlockContext context, ReplicaUpdater updater, Executor workers) {
@@ -33,6 +34,11 @@ final class ReportProcessor {
 
   long getFullReportCount() {
     return fullReportCount.get();
+  }
+
+  /** Returns the number of full reports for which checksums sufficed. */
+  long getComparedReportCount() {
+    return comparedReportCount.get();
   }
 
   /** Returns when a node's first report after its registration was last applied. */
@@ -47,13 +53,15 @@ final class ReportProcessor {
     NodeReportState reports = node.getReports();
     if (!isFullReport && request.remaining() <= MAX_INLINE_REQUEST_BYTES && reports.tryAcquire()) {
       try {
-        applyIncrementalReport(node, request);
+        applyIncrementalReport(node, request, true);
       } finally {
         startNextTask(reports);
       }
       call.sendEmptyReply();
       return;
     }
+    // Not on a worker, whose low priority would delay the other users of the queue.
+    context.edits.applyChanges();
     long sizeBytes = (long) request.remaining() + CALL_OVERHEAD_BYTES;
     if (queuedBytes.getAndAdd(sizeBytes) >= context.options.maxQueuedReportBytes()) {
       throw new RemoteError(
@@ -70,7 +78,7 @@ final class ReportProcessor {
             if (isFullReport) {
               applyFullReport(node, header, request);
             } else {
-              applyIncrementalReport(node, request);
+              applyIncrementalReport(node, request, false);
             }
             eventLoop.execute(() -> call.sendEmptyReply());
           } catch (MalformedMessageException e) {
@@ -114,27 +122,36 @@ final class ReportProcessor {
     }
   }
 
-  private void applyIncrementalReport(StorageNode node, ByteBuffer request) {
+  private void applyIncrementalReport(StorageNode node, ByteBuffer request, boolean isInline) {
     // No lease is granted during the load, so the node's first full report supersedes this one.
     if (context.isLoaded) {
       ThreadBuffers buffers = ThreadBuffers.getBuffers();
       buffers
           .decoder()
           .decodeIncrementalReport(
-              request, batch -> updater.applyBatch(node, batch, false, buffers.block()));
+              request,
+              batch -> {
+                if (isInline && !batch.isStandardThrough(context.index.getLastBlockId())) {
+                  context.edits.applyChanges();
+                }
+                updater.applyBatch(node, batch, false, buffers.block());
+              });
     }
   }
 
   private void applyFullReport(StorageNode node, ReportHeader header, ByteBuffer request) {
     NodeReportState reports = node.getReports();
     boolean isInitialReport = !reports.hasReported();
-    if (reports.beginReportRpc(node, header)) {
-      updater.discardQueuedState(node);
+    if (!tryApplyByChecksums(node, header, request)) {
+      if (reports.beginReportRpc(node, header, true)) {
+        updater.discardQueuedState(node);
+      }
+      ThreadBuffers buffers = ThreadBuffers.getBuffers();
+      buffers
+          .decoder()
+          .decodeFullReport(
+              request, batch -> updater.applyBatch(node, batch, true, buffers.block()));
     }
-    ThreadBuffers buffers = ThreadBuffers.getBuffers();
-    buffers
-        .decoder()
-        .decodeFullReport(request, batch -> updater.applyBatch(node, batch, true, buffers.block()));
     // A DataNode sends no heartbeat while it waits for this reply.
     context.registry.recordContact(node);
     if (reports.finishReportRpc(node, header)) {
@@ -142,6 +159,33 @@ final class ReportProcessor {
       fullReportCount.incrementAndGet();
       if (isInitialReport) {
         lastInitialReportMillis = context.clock.getTimeMillis();
+      }
+    }
+  }
+
+  /** Returns false if the report must be applied entry by entry. */
+  private boolean tryApplyByChecksums(StorageNode node, ReportHeader header, ByteBuffer request) {
+    NodeReportState reports = node.getReports();
+    if (header.rpcCount() > 1
+        || !reports.hasEverReported()
+        || !node.hasSingleMark()
+        || node.getEntryCount() < context.options.minChecksumReplicas()) {
+      return false;
+    }
+    reports.abandonReport();
+    reports.beginReportRpc(node, header, false);
+    updater.discardQueuedState(node);
+    boolean isApplied = false;
+    try {
+      isApplied =
+          new ReportComparison(context.index.getChecksums(), updater, node, request)
+              .tryApplyReport();
+      return isApplied;
+    } finally {
+      if (isApplied) {
+        comparedReportCount.incrementAndGet();
+      } else {
+        reports.abandonReport();
       }
     }
   }
@@ -154,8 +198,8 @@ final class ReportProcessor {
     long lastBlockId = context.index.getLastBlockId();
     BlockRecord block = ThreadBuffers.getBuffers().block();
     for (StorageNode node : context.registry.getNodes()) {
-      if (node.getReports().minDeferredBlockId <= lastBlockId) {
-        runIfIdle(node, () -> updater.applyDeferredReplicas(node, block));
+      if (node.getReports().deferredReplicas.getMinBlockId() <= lastBlockId) {
+        runIfIdle(node, () -> updater.applyDeferredReplicas(node, lastBlockId, block));
       }
     }
   }

@@ -20,7 +20,9 @@ final class RowFormat {
   static final int LENGTH_BITS = 28;
   static final long CONSTRUCTION_FLAG = 1L << 50;
   static final long SIDE_TABLE_WORD = CONSTRUCTION_FLAG;
+  static final long CODES_MASK = (1L << 48) - 1;
 
+  private static final int CODE_SHIFT = Integer.numberOfTrailingZeros(CODE_BITS);
   private static final int NODE_SHIFT = 2;
   private static final int REPLICATION_SHIFT = 48;
   private static final int LAP_SHIFT = 51;
@@ -51,11 +53,32 @@ final class RowFormat {
    * position is unpredictable.
    */
   static int findPosition(long word, int nodeIndex) {
+    return Long.numberOfTrailingZeros(matchNodeIndex(word, nodeIndex)) >>> CODE_SHIFT;
+  }
+
+  /** Like {@link #findPosition}, but accepts an unused position too. Those are last. */
+  static int findOwnOrFreePosition(long word, int nodeIndex) {
+    long matches = matchNodeIndex(word, nodeIndex) | matchNodeIndex(word, 0);
+    return Long.numberOfTrailingZeros(matches) >>> CODE_SHIFT;
+  }
+
+  /** Returns a value with one bit set within each code that has {@code nodeIndex}. */
+  private static long matchNodeIndex(long word, int nodeIndex) {
     long indexMask = MAX_NODE_INDEX * CODE_LOW_BITS;
     long differences = ((word >>> NODE_SHIFT) ^ (nodeIndex * CODE_LOW_BITS)) & indexMask;
     // The addition carries out of a field exactly if the field is not zero.
-    long matches = ~(differences + indexMask) & (indexMask + CODE_LOW_BITS);
-    return Long.numberOfTrailingZeros(matches) / CODE_BITS;
+    return ~(differences + indexMask) & (indexMask + CODE_LOW_BITS);
+  }
+
+  static boolean hasFinalizedReplica(long word) {
+    return (word & (FINALIZED_FLAG * CODE_LOW_BITS)) != 0;
+  }
+
+  /** Compares the parts of the lap and the length that the row holds. */
+  static boolean matchesLowBits(long word, long extension, long lap, long length) {
+    return (((word ^ encodeBlock(0, lap, length)) >>> LAP_SHIFT)
+            | (extension ^ (length & BlockTable.EXTENSION_MASK)))
+        == 0;
   }
 
   static int getNodeIndex(int code) {

@@ -1,7 +1,7 @@
 package io.qjfs.blocks;
 
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLongFieldUpdater;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,18 +24,19 @@ final class StorageNode {
   }
 
   private static final int NO_MARK = -1;
-  private static final AtomicLongFieldUpdater<StorageNode> EVEN_REPLICA_COUNT =
-      AtomicLongFieldUpdater.newUpdater(StorageNode.class, "evenReplicaCount");
-  private static final AtomicLongFieldUpdater<StorageNode> ODD_REPLICA_COUNT =
-      AtomicLongFieldUpdater.newUpdater(StorageNode.class, "oddReplicaCount");
+
+  /**
+   * Two counters per node, shared by all nodes. As fields, every new block would invalidate the
+   * cache line that readers of locations need.
+   */
+  private final AtomicLongArray entryCounts;
 
   private final int index;
   private final NodeReportState reports = new NodeReportState();
   private final DeletionQueue deletions = new DeletionQueue();
   private final RegisterCommandBackoff registerBackoff = new RegisterCommandBackoff();
   private volatile long key;
-  private volatile long evenReplicaCount;
-  private volatile long oddReplicaCount;
+
   private volatile int currentMark;
   private volatile int omittedMark = NO_MARK;
   private volatile Liveness liveness = Liveness.UNREGISTERED;
@@ -43,9 +44,14 @@ final class StorageNode {
   private volatile NodeUsage usage = NodeUsage.UNKNOWN;
   private volatile long lastContactMillis;
 
-  StorageNode(int index, long key) {
+  StorageNode(int index, long key, AtomicLongArray entryCounts) {
     this.index = index;
     this.key = key;
+    this.entryCounts = entryCounts;
+  }
+
+  static AtomicLongArray createEntryCounts() {
+    return new AtomicLongArray(2 * (RowFormat.MAX_NODE_INDEX + 1));
   }
 
   int getIndex() {
@@ -132,15 +138,11 @@ final class StorageNode {
   }
 
   void addReplicas(int mark, long delta) {
-    if (mark == 0) {
-      EVEN_REPLICA_COUNT.getAndAdd(this, delta);
-    } else {
-      ODD_REPLICA_COUNT.getAndAdd(this, delta);
-    }
+    entryCounts.getAndAdd(2 * index + mark, delta);
   }
 
   private long getEntryCount(int mark) {
-    return mark == 0 ? evenReplicaCount : oddReplicaCount;
+    return entryCounts.get(2 * index + mark);
   }
 
   long getOmittedReplicaCount() {
@@ -150,11 +152,16 @@ final class StorageNode {
 
   /** Returns the number of index entries, including omitted replicas. */
   long getEntryCount() {
-    return evenReplicaCount + oddReplicaCount;
+    return getEntryCount(0) + getEntryCount(1);
   }
 
   long getReplicaCount() {
     return getEntryCount() - getOmittedReplicaCount();
+  }
+
+  /** Returns whether every index entry has the current mark. */
+  boolean hasSingleMark() {
+    return getEntryCount(1 - currentMark) == 0;
   }
 
   /**
@@ -163,7 +170,7 @@ final class StorageNode {
    */
   boolean tryFlipMark() {
     int nextMark = 1 - currentMark;
-    if (getEntryCount(nextMark) != 0) {
+    if (!hasSingleMark()) {
       return false;
     }
     omittedMark = NO_MARK;

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.junit.jupiter.api.Test;
 
 class BlockIndexTest {
@@ -108,6 +109,28 @@ class BlockIndexTest {
             .isLessThan(4000 + maxUncommittedCount + 2 * BlockTable.PAGE_SLOTS);
         assertThat(server.manager.getStatistics().blockCount()).isEqualTo(4000);
       }
+    }
+  }
+
+  @Test
+  void releasesRowLockWhenReportFails() {
+    var context = new BlockContext(BlockOptions.newBuilder("test").build(), () -> 0, Random::new);
+    try {
+      context.edits.onBlockAdded(BlockIds.FIRST_ID, 1001, 5, 3, null);
+      context.editApplier.finishLoad(BlockIds.FIRST_ID);
+      // A node without counters makes the update fail after the row is locked.
+      var node = new StorageNode(1, 1, new AtomicLongArray(0));
+      var batch = new ReplicaBatch();
+      batch.addReplica(BlockIds.FIRST_ID, 1002, 5, ReplicaState.FINALIZED, _ -> {});
+      assertThatThrownBy(
+              () -> new ReplicaUpdater(context).applyBatch(node, batch, false, new BlockRecord()))
+          .isInstanceOf(IndexOutOfBoundsException.class);
+
+      long rowAddress = context.index.getTable().getRowAddress(0);
+      long word = BlockTable.getWord(rowAddress);
+      assertThat(BlockTable.tryReplaceWord(rowAddress, word, 5, word)).isTrue();
+    } finally {
+      context.closeIndex();
     }
   }
 

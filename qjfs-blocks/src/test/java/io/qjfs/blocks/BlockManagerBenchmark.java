@@ -30,10 +30,10 @@ import java.util.stream.LongStream;
  * Report figures exclude the time to generate the requests.
  */
 final class BlockManagerBenchmark {
-  private static final int CALL_COUNT = 1_000_000;
+  private static final int CALL_COUNT = 200_000;
   private static final int ROUND_SIZE = 1000;
 
-  private final TestServer server = new TestServer();
+  private final TestServer server = new TestServer(options -> options.setMinChecksumReplicas(0));
   private final List<TestNode> nodes;
   private final int threadCount;
   private final long blockCount;
@@ -54,6 +54,7 @@ final class BlockManagerBenchmark {
             Integer.parseInt(arguments[2]));
     benchmark.measureLoad();
     benchmark.measureFullReports("initial reports");
+    benchmark.measureFullReports("repeated reports");
     benchmark.measureFullReports("repeated reports");
     benchmark.measureScan();
     for (int run = 0; run < 3; run++) {
@@ -168,6 +169,12 @@ final class BlockManagerBenchmark {
     nanosByLabel.merge(label, System.nanoTime() - startNanos, Long::sum);
   }
 
+  private void applyChangesOnce(int index) {
+    if (index == 0) {
+      server.applyChanges();
+    }
+  }
+
   private void measureCalls() throws RemoteError {
     Map<String, Long> nanos = new LinkedHashMap<>();
     Map<Long, TestNode> nodesByKey =
@@ -196,6 +203,7 @@ final class BlockManagerBenchmark {
                   0,
                   3,
                   BlockConstruction.ofTargets(targets[i])));
+      measureRound(nanos, "applyAdded", this::applyChangesOnce);
       Arrays.setAll(
           reports,
           i ->
@@ -206,6 +214,7 @@ final class BlockManagerBenchmark {
       measureRound(
           nanos, "incrementalReport", i -> server.sendCall("blockReceivedAndDeleted", reports[i]));
       measureRound(nanos, "completed", i -> server.completeBlock(blockIds[i], 3));
+      measureRound(nanos, "applyCompleted", this::applyChangesOnce);
       measureRound(
           nanos,
           "removed",
@@ -222,7 +231,14 @@ final class BlockManagerBenchmark {
                   1,
                   0,
                   TestServer.LOOPBACK));
-      manager.runMaintenance();
+      measureRound(
+          nanos,
+          "applyRemoved",
+          i -> {
+            if (i == 0) {
+              manager.runMaintenance();
+            }
+          });
     }
     nanos.replaceAll((_, total) -> total / CALL_COUNT);
     System.out.println("ns per call: " + nanos);

@@ -2,6 +2,7 @@ package io.qjfs.blocks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import io.qjfs.blocks.TestNode.StoredReplica;
 import io.qjfs.protocol.FakeCall;
 import io.qjfs.store.BlockConstruction;
@@ -13,6 +14,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -242,6 +244,28 @@ class BlockReportTest {
       restarted.advanceSeconds(45);
       assertThat(restarted.isReadyToLocate(BLOCK)).isTrue();
       assertThat(restarted.sendHeartbeat(node, false).getCmdsList()).isNotEmpty();
+    }
+  }
+
+  @Test
+  void awaitsNodesThatStartAfterServer() {
+    try (TestServer restarted = new TestServer()) {
+      restarted.addCompleteBlock(BLOCK, 1);
+      restarted.manager.finishLoad(BLOCK);
+      BooleanSupplier omitsTarget =
+          () ->
+              restarted.manager.writeLocatedBlock(
+                  Unpooled.buffer(), 1, BLOCK, 1001, 0, 0, new long[] {node.key});
+      restarted.advanceSeconds(25);
+      assertThat(omitsTarget.getAsBoolean()).isFalse();
+      assertThat(restarted.isReadyToLocate(BLOCK)).isFalse();
+
+      restarted.advanceSeconds(500);
+      assertThat(omitsTarget.getAsBoolean()).isTrue();
+      assertThat(restarted.isReadyToLocate(BLOCK)).isFalse();
+
+      restarted.advanceSeconds(100);
+      assertThat(restarted.isReadyToLocate(BLOCK)).isTrue();
     }
   }
 

@@ -1,5 +1,7 @@
 package io.qjfs.blocks;
 
+import org.junit.jupiter.api.Test;
+import java.util.stream.Stream;
 import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,7 +24,8 @@ import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockCommand
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeCommandProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.NNHAStatusHeartbeatProto;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs three block managers through random failovers, replay lag, restarts, and delayed or lost
@@ -33,14 +36,15 @@ import org.junit.jupiter.api.Test;
 class ReplicaSafetyTest {
   private record Result(int liveDeletionCount, long traceHash) {}
 
-  @Test
-  void neverDeletesLastReplicaAndConverges() {
+  @ParameterizedTest
+@ValueSource(longs = {Long.MAX_VALUE, 0})
+void neverDeletesLastReplicaAndConverges(long minChecksumReplicas) {
     int firstSeed = Integer.getInteger("qjfs.firstSeed", 0);
     int seedCount = Integer.getInteger("qjfs.seedCount", 150);
     long liveDeletionCount =
         IntStream.range(firstSeed, firstSeed + seedCount)
             .parallel()
-            .mapToLong(seed -> runScenario(seed).liveDeletionCount())
+            .mapToLong(seed -> runScenario(seed, minChecksumReplicas).liveDeletionCount())
             .sum();
     assertThat(liveDeletionCount).isGreaterThan(10L * seedCount);
   }
@@ -48,12 +52,12 @@ class ReplicaSafetyTest {
   @Test
   void seedDeterminesEveryReply() {
     for (int seed = 0; seed < 10; seed++) {
-      assertThat(runScenario(seed)).as("seed=%d", seed).isEqualTo(runScenario(seed));
+      assertThat(runScenario(seed, 0)).as("seed=%d", seed).isEqualTo(runScenario(seed, 0));
     }
   }
 
-  private static Result runScenario(int seed) {
-    try (Scenario scenario = new Scenario(seed)) {
+  private static Result runScenario(int seed, long minChecksumReplicas) {
+    try (Scenario scenario = new Scenario(seed, minChecksumReplicas)) {
       scenario.runFaults();
       scenario.checkConvergence();
       return new Result(
@@ -65,10 +69,16 @@ class ReplicaSafetyTest {
   }
 
   private static final class Server {
-    TestServer process = createProcess();
+    final long minChecksumReplicas;
+    TestServer process;
     int appliedEditCount;
 
-    static TestServer createProcess() {
+    Server(long minChecksumReplicas) {
+      this.minChecksumReplicas = minChecksumReplicas;
+      process = createProcess();
+    }
+
+    TestServer createProcess() {
       return new TestServer(
               options ->
                   options
@@ -76,6 +86,7 @@ class ReplicaSafetyTest {
                       .setStaleTimeout(Duration.ofSeconds(10))
                       .setDeadTimeout(Duration.ofSeconds(20))
                       .setTransferTimeout(Duration.ofSeconds(5))
+                      .setMinChecksumReplicas(minChecksumReplicas)
                       .setMaxDeferredReplicas(4))
           .finishEmptyLoad();
     }
@@ -179,7 +190,7 @@ class ReplicaSafetyTest {
 
     final Random random;
     final int diskStallTenths;
-    final List<Server> servers = List.of(new Server(), new Server(), new Server());
+    final List<Server> servers;
     final List<Node> nodes = TestNode.createNodes(4, 2).stream().map(Node::new).toList();
     final List<Session> sessions = new ArrayList<>();
     final List<Consumer<TestServer>> committedEdits = new ArrayList<>();
@@ -189,7 +200,8 @@ class ReplicaSafetyTest {
     long nextBlockId = BlockIds.FIRST_ID;
     int liveDeletionCount;
 
-    Scenario(long seed) {
+    Scenario(long seed, long minChecksumReplicas) {
+      servers = Stream.generate(() -> new Server(minChecksumReplicas)).limit(3).toList();
       random = new Random(seed);
       diskStallTenths = random.nextInt(11);
       for (Node node : nodes) {
@@ -273,7 +285,7 @@ class ReplicaSafetyTest {
 
     void restartServer(Server server) {
       server.process.close();
-      server.process = Server.createProcess();
+      server.process = server.createProcess();
       server.appliedEditCount = 0;
 
       if (server == active) {

@@ -57,6 +57,11 @@ final class TestServer implements AutoCloseable {
     manager.becomeActive(epoch, () -> CompletableFuture.completedFuture(null));
   }
 
+  /** Applies the queued block changes through a lookup that needs a current index. */
+  void applyChanges() {
+    manager.isMissing(BlockIds.FIRST_ID);
+  }
+
   void advanceSeconds(int seconds) {
     for (int i = 0; i < 2 * seconds; i++) {
       timeNanos += TimeUnit.MILLISECONDS.toNanos(500);

@@ -97,6 +97,16 @@ public final class CallContext {
     }
   }
 
+  /** Like {@link #waitUntil}, but fails after the wait unless the server has its block reports. */
+  void waitForLocations(boolean hasLocations) throws NotReadyException, RemoteError {
+    waitUntil(hasLocations);
+    if (!hasLocations && blocks.isAwaitingReports()) {
+      throw new RemoteError(
+          ErrorType.RETRIABLE,
+          "Block locations are not known yet: the server is waiting for storage node reports");
+    }
+  }
+
   /** Requests a retry until a timeout that all attempts of the call share. */
   void waitForReplica(long blockId) throws NotReadyException {
     waitUntil(

@@ -61,7 +61,7 @@ final class StatusMethods {
       lookup.checkTraversal();
     }
     if (inode != null) {
-      context.waitUntil(
+      context.waitForLocations(
           StatusWriter.writeStatus(
               context, caller, reply, STATUS_FIELD, inode, false, includesLocations));
     }
@@ -86,7 +86,7 @@ final class StatusMethods {
     Inode file = lookup.requireFile(inode);
     lookup.checkAccess(file, Permissions.READ);
     XattrMethods.checkReadableBySuperuser(context, lookup, file);
-    context.waitUntil(
+    context.waitForLocations(
         StatusWriter.writeLocations(
             context,
             caller,
@@ -118,9 +118,9 @@ final class StatusMethods {
       PageWriter page = new PageWriter(context, caller, reply, includesLocations);
       remainingCount =
           context.getView().list(inode.getDirectory(), startAfter, context.scratchInode, page);
-      context.waitUntil(page.isReady);
+      context.waitForLocations(page.isReady);
     } else {
-      context.waitUntil(
+      context.waitForLocations(
           StatusWriter.writeStatus(
               context, caller, reply, STATUS_FIELD, inode, false, includesLocations));
     }

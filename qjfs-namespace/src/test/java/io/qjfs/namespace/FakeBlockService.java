@@ -22,6 +22,7 @@ final class FakeBlockService implements BlockService {
 
   final Set<Long> unreportedBlockIds = new HashSet<>();
   final Set<Long> badBlockIds = new HashSet<>();
+  boolean isAwaitingReports;
 
   @Override
   public String getBlockPoolId() {
@@ -115,6 +116,11 @@ final class FakeBlockService implements BlockService {
   @Override
   public boolean isMissing(long blockId) {
     return unreportedBlockIds.contains(blockId) || badBlockIds.contains(blockId);
+  }
+
+  @Override
+  public boolean isAwaitingReports() {
+    return isAwaitingReports;
   }
 
   @Override

@@ -23,6 +23,20 @@ class FileLifecycleTest {
   @AutoClose private final NamespaceFixture namespace = new NamespaceFixture();
 
   @Test
+  void refusesReadWithoutLocationsWhileReportsAreOutstanding() throws Exception {
+    namespace.createFile(ALICE, "/file");
+    namespace.blocks.unreportedBlockIds.add(
+        namespace.addBlock(ALICE, "/file", null, 10).getBlockId());
+    byte[] request =
+        NamespaceFixture.encodeRequest("getBlockLocations", "src: '/file' offset: 0 length: 1");
+    assertThat(namespace.callMethod(ALICE, "getBlockLocations", request, false)).isNotEmpty();
+
+    namespace.blocks.isAwaitingReports = true;
+    assertThatThrownBy(() -> namespace.callMethod(ALICE, "getBlockLocations", request, false))
+        .hasMessageContaining("waiting for storage node reports");
+  }
+
+  @Test
   void completeWaitsForReplicaReport() throws Exception {
     namespace.createFile(ALICE, "/file");
     ExtendedBlockProto block = namespace.addBlock(ALICE, "/file", null, 10);

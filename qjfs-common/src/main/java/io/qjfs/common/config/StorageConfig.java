@@ -40,6 +40,6 @@ public record StorageConfig(
   public int getReportThreadCount() {
     return reportThreads > 0
         ? reportThreads
-        : Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
+        : Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 12);
   }
 }

@@ -1,0 +1,252 @@
+package io.qjfs.blocks;
+
+import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
+
+import io.qjfs.store.BlockConstruction;
+import io.qjfs.store.BlockListener;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the index off the sequencer: the listener only queues the frequent block changes. A timer
+ * applies them, and so does any thread that needs a current index. Removals, which no reader waits
+ * for, have their own queue. Thread-safe, with one caller of the listener at a time.
+ *
+ * <pre>
+ * change:  | block ID | length | flags | up to three target keys |
+ * removal: | block ID | tail of the change queue when it was queued |
+ * </pre>
+ */
+final class EditQueue implements BlockListener, AutoCloseable {
+  private static final int CHANGE_CAPACITY_WORDS = 1 << 19;
+  private static final int REMOVAL_CAPACITY_WORDS = 1 << 20;
+  private static final int CHANGE_HEADER_WORDS = 3;
+  private static final int REMOVAL_WORDS = 2;
+
+  // A change without ADDED_FLAG leaves the block complete.
+  private static final int TARGET_COUNT_MASK = 3;
+  private static final int ADDED_FLAG = 4;
+  private static final int REPLICATION_SHIFT = 3;
+
+  private static final long[] NO_KEYS = {};
+
+  private final BlockContext context;
+  private final EditApplier applier;
+  private final RingReader changes = new RingReader(CHANGE_CAPACITY_WORDS);
+  private final RingReader removals = new RingReader(REMOVAL_CAPACITY_WORDS);
+  private final LongRing changeRing = changes.ring;
+  private final LongRing removalRing = removals.ring;
+
+  /** Reused arguments, by target count. Guarded by {@code changes}. */
+  private final BlockConstruction[] constructions = new BlockConstruction[TARGET_COUNT_MASK + 1];
+
+  /** The lock and the buffers of one queue's reader. Lock {@code changes} first. */
+  private static final class RingReader {
+    final LongRing ring;
+    final BlockRecord block = new BlockRecord();
+    final long[] blockIds = new long[ReplicaBatch.CAPACITY];
+    final long[] rowAddresses = new long[ReplicaBatch.CAPACITY + 1];
+
+    RingReader(int capacityWords) {
+      ring = new LongRing(capacityWords);
+    }
+  }
+
+  EditQueue(BlockContext context, EditApplier applier) {
+    this.context = context;
+    this.applier = applier;
+  }
+
+  void pretouchQueues() {
+    changeRing.pretouchPages();
+    removalRing.pretouchPages();
+  }
+
+  @Override
+  public long prefetchBlock(long blockId) {
+    // Only the load accesses rows on the calling thread.
+    return context.isLoaded ? 0 : context.index.getTable().getWordOrZero(BlockIds.getSlot(blockId));
+  }
+
+  @Override
+  public void onBlockAdded(
+      long blockId,
+      long generationStamp,
+      long length,
+      int replication,
+      @Nullable BlockConstruction construction) {
+    if (!context.isLoaded) {
+      applier.loadBlock(blockId, generationStamp, length, replication, construction);
+    } else if (construction != null
+        && StandardRows.isStandardBlock(generationStamp, replication, construction)) {
+      queueChange(blockId, length, replication, ADDED_FLAG, construction.targetKeys());
+    } else {
+      synchronized (changes) {
+        applyChanges();
+        addBlock(blockId, generationStamp, length, replication, construction, changeRing.getHead());
+      }
+    }
+  }
+
+  @Override
+  public void onBlockChanged(
+      long blockId,
+      long generationStamp,
+      long length,
+      int replication,
+      @Nullable BlockConstruction construction) {
+    if (construction == null && generationStamp == INITIAL_GENERATION_STAMP) {
+      queueChange(blockId, length, replication, 0, NO_KEYS);
+    } else {
+      // A recovery must reach the scheduler of the epoch that journaled it, and no later one.
+      synchronized (changes) {
+        applyChanges();
+        applier.changeBlock(
+            blockId, generationStamp, length, replication, construction, changes.block);
+      }
+    }
+  }
+
+  private void queueChange(
+      long blockId, long length, int replication, int flags, long[] targetKeys) {
+    long position = changeRing.getTail();
+    long endPosition = position + CHANGE_HEADER_WORDS + targetKeys.length;
+    while (!changeRing.canWriteUntil(endPosition)) {
+      applyChangeBatch(position);
+    }
+    changeRing.setElement(position, blockId);
+    changeRing.setElement(position + 1, length);
+    changeRing.setElement(
+        position + 2, ((long) replication << REPLICATION_SHIFT) | flags | targetKeys.length);
+    for (int i = 0; i < targetKeys.length; i++) {
+      changeRing.setElement(position + CHANGE_HEADER_WORDS + i, targetKeys[i]);
+    }
+    changeRing.setTail(endPosition);
+  }
+
+  @Override
+  public void onBlockRemoved(long blockId, long generationStamp) {
+    long position = removalRing.getTail();
+    while (!removalRing.canWriteUntil(position + REMOVAL_WORDS)) {
+      if (!applyRemovalBatch(changeRing.getHead())) {
+        applyChanges();
+      }
+    }
+    removalRing.setElement(position, blockId);
+    removalRing.setElement(position + 1, changeRing.getTail());
+    removalRing.setTail(position + REMOVAL_WORDS);
+  }
+
+  /** Applies every change that is queued now, except removals. The caller holds no row lock. */
+  void applyChanges() {
+    long endPosition = changeRing.getTail();
+    while (changeRing.getHead() < endPosition) {
+      applyChangeBatch(endPosition);
+    }
+  }
+
+  private void applyChangeBatch(long endPosition) {
+    synchronized (changes) {
+      long position = changeRing.getHead();
+      int count = 0;
+      for (long next = position;
+          next < endPosition && count < ReplicaBatch.CAPACITY;
+          next = skipChange(next)) {
+        changes.blockIds[count++] = changeRing.getElement(next);
+      }
+      context.index.prefetchBlocks(changes.blockIds, count, changes.rowAddresses);
+      try {
+        for (int i = 0; i < count; i++) {
+          applyChange(position);
+          position = skipChange(position);
+        }
+      } finally {
+        // A change that fails stays queued, so that the timer thread reports the violation too.
+        changeRing.setHead(position);
+      }
+    }
+  }
+
+  private long skipChange(long position) {
+    return position
+        + CHANGE_HEADER_WORDS
+        + (changeRing.getElement(position + 2) & TARGET_COUNT_MASK);
+  }
+
+  private void applyChange(long position) {
+    long blockId = changeRing.getElement(position);
+    long length = changeRing.getElement(position + 1);
+    long flags = changeRing.getElement(position + 2);
+    int replication = (int) (flags >>> REPLICATION_SHIFT);
+    if ((flags & ADDED_FLAG) == 0) {
+      applier.changeBlock(
+          blockId, INITIAL_GENERATION_STAMP, length, replication, null, changes.block);
+      return;
+    }
+    BlockConstruction construction = getConstruction((int) flags & TARGET_COUNT_MASK);
+    long[] targetKeys = construction.targetKeys();
+    for (int i = 0; i < targetKeys.length; i++) {
+      targetKeys[i] = changeRing.getElement(position + CHANGE_HEADER_WORDS + i);
+    }
+    addBlock(blockId, INITIAL_GENERATION_STAMP, length, replication, construction, position);
+  }
+
+  private BlockConstruction getConstruction(int targetCount) {
+    if (constructions[targetCount] == null) {
+      constructions[targetCount] = BlockConstruction.ofTargets(new long[targetCount]);
+    }
+    return constructions[targetCount];
+  }
+
+  private void addBlock(
+      long blockId,
+      long generationStamp,
+      long length,
+      int replication,
+      @Nullable BlockConstruction construction,
+      long changePosition) {
+    // The active may have reused a slot whose removal is still queued here.
+    boolean hasRemovals = true;
+    while (hasRemovals && context.index.getTable().getWordOrZero(BlockIds.getSlot(blockId)) != 0) {
+      hasRemovals = applyRemovalBatch(changePosition);
+    }
+    applier.addBlock(blockId, generationStamp, length, replication, construction);
+  }
+
+  /** Applies every change and removal that is queued now. */
+  void applyChangesAndRemovals() {
+    long endPosition = removalRing.getTail();
+    applyChanges();
+    while (removalRing.getHead() < endPosition) {
+      applyRemovalBatch(changeRing.getHead());
+    }
+  }
+
+  /** Applies some removals that precede {@code changePosition}. Returns whether there were any. */
+  private boolean applyRemovalBatch(long changePosition) {
+    synchronized (removals) {
+      long position = removalRing.getHead();
+      long endPosition = removalRing.getTail();
+      int count = 0;
+      for (long next = position;
+          next < endPosition
+              && count < ReplicaBatch.CAPACITY
+              && removalRing.getElement(next + 1) <= changePosition;
+          next += REMOVAL_WORDS) {
+        removals.blockIds[count++] = removalRing.getElement(next);
+      }
+      context.index.prefetchBlocks(removals.blockIds, count, removals.rowAddresses);
+      for (int i = 0; i < count; i++) {
+        applier.removeBlock(removals.blockIds[i], removals.block);
+        position += REMOVAL_WORDS;
+        removalRing.setHead(position);
+      }
+      return count > 0;
+    }
+  }
+
+  @Override
+  public void close() {
+    changeRing.close();
+    removalRing.close();
+  }
+}
