@@ -24,6 +24,7 @@ final class BlockContext {
   final ReportLeases leases;
   final EditApplier editApplier;
   final EditQueue edits;
+  final ReportWaiters reportWaiters = new ReportWaiters();
   final DeletionPolicy deletionPolicy = new DeletionPolicy(this);
 
   /** Null on a standby. */

@@ -329,6 +329,11 @@ public final class BlockManager implements BlockService, AutoCloseable {
   }
 
   @Override
+  public void notifyOnReport(long blockId, Runnable callback) {
+    context.reportWaiters.setCallback(blockId, callback);
+  }
+
+  @Override
   public long[] getReplicaNodeKeys(long blockId) {
     context.edits.applyChanges();
     BlockRecord block = ThreadBuffers.getBuffers().block();

@@ -66,6 +66,13 @@ public interface BlockService {
   boolean hasFinalizedReplica(long blockId, long generationStamp, long length);
 
   /**
+   * Runs {@code callback} at most once, on a storage thread, after the next incremental report of a
+   * finalized replica of the block. It may also run too early or never, so the caller checks {@link
+   * #hasFinalizedReplica} after this call and keeps a timer.
+   */
+  void notifyOnReport(long blockId, Runnable callback);
+
+  /**
    * Returns the live holders of a complete block. For a block under construction, returns every
    * node that may hold it, including dead nodes.
    */

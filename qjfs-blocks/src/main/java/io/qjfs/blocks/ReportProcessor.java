@@ -135,6 +135,7 @@ final class ReportProcessor {
                   context.edits.applyChanges();
                 }
                 updater.applyBatch(node, batch, false, buffers.block());
+                context.reportWaiters.runCallbacks(batch);
               });
     }
   }

@@ -7,6 +7,7 @@ import io.qjfs.blocks.TestNode.StoredReplica;
 import io.qjfs.protocol.FakeCall;
 import io.qjfs.store.BlockConstruction;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
@@ -180,6 +181,19 @@ class BlockReportTest {
     server.joinNodes(List.of(node));
     assertThat(server.manager.getStatistics().replicaCount()).isEqualTo(10);
     assertThat(server.sendHeartbeat(node, false).getCmdsList()).isEmpty();
+  }
+
+  @Test
+  void runsCallbackOnceAfterFinalizedReplicaIsVisible() {
+    server.addOpenBlock(BLOCK, nodes);
+    List<Boolean> results = new ArrayList<>();
+    server.manager.notifyOnReport(
+        BLOCK,
+        () -> results.add(server.manager.hasFinalizedReplica(BLOCK, 1001, TestNode.BLOCK_LENGTH)));
+    server.sendIncrementalReport(
+        node, node.storeReplica(BLOCK).withState(ReplicaState.UNFINALIZED));
+    nodes.forEach(each -> server.sendIncrementalReport(each, each.storeReplica(BLOCK)));
+    assertThat(results).containsExactly(true);
   }
 
   @Test

@@ -104,6 +104,9 @@ final class FakeBlockService implements BlockService {
   }
 
   @Override
+  public void notifyOnReport(long blockId, Runnable callback) {}
+
+  @Override
   public long[] getReplicaNodeKeys(long blockId) {
     return isMissing(blockId) ? new long[0] : NODE_KEYS;
   }
