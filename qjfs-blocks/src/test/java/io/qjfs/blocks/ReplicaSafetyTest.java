@@ -1,7 +1,5 @@
 package io.qjfs.blocks;
 
-import org.junit.jupiter.api.Test;
-import java.util.stream.Stream;
 import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,10 +18,12 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockCommandProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeCommandProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.NNHAStatusHeartbeatProto;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -37,8 +37,8 @@ class ReplicaSafetyTest {
   private record Result(int liveDeletionCount, long traceHash) {}
 
   @ParameterizedTest
-@ValueSource(longs = {Long.MAX_VALUE, 0})
-void neverDeletesLastReplicaAndConverges(long minChecksumReplicas) {
+  @ValueSource(longs = {Long.MAX_VALUE, 0})
+  void neverDeletesLastReplicaAndConverges(long minChecksumReplicas) {
     int firstSeed = Integer.getInteger("qjfs.firstSeed", 0);
     int seedCount = Integer.getInteger("qjfs.seedCount", 150);
     long liveDeletionCount =
