@@ -3,26 +3,45 @@
 ## Problem
 
 HDFS requires full access to every non-empty directory of a recursively deleted or trashed subtree, and read access to every
-directory of a content summary. It walks the subtree for that. Here no request may hold up the others: at an estimated
-100 ns per entry, a walk over 10 million inodes would stop the sequencer for a second.
+directory of a content summary or quota query. It walks the subtree for that. Here no request may hold up the others: at an
+estimated 100 ns per entry, a walk over 10 million inodes would stop a thread for a second.
 
-## Options
+## Avoiding the walk
 
 | Option | Result |
 |---|---|
 | Check only the top directory | Lets a user delete files that HDFS protects. Rejected. |
-| Walk on the sequencer | Exact, but unbounded. Kept for up to 8,192 entries. |
-| Additive owner checksum in each directory's summary | Decides in constant time that the caller owns every directory with mode 0700 or more. It covers the usual case and prunes every walk. Chosen. |
-| Walk on the event loop, in slices of 8,192 entries | For large trees with several owners. Chosen as the fallback. |
+| Additive owner checksum in each directory's summary | Decides in constant time that the caller owns every directory with mode 0700 or more. Chosen. |
+| Count of the directories that are not world-readable, in the same word | Exact, but the row is full, and the checksum that authorizes deletes would shrink to 36 bits. Not built. |
+| The count in a second table | 4 bytes per directory, and its own undo log. Not built. |
+| One flag in the row: "some descendant is not world-readable" | No memory, versioned with the row, recomputed by a load. It stays set after the last such descendant has gone, which only costs a listing of that directory. Chosen. |
 
-The sliced walk is not atomic. The sequencer accepts its result only for the same root inode and directory count. A `chmod`
-during the walk, or a rename into the tree that is offset by a removal, can go unnoticed. That is a documented difference.
+## An exact walk without a lock
 
-A content summary checks 1,000 entries and then answers. It can disclose the totals of unreadable directories, but no names.
-Refusing instead would break `hdfs dfs -du` on every large shared directory.
+What neither shortcut decides is walked on the event loops, about 4,096 entries at a time. Each slice sees a newer version.
+
+| Option | Result |
+|---|---|
+| Pin one version | Exact for a summary, but retains memory, and a delete must be valid in the *latest* version. |
+| Restart when any permission changes | Never ends on a busy cluster. |
+| Log the changes that can revoke access; check only those again | Chosen. |
+
+`AccessChangeLog` is a ring buffer of 65,536 entries that the sequencer fills while it plans: new and moved directories,
+permission changes, and insertions into an empty or sticky directory. Each slice first reads the entries since its
+predecessor. For a delete, the sequencer runs the last slice, which normally has nothing else to do. A denial is examined
+again there too. If the log has wrapped, or edits were replayed in between, the walk starts again.
+
+Unfinished walks are kept by caller and root, so they survive the client's RPC timeout. At most 32 advance at a time.
+
+**Remaining limit.** The sequencer examines about 4,000 directories at most. If more arrive between preparation and planning,
+as when a large foreign tree is renamed into the subtree, the delete fails without effect. That error cannot be a
+`RetriableException`, because the retry table would repeat it.
 
 ## What failed
 
-The first version kept the walk's position in the change object, and its unit test passed. The pipeline, however, parses a
-waiting call again for each attempt, so the walk would have restarted forever. Reading the pipeline found it. The position
-now lives in a small shared table with a timeout, and the test uses a new change for each slice.
+- The first walk kept its position in the change object, and its unit test passed. The pipeline, however, parses a waiting
+  call again for each attempt, so the walk would have restarted forever.
+- The second accepted its result if the number of directories was unchanged. It missed a concurrent `chmod`, and also a new
+  file in an empty directory that the caller cannot write, which changes no permission at all. `SubtreeAccessTest` has twelve
+  such calls.
+- A content summary used to check 1,000 entries and then answer, which disclosed totals that HDFS refuses.

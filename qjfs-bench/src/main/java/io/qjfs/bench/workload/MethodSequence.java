@@ -128,7 +128,9 @@ public final class MethodSequence {
               .setBlockFields(
                   entry ->
                       GetAdditionalDatanodeRequestProto.newBuilder()
-                          .setBlk(entry.allocation.getB())),
+                          .setBlk(entry.allocation.getB())
+                          .addAllExistings(entry.allocation.getLocsList())
+                          .addAllExistingStorageUuids(entry.allocation.getStorageIDsList())),
           defineChange("updateBlockForPipeline", "clientName: 'writer'", "block { corrupt: false }")
               .setBlockFields(
                   entry ->
