@@ -6,10 +6,14 @@ import io.qjfs.protocol.RemoteError;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The arguments of {@link AuditLog#recordCall}. */
+/**
+ * The arguments of {@link AuditLog#recordCall}, and the size that counts toward the queue's byte
+ * limit if it is positive.
+ */
 record AuditEntry(
     long timeMillis,
     Caller caller,
     String method,
     Supplier<ChangeDescription> description,
-    @Nullable RemoteError error) {}
+    @Nullable RemoteError error,
+    int excessBytes) {}

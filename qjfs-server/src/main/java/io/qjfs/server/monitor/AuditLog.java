@@ -29,11 +29,17 @@ import org.slf4j.LoggerFactory;
 public final class AuditLog implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(AuditLog.class);
   private static final int QUEUE_CAPACITY = 1 << 18;
+
+  /** The capacity alone bounds entries up to this size, which spares them a shared counter. */
+  private static final int SMALL_ENTRY_BYTES = 512;
+
+  private static final long MAX_EXCESS_BYTES = 32 << 20;
   private static final Duration IDLE_INTERVAL = Duration.ofMillis(10);
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(5);
 
   private final Queue<AuditEntry> queue = new MpscVarHandleArrayQueue<>(QUEUE_CAPACITY);
   private final AtomicLong droppedCount = new AtomicLong();
+  private final AtomicLong queuedExcessBytes = new AtomicLong();
   private final AuditConfig config;
   private final Path directory;
   private final String serverId;
@@ -67,28 +73,48 @@ public final class AuditLog implements AutoCloseable {
   /** Records {@code call} if it is a change or was denied. {@code change} is null for a read. */
   public void observeCall(RpcCall call, @Nullable Change change, @Nullable RemoteError error) {
     if (change != null) {
-      recordCall(call.getCaller(), call.getMethod(), change::getDescription, error);
+      recordCall(
+          call.getCaller(),
+          call.getMethod(),
+          call.getRequest().length,
+          change::getDescription,
+          error);
     } else if (error != null && error.hasType(ErrorType.ACCESS_CONTROL)) {
       // The error message names the path to which access was denied.
-      recordCall(call.getCaller(), call.getMethod(), () -> new ChangeDescription(""), error);
+      recordCall(call.getCaller(), call.getMethod(), 0, () -> new ChangeDescription(""), error);
     }
   }
 
   /**
    * Records one call.
    *
+   * @param requestBytes the size of the request that {@code description} retains
    * @param description evaluated later on the writer thread, such as {@code change::getDescription}
    * @param error the failure of the call, or null if it succeeded
    */
   void recordCall(
       Caller caller,
       String method,
+      int requestBytes,
       Supplier<ChangeDescription> description,
       @Nullable RemoteError error) {
-    if (isOpen
-        && !queue.offer(
-            new AuditEntry(System.currentTimeMillis(), caller, method, description, error))) {
+    if (!isOpen) {
+      return;
+    }
+    int excessBytes =
+        requestBytes + (error == null ? 0 : error.getMessage().length()) - SMALL_ENTRY_BYTES;
+    var entry =
+        new AuditEntry(System.currentTimeMillis(), caller, method, description, error, excessBytes);
+    if ((excessBytes > 0 && queuedExcessBytes.getAndAdd(excessBytes) >= MAX_EXCESS_BYTES)
+        || !queue.offer(entry)) {
+      releaseBytes(entry);
       droppedCount.incrementAndGet();
+    }
+  }
+
+  private void releaseBytes(AuditEntry entry) {
+    if (entry.excessBytes() > 0) {
+      queuedExcessBytes.addAndGet(-entry.excessBytes());
     }
   }
 
@@ -127,7 +153,9 @@ public final class AuditLog implements AutoCloseable {
     try {
       while (file.getSizeBytes() < config.maxFileBytes() && waitForEntries()) {
         long unreportedCount = droppedCount.get() - reportedDroppedCount;
-        file.writeEntry(queue.remove(), unreportedCount);
+        AuditEntry entry = queue.remove();
+        releaseBytes(entry);
+        file.writeEntry(entry, unreportedCount);
         reportedDroppedCount += unreportedCount;
         if (queue.peek() == null) {
           file.flush();

@@ -57,6 +57,7 @@ class AuditLogTest {
       log.recordCall(
           CALLER,
           "rename",
+          100,
           () -> new ChangeDescription(path, "/b", null),
           new RemoteError("a.b.AccessControlException", "denied"));
     }
@@ -77,7 +78,7 @@ class AuditLogTest {
         for (int index = 0; index < 4; index++) {
           ChangeDescription description =
               new ChangeDescription("/" + (4 * runIndex + index), null, "x".repeat(500));
-          log.recordCall(CALLER, "mkdirs", () -> description, null);
+          log.recordCall(CALLER, "mkdirs", 100, () -> description, null);
         }
       }
     }
@@ -87,11 +88,38 @@ class AuditLogTest {
   }
 
   @Test
+  void boundsQueuedBytesAndStillAcceptsSmallEntries() throws IOException {
+    CompletableFuture<ChangeDescription> description = new CompletableFuture<>();
+    CompletableFuture<Void> drained = new CompletableFuture<>();
+    try (AuditLog log = openLog("")) {
+      log.recordCall(CALLER, "mkdirs", 100, description::join, null);
+      for (int index = 0; index < 100; index++) {
+        log.recordCall(CALLER, "setXAttr", 10 << 20, description::join, null);
+      }
+      log.recordCall(
+          CALLER,
+          "mkdirs",
+          100,
+          () -> {
+            drained.complete(null);
+            return description.join();
+          },
+          null);
+      assertThat(log.getDroppedCount()).isEqualTo(96);
+
+      description.complete(new ChangeDescription("/a"));
+      drained.join();
+      log.recordCall(CALLER, "setXAttr", 10 << 20, description::join, null);
+      assertThat(log.getDroppedCount()).isEqualTo(96);
+    }
+  }
+
+  @Test
   void dropsAndCountsEntriesWhileWriterIsBlocked() throws IOException {
     CompletableFuture<ChangeDescription> description = new CompletableFuture<>();
     AuditLog log = openLog("");
     for (int index = 0; index < 300_000; index++) {
-      log.recordCall(CALLER, "mkdirs", description::join, null);
+      log.recordCall(CALLER, "mkdirs", 100, description::join, null);
     }
     assertThat(log.getDroppedCount()).isBetween(300_000L - (1 << 18) - 1, 300_000L - (1 << 18));
     description.complete(new ChangeDescription("/a"));
