@@ -21,7 +21,10 @@ was misread.
 | Host names from the configuration | A new machine or administrator would need a restart of every server first. |
 | `OU=CLUSTER-ID` in the subject, or a listed subject | Chosen. Generated certificates need no configuration; foreign ones fail closed. |
 
-Members have no separate roles: any member's key gives full control.
+In release 0.1.0 any member's key gave full control. A role in the certificate would have required new
+certificates everywhere. Generated subjects already contain the server ID, so the role now comes from the
+configuration instead. The subjects of another authority say nothing about roles; they keep every role
+until `tls.subjects` names them, because refusing them would stop an upgraded cluster.
 
 ## `format` must not be used for a replacement
 

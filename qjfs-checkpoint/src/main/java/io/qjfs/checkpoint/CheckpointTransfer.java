@@ -4,6 +4,7 @@ import io.qjfs.common.ChunkSink;
 import io.qjfs.common.admin.AdminClient;
 import io.qjfs.common.admin.AdminException;
 import io.qjfs.common.admin.AdminServer;
+import io.qjfs.common.tls.MemberRole;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
@@ -47,6 +48,9 @@ public final class CheckpointTransfer {
    * @param retainedCount how many checkpoints remain after a peer has added one
    */
   public void addHandlers(AdminServer server, int retainedCount) {
+    server.grantAccess(LIST_PATH, MemberRole.NAMESPACE_SERVER, MemberRole.JOURNAL_SERVER);
+    server.grantAccess(READ_PATH, MemberRole.NAMESPACE_SERVER, MemberRole.JOURNAL_SERVER);
+    server.grantAccess(FETCH_PATH, MemberRole.NAMESPACE_SERVER);
     server.addHandler(LIST_PATH, () -> new ListReply(repository.listCheckpoints()));
     server.addStreamHandler(READ_PATH, ReadRequest.class, this::handleRead);
     server.addHandler(

@@ -8,8 +8,10 @@ import io.qjfs.common.admin.AdminClient;
 import io.qjfs.common.admin.AdminServer;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.ServerConfig;
+import io.qjfs.common.tls.MemberRole;
 import io.qjfs.common.tls.TlsIdentity;
 import io.qjfs.server.checkpoint.CheckpointPeers;
+import io.qjfs.server.status.AdminApi;
 import io.qjfs.server.status.ProcessStatus;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -33,6 +35,9 @@ public record ServerResources(
       CheckpointTransfer transfer = new CheckpointTransfer(repository, client);
       AdminServer adminServer =
           AdminServer.start(server.getBindAddress(server.adminPort()), identity);
+      adminServer.grantAccess(
+          AdminApi.STATUS_PATH, MemberRole.NAMESPACE_SERVER, MemberRole.JOURNAL_SERVER);
+      adminServer.grantAccess(AdminApi.FAILOVER_PATH, MemberRole.NAMESPACE_SERVER);
       transfer.addHandlers(adminServer, CheckpointPeers.RETAINED_CHECKPOINT_COUNT);
       return new ServerResources(
           directory,

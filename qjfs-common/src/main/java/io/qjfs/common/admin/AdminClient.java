@@ -3,6 +3,7 @@ package io.qjfs.common.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.util.NetUtil;
+import io.qjfs.common.tls.MemberRole;
 import io.qjfs.common.tls.TlsIdentity;
 import java.io.IOException;
 import java.io.InputStream;
@@ -27,7 +28,10 @@ public final class AdminClient {
   private final SSLSocketFactory socketFactory;
 
   public AdminClient(TlsIdentity identity) {
-    this.socketFactory = identity.newJdkContext().getSocketFactory();
+    this.socketFactory =
+        identity
+            .newJdkContext(MemberRole.NAMESPACE_SERVER, MemberRole.JOURNAL_SERVER)
+            .getSocketFactory();
   }
 
   /** Makes a call without arguments. */

@@ -5,6 +5,7 @@ import java.io.IOException;
 /** An error reply. A handler throws it to choose the HTTP status; the client rethrows it. */
 public final class AdminException extends IOException {
   public static final int BAD_REQUEST = 400;
+  public static final int FORBIDDEN = 403;
   public static final int NOT_FOUND = 404;
   public static final int CONFLICT = 409;
   public static final int INTERNAL_ERROR = 500;

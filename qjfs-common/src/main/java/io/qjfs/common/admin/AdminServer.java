@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsExchange;
 import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpsServer;
 import io.qjfs.common.Failures;
+import io.qjfs.common.tls.MemberRole;
 import io.qjfs.common.tls.TlsIdentity;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -18,6 +20,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import javax.net.ssl.SSLParameters;
+import javax.security.auth.x500.X500Principal;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
@@ -25,7 +28,8 @@ import tools.jackson.core.JacksonException;
 /**
  * Serves administration calls to cluster members. A call is {@code POST /v1/PATH} with a JSON body;
  * the reply is JSON or a byte stream. Each call has its own thread, so handlers may block. Handlers
- * can be added at any time.
+ * can be added at any time. Only administrators may call a path, unless {@link #grantAccess} adds
+ * roles.
  */
 public final class AdminServer implements AutoCloseable {
   static final String PATH_PREFIX = "/v1";
@@ -53,8 +57,11 @@ public final class AdminServer implements AutoCloseable {
   private final Map<String, StreamHandler<byte[]>> handlers = new ConcurrentHashMap<>();
   private final ExecutorService executor = HttpServers.newExecutor("admin", MAX_CONCURRENT_CALLS);
   private final HttpsServer server;
+  private final TlsIdentity identity;
+  private final Map<String, MemberRole[]> grantedRoles = new ConcurrentHashMap<>();
 
-  private AdminServer(HttpsServer server) {
+  private AdminServer(HttpsServer server, TlsIdentity identity) {
+    this.identity = identity;
     this.server = server;
   }
 
@@ -62,7 +69,7 @@ public final class AdminServer implements AutoCloseable {
       throws IOException {
     HttpsServer server = HttpServers.bindServer(HttpsServer::create, address);
     server.setHttpsConfigurator(
-        new HttpsConfigurator(identity.newJdkContext()) {
+        new HttpsConfigurator(identity.newJdkContext(MemberRole.values())) {
           @Override
           public void configure(HttpsParameters parameters) {
             SSLParameters sslParameters = getSSLContext().getDefaultSSLParameters();
@@ -71,11 +78,18 @@ public final class AdminServer implements AutoCloseable {
             parameters.setSSLParameters(sslParameters);
           }
         });
-    AdminServer adminServer = new AdminServer(server);
+    AdminServer adminServer = new AdminServer(server, identity);
     server.setExecutor(adminServer.executor);
     server.createContext(PATH_PREFIX, adminServer::handleExchange);
     server.start();
     return adminServer;
+  }
+
+  /**
+   * Lets members with one of {@code roles} call {@code path}. Call it before adding the handler.
+   */
+  public void grantAccess(String path, MemberRole... roles) {
+    grantedRoles.put(PATH_PREFIX + path, roles);
   }
 
   /** Adds a call without arguments, such as {@code /status}. */
@@ -122,6 +136,16 @@ public final class AdminServer implements AutoCloseable {
     }
   }
 
+  private void checkAccess(HttpsExchange exchange, String path) throws IOException {
+    var subject = (X500Principal) exchange.getSSLSession().getPeerPrincipal();
+    if (!identity.hasAnyRole(subject, MemberRole.ADMINISTRATOR)
+        && !identity.hasAnyRole(subject, grantedRoles.getOrDefault(path, new MemberRole[0]))) {
+      throw new AdminException(
+          AdminException.FORBIDDEN,
+          "Subject \"%s\" may not call path=%s".formatted(subject.getName(), path));
+    }
+  }
+
   private void handleExchange(HttpExchange exchange) throws IOException {
     String path = exchange.getRequestURI().getPath();
     try {
@@ -131,6 +155,7 @@ public final class AdminServer implements AutoCloseable {
         throw new AdminException(
             AdminException.NOT_FOUND, "Unknown path, or the server is still starting: " + path);
       }
+      checkAccess((HttpsExchange) exchange, path);
       handler.writeReply(
           body,
           lengthBytes -> {

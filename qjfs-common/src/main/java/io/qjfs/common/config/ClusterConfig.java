@@ -60,6 +60,12 @@ public record ClusterConfig(
                 "the certificate authority"));
     namespaceServers.forEach(server -> checkServer("namespace-servers", server, owners));
     journalServers.forEach(server -> checkServer("journal-servers", server, owners));
+    for (String name : tls.subjects().keySet()) {
+      if (name.equals("ca") || !owners.containsKey("ID " + name)) {
+        throw new InvalidValueException(
+            "tls.subjects." + name, "expected a server ID or " + ADMIN_NAME);
+      }
+    }
   }
 
   /** Reads {@code file}, or throws a {@link ConfigException} that names the key and the line. */

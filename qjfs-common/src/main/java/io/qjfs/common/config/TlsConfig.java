@@ -2,6 +2,7 @@ package io.qjfs.common.config;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import javax.security.auth.x500.X500Principal;
 
 /**
@@ -9,18 +10,25 @@ import javax.security.auth.x500.X500Principal;
  *
  * @param directory holds {@code ca.crt}, and {@code NAME.crt} and {@code NAME.key} for each server
  *     ID and for {@code admin}
- * @param allowedSubjects distinguished names to accept in addition to those whose organizational
- *     unit is the cluster ID
+ * @param subjects by NAME, the distinguished names of certificates from another authority
+ * @param allowedSubjects without {@code subjects}, distinguished names that have every role
  */
-public record TlsConfig(@Default("tls") Path directory, List<String> allowedSubjects) {
+public record TlsConfig(
+    @Default("tls") Path directory, Map<String, String> subjects, List<String> allowedSubjects) {
   public TlsConfig {
+    subjects.forEach((name, subject) -> checkSubject("subjects." + name, subject));
+    allowedSubjects.forEach(subject -> checkSubject("allowed-subjects", subject));
+    if (!subjects.isEmpty() && !allowedSubjects.isEmpty()) {
+      throw new InvalidValueException("allowed-subjects", "cannot be combined with tls.subjects");
+    }
+  }
+
+  private static void checkSubject(String key, String subject) {
     try {
-      allowedSubjects =
-          allowedSubjects.stream().map(subject -> new X500Principal(subject).getName()).toList();
+      var _ = new X500Principal(subject);
     } catch (IllegalArgumentException e) {
       throw new InvalidValueException(
-          "allowed-subjects",
-          "expected distinguished names, such as \"CN=host,O=Site\": " + e.getMessage());
+          key, "expected distinguished names, such as \"CN=host,O=Site\": " + e.getMessage());
     }
   }
 }

@@ -17,6 +17,7 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.EnumSet;
 import java.util.List;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -33,6 +34,7 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 /** A cluster's own certificate authority. It issues ECDSA P-256 certificates. */
 public final class CertificateAuthority {
   static final String FILE_NAME = "ca";
+  static final String ORGANIZATION = "qjfs";
 
   private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(20 * 365);
   private static final Duration CLOCK_SKEW_ALLOWANCE = Duration.ofDays(1);
@@ -101,6 +103,7 @@ public final class CertificateAuthority {
     return issueIdentity(name, Duration.ofDays(365));
   }
 
+  /** Until it is saved and loaded, the identity grants every role to this authority's subjects. */
   public TlsIdentity issueIdentity(String name, Duration validity) {
     KeyPair keyPair = generateKeyPair();
     X509Certificate issued =
@@ -114,11 +117,12 @@ public final class CertificateAuthority {
         name,
         keyPair.getPrivate(),
         List.of(issued),
-        new MemberTrustManager(List.of(certificate), clusterId, List.of()));
+        List.of(certificate),
+        _ -> EnumSet.allOf(MemberRole.class));
   }
 
-  private static X500Principal createSubject(String name, String clusterId) {
-    return new X500Principal("CN=%s,OU=%s,O=qjfs".formatted(name, clusterId));
+  static X500Principal createSubject(String name, String clusterId) {
+    return new X500Principal("CN=%s,OU=%s,O=%s".formatted(name, clusterId, ORGANIZATION));
   }
 
   private static KeyPair generateKeyPair() {

@@ -7,9 +7,7 @@ import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.List;
-import javax.naming.InvalidNameException;
-import javax.naming.ldap.LdapName;
-import javax.naming.ldap.Rdn;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
@@ -17,19 +15,16 @@ import javax.net.ssl.X509TrustManager;
 import javax.security.auth.x500.X500Principal;
 
 /**
- * Accepts a peer whose chain leads to a trusted authority and whose subject is a cluster member.
- * The membership check replaces host name verification, in both directions: a site's authority also
- * signs certificates for hosts that must not write to the journal.
+ * Accepts a peer whose chain leads to a trusted authority and whose subject is permitted. The
+ * subject check replaces host name verification, in both directions: a site's authority also signs
+ * certificates for hosts that must not write to the journal.
  */
 final class MemberTrustManager extends X509ExtendedTrustManager {
   private final X509TrustManager chainValidator;
-  private final String clusterId;
-  private final List<X500Principal> allowedSubjects;
+  private final Predicate<X500Principal> isPermitted;
 
-  MemberTrustManager(
-      List<X509Certificate> authorities, String clusterId, List<String> allowedSubjects) {
-    this.clusterId = clusterId;
-    this.allowedSubjects = allowedSubjects.stream().map(X500Principal::new).toList();
+  MemberTrustManager(List<X509Certificate> authorities, Predicate<X500Principal> isPermitted) {
+    this.isPermitted = isPermitted;
     try {
       KeyStore store = KeyStore.getInstance("PKCS12");
       store.load(null, null);
@@ -44,17 +39,12 @@ final class MemberTrustManager extends X509ExtendedTrustManager {
     }
   }
 
-  private void checkMembership(X509Certificate certificate) throws CertificateException {
+  private void checkSubject(X509Certificate certificate) throws CertificateException {
     X500Principal subject = certificate.getSubjectX500Principal();
-    try {
-      if (!allowedSubjects.contains(subject)
-          && !new LdapName(subject.getName()).getRdns().contains(new Rdn("OU", clusterId))) {
-        throw new CertificateException(
-            "Subject \"%s\" has no OU=%s and is not listed in tls.allowed-subjects"
-                .formatted(subject.getName(), clusterId));
-      }
-    } catch (InvalidNameException e) {
-      throw new CertificateException("Invalid subject: " + subject, e);
+    if (!isPermitted.test(subject)) {
+      throw new CertificateException(
+          "Subject \"%s\" lacks the required role; check cluster-id, tls.subjects and tls.allowed-subjects"
+              .formatted(subject.getName()));
     }
   }
 
@@ -62,7 +52,7 @@ final class MemberTrustManager extends X509ExtendedTrustManager {
   public void checkClientTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
     chainValidator.checkClientTrusted(chain, authType);
-    checkMembership(chain[0]);
+    checkSubject(chain[0]);
   }
 
   @Override
@@ -81,7 +71,7 @@ final class MemberTrustManager extends X509ExtendedTrustManager {
   public void checkServerTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
     chainValidator.checkServerTrusted(chain, authType);
-    checkMembership(chain[0]);
+    checkSubject(chain[0]);
   }
 
   @Override

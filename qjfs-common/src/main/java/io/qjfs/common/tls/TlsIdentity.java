@@ -15,15 +15,19 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManager;
 import javax.security.auth.x500.X500Principal;
+import org.slf4j.LoggerFactory;
 
 /**
  * One member's key and certificate, and the peers that it trusts. Every context requires TLS 1.3
@@ -36,14 +40,20 @@ public final class TlsIdentity {
   private final String name;
   private final PrivateKey key;
   private final X509Certificate[] chain;
-  private final MemberTrustManager trustManager;
+  private final List<X509Certificate> authorities;
+  private final Function<X500Principal, Set<MemberRole>> roleResolver;
 
   TlsIdentity(
-      String name, PrivateKey key, List<X509Certificate> chain, MemberTrustManager trustManager) {
+      String name,
+      PrivateKey key,
+      List<X509Certificate> chain,
+      List<X509Certificate> authorities,
+      Function<X500Principal, Set<MemberRole>> roleResolver) {
     this.name = name;
     this.key = key;
     this.chain = chain.toArray(X509Certificate[]::new);
-    this.trustManager = trustManager;
+    this.authorities = authorities;
+    this.roleResolver = roleResolver;
   }
 
   /**
@@ -55,18 +65,23 @@ public final class TlsIdentity {
     Path directory = config.tls().directory();
     try {
       List<X509Certificate> chain = PemFiles.readCertificates(directory, name);
-      MemberTrustManager trustManager =
-          new MemberTrustManager(
-              PemFiles.readCertificates(directory, CertificateAuthority.FILE_NAME),
-              config.clusterId(),
-              config.tls().allowedSubjects());
+      MemberRoles roles = new MemberRoles(config);
       TlsIdentity identity =
           new TlsIdentity(
-              name, PemFiles.readKey(directory, name, chain.getFirst()), chain, trustManager);
+              name,
+              PemFiles.readKey(directory, name, chain.getFirst()),
+              chain,
+              PemFiles.readCertificates(directory, CertificateAuthority.FILE_NAME),
+              roles::findRoles);
+      MemberTrustManager trustManager = identity.createTrustManager(roles.getRole(name));
       // TLS 1.3 handshakes pass the authentication type UNKNOWN.
       trustManager.checkClientTrusted(identity.chain, "UNKNOWN");
       if (!name.equals(ClusterConfig.ADMIN_NAME)) {
         trustManager.checkServerTrusted(identity.chain, "UNKNOWN");
+      }
+      if (roles.isUnrestricted(identity.getSubject())) {
+        LoggerFactory.getLogger(TlsIdentity.class)
+            .warn("The certificate of {} has every role; set tls.subjects to restrict it", name);
       }
       return identity;
     } catch (NoSuchFileException e) {
@@ -100,7 +115,7 @@ public final class TlsIdentity {
   public Instant getExpiryTime() {
     X500Principal issuer = chain[chain.length - 1].getIssuerX500Principal();
     Optional<X509Certificate> authority =
-        Stream.of(trustManager.getAcceptedIssuers())
+        authorities.stream()
             .filter(candidate -> candidate.getSubjectX500Principal().equals(issuer))
             .max(Comparator.comparing(X509Certificate::getNotAfter));
     return Stream.concat(Stream.of(chain), authority.stream())
@@ -109,15 +124,35 @@ public final class TlsIdentity {
         .orElseThrow();
   }
 
+  /** Returns whether {@code subject}, whose chain is valid, has one of {@code roles}. */
+  public boolean hasAnyRole(X500Principal subject, MemberRole... roles) {
+    return !Collections.disjoint(roleResolver.apply(subject), List.of(roles));
+  }
+
+  private X500Principal getSubject() {
+    return chain[0].getSubjectX500Principal();
+  }
+
+  private MemberTrustManager createTrustManager(MemberRole... peerRoles) {
+    return new MemberTrustManager(authorities, subject -> hasAnyRole(subject, peerRoles));
+  }
+
+  /** Returns the context of a journal port, which accepts only namespace servers. */
   public SslContext newNettyServerContext() throws SSLException {
     return SslContextBuilder.forServer(key, chain)
-        .trustManager(trustManager)
+        .trustManager(createTrustManager(MemberRole.NAMESPACE_SERVER))
         .clientAuth(ClientAuth.REQUIRE)
         .protocols(PROTOCOL)
         .build();
   }
 
+  /** Returns a context that accepts journal servers, and this member's own warm-up journal. */
   public SslContext newNettyClientContext() throws SSLException {
+    var trustManager =
+        new MemberTrustManager(
+            authorities,
+            subject ->
+                hasAnyRole(subject, MemberRole.JOURNAL_SERVER) || subject.equals(getSubject()));
     return SslContextBuilder.forClient()
         .keyManager(key, chain)
         .trustManager(trustManager)
@@ -127,7 +162,7 @@ public final class TlsIdentity {
   }
 
   /** Returns a context for either side. A server must also call {@code setNeedClientAuth}. */
-  public SSLContext newJdkContext() {
+  public SSLContext newJdkContext(MemberRole... peerRoles) {
     try {
       // The store exists only in memory. PKCS12 would run a slow key derivation at every start.
       KeyStore store = KeyStore.getInstance("JKS");
@@ -137,7 +172,8 @@ public final class TlsIdentity {
       KeyManagerFactory factory = KeyManagerFactory.getInstance("SunX509");
       factory.init(store, password);
       SSLContext context = SSLContext.getInstance(PROTOCOL);
-      context.init(factory.getKeyManagers(), new TrustManager[] {trustManager}, null);
+      context.init(
+          factory.getKeyManagers(), new TrustManager[] {createTrustManager(peerRoles)}, null);
       return context;
     } catch (GeneralSecurityException | IOException e) {
       throw new IllegalStateException("Cannot create a TLS context for " + name, e);

@@ -14,6 +14,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import javax.security.auth.x500.X500Principal;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,15 +22,15 @@ import org.junit.jupiter.api.io.TempDir;
 class TlsIdentityTest {
   @TempDir Path directory;
 
-  private ClusterConfig createConfig(String clusterId, String allowedSubjects) {
+  private ClusterConfig createConfig(String clusterId, String tlsKeys) {
     return ClusterConfig.parse(
         """
         cluster-id: %s
         namespace-servers: [{id: ns1, host: h}]
         journal-servers: [{id: jn1, host: h}]
-        tls: {directory: ., allowed-subjects: [%s]}
+        tls: {directory: ., %s}
         """
-            .formatted(clusterId, allowedSubjects),
+            .formatted(clusterId, tlsKeys),
         directory);
   }
 
@@ -73,15 +74,48 @@ class TlsIdentityTest {
   void acceptsOnlyListedSubjectsOfSharedAuthority() throws IOException {
     String ns1 = "'CN=ns1, OU=test, O=qjfs'";
     String jn1 = "'CN=jn1,OU=test,O=qjfs'";
-    ClusterConfig bothListed = createConfig("site", ns1 + "," + jn1);
+    ClusterConfig bothListed = createConfig("site", "allowed-subjects: [" + ns1 + "," + jn1 + "]");
     TlsIdentity client = TlsIdentity.load(bothListed, "ns1");
     runHandshake(client, TlsIdentity.load(bothListed, "jn1"));
 
-    TlsIdentity strictPeer = TlsIdentity.load(createConfig("site", jn1), "jn1");
+    TlsIdentity strictPeer =
+        TlsIdentity.load(createConfig("site", "allowed-subjects: [" + jn1 + "]"), "jn1");
     assertThatThrownBy(() -> runHandshake(client, strictPeer))
         .hasStackTraceContaining("tls.allowed-subjects");
     assertThatThrownBy(() -> runHandshake(strictPeer, client))
         .hasStackTraceContaining("tls.allowed-subjects");
+  }
+
+  @Test
+  void journalConnectionsNeedNamespaceServerAndJournalServer() throws IOException {
+    for (String client : List.of("admin", "jn1")) {
+      assertThatThrownBy(() -> runHandshake(loadIdentity(client), loadIdentity("jn1")))
+          .hasStackTraceContaining("lacks the required role");
+    }
+    assertThatThrownBy(() -> runHandshake(loadIdentity("ns1"), loadIdentity("admin")))
+        .hasStackTraceContaining("lacks the required role");
+  }
+
+  @Test
+  void removedServerHasNoRole() {
+    assertThat(
+            new MemberRoles(createConfig("test", ""))
+                .findRoles(CertificateAuthority.createSubject("ns2", "test")))
+        .isEmpty();
+  }
+
+  @Test
+  void subjectsRestrictCertificatesOfAnotherAuthority() {
+    var host = new X500Principal("CN=host,OU=test,O=Site");
+    assertThat(new MemberRoles(createConfig("test", "")).findRoles(host))
+        .containsExactly(MemberRole.values());
+
+    var roles =
+        new MemberRoles(createConfig("test", "subjects: {jn1: 'CN=host, OU=test, O=Site'}"));
+    assertThat(roles.findRoles(host)).containsExactly(MemberRole.JOURNAL_SERVER);
+    assertThat(roles.findRoles(new X500Principal("CN=other,OU=test,O=Site"))).isEmpty();
+    assertThatThrownBy(() -> createConfig("test", "subjects: {jn9: CN=host}"))
+        .hasMessageContaining("tls.subjects.jn9");
   }
 
   @Test

@@ -1,10 +1,14 @@
 package io.qjfs.systemtests.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.qjfs.cli.ExitCodes;
+import io.qjfs.common.admin.AdminClient;
+import io.qjfs.common.admin.AdminException;
 import io.qjfs.common.admin.Json;
 import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.tls.TlsIdentity;
 import io.qjfs.harness.Commands;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
@@ -14,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileSystem;
@@ -66,6 +71,24 @@ class RunbookTest {
     Files.writeString(configFile, edit.apply(Files.readString(configFile)));
   }
 
+  private static void assertServerKeysLackAdministratorRights(ClusterConfig config)
+      throws IOException {
+    var forbiddenPaths =
+        Map.of(
+            "ns2",
+            List.of("/force-claim", "/checkpoint", "/verify"),
+            "jn1",
+            List.of("/force-claim", "/failover", "/checkpoints/fetch"));
+    var address = config.getServer("ns1").getAdminAddress();
+    for (var entry : forbiddenPaths.entrySet()) {
+      var client = new AdminClient(TlsIdentity.load(config, entry.getKey()));
+      for (String path : entry.getValue()) {
+        assertThatThrownBy(() -> client.call(address, path, Object.class, StockClientLoad.TIMEOUT))
+            .hasFieldOrPropertyWithValue("statusCode", AdminException.FORBIDDEN);
+      }
+    }
+  }
+
   private void restartServer(String id) {
     cluster.terminateNode(id);
     cluster.startNode(id);
@@ -77,6 +100,7 @@ class RunbookTest {
     try (StockClientLoad load = new StockClientLoad(cluster.openFileSystem())) {
       runCommand("admin", "status", "--wait=120");
       runCommand("admin", "checkpoint");
+      assertServerKeysLackAdministratorRights(config);
 
       // The new machine has the old one's host name, an empty disk and no mark.
       cluster.killNode("jn2");

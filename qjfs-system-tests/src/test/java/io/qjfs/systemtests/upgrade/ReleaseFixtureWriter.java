@@ -39,7 +39,7 @@ import org.apache.hadoop.security.token.Token;
  * once per release, with that release's build; docs/storage-format.md has the command.
  */
 final class ReleaseFixtureWriter {
-  private static final int NODE_COUNT = 8;
+  private static final int SIMULATED_NODES = 8;
   private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
 
   private final ReleaseFixture fixture;
@@ -90,7 +90,7 @@ final class ReleaseFixtureWriter {
   /** No lease or token expires, and no block recovery is repeated. */
   private static LocalCluster startCluster(Path directory) {
     return LocalCluster.newBuilder(directory)
-        .addArguments("--storage-nodes=" + NODE_COUNT)
+        .addArguments("--storage-nodes=" + SIMULATED_NODES)
         .setConfig("journal.segment-bytes", 65536)
         .setConfig("checkpoint.retained-edits", 0)
         .setConfig("resources.retry-table-outcomes", 500)
@@ -199,7 +199,7 @@ final class ReleaseFixtureWriter {
     // A recovery stays unfinished because its only holder is stopped.
     String truncating = root + "/truncating";
     String recovering = root + "/recovering";
-    int nodeIndex = NODE_COUNT - 1 - ReleaseFixture.ROOTS.indexOf(root);
+    int nodeIndex = SIMULATED_NODES - 1 - ReleaseFixture.ROOTS.indexOf(root);
     LocatedBlock truncated = createBlockOnNode(truncating, nodeIndex);
     truncated.getBlock().setNumBytes(100);
     storeReplicas(truncated, truncated.getBlock());
@@ -235,7 +235,8 @@ final class ReleaseFixtureWriter {
   }
 
   private LocatedBlock addBlock(String path, ExtendedBlock previous) throws IOException {
-    return addBlock(path, previous, index -> index >= NODE_COUNT - ReleaseFixture.ROOTS.size());
+    return addBlock(
+        path, previous, index -> index >= SIMULATED_NODES - ReleaseFixture.ROOTS.size());
   }
 
   private LocatedBlock addBlock(String path, ExtendedBlock previous, IntPredicate isExcluded)

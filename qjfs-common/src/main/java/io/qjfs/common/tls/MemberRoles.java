@@ -1,0 +1,71 @@
+package io.qjfs.common.tls;
+
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.NamespaceServerConfig;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
+import javax.naming.ldap.Rdn;
+import javax.security.auth.x500.X500Principal;
+
+/** Maps certificate subjects to their roles in one cluster. Immutable. */
+final class MemberRoles {
+  private final ClusterConfig config;
+  private final Map<X500Principal, Set<MemberRole>> rolesBySubject = new HashMap<>();
+
+  MemberRoles(ClusterConfig config) {
+    this.config = config;
+    for (String name : config.getIdentityNames()) {
+      addSubject(name, CertificateAuthority.createSubject(name, config.clusterId()));
+    }
+    config
+        .tls()
+        .subjects()
+        .forEach((name, subject) -> addSubject(name, new X500Principal(subject)));
+  }
+
+  private void addSubject(String name, X500Principal subject) {
+    rolesBySubject
+        .computeIfAbsent(subject, _ -> EnumSet.noneOf(MemberRole.class))
+        .add(getRole(name));
+  }
+
+  /** Returns the role of a server ID or of {@link ClusterConfig#ADMIN_NAME}. */
+  MemberRole getRole(String name) {
+    if (name.equals(ClusterConfig.ADMIN_NAME)) {
+      return MemberRole.ADMINISTRATOR;
+    }
+    return config.getServer(name) instanceof NamespaceServerConfig
+        ? MemberRole.NAMESPACE_SERVER
+        : MemberRole.JOURNAL_SERVER;
+  }
+
+  /** Returns no role if {@code subject} is not a member. */
+  Set<MemberRole> findRoles(X500Principal subject) {
+    return isUnrestricted(subject)
+        ? EnumSet.allOf(MemberRole.class)
+        : rolesBySubject.getOrDefault(subject, Set.of());
+  }
+
+  /** Without {@code tls.subjects}, the role of a member from another authority is unknown. */
+  boolean isUnrestricted(X500Principal subject) {
+    return config.tls().subjects().isEmpty()
+        && !rolesBySubject.containsKey(subject)
+        && (config.tls().allowedSubjects().stream()
+                .map(X500Principal::new)
+                .anyMatch(subject::equals)
+            || (hasAttribute(subject, "OU", config.clusterId())
+                && !hasAttribute(subject, "O", CertificateAuthority.ORGANIZATION)));
+  }
+
+  private static boolean hasAttribute(X500Principal subject, String type, String value) {
+    try {
+      return new LdapName(subject.getName()).getRdns().contains(new Rdn(type, value));
+    } catch (InvalidNameException e) {
+      return false;
+    }
+  }
+}
