@@ -110,7 +110,10 @@ public final class BlockManager implements BlockService, AutoCloseable {
     return context.edits;
   }
 
-  /** Returns the number of full reports for which checksums sufficed. */
+  /** Returns the off-heap memory of the index, in constant time. */
+public long getIndexBytes() { return context.index.getUsedBytes(); }
+
+/** Returns the number of full reports for which checksums sufficed. */
   long getComparedReportCount() {
     return reportProcessor.getComparedReportCount();
   }
@@ -395,8 +398,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
         reportProcessor.getFullReportCount(),
         liveNodes.stream().mapToLong(node -> node.getUsage().capacityBytes()).sum(),
         liveNodes.stream().mapToLong(node -> node.getUsage().usedBytes()).sum(),
-        liveNodes.stream().mapToLong(node -> node.getUsage().remainingBytes()).sum(),
-        context.index.getUsedBytes());
+        liveNodes.stream().mapToLong(node -> node.getUsage().remainingBytes()).sum(), getIndexBytes());
   }
 
   @Override

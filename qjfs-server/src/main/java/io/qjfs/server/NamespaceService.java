@@ -305,7 +305,7 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
 
   private void refreshStatus(NamespaceReader reader) {
     journal.getExecutor().execute(() -> journalStatus = journal.getClient().getStatus());
-    blockIndexBytes = blocks.getStatistics().indexBytes();
+    blockIndexBytes = blocks.getIndexBytes();
     rootSummary = reader.begin().getSummary(NamespaceView.ROOT_DIRECTORY);
     reader.end();
     maintenanceThread.scheduleTask(

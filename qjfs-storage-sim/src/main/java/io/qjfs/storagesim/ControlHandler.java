@@ -146,6 +146,7 @@ final class ControlHandler implements RpcHandler {
               runningNodeCount.add(node.isRunning() ? 1 : 0);
               replicaCount.add(node.getReplicas().getReplicaCount());
               for (ServerSession session : node.getSessions()) {
+                session.collectReply();
                 unreportedSessionCount.add(session.isReported() ? 0 : 1);
                 pendingChangeCount.add(session.getPendingChangeCount());
               }

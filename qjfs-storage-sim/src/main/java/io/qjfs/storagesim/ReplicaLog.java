@@ -25,9 +25,9 @@ import org.slf4j.LoggerFactory;
  * Append-only record of replica changes of a group of nodes. It is not synced, so it survives a
  * process crash but not a power loss. Not thread-safe.
  *
- * <p>The file is a sequence of frames: length, CRC32C, records. Each record starts with a protobuf
- * tag. The first record is a string with the format version and the parameters that the other
- * records depend on.
+ * <p>The file is a sequence of frames: length, CRC32C, records. Zeros may follow. Each record
+ * starts with a protobuf tag. The first record is a string with the format version and the
+ * parameters that the other records depend on.
  */
 final class ReplicaLog implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaLog.class);
@@ -96,7 +96,7 @@ final class ReplicaLog implements Closeable {
   private void compactFile() throws IOException {
     Path temporaryPath = path.resolveSibling(path.getFileName() + ".tmp");
     output.close();
-    output = Files.newOutputStream(temporaryPath);
+    output = new MappedAppender(temporaryPath);
     fileBytes = 0;
     ProtoWriter.writeStringField(frame, HEADER_RECORD, header);
     writeFrame();
@@ -135,7 +135,7 @@ final class ReplicaLog implements Closeable {
   /** Returns the next frame's records, or null at the end of the valid frames. */
   private byte @Nullable [] readFrame(InputStream input) throws IOException {
     ByteBuffer frameHeader = ByteBuffer.wrap(input.readNBytes(FRAME_HEADER_BYTES));
-    if (frameHeader.remaining() < FRAME_HEADER_BYTES) {
+    if (frameHeader.remaining() < FRAME_HEADER_BYTES || frameHeader.getLong(0) == 0) {
       return null;
     }
     int length = frameHeader.getInt();

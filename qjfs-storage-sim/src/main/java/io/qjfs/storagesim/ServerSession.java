@@ -1,7 +1,5 @@
 package io.qjfs.storagesim;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.qjfs.protocol.ProtoMessages;
@@ -11,6 +9,7 @@ import io.qjfs.protocol.RemoteError;
 import io.qjfs.protocol.client.ClientConnection;
 import io.qjfs.protocol.client.ClientId;
 import io.qjfs.protocol.client.ReplyHandler;
+import io.qjfs.protocol.client.RpcClient;
 import io.qjfs.protocol.client.RpcMethod;
 import java.io.IOException;
 import java.util.Set;
@@ -42,7 +41,7 @@ final class ServerSession implements ReplyHandler {
   private static final RpcMethod VERSION = new RpcMethod(Protocols.DATANODE, "versionRequest");
   private static final RpcMethod REGISTER = new RpcMethod(Protocols.DATANODE, "registerDatanode");
   private static final RpcMethod HEARTBEAT = new RpcMethod(Protocols.DATANODE, "sendHeartbeat");
-  private static final RpcMethod FULL_REPORT = new RpcMethod(Protocols.DATANODE, "blockReport");
+
   private static final RpcMethod INCREMENTAL_REPORT =
       new RpcMethod(Protocols.DATANODE, "blockReceivedAndDeleted");
   private static final RpcMethod COMMIT_RECOVERY =
@@ -63,7 +62,7 @@ final class ServerSession implements ReplyHandler {
   private enum State {
     IDLE,
     AWAITING_REPLY,
-    ENCODING_REPORT,
+
     RETRY_DELAY,
     CLOSED
   }
@@ -98,6 +97,7 @@ final class ServerSession implements ReplyHandler {
   private long leaseId;
   private boolean bufferRequested;
   private @Nullable ByteBuf reportBuffer;
+  private @Nullable FullReportCall fullReportCall;
 
   ServerSession(
       SimulatorContext context,
@@ -114,6 +114,11 @@ final class ServerSession implements ReplyHandler {
         startTimer(context.options.heartbeatInterval().toNanos(), () -> heartbeatDue = true);
     fullReportTimer =
         startTimer(context.options.fullReportInterval().toNanos(), () -> fullReportDue = true);
+  }
+
+  /** Handles the reply to the last incremental report, which is read only when it matters. */
+  void collectReply() {
+    connection.collectReply();
   }
 
   boolean isReported() {
@@ -153,6 +158,13 @@ final class ServerSession implements ReplyHandler {
   /** Starts the most urgent call that is due, unless one is in progress. */
   void sendNextCall() {
     if (state != State.IDLE) {
+      if (heartbeatDue
+          || incrementalReportDue
+          || changesOverflowed
+          || messages == null
+          || reportBuffer != null) {
+        collectReply();
+      }
       return;
     }
     if (changesOverflowed) {
@@ -167,7 +179,7 @@ final class ServerSession implements ReplyHandler {
     } else if (heartbeatDue) {
       sendHeartbeat(messages);
     } else if (reportBuffer != null && leaseId != 0) {
-      encodeFullReport(messages, reportBuffer);
+      sendFullReport(messages, reportBuffer);
     } else if (incrementalReportDue && pendingChanges.getSize() > 0) {
       sendIncrementalReport(messages);
     }
@@ -180,11 +192,13 @@ final class ServerSession implements ReplyHandler {
   }
 
   void close() {
-    boolean encoderOwnsBuffer = state == State.ENCODING_REPORT;
+
     state = State.CLOSED;
     connection.disconnect();
-    if (!encoderOwnsBuffer) {
+    if (fullReportCall == null) {
       releaseReportBuffer();
+    } else {
+      fullReportCall.cancelCall();
     }
     heartbeatTimer.cancel(false);
     fullReportTimer.cancel(false);
@@ -251,11 +265,16 @@ final class ServerSession implements ReplyHandler {
     incrementalReportDue = count < pendingChanges.getSize();
     lastIncrementalReportNanos = System.nanoTime();
     registered.writeIncrementalReport(beginCall(INCREMENTAL_REPORT), pendingChanges, count);
-    sendCall(
+    replyAction =
         _ -> {
           pendingChanges.removePrefix(count);
           context.incrementalReportCount.increment();
-        });
+        };
+    if (incrementalReportDue) {
+      connection.sendCall(this);
+    } else {
+      connection.sendCallAndDeferReply(this);
+    }
   }
 
   private void requestReportBuffer() {
@@ -283,42 +302,46 @@ final class ServerSession implements ReplyHandler {
     }
   }
 
-  private void encodeFullReport(NodeMessages registered, ByteBuf buffer) {
-    state = State.ENCODING_REPORT;
+  private void sendFullReport(NodeMessages registered, ByteBuf buffer) {
+    state = State.AWAITING_REPLY;
     NodeReplicas.Snapshot snapshot = node.getReplicas().createSnapshot();
-    CompletableFuture.runAsync(
-            () -> FullReportEncoder.encodeReplicas(snapshot, buffer), context.reportExecutor)
+    RpcClient client = context.chooseReportClient();
+    fullReportCall =
+        new FullReportCall(
+            client.getEventLoop(), node.createConnection(client, connection.getAddress()));
+    fullReportCall
+        .sendReport(registered, snapshot, leaseId, buffer)
         .whenCompleteAsync(
-            (_, failure) -> {
+            (reply, failure) -> {
+              fullReportCall = null;
+              releaseReportBuffer();
               if (state == State.CLOSED) {
-                releaseReportBuffer();
-              } else if (failure != null) {
+                return;
+              }
+              if (failure == null) {
+                replyAction = response -> finishFullReport(response, snapshot.replicaCount());
+                handleReply(new ProtoReader(reply));
+              } else if (failure.getCause() instanceof RemoteError error) {
+                handleError(error);
+              } else if (failure.getCause() instanceof IOException cause) {
+                handleConnectionFailure(cause);
+              } else {
                 LOG.error("Cannot encode a full report: nodeIndex={}", node.getIndex(), failure);
                 scheduleRetry();
-              } else {
-                sendFullReport(registered, snapshot.replicaCount());
               }
             },
             eventLoop);
   }
 
-  private void sendFullReport(NodeMessages registered, long replicaCount) {
-    ByteBuf buffer = requireNonNull(reportBuffer);
-    long reportId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-    registered.writeFullReport(beginCall(FULL_REPORT), buffer, reportId, leaseId);
-    replyAction =
-        reply -> {
-          releaseReportBuffer();
-          leaseId = 0;
-          fullReportDue = false;
-          context.fullReportCount.increment();
-          context.reportedReplicaCount.add(replicaCount);
-          BlockReportResponseProto response = parseReply(BlockReportResponseProto.parser(), reply);
-          if (response.hasCmd()) {
-            node.executeCommand(this, response.getCmd());
-          }
-        };
-    connection.sendCall(this, buffer.retainedDuplicate());
+  private void finishFullReport(ProtoReader reply, long replicaCount) {
+    leaseId = 0;
+    fullReportDue = false;
+    context.fullReportCount.increment();
+    context.reportedReplicaCount.add(replicaCount);
+    BlockReportResponseProto response = parseReply(BlockReportResponseProto.parser(), reply);
+    if (response.hasCmd()) {
+      node.executeCommand(this, response.getCmd());
+    }
   }
 
   private int allocateCallId() {

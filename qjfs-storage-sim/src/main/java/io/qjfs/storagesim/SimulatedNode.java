@@ -86,14 +86,19 @@ final class SimulatedNode {
     lastActiveTxid = -1;
     RpcClient client = shard.getRpcClient();
     for (InetSocketAddress server : context.options.addresses().namespaceServers()) {
-      ClientConnection connection = client.newConnection(server, Protocols.DATANODE, USER);
-      if (context.options.addresses().distinctSources()) {
-        connection.setLocalAddress(new InetSocketAddress(nodeId.getIpAddr(), 0));
-      }
+      ClientConnection connection = createConnection(client, server);
       ReportBufferPool bufferPool = context.reportBufferPools.get(sessions.size());
       sessions.add(new ServerSession(context, this, client.getEventLoop(), connection, bufferPool));
     }
     sendDueCalls();
+  }
+
+  ClientConnection createConnection(RpcClient client, InetSocketAddress server) {
+    ClientConnection connection = client.newConnection(server, Protocols.DATANODE, USER);
+    if (context.options.addresses().distinctSources()) {
+      connection.setLocalAddress(new InetSocketAddress(nodeId.getIpAddr(), 0));
+    }
+    return connection;
   }
 
   void stopNode() {

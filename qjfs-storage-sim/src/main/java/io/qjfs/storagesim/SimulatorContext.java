@@ -1,10 +1,16 @@
 package io.qjfs.storagesim;
 
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.qjfs.common.ThreadScheduling;
+import io.qjfs.common.net.Transport;
+import io.qjfs.protocol.client.RpcClient;
+import io.qjfs.protocol.client.RpcTimeouts;
 import io.qjfs.storagesim.site.SiteModel;
 import io.qjfs.storagesim.site.SiteParameters;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +27,11 @@ final class SimulatorContext implements AutoCloseable {
   /** One per namespace server, so that a frozen server does not delay reports to another. */
   final List<ReportBufferPool> reportBufferPools;
 
-  /** Encodes full reports. The buffer pools bound its queue. */
-  final ExecutorService reportExecutor;
+  /** Encode and send full reports. The buffer pools bound their queues. */
+  private final EventLoopGroup reportLoops;
+
+  private final List<RpcClient> reportClients = new ArrayList<>();
+  private final AtomicInteger nextReportClient = new AtomicInteger();
 
   final LongAdder fullReportCount = new LongAdder();
   final LongAdder reportedReplicaCount = new LongAdder();
@@ -41,14 +50,22 @@ final class SimulatorContext implements AutoCloseable {
     maximumPendingChangesPerSession = MAXIMUM_PENDING_CHANGES / options.nodes().hostedCount();
     reportBufferPools =
         options.addresses().namespaceServers().stream().map(_ -> new ReportBufferPool()).toList();
-    reportExecutor =
-        Executors.newFixedThreadPool(
-            threadCount, Thread.ofPlatform().name("report-encoder-", 0).daemon().factory());
+    reportLoops = Transport.newEventLoopGroup("full-report", threadCount);
+    for (int index = 0; index < threadCount; index++) {
+      EventLoop eventLoop = reportLoops.next();
+      eventLoop.execute(ThreadScheduling::setBackgroundPolicy);
+      reportClients.add(new RpcClient(eventLoop, RpcTimeouts.STOCK_DEFAULTS));
+    }
+  }
+
+  RpcClient chooseReportClient() {
+    return reportClients.get(
+        Math.floorMod(nextReportClient.getAndIncrement(), reportClients.size()));
   }
 
   @Override
   public void close() {
-    reportExecutor.close();
+    Transport.shutdownGroup(reportLoops);
     reportBufferPools.forEach(ReportBufferPool::close);
   }
 }

@@ -71,6 +71,7 @@ public final class ClientConnection {
   private @Nullable IOException connectFailure;
   private boolean connected;
   private boolean timerRunning;
+  private boolean replyDeferred;
   private long lastActivityNanos;
   private int pingCount;
 
@@ -113,11 +114,49 @@ public final class ClientConnection {
   /** Queues the request started by {@link #beginCall}. */
   public void sendCall(ReplyHandler handler) {
     queueRequest(handler, 0);
+    resumeReplies();
+  }
+
+  /**
+   * Like {@link #sendCall}, but the reply stays in the socket, and wakes no thread, until {@link
+   * #collectReply} or the next call. The read timeout is not enforced meanwhile.
+   */
+  public void sendCallAndDeferReply(ReplyHandler handler) {
+    queueRequest(handler, 0);
+    if (socket != null && connected && pendingCalls.size() == 1) {
+      replyDeferred = true;
+      socket.setReadEnabled(false);
+    } else {
+      resumeReplies();
+    }
+  }
+
+  /** Handles a deferred reply now, or else when it arrives. Not callable from a reply handler. */
+  public void collectReply() {
+    if (replyDeferred && socket != null) {
+      replyDeferred = false;
+      socket.pollInput();
+      if (!replyDeferred && !pendingCalls.isEmpty()) {
+        resumeReplies();
+      }
+    }
+  }
+
+  private void resumeReplies() {
+    replyDeferred = false;
+    if (socket != null) {
+      socket.setReadEnabled(true);
+    }
+    if (!timerRunning) {
+      timerRunning = true;
+      client.startTimer(this);
+    }
   }
 
   /** Queues the request with {@code trailingFields} appended without a copy, and releases them. */
   public void sendCall(ReplyHandler handler, ByteBuf trailingFields) {
     queueRequest(handler, trailingFields.readableBytes());
+    resumeReplies();
     flushOutput();
     if (socket == null) {
       trailingFields.release();
@@ -152,10 +191,6 @@ public final class ClientConnection {
     }
     if (pendingCalls.size() == 1) {
       resetTimeout();
-    }
-    if (!timerRunning) {
-      timerRunning = true;
-      client.startTimer(this);
     }
     ByteBuf request = client.getRequestBuffer();
     int bodyLength = request.writerIndex() - headersLength;
@@ -228,7 +263,7 @@ public final class ClientConnection {
 
   /** Sends a ping or fails the pending calls when due. Returns whether the timer must continue. */
   boolean checkTimeout(long nowNanos) {
-    if (pendingCalls.isEmpty()) {
+    if (pendingCalls.isEmpty() || replyDeferred) {
       timerRunning = false;
       return false;
     }

@@ -2,7 +2,9 @@ package io.qjfs.protocol.socket;
 
 import java.io.IOException;
 
-/** Receives the events of one {@link TcpSocket}, never from within one of the socket's methods. */
+/**
+ * Receives the events of one {@link TcpSocket}, from its event loop or {@link TcpSocket#pollInput}.
+ */
 public interface SocketHandler {
   /** The first {@code length} bytes of {@code array} are valid until this method returns. */
   void handleInput(byte[] array, int length);

@@ -112,6 +112,13 @@ public final class TcpSocket {
     }
   }
 
+  /** Reads once, even while reading is disabled. Not callable from a {@link SocketHandler}. */
+  public void pollInput() {
+    if (socket.isOpen() && connected && !failed) {
+      readInput();
+    }
+  }
+
   /** Ends the output after the unsent bytes. Reading continues. */
   public void shutdownOutput() {
     shutdownRequested = true;
