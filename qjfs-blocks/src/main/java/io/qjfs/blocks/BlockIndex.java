@@ -56,7 +56,9 @@ final class BlockIndex implements AutoCloseable {
   /** Returns an upper bound: untouched pages of the overflow columns use no memory. */
   long getUsedBytes() {
     int overflowBytes = highLaps.getBytesPerSlot() + highLengths.getBytesPerSlot();
-    return table.getUsedBytes() + ReplicaChecksums.getUsedBytes(registry.getNodes().size()) + overflowBytes * table.getSlotLimit();
+    return table.getUsedBytes()
+        + ReplicaChecksums.getUsedBytes(registry.getNodes().size())
+        + overflowBytes * table.getSlotLimit();
   }
 
   /**

@@ -111,9 +111,11 @@ public final class BlockManager implements BlockService, AutoCloseable {
   }
 
   /** Returns the off-heap memory of the index, in constant time. */
-public long getIndexBytes() { return context.index.getUsedBytes(); }
+  public long getIndexBytes() {
+    return context.index.getUsedBytes();
+  }
 
-/** Returns the number of full reports for which checksums sufficed. */
+  /** Returns the number of full reports for which checksums sufficed. */
   long getComparedReportCount() {
     return reportProcessor.getComparedReportCount();
   }
@@ -398,7 +400,8 @@ public long getIndexBytes() { return context.index.getUsedBytes(); }
         reportProcessor.getFullReportCount(),
         liveNodes.stream().mapToLong(node -> node.getUsage().capacityBytes()).sum(),
         liveNodes.stream().mapToLong(node -> node.getUsage().usedBytes()).sum(),
-        liveNodes.stream().mapToLong(node -> node.getUsage().remainingBytes()).sum(), getIndexBytes());
+        liveNodes.stream().mapToLong(node -> node.getUsage().remainingBytes()).sum(),
+        getIndexBytes());
   }
 
   @Override

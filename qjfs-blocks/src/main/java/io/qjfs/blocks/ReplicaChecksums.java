@@ -31,9 +31,11 @@ final class ReplicaChecksums implements AutoCloseable {
       NativeRegion.reserve((RowFormat.MAX_NODE_INDEX + 1) * NODE_BYTES);
   private final long baseAddress = region.getAddress();
 
-  static long getUsedBytes(int nodeCount) { return nodeCount * NODE_BYTES; }
+  static long getUsedBytes(int nodeCount) {
+    return nodeCount * NODE_BYTES;
+  }
 
-/** Returns the number of the block's range, not yet reduced modulo {@link #RANGE_COUNT}. */
+  /** Returns the number of the block's range, not yet reduced modulo {@link #RANGE_COUNT}. */
   static int getRangeNumber(long blockId) {
     return (int) (BlockIds.getSlot(blockId) >>> RANGE_SLOT_BITS);
   }

@@ -11,7 +11,7 @@ import java.util.Map;
  * @param deadTimeout time without a heartbeat after which a node's blocks are re-replicated
  * @param transferTimeout time after which an unfinished re-replication is issued again
  * @param maxTransfersPerNode concurrent re-replications from one node
- * @param reportThreads threads for full block reports; 0 selects half of the cores, at most 8
+ * @param reportThreads threads for full block reports; 0 selects half of the cores, at most 12
  * @param maxReportLeases full block reports admitted concurrently
  * @param topology the rack of each storage node, by IP address or host name
  */

@@ -125,6 +125,20 @@ final class FileTable {
     }
   }
 
+  /** Looks up ascending IDs. The loop of loads is minimal, so that their cache misses overlap. */
+  void getBlockLengths(long[] blockIds, int count, int[] lengths) {
+    int[] table = lengthsBySlot;
+    for (int index = 0; index < count; ) {
+      long periodId = blockIds[index] - (blockIds[index] - SiteModel.FIRST_BLOCK_ID) % table.length;
+      for (; index < count && blockIds[index] - periodId < table.length; index++) {
+        lengths[index] = (int) (blockIds[index] - periodId);
+      }
+    }
+    for (int index = 0; index < count; index++) {
+      lengths[index] = table[lengths[index]];
+    }
+  }
+
   int getBlockLength(int slotInPeriod) {
     return lengthsBySlot[slotInPeriod];
   }

@@ -41,14 +41,7 @@ public final class ReplicaCursor {
     while (count > 0 && blockIds[count - 1] >= endBlockId) {
       count--;
     }
-    int periodBlockCount = files.getPeriodBlockCount();
-    long periodBlockId = SiteModel.FIRST_BLOCK_ID;
-    for (int index = 0; index < count; index++) {
-      if (blockIds[index] - periodBlockId >= periodBlockCount) {
-        periodBlockId = blockIds[index] - (blockIds[index] - periodBlockId) % periodBlockCount;
-      }
-      lengths[index] = files.getBlockLength((int) (blockIds[index] - periodBlockId));
-    }
+    files.getBlockLengths(blockIds, count, lengths);
     return count;
   }
 }

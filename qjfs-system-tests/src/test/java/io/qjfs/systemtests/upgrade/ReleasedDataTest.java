@@ -56,6 +56,10 @@ class ReleasedDataTest {
     editFile(
         "qjfs.yaml",
         yaml -> replacePorts.apply(yaml).replaceAll("/dev/shm/[\\w-]+", markDirectory.toString()));
+    // Blocks without locations are served only once absent storage nodes would count as dead.
+    editFile(
+        "qjfs.yaml",
+        yaml -> yaml.replace("storage: {", "storage: {stale-timeout: 1s, dead-timeout: 1s, "));
     // Storage nodes would finish the block recoveries.
     editFile(
         "launcher.properties",
