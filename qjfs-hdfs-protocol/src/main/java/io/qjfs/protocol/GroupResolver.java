@@ -123,7 +123,7 @@ public final class GroupResolver {
 
   private void startRefresh(String user, CacheEntry entry) {
     workers
-        .submitTask(() -> Set.copyOf(source.lookUpGroups(user)))
+        .submitTask(0, () -> Set.copyOf(source.lookUpGroups(user)))
         .whenComplete(
             (found, failure) -> {
               CompletableFuture<Set<String>> previous = entry.groups;

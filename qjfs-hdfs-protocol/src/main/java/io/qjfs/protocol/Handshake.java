@@ -123,7 +123,7 @@ final class Handshake {
     }
     SaslExchange current = exchange;
     awaitResult(
-        acceptor.submitTask(() -> current.handleMessage(message)),
+        acceptor.submitTask(message.getSerializedSize(), () -> current.handleMessage(message)),
         reply -> {
           sendSasl(reply);
           if (reply.getState() == SaslState.SUCCESS) {

@@ -112,8 +112,8 @@ public final class SaslAcceptor {
     }
   }
 
-  <T> CompletableFuture<T> submitTask(Callable<T> task) {
-    return workers.submitTask(task);
+  <T> CompletableFuture<T> submitTask(int inputBytes, Callable<T> task) {
+    return workers.submitTask(inputBytes, task);
   }
 
   PrincipalMapper getPrincipalMapper() {

@@ -3,16 +3,21 @@ package io.qjfs.protocol;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /** Daemon threads for blocking handshake steps. Idle threads exit, so it needs no shutdown. */
 final class WorkerPool {
-  private static final int MAX_QUEUED_TASKS = 100_000;
+  private static final int MAX_QUEUED_BYTES = 256 << 20;
+
+  /** Added to the size of each task, so that the byte limit also bounds their number. */
+  private static final int TASK_OVERHEAD_BYTES = 2048;
+
   private static final long KEEP_ALIVE_SECONDS = 60;
 
   private final ThreadPoolExecutor executor;
+  private final Semaphore availableBytes = new Semaphore(MAX_QUEUED_BYTES);
 
   WorkerPool(String name, int threadCount) {
     executor =
@@ -21,28 +26,30 @@ final class WorkerPool {
             threadCount,
             KEEP_ALIVE_SECONDS,
             TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(MAX_QUEUED_TASKS),
+            new LinkedBlockingQueue<>(),
             Thread.ofPlatform().name(name + "-", 0).daemon().factory());
     executor.allowCoreThreadTimeOut(true);
   }
 
-  /** A full queue fails the future with a RetriableException. */
-  <T> CompletableFuture<T> submitTask(Callable<T> task) {
-    CompletableFuture<T> result = new CompletableFuture<>();
-    try {
-      executor.execute(
-          () -> {
-            try {
-              result.complete(task.call());
-            } catch (Exception e) {
-              result.completeExceptionally(e);
-            }
-          });
-    } catch (RejectedExecutionException e) {
-      result.completeExceptionally(
+  /** Queues a task that retains {@code inputBytes}. A full queue causes a RetriableException. */
+  <T> CompletableFuture<T> submitTask(int inputBytes, Callable<T> task) {
+    int sizeBytes = inputBytes + TASK_OVERHEAD_BYTES;
+    if (!availableBytes.tryAcquire(sizeBytes)) {
+      return CompletableFuture.failedFuture(
           new RemoteError(
-              ErrorType.RETRIABLE, "More than " + MAX_QUEUED_TASKS + " handshakes are waiting"));
+              ErrorType.RETRIABLE,
+              "More than " + MAX_QUEUED_BYTES + " bytes of handshakes are waiting"));
     }
+    CompletableFuture<T> result = new CompletableFuture<>();
+    executor.execute(
+        () -> {
+          availableBytes.release(sizeBytes);
+          try {
+            result.complete(task.call());
+          } catch (Exception e) {
+            result.completeExceptionally(e);
+          }
+        });
     return result;
   }
 }

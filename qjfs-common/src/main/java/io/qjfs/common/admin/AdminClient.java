@@ -24,6 +24,7 @@ import tools.jackson.core.JacksonException;
  */
 public final class AdminClient {
   private static final int MAX_CONNECT_TIMEOUT_MILLIS = 10_000;
+  private static final int MAX_REPLY_BYTES = 16 << 20;
 
   private final SSLSocketFactory socketFactory;
 
@@ -44,7 +45,7 @@ public final class AdminClient {
       InetSocketAddress address, String path, Object request, Class<T> replyType, Duration timeout)
       throws IOException {
     try (InputStream input = openStream(address, path, request, timeout)) {
-      return Json.MAPPER.readValue(input.readNBytes(AdminServer.MAX_JSON_BYTES), replyType);
+      return Json.MAPPER.readValue(input.readNBytes(MAX_REPLY_BYTES), replyType);
     } catch (JacksonException e) {
       throw new IOException(
           "Invalid reply: address=%s, path=%s: %s".formatted(address, path, e.getOriginalMessage()),
@@ -85,7 +86,7 @@ public final class AdminClient {
             statusCode,
             error == null
                 ? "HTTP status " + statusCode
-                : new String(error.readNBytes(AdminServer.MAX_JSON_BYTES), UTF_8));
+                : new String(error.readNBytes(MAX_REPLY_BYTES), UTF_8));
       }
     }
     return connection.getInputStream();

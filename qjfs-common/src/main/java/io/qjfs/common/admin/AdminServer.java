@@ -33,7 +33,7 @@ import tools.jackson.core.JacksonException;
  */
 public final class AdminServer implements AutoCloseable {
   static final String PATH_PREFIX = "/v1";
-  static final int MAX_JSON_BYTES = 16 << 20;
+  private static final int MAX_REQUEST_BYTES = 64 << 10;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(AdminServer.class);
   private static final int MAX_CONCURRENT_CALLS = 256;
@@ -124,9 +124,9 @@ public final class AdminServer implements AutoCloseable {
   }
 
   private static <T> T parseRequest(byte[] body, Class<T> requestType) throws AdminException {
-    if (body.length > MAX_JSON_BYTES) {
+    if (body.length > MAX_REQUEST_BYTES) {
       throw new AdminException(
-          AdminException.BAD_REQUEST, "The request exceeds " + MAX_JSON_BYTES + " bytes");
+          AdminException.BAD_REQUEST, "The request exceeds " + MAX_REQUEST_BYTES + " bytes");
     }
     try {
       return Json.MAPPER.readValue(body, requestType);
@@ -149,7 +149,7 @@ public final class AdminServer implements AutoCloseable {
   private void handleExchange(HttpExchange exchange) throws IOException {
     String path = exchange.getRequestURI().getPath();
     try {
-      byte[] body = exchange.getRequestBody().readNBytes(MAX_JSON_BYTES + 1);
+      byte[] body = exchange.getRequestBody().readNBytes(MAX_REQUEST_BYTES + 1);
       StreamHandler<byte[]> handler = handlers.get(path);
       if (handler == null) {
         throw new AdminException(

@@ -95,6 +95,15 @@ class AdminServerTest {
   }
 
   @Test
+  void refusesLargeRequest() {
+    server.addHandler("/echo", Message.class, request -> request);
+    var request = new Message("x".repeat(64 << 10), 0);
+    assertThatThrownBy(
+            () -> client.call(server.getAddress(), "/echo", request, Message.class, TIMEOUT))
+        .hasMessageContaining("exceeds");
+  }
+
+  @Test
   void streamsBytesAndDetectsTruncation() throws IOException {
     byte[] content = new byte[8 << 20];
     new Random(1).nextBytes(content);

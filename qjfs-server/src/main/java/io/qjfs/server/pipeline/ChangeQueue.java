@@ -108,6 +108,11 @@ final class ChangeQueue {
   }
 
   void addServiceTime(long millis) {
+    if (unrecordedServiceMillis > 0) {
+      // No batch since the last tick. The RPC server's byte budget excludes closed connections.
+      queuedChanges.removeIf(ChangeQueue::isAbandoned);
+      waitingRetries.removeIf(ChangeQueue::isAbandoned);
+    }
     unrecordedServiceMillis += millis;
   }
 

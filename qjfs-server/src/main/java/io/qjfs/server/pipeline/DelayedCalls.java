@@ -15,6 +15,9 @@ final class DelayedCalls {
   /** Below the RPC timeout of 1 s in the shipped client configuration. */
   private static final long KEEP_ALIVE_NANOS = 600_000_000;
 
+  /** The RPC server's byte budget does not cover these calls once their connection has closed. */
+  private static final long MAX_RETAINED_BYTES = 32 << 20;
+
   /** One delay of a call. Compared by identity, so the timer of an earlier delay has no effect. */
   private static final class Delay {
     private final ClientCall call;
@@ -28,6 +31,9 @@ final class DelayedCalls {
   private final Consumer<ClientCall> timeoutAction;
   private final Map<RpcConnection, SequencedSet<Delay>> delaysByConnection = new LinkedHashMap<>();
 
+  /** Size of the requests to which a pending timer refers. */
+  private long retainedBytes;
+
   DelayedCalls(TaskScheduler eventLoop, Consumer<ClientCall> timeoutAction) {
     this.eventLoop = eventLoop;
     this.timeoutAction = timeoutAction;
@@ -35,6 +41,15 @@ final class DelayedCalls {
 
   /** Passes the call to timeoutAction after delayNanos, unless it is removed earlier. */
   void addCall(ClientCall call, long delayNanos) {
+    if (retainedBytes >= MAX_RETAINED_BYTES) {
+      call.rpc()
+          .sendError(
+              new RemoteError(
+                  ErrorType.RETRIABLE, "Too many calls are waiting: sizeBytes=" + retainedBytes));
+      return;
+    }
+    int requestBytes = call.rpc().getRequest().length;
+    retainedBytes += requestBytes;
     Delay delay = new Delay(call);
     RpcConnection connection = call.rpc().getConnection();
     SequencedSet<Delay> delays =
@@ -45,6 +60,7 @@ final class DelayedCalls {
     delays.add(delay);
     eventLoop.scheduleTask(
         () -> {
+          retainedBytes -= requestBytes;
           if (removeDelay(delay)) {
             timeoutAction.accept(call);
           }

@@ -22,9 +22,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 
-/** One request pipeline on the test's thread. The test acts as the journal; timers never fire. */
+/** One request pipeline on the test's thread. The test acts as the journal. */
 final class PipelineFixture implements TaskScheduler, PipelineListener, AutoCloseable {
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private final List<Runnable> timers = new ArrayList<>();
   private final BlockManager blocks =
       new BlockManager(BlockOptions.newBuilder("test").build(), () -> 0, this, Random::new);
   final ReplicatedState state =
@@ -97,6 +98,13 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
     runTasks();
   }
 
+  /** Fires every pending timer once. */
+  void runTimers() {
+    tasks.addAll(timers);
+    timers.clear();
+    runTasks();
+  }
+
   void runTasks() {
     while (!tasks.isEmpty()) {
       tasks.remove().run();
@@ -109,7 +117,9 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
   }
 
   @Override
-  public void scheduleTask(Runnable task, long delayNanos) {}
+  public void scheduleTask(Runnable task, long delayNanos) {
+    timers.add(task);
+  }
 
   @Override
   public void execute(Runnable task) {

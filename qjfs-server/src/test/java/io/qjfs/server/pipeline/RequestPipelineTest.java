@@ -197,6 +197,29 @@ class RequestPipelineTest {
     assertThat(held.reply).isNotNull();
   }
 
+  @Test
+  void candidateBoundsBytesOfHeldCallsWhoseConnectionsHaveClosed() {
+    standby.pipeline.onActiveSuspected(true);
+    standby.runTasks();
+    standby.sendCall(new FakeCall("mkdirs", 1, new byte[32 << 20])).close();
+    assertThat(standby.sendCall(createMkdirs(2, "/a")).error)
+        .hasMessageContaining("Too many calls");
+  }
+
+  @Test
+  void stalledSequencerDropsChangesOfClosedConnections() {
+    FakeCall call;
+    int callCount = 0;
+    do {
+      call = active.sendCall(createMkdirs(++callCount, "/a"));
+    } while (active.appendedBatches.size() == callCount);
+    call.close();
+    active.runTimers();
+    active.runTimers();
+    active.commitAppendedBatches();
+    assertThat(active.appendedBatches).hasSize(callCount - 1);
+  }
+
   private static boolean pathExists(PipelineFixture server, String path) throws IOException {
     FakeCall call = server.sendCall(createGetFileInfo(path));
     server.pipeline.onConfirm(((ServerRole.Active) server.role).epoch(), server.lastTicket);
