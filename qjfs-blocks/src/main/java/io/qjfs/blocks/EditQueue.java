@@ -28,6 +28,8 @@ final class EditQueue implements BlockListener, AutoCloseable {
   private static final int REPLICATION_SHIFT = 3;
 
   private static final long[] NO_KEYS = {};
+  private static final ThreadLocal<long[]> LOAD_ROW_ADDRESSES =
+      ThreadLocal.withInitial(() -> new long[MAX_LOADED_BLOCK_COUNT + 1]);
 
   private final BlockContext context;
   private final EditApplier applier;
@@ -62,9 +64,11 @@ final class EditQueue implements BlockListener, AutoCloseable {
   }
 
   @Override
-  public long prefetchBlock(long blockId) {
-    // Only the load accesses rows on the calling thread.
-    return context.isLoaded ? 0 : context.index.getTable().getWordOrZero(BlockIds.getSlot(blockId));
+  public void onBlocksLoaded(long[] blockIds, long[] lengths, int[] replications, int count) {
+    context.index.prefetchBlocks(blockIds, count, LOAD_ROW_ADDRESSES.get());
+    for (int i = 0; i < count; i++) {
+      applier.loadBlock(blockIds[i], INITIAL_GENERATION_STAMP, lengths[i], replications[i], null);
+    }
   }
 
   @Override

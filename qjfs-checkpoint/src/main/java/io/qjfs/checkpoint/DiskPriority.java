@@ -24,8 +24,8 @@ public enum DiskPriority {
   /** For a server that cannot serve until the transfer ends, and for commands. */
   FOREGROUND(2, 2 << 20),
 
-  /** For the checkpoints of a running cluster. Four transfers cover a chunk. */
-  BACKGROUND(1, 264 << 10);
+  /** For the checkpoints of a running cluster. */
+  BACKGROUND(1, 256 << 10);
 
   /** One read or write through an aligned buffer. Returns the number of bytes. */
   interface Transfer {

@@ -14,14 +14,10 @@ final class BlockEventQueue {
   private static final int TYPE_MASK = 3;
   private static final int HAS_CONSTRUCTION = 4;
   private static final int REPLICATION_SHIFT = 3;
-  private static final int PREFETCH_WORDS = 64 * EVENT_WORDS;
 
   private final BlockListener listener;
   private final LongQueue events = new LongQueue();
   private final ArrayDeque<BlockConstruction> constructions = new ArrayDeque<>();
-
-  /** Written so that the compiler keeps the prefetching loads. */
-  long prefetchedSum;
 
   BlockEventQueue(BlockListener listener) {
     this.listener = listener;
@@ -29,10 +25,6 @@ final class BlockEventQueue {
 
   long getTailPosition() {
     return events.getTailPosition();
-  }
-
-  boolean hasFullPrefetchGroup() {
-    return events.getTailPosition() - events.getHeadPosition() >= PREFETCH_WORDS;
   }
 
   /** Adds an event for the last block of {@code blocks}. */
@@ -57,16 +49,10 @@ final class BlockEventQueue {
   }
 
   void deliverEventsBefore(long endPosition) {
-    for (long start = events.getHeadPosition(); start < endPosition; start += PREFETCH_WORDS) {
-      long end = Math.min(endPosition, start + PREFETCH_WORDS);
-      long sum = 0;
-      for (long position = start; position < end; position += EVENT_WORDS) {
-        sum += listener.prefetchBlock(events.getElement(position));
-      }
-      prefetchedSum = sum;
-      for (long position = start; position < end; position += EVENT_WORDS) {
-        deliverEvent(position);
-      }
+    for (long position = events.getHeadPosition();
+        position < endPosition;
+        position += EVENT_WORDS) {
+      deliverEvent(position);
     }
     events.discardBefore(endPosition);
   }

@@ -40,13 +40,4 @@ public interface BlockListener {
       @Nullable BlockConstruction construction) {}
 
   default void onBlockRemoved(long blockId, long generationStamp) {}
-
-  /**
-   * Called in a tight loop for a group of blocks before their changes, to overlap cache misses.
-   *
-   * @return any value loaded from the block's row, which keeps the load from being optimized away
-   */
-  default long prefetchBlock(long blockId) {
-    return 0;
-  }
 }

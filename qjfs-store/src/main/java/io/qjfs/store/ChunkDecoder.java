@@ -18,6 +18,7 @@ final class ChunkDecoder {
   private final ByteReader input = new ByteReader();
   private final ByteReader lookahead = new ByteReader();
   private final NamespacePrefetcher prefetcher;
+  private final ChunkNameReader names;
   private final ValueCodec codec = new ValueCodec();
   private final List<Definition> definitions = new ArrayList<>();
   private final IntFunction<InodeAttributes> chunkDictionary = this::getAttributes;
@@ -27,6 +28,7 @@ final class ChunkDecoder {
 
   ChunkDecoder(Tables tables, BlockListener listener) {
     this.tables = tables;
+    names = new ChunkNameReader(tables.nameTemplates);
     prefetcher = new NamespacePrefetcher(tables);
     builder = new TableBuilder(tables, listener);
   }
@@ -47,6 +49,7 @@ final class ChunkDecoder {
           builder.continueDirectory(currentDirectory);
         }
         case ChunkFormat.DEFINE_ATTRIBUTES -> decodeDefinitions();
+        case ChunkFormat.DEFINE_TEMPLATE -> names.readDefinition(input);
         case ChunkFormat.OPEN_FILE -> decodeOpenFile();
         default -> decodeEntry(tag);
       }
@@ -69,11 +72,12 @@ final class ChunkDecoder {
     definitions.clear();
     codec.clearBase();
     int version = input.readByte();
-    if (version != ChunkFormat.VERSION) {
+    if (version != ChunkFormat.VERSION && version != ChunkFormat.VERSION_WITHOUT_TEMPLATES) {
       throw new StoreFormatException(
           "Unsupported chunk format: version=%d, supportedVersion=%d"
               .formatted(version, ChunkFormat.VERSION));
     }
+    names.beginChunk(version);
   }
 
   /** Decodes a sequence of definitions, whose dictionary lookups overlap their cache misses. */
@@ -156,21 +160,7 @@ final class ChunkDecoder {
   }
 
   private void readEntryName(Name name) {
-    int prefixLength = input.readBoundedInt("prefixLength", previousName.length);
-    int suffixLength = input.readBoundedInt("suffixLength", previousName.length - prefixLength);
-    int middleLength =
-        input.readBoundedInt("middleLength", Name.MAX_LENGTH - prefixLength - suffixLength);
-    int suffixOffset = prefixLength + middleLength;
-    Bytes.copyWords(previousName.bytes, 0, name.bytes, 0, prefixLength);
-    Bytes.copyWords(
-        input.getArray(), input.skipBytes(middleLength), name.bytes, prefixLength, middleLength);
-    Bytes.copyWords(
-        previousName.bytes,
-        previousName.length - suffixLength,
-        name.bytes,
-        suffixOffset,
-        suffixLength);
-    name.setLength(suffixOffset + suffixLength);
+    names.readName(input, previousName, name);
     if (name.compareWith(previousName) <= 0) {
       throw new StoreFormatException(
           "Names are not in ascending order: directory=" + currentDirectory);

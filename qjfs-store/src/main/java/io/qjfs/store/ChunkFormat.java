@@ -3,7 +3,10 @@ package io.qjfs.store;
 /** Constants of the checkpoint chunk format, which docs/storage-format.md describes. */
 final class ChunkFormat {
   /** The first byte of every chunk. */
-  static final int VERSION = 1;
+  static final int VERSION = 2;
+
+  /** The earlier version, which is still read. */
+  static final int VERSION_WITHOUT_TEMPLATES = 1;
 
   static final int HEADER_CHUNK = 1;
   static final int RECORDS_CHUNK = 2;
@@ -13,6 +16,7 @@ final class ChunkFormat {
   static final int CONTINUE_DIRECTORY = 0x81;
   static final int DEFINE_ATTRIBUTES = 0x82;
   static final int OPEN_FILE = 0x83;
+  static final int DEFINE_TEMPLATE = 0x84;
 
   private ChunkFormat() {}
 

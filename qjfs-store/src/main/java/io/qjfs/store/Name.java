@@ -11,6 +11,9 @@ final class Name {
   final byte[] bytes = new byte[MAX_LENGTH + Long.BYTES + 1];
   int length;
 
+  /** The index of this name's template in the store's dictionary, or 0 if it is not known. */
+  int templateIndex;
+
   static void checkLength(int length) {
     if (length > MAX_LENGTH) {
       throw new IllegalArgumentException(
@@ -31,6 +34,7 @@ final class Name {
   /** Completes a name whose bytes were written directly. */
   void setLength(int newLength) {
     length = newLength;
+    templateIndex = Dictionary.ABSENT;
     Bytes.putLong(bytes, newLength, 0);
   }
 

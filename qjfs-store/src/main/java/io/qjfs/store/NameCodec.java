@@ -26,15 +26,22 @@ final class NameCodec {
   }
 
   void encodeName(Name name, ByteWriter output) {
-    extractTemplate(name, template);
-    int templateIndex = templates.findOrAdmit(template);
+    int templateIndex = name.templateIndex;
+    if (templateIndex == Dictionary.ABSENT) {
+      extractTemplate(name, template);
+      templateIndex = templates.findOrAdmit(template);
+    }
     output.writeVarint(templateIndex);
     if (templateIndex == Dictionary.ABSENT) {
       output.writeByte(name.length);
       output.writeBytes(name.bytes, 0, name.length);
       return;
     }
-    long[] compiled = compiledTemplates.apply(templateIndex);
+    packDigits(compiledTemplates.apply(templateIndex), name, output);
+  }
+
+  /** Writes the digits of a name that matches the template {@code compiled}. */
+  static void packDigits(long[] compiled, Name name, ByteWriter output) {
     long pendingBits = 0;
     int pendingBitCount = 0;
     for (int i = 2, offset = 0; i < compiled.length; i += 2, offset += Long.BYTES) {
@@ -47,6 +54,22 @@ final class NameCodec {
       pendingBitCount &= 7;
     }
     output.writeLowBytes(pendingBits, pendingBitCount == 0 ? 0 : 1);
+  }
+
+  /** Reads what {@link #packDigits} writes. */
+  static void unpackDigits(long[] compiled, ByteReader input, Name result) {
+    int start = input.skipBytes((int) (compiled[0] >>> 32));
+    int bitOffset = 0;
+    for (int i = 2, offset = 0; i < compiled.length; i += 2, offset += Long.BYTES) {
+      long packed =
+          Bytes.getPaddedLong(input.getArray(), start + (bitOffset >> 3), input.getPosition());
+      Bytes.putLong(
+          result.bytes,
+          offset,
+          expandDigits(compiled[i - 1], compiled[i], packed >>> (bitOffset & 7)));
+      bitOffset += Long.bitCount(compiled[i]);
+    }
+    result.setLength((int) compiled[0]);
   }
 
   void decodeName(long address, Name result) {
@@ -119,9 +142,14 @@ final class NameCodec {
   }
 
   private static long expandWord(long templateWord, long digitMask, long address, int bitOffset) {
-    long digits =
-        Long.expand(
-            NativeMemory.getLong(address + (bitOffset >> 3)) >>> (bitOffset & 7), digitMask);
+    return expandDigits(
+        templateWord,
+        digitMask,
+        NativeMemory.getLong(address + (bitOffset >> 3)) >>> (bitOffset & 7));
+  }
+
+  private static long expandDigits(long templateWord, long digitMask, long packedDigits) {
+    long digits = Long.expand(packedDigits, digitMask);
     long letterFlags = ((digits + 6 * LOW_BITS) >>> 4) & LOW_BITS;
     return templateWord + digits + letterFlags * LETTER_OFFSET;
   }
@@ -138,7 +166,7 @@ final class NameCodec {
     return (prefix >>> Byte.SIZE) & 0xff;
   }
 
-  private static void extractTemplate(Name name, Name template) {
+  static void extractTemplate(Name name, Name template) {
     for (int start = 0; start < name.length; start += Long.SIZE) {
       int end = Math.min(name.length, start + Long.SIZE);
       long digitPositions = findDigitPositions(name, start, end);

@@ -32,10 +32,16 @@ final class NameTemplates {
     int candidate = candidates[slot];
     int count = (candidate & -ADMISSION_COUNT) == tag ? candidate - tag + 1 : 1;
     if (count == ADMISSION_COUNT) {
-      return dictionary.internKey(hash, template.bytes, 0, template.length);
+      return internTemplate(template);
     }
     candidates[slot] = tag + count;
     return Dictionary.ABSENT;
+  }
+
+  /** Returns the index of {@code template}, or {@link Dictionary#ABSENT} if it cannot be added. */
+  int internTemplate(Name template) {
+    long hash = Hashing.mixBytes(0, template.bytes, 0, template.length);
+    return dictionary.internKey(hash, template.bytes, 0, template.length);
   }
 
   /**
@@ -59,7 +65,7 @@ final class NameTemplates {
     return difference == 0;
   }
 
-  private static long[] compileTemplate(byte[] template) {
+  static long[] compileTemplate(byte[] template) {
     long[] compiled = new long[1 + 2 * Math.ceilDiv(template.length, Long.BYTES)];
     long digitCount = 0;
     for (int i = 0; i < template.length; i++) {

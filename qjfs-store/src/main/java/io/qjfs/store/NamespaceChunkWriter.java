@@ -13,7 +13,7 @@ import java.util.Collection;
  * NamespaceView#ROOT_DIRECTORY}.
  */
 public final class NamespaceChunkWriter {
-  static final int DEFAULT_CHUNK_BYTES = 1 << 20;
+  static final int DEFAULT_CHUNK_BYTES = 4 << 20;
 
   /** The definitions for this many bytes of records precede them, so a loader can prefetch. */
   private static final int GROUP_BYTES = 16 << 10;
@@ -30,6 +30,7 @@ public final class NamespaceChunkWriter {
 
   private final ValueCodec codec = new ValueCodec();
   private final ChunkAttributes definedAttributes = new ChunkAttributes();
+  private final ChunkNameWriter names = new ChunkNameWriter();
   private final Name previousName = new Name();
   private final Inode scratch = new Inode();
   private final Counters counters = new Counters();
@@ -160,7 +161,8 @@ public final class NamespaceChunkWriter {
     } else {
       codec.writeValue(entry, 0, output);
     }
-    writeName(entry.name);
+    names.writeName(entry.name, previousName, chunk, output);
+    previousName.copyFrom(entry.name);
     entry.parent = currentDirectory;
     counters.recordDigest += Digests.hashEntry(entry);
   }
@@ -222,22 +224,6 @@ public final class NamespaceChunkWriter {
     return chunk.getSize() + output.getSize();
   }
 
-  /** Writes the lengths of the prefix and suffix shared with the previous name, then the rest. */
-  private void writeName(Name name) {
-    int prefixLength = name.getCommonPrefixLength(previousName);
-    int maxSuffixLength = Math.min(name.length, previousName.length) - prefixLength;
-    int suffixLength = 0;
-    while (suffixLength < maxSuffixLength
-        && name.bytes[name.length - 1 - suffixLength]
-            == previousName.bytes[previousName.length - 1 - suffixLength]) {
-      suffixLength++;
-    }
-    output.writeVarint(prefixLength);
-    output.writeVarint(suffixLength);
-    output.writeByteString(name.bytes, prefixLength, name.length - prefixLength - suffixLength);
-    previousName.copyFrom(name);
-  }
-
   private void flushIfFull() throws IOException {
     if (getChunkSize() >= chunkBytes) {
       flushChunk();
@@ -250,6 +236,7 @@ public final class NamespaceChunkWriter {
     chunk.clear();
     chunk.writeByte(ChunkFormat.VERSION);
     definedAttributes.clear();
+    names.clearDefinitions();
     codec.clearBase();
   }
 }
