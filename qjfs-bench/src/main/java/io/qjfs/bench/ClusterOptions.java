@@ -7,9 +7,14 @@ import io.qjfs.harness.TopologyOptions;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Stack;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.IParameterConsumer;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 
 /** The options of {@code qjfs bench} that select the cluster. */
 final class ClusterOptions {
@@ -22,6 +27,7 @@ final class ClusterOptions {
   @Option(
       names = "--cluster-option",
       paramLabel = "ARG",
+      parameterConsumer = ArgumentConsumer.class,
       description =
           "Pass an argument to the launcher's start command, as in --cluster-option=--heap=8g."
               + " Repeatable.")
@@ -60,6 +66,17 @@ final class ClusterOptions {
       paramLabel = "HOST:PORT",
       description = "With --client-config: the control address of a storage simulator. Repeatable.")
   List<String> simulators = new ArrayList<>();
+
+  /** Also accepts an argument such as --set=KEY=VALUE, which names an option of this command. */
+  static final class ArgumentConsumer implements IParameterConsumer {
+    @Override
+    public void consumeParameters(Stack<String> arguments, ArgSpec option, CommandSpec command) {
+      if (arguments.isEmpty()) {
+        throw new ParameterException(command.commandLine(), "--cluster-option needs an argument");
+      }
+      option.<List<String>>getValue().add(arguments.pop());
+    }
+  }
 
   List<String> getLauncherCommand() {
     return List.of(requireNonNull(launcher).strip().split("\\s+"));

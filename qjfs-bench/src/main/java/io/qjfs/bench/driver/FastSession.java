@@ -100,7 +100,7 @@ final class FastSession implements Session {
     @Override
     public void handleReply(ProtoReader reply) {
       worker.recordActive(attemptServerIndex, attemptActiveVersion);
-      listener.handleReply(reply);
+      listener.handleReply(reply, System.nanoTime());
       closeIfUnused(attemptServerIndex);
     }
 

@@ -6,7 +6,8 @@ import io.qjfs.protocol.ProtoReader;
 interface Session {
   /** Receives the final outcome of a call, on the event loop. */
   interface Listener {
-    void handleReply(ProtoReader reply);
+    /** {@code nowNanos} is the time at which the client received {@code reply}. */
+    void handleReply(ProtoReader reply, long nowNanos);
 
     void handleFailure(String description);
   }

@@ -71,7 +71,8 @@ final class StockSession implements Session {
             byte[] requestBytes = ByteBufUtil.getBytes(request);
             byte[] reply =
                 type.isChange() ? invokeChange(type, requestBytes) : invokeRead(type, requestBytes);
-            eventLoop.execute(() -> listener.handleReply(new ProtoReader(reply)));
+            long endNanos = System.nanoTime();
+            eventLoop.execute(() -> listener.handleReply(new ProtoReader(reply), endNanos));
           } catch (IOException | RuntimeException e) {
             eventLoop.execute(() -> listener.handleFailure(e.toString()));
           }

@@ -21,6 +21,7 @@ final class Worker {
   /** Bounds the time for which the event loop reads no replies. */
   private static final int MAXIMUM_STARTS_PER_TICK = 512;
 
+  /** The number of consecutive operations that a pipelining worker gives to one client. */
   private static final int PIPELINE_BATCH_SIZE = 128;
 
   /**
@@ -141,6 +142,8 @@ final class Worker {
     private final double meanIntervalNanos;
     private long dueNanos = System.nanoTime();
     private long lastReplacementNanos = dueNanos;
+    private long startedCount;
+    private int sessionIndex;
 
     OpenLoop(Supplier<Operation> source, double meanIntervalNanos) {
       this.source = source;
@@ -160,9 +163,8 @@ final class Worker {
         sessions[index] = sessionFactory.apply(index);
       }
       int startLimit = Math.min(MAXIMUM_STARTS_PER_TICK, MAXIMUM_RUNNING_OPERATIONS - runningCount);
-      int sessionIndex = 0;
       for (int count = 0; count < startLimit && dueNanos - nowNanos <= 0; count++) {
-        if (!pipelined || count % PIPELINE_BATCH_SIZE == 0) {
+        if (!pipelined || startedCount++ % PIPELINE_BATCH_SIZE == 0) {
           sessionIndex = random.nextInt(sessions.length);
         }
         measurement.recordStartDelay(nowNanos - dueNanos);
@@ -196,8 +198,7 @@ final class Worker {
     }
 
     @Override
-    public void handleReply(ProtoReader reply) {
-      long nowNanos = System.nanoTime();
+    public void handleReply(ProtoReader reply, long nowNanos) {
       measurement.recordCall(operation.getCallType(), dueNanos, nowNanos);
       long result;
       try {

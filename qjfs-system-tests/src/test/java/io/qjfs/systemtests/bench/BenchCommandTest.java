@@ -34,12 +34,16 @@ class BenchCommandTest {
             "failover-kill",
             "report-storm",
             "methods",
+            "footprint",
+            "edit-replay",
+            "--scenario-seconds=edit-replay=0.2",
+            "--cluster-option=--set=resources.client-threads=1",
             "--dir=" + directory.resolve("cluster"));
     List<JsonNode> results = parseResults(run);
     assertThat(results)
         .as("%s", run)
         .extracting(result -> result.has("error"))
-        .containsExactly(false, true, false, false, false);
+        .containsExactly(false, true, false, false, false, false, false);
     assertThat(run.exitCode()).isEqualTo(3);
     for (JsonNode result : results) {
       assertThat(result.required("wrongAnswers").asLong()).as("%s", run).isZero();
@@ -49,6 +53,9 @@ class BenchCommandTest {
     assertThat(failover.required("failovers").asInt()).isPositive();
     assertThat(failover.required("stallMs").asDouble()).isPositive();
     assertThat(failover.required("digestsEqual").asBoolean()).isTrue();
+    assertThat(results.get(5).required("liveHeapBytes").asLong()).isPositive();
+    assertThat(results.get(5).required("loadInodesPerSecond").asDouble()).isPositive();
+    assertThat(results.get(6).required("replayedEdits").asLong()).isGreaterThanOrEqualTo(1800);
   }
 
   @Test
