@@ -1,6 +1,8 @@
 package io.qjfs.bench;
 
-import com.sun.management.UnixOperatingSystemMXBean;
+import static io.qjfs.bench.driver.ClientGroup.RESERVED_DESCRIPTOR_COUNT;
+
+import io.qjfs.bench.driver.ClientGroup;
 import io.qjfs.bench.report.ProgressLog;
 import io.qjfs.bench.report.ScenarioResult;
 import io.qjfs.bench.scenario.Scenario;
@@ -16,7 +18,6 @@ import io.qjfs.harness.LocalCluster;
 import io.qjfs.storagesim.site.SiteModel;
 import io.qjfs.storagesim.site.SiteParameters;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,9 +46,6 @@ import picocli.CommandLine.Parameters;
 public final class BenchCommand implements Callable<Integer> {
   /** The exit code of every qjfs command whose check has found a problem. */
   static final int CHECK_FAILED = 3;
-
-  /** Descriptors for jars, stock clients and the clients of the methods scenario. */
-  private static final int RESERVED_DESCRIPTOR_COUNT = 3000;
 
   @Parameters(
       arity = "1..*",
@@ -224,9 +222,7 @@ public final class BenchCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--client-config needs either --simulator or --empty-files");
     }
-    long descriptorLimit =
-        ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
-            .getMaxFileDescriptorCount();
+    long descriptorLimit = ClientGroup.getDescriptorLimit();
     if (getConnectionCount() > descriptorLimit - RESERVED_DESCRIPTOR_COUNT) {
       throw new IllegalArgumentException(
           ("%d connections need %d file descriptors, but the limit is %d. Raise it with ulimit -n,"

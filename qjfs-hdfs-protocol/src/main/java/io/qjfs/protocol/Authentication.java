@@ -76,13 +76,17 @@ public final class Authentication {
 
   /** A Kerberos client that falls back to simple authentication states its full principal. */
   UserNames resolveSimpleNames(UserNames statedNames) throws RemoteError {
+    UserNames names = statedNames;
     if (secretRealm != null) {
-      String statedRealm = statedNames.user().substring(statedNames.user().indexOf('@') + 1);
-      if (!MessageDigest.isEqual(secretRealm, statedRealm.getBytes(UTF_8))) {
+      int separatorIndex = statedNames.user().indexOf('@');
+      byte[] statedRealm = statedNames.user().substring(separatorIndex + 1).getBytes(UTF_8);
+      if (separatorIndex < 0 || !MessageDigest.isEqual(secretRealm, statedRealm)) {
         throw new RemoteError(ErrorType.ACCESS_CONTROL, "This port serves its own process only");
       }
+      names =
+          new UserNames(statedNames.user().substring(0, separatorIndex), statedNames.realUser());
     }
-    return statedNames.toShortNames(
+    return names.toShortNames(
         saslAcceptor == null ? PrincipalMapper.FIRST_COMPONENT : saslAcceptor.getPrincipalMapper());
   }
 

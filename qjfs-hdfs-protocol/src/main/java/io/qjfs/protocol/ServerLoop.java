@@ -129,9 +129,10 @@ final class ServerLoop {
   }
 
   private void addConnection(InetSocketAddress peer, int descriptor) {
-    if (counters.openConnections.incrementAndGet() > limits.maxConnections() || closed) {
+    boolean isStopping = closed || eventLoop.isShuttingDown();
+    if (counters.openConnections.incrementAndGet() > limits.maxConnections() || isStopping) {
       counters.openConnections.decrementAndGet();
-      if (!closed) {
+      if (!isStopping) {
         counters.limitedConnections.increment();
         logClose("client=" + peer, "maxConnections=" + limits.maxConnections());
       }

@@ -13,11 +13,14 @@ record CallRecorders(CallMetrics reads, CallMetrics changes, AuditLog auditLog)
   }
 
   /** Returns the observer for one event loop. */
-  CallObserver createObserver() {
+  CallObserver createObserver(TakeoverHistory takeovers) {
     CallMetrics.Recorder readRecorder = reads.createRecorder();
     CallMetrics.Recorder changeRecorder = changes.createRecorder();
     return (call, change, error, latencyNanos) -> {
       (change == null ? readRecorder : changeRecorder).recordCall(latencyNanos, error != null);
+      if (call.getRetryCount() > 0) {
+        takeovers.recordRetriedCall(latencyNanos);
+      }
       auditLog.observeCall(call, change, error);
     };
   }

@@ -47,6 +47,9 @@ public final class NamespaceServer implements AutoCloseable {
   /** A former active that has served this many changes needs no warm-up. */
   private static final long WARM_CHANGE_COUNT = 50_000;
 
+  /** From this rate on, real calls warm an active up, and a warm-up would delay them. */
+  private static final long BUSY_CALLS_PER_SECOND = 1000;
+
   private final ServerResources resources;
   private final ServerContext context;
   private final CheckpointLoader loader;
@@ -102,7 +105,7 @@ public final class NamespaceServer implements AutoCloseable {
   public NamespaceServerStatus getStatus() {
     NamespaceService current = service;
     String obstacle = current == null ? loadObstacle : current.findTakeoverObstacle();
-    if (current != null && obstacle == null && needsWarmUp(current)) {
+    if (current != null && obstacle == null && !current.isActive() && needsWarmUp(current)) {
       obstacle = "it is warming up its serving path";
     }
     State state;
@@ -252,16 +255,21 @@ public final class NamespaceServer implements AutoCloseable {
 
   private boolean needsWarmUp(NamespaceService current) {
     return !isWarmedUp
-        && !current.isActive()
         && current.getInodeCount() >= MIN_WARM_UP_INODES
         && context.recorders().changes().getCalls().count() < WARM_CHANGE_COUNT;
   }
 
   private void warmUpIfNeeded() {
     NamespaceService current = service;
-    if (current != null && needsWarmUp(current)) {
-      StandbyWarmUp.runWarmUp(context, current::isActive);
+    if (current != null && needsWarmUp(current) && !isBusy()) {
+      StandbyWarmUp.runWarmUp(context, this::isBusy);
       isWarmedUp = true;
     }
+  }
+
+  private boolean isBusy() {
+    CallRecorders recorders = context.recorders();
+    return recorders.reads().getCalls().perSecond() + recorders.changes().getCalls().perSecond()
+        >= BUSY_CALLS_PER_SECOND;
   }
 }

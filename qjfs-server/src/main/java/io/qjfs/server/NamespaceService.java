@@ -38,12 +38,9 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One loaded namespace in service: the request pipeline with its threads, sockets and journal. */
 final class NamespaceService implements PipelineListener, AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(NamespaceService.class);
   private static final long STATUS_PERIOD_MILLIS = 50;
   private static final long TASK_TIMEOUT_SECONDS = 120;
 
@@ -215,6 +212,7 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
   @Override
   public void onRoleChange(ServerRole newRole) {
     if (newRole instanceof ServerRole.Active(long epoch)) {
+      context.takeovers().startClientPhases();
       blocks.becomeActive(epoch, () -> pipeline.confirmEpoch(epoch));
     } else if (isActive()) {
       blocks.becomeStandby();
@@ -274,7 +272,7 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
     return new ProtocolRouter(
         servesClients,
         scheduler,
-        pipeline.createHandler(scheduler, context.recorders().createObserver()),
+        pipeline.createHandler(scheduler, context.recorders().createObserver(context.takeovers())),
         blocks,
         new HaService(this, context.failoverControl(), context.config().namespace()));
   }
@@ -294,12 +292,16 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
   }
 
   private void recordRoleChange(ServerRole newRole, long timeMillis) {
-    LOG.info("Changed the role to {}", newRole);
+    context.takeovers().logRoleChange(newRole);
     journalStatus = callJournal(JournalClient::getStatus);
     if (newRole instanceof ServerRole.Active) {
       context
           .takeovers()
-          .addTakeover(timeMillis, Objects.requireNonNull(journalStatus.lastTakeover()));
+          .addTakeover(
+              timeMillis,
+              Objects.requireNonNull(journalStatus.lastTakeover()),
+              maintenanceThread,
+              () -> clientServer.getStatistics().openConnections());
     }
   }
 

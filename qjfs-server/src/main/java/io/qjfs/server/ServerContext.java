@@ -5,6 +5,8 @@ import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.common.tls.TlsIdentity;
 import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The parts of a namespace server that outlive a rebuild of its {@link NamespaceService}. */
 record ServerContext(
@@ -20,14 +22,20 @@ record ServerContext(
 
   static ServerContext open(
       ClusterConfig config, NamespaceServerConfig server, TlsIdentity identity) throws IOException {
-    return open(config, server, identity, new ClientSecurity(config.security(), server));
+    return open(
+        config,
+        server,
+        identity,
+        new ClientSecurity(config.security(), server),
+        LoggerFactory.getLogger(TakeoverHistory.class));
   }
 
   static ServerContext open(
       ClusterConfig config,
       NamespaceServerConfig server,
       TlsIdentity identity,
-      ClientSecurity security)
+      ClientSecurity security,
+      Logger takeoverLog)
       throws IOException {
     return new ServerContext(
         config,
@@ -36,7 +44,7 @@ record ServerContext(
         security,
         new FailoverControl(config, server.id(), new AdminClient(identity)),
         new RebuildRequests(),
-        new TakeoverHistory(),
+        new TakeoverHistory(takeoverLog),
         CallRecorders.open(config, server.id()));
   }
 

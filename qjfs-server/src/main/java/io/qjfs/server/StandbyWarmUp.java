@@ -5,36 +5,49 @@ import io.qjfs.common.Failures;
 import io.qjfs.common.PrivateFiles;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.JournalServerConfig;
+import io.qjfs.common.config.NamespaceServerConfig;
+import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.runtime.JournalFormatter;
 import io.qjfs.journal.runtime.JournalServerRuntime;
+import io.qjfs.namespace.ClientMethods;
 import io.qjfs.protocol.Authentication;
 import io.qjfs.protocol.GroupResolver;
+import io.qjfs.protocol.RpcServer;
 import io.qjfs.server.retry.RetryTable;
 import io.qjfs.server.state.ReplicatedState;
+import io.qjfs.server.warmup.ClassPreloader;
 import io.qjfs.server.warmup.WarmUpLoad;
+import io.qjfs.store.NamespaceStore;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.helpers.NOPLogger;
 
 /**
- * Makes a standby take over and serve once, in a scratch cluster inside its own process, so that a
- * real takeover runs compiled code. The scratch cluster has its own ID, namespace and journal, and
- * listens on loopback for a few seconds. Its clients prove a secret that never leaves this process.
- * See journal/standby-warm-up.md.
+ * Makes two scratch servers inside this process hand over to each other under load, so that a real
+ * takeover or step-down runs compiled code. The scratch cluster has its own ID, namespace and
+ * journal, and listens on loopback for a few seconds. Its clients prove a secret that never leaves
+ * this process. See journal/standby-warm-up.md.
  */
 final class StandbyWarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(StandbyWarmUp.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private static final long HANDOVER_INTERVAL_MILLIS = 80;
 
   private StandbyWarmUp() {}
 
@@ -50,6 +63,16 @@ final class StandbyWarmUp {
                 "qjfs-%s-%s.warm-up"
                     .formatted(realContext.config().clusterId(), realContext.server().id()));
     try {
+      for (Class<?> member :
+          List.of(
+              RpcServer.class,
+              JournalClient.class,
+              NamespaceStore.class,
+              BlockManager.class,
+              ClientMethods.class,
+              StandbyWarmUp.class)) {
+        ClassPreloader.loadModule(member);
+      }
       PrivateFiles.deleteTree(directory);
       try {
         runScratchCluster(
@@ -82,7 +105,18 @@ final class StandbyWarmUp {
         new ClientSecurity(Authentication.createPrivate(new GroupResolver(Map.of()), secretRealm));
     try (ServerContext context =
             ServerContext.open(
-                config, config.namespaceServers().getFirst(), realContext.identity(), security);
+                config,
+                config.namespaceServers().getFirst(),
+                realContext.identity(),
+                security,
+                NOPLogger.NOP_LOGGER);
+        ServerContext otherContext =
+            ServerContext.open(
+                config,
+                config.namespaceServers().getLast(),
+                realContext.identity(),
+                security,
+                NOPLogger.NOP_LOGGER);
         JournalServerRuntime _ =
             JournalServerRuntime.start(
                 config.clusterId(),
@@ -93,18 +127,23 @@ final class StandbyWarmUp {
                 context.identity().newNettyServerContext(),
                 JournalOptions.fromConfig(config.journal()),
                 failure -> LOG.warn("The warm-up journal failed", failure));
-        NamespaceService service = startEmptyService(context)) {
-      while (!service.isActive()) {
+        NamespaceService first = startEmptyService(context);
+        NamespaceService second = startEmptyService(otherContext);
+        WarmUpLoad load =
+            new WarmUpLoad(
+                config.namespaceServers().stream()
+                    .map(NamespaceServerConfig::getClientAddress)
+                    .toList(),
+                secretRealm)) {
+      Future<?> jobs = load.startJobs(config.namespace().getSuperuser());
+      while (!jobs.isDone()) {
         if (isCancelled.getAsBoolean()) {
           return;
         }
-        Thread.sleep(10);
+        (first.isActive() ? first : second).callJournal(client -> client.handOver(null));
+        Thread.sleep(HANDOVER_INTERVAL_MILLIS);
       }
-      WarmUpLoad.runJobs(
-          context.server().getClientAddress(),
-          config.namespace().getSuperuser(),
-          secretRealm,
-          isCancelled);
+      jobs.get();
     }
   }
 
@@ -124,19 +163,25 @@ final class StandbyWarmUp {
         """
         cluster-id: warm-up
         namespace-servers:
-          - {id: warm-up, host: 127.0.0.1, client-port: %d, storage-port: %d, data-directory: data}
+          - {id: warm-up-1, host: 127.0.0.1, client-port: %d, storage-port: %d, data-directory: a}
+          - {id: warm-up-2, host: 127.0.0.1, client-port: %d, storage-port: %d, data-directory: b,
+             admin-port: 1, http-port: 2}
         journal-servers:
           - {id: warm-up-journal, host: 127.0.0.1, journal-port: %d}
         journal: {segment-bytes: 4194304}
         resources: {client-threads: 2, memory-limit-bytes: 268435456, retry-table-outcomes: 50000}
         """
-            .formatted(findFreePort(), findFreePort(), findFreePort());
+            .formatted(findFreePorts(5).toArray());
     return ClusterConfig.parse(yaml, directory);
   }
 
-  private static int findFreePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
+  private static Set<Integer> findFreePorts(int count) throws IOException {
+    Set<Integer> ports = new HashSet<>();
+    while (ports.size() < count) {
+      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        ports.add(socket.getLocalPort());
+      }
     }
+    return ports;
   }
 }

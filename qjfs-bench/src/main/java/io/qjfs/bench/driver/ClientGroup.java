@@ -1,5 +1,6 @@
 package io.qjfs.bench.driver;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.qjfs.common.net.Transport;
@@ -25,6 +26,9 @@ import org.apache.hadoop.conf.Configuration;
  * group; the arguments named {@code ...ByWorker} are evaluated on each worker's own thread.
  */
 public final class ClientGroup implements AutoCloseable {
+  /** Descriptors for jars, stock clients and the clients of the methods scenario. */
+  public static final int RESERVED_DESCRIPTOR_COUNT = 3000;
+
   private final EventLoopGroup eventLoops;
   private final List<Worker> workers;
   private final List<Function<String, Session>> sessionFactories;
@@ -62,7 +66,12 @@ public final class ClientGroup implements AutoCloseable {
         random,
         worker -> {
           var client = new RpcClient(worker.getEventLoop(), settings.timeouts());
-          return user -> new FastSession(worker, client, settings, user);
+          int descriptorCount =
+              (int) ((getDescriptorLimit() - RESERVED_DESCRIPTOR_COUNT) / workerCount);
+          var idleConnections =
+              new IdleConnections(
+                  worker.getEventLoop(), () -> descriptorCount - worker.getSessionCount());
+          return user -> new FastSession(worker, client, idleConnections, settings, user);
         });
   }
 
@@ -74,6 +83,11 @@ public final class ClientGroup implements AutoCloseable {
         1,
         random,
         worker -> user -> new StockSession(worker.getEventLoop(), configuration, user));
+  }
+
+  public static long getDescriptorLimit() {
+    return ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+        .getMaxFileDescriptorCount();
   }
 
   public int getClientCount() {

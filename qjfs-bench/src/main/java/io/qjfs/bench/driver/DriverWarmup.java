@@ -9,7 +9,6 @@ import io.qjfs.protocol.RemoteError;
 import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.RpcLimits;
 import io.qjfs.protocol.RpcServer;
-import io.qjfs.protocol.client.RpcTimeouts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -19,16 +18,21 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider;
 
 /**
- * Makes the JVM compile the fast driver's failure and reconnection paths, against a mock server in
- * this process. One driver thread reconnects more than a thousand clients in a failover, which real
+ * Makes the JVM compile the clients' failure and reconnection paths, against a mock server in this
+ * process. One driver thread reconnects more than a thousand clients in a failover, which real
  * clients do in parallel on their own machines, so cold code would add to the measured stall.
  */
 public final class DriverWarmup {
   private static final String USER = "warmup";
   private static final int THREAD_COUNT = 2;
   private static final int CLIENT_COUNT = 128;
+  private static final int STOCK_CLIENT_COUNT = 16;
+  private static final int UNANSWERED_CALL_INTERVAL = 64;
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
   private DriverWarmup() {}
 
@@ -48,28 +52,41 @@ public final class DriverWarmup {
         var refusingSocket = new Socket()) {
       // A bound port without a listener refuses connections, as that of a killed server does.
       refusingSocket.bind(anyPort);
-      var settings =
-          new ClientSettings(
-              List.of(
-                  server.getAddress(),
-                  server.getAddress(),
-                  (InetSocketAddress) refusingSocket.getLocalSocketAddress()),
-              true,
-              RpcTimeouts.STOCK_DEFAULTS,
-              1,
-              2,
-              100,
-              100);
-      try (ClientGroup group =
-          ClientGroup.createFastGroup(USER, THREAD_COUNT, settings, new SplittableRandom(0))) {
-        group.setConnections(new Connections(CLIENT_COUNT, _ -> USER, false, 0));
-        group.startClosedLoop(
-            _ -> Collections.nCopies(count / THREAD_COUNT, operation).iterator(), 1);
-        group.waitUntilIdle(Duration.ofSeconds(20));
+      Configuration configuration =
+          createConfiguration(server.getAddress().getPort(), refusingSocket.getLocalPort());
+      var random = new SplittableRandom(0);
+      try (ClientGroup fast =
+              ClientGroup.createFastGroup(USER, THREAD_COUNT, configuration, random);
+          ClientGroup stock = ClientGroup.createStockGroup(USER, configuration, random)) {
+        fast.setConnections(new Connections(CLIENT_COUNT, _ -> USER, false, 0));
+        fast.startClosedLoop(
+            _ -> Collections.nCopies(count / THREAD_COUNT, operation).iterator(), 2);
+        stock.setConnections(new Connections(STOCK_CLIENT_COUNT, _ -> USER, false, 0));
+        stock.startClosedLoop(_ -> Collections.nCopies(count / 10, operation).iterator(), 1);
+        fast.waitUntilIdle(TIMEOUT);
+        stock.waitUntilIdle(TIMEOUT);
       }
     } finally {
       Transport.shutdownGroup(serverLoops);
     }
+  }
+
+  private static Configuration createConfiguration(int serverPort, int refusingPort) {
+    var configuration = new Configuration();
+    configuration.set("fs.defaultFS", "hdfs://mock");
+    configuration.set("dfs.nameservices", "mock");
+    configuration.set("dfs.ha.namenodes.mock", "a,b,c");
+    configuration.set("dfs.namenode.rpc-address.mock.a", "127.0.0.1:" + serverPort);
+    configuration.set("dfs.namenode.rpc-address.mock.b", "127.0.0.1:" + serverPort);
+    configuration.set("dfs.namenode.rpc-address.mock.c", "127.0.0.1:" + refusingPort);
+    configuration.set(
+        "dfs.client.failover.proxy.provider.mock", ConfiguredFailoverProxyProvider.class.getName());
+    configuration.setInt("dfs.client.failover.sleep.base.millis", 1);
+    configuration.setInt("dfs.client.failover.sleep.max.millis", 2);
+    configuration.setInt("ipc.client.rpc-timeout.ms", 0);
+    configuration.setBoolean("ipc.client.ping", false);
+    configuration.setInt("ipc.ping.interval", 100);
+    return configuration;
   }
 
   private static void handleCall(RpcCall call) {
@@ -77,7 +94,9 @@ public final class DriverWarmup {
       call.beginReply();
       call.sendReply();
     } else if (call.getCallId() % 2 == 0) {
-      call.closeConnection();
+      if (call.getCallId() % UNANSWERED_CALL_INTERVAL != 0) {
+        call.closeConnection();
+      }
     } else {
       call.sendError(
           new RemoteError(

@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 /** An asynchronous client with the retry rules of Hadoop's ConfiguredFailoverProxyProvider. */
 final class FastSession implements Session {
   private final Worker worker;
+  private final IdleConnections idleConnections;
   private final ClientSettings settings;
   private final ClientIdentity identity;
   private final ClientId clientId;
@@ -29,9 +30,16 @@ final class FastSession implements Session {
   private int switchCount;
   private int nextCallId;
   private boolean closing;
+  private boolean closeScheduled;
 
-  FastSession(Worker worker, RpcClient client, ClientSettings settings, String user) {
+  FastSession(
+      Worker worker,
+      RpcClient client,
+      IdleConnections idleConnections,
+      ClientSettings settings,
+      String user) {
     this.worker = worker;
+    this.idleConnections = idleConnections;
     this.settings = settings;
     identity = ClientIdentity.createUnique(user);
     // Not seeded: a second run with the same seed must not hit the retry table entries of the
@@ -59,16 +67,29 @@ final class FastSession implements Session {
   @Override
   public void closeWhenIdle() {
     closing = true;
-    for (int index = 0; index < connections.length; index++) {
-      closeIfUnused(index);
+    closeUnusedConnections();
+  }
+
+  private void closeIfUnused(int index) {
+    if (closing) {
+      closeUnusedConnections();
+    } else if (!closeScheduled && isUnused(index) && connections[index].isOpen()) {
+      closeScheduled = true;
+      idleConnections.scheduleClose(this::closeUnusedConnections);
     }
   }
 
-  /** The stock client waits 10 s, which would double the descriptors during a failover. */
-  private void closeIfUnused(int index) {
-    if ((closing || index != serverIndex) && connections[index].getPendingCallCount() == 0) {
-      connections[index].disconnect();
+  private void closeUnusedConnections() {
+    closeScheduled = false;
+    for (int index = 0; index < connections.length; index++) {
+      if (isUnused(index)) {
+        connections[index].disconnect();
+      }
     }
+  }
+
+  private boolean isUnused(int index) {
+    return (closing || index != serverIndex) && connections[index].getPendingCallCount() == 0;
   }
 
   private final class RetryingCall implements ReplyHandler {

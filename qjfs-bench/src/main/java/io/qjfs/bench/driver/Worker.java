@@ -60,6 +60,10 @@ final class Worker {
     return random;
   }
 
+  int getSessionCount() {
+    return sessions.length;
+  }
+
   Measurement getMeasurement() {
     return measurement;
   }

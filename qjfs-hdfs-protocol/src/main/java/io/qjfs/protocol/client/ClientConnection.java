@@ -91,6 +91,10 @@ public final class ClientConnection {
     return address;
   }
 
+  public boolean isOpen() {
+    return socket != null;
+  }
+
   public int getPendingCallCount() {
     return pendingCalls.size();
   }
@@ -235,7 +239,9 @@ public final class ClientConnection {
 
   void flushOutput() {
     ByteBuf frames = output;
-    if (frames == null || connectFailure != null) {
+    if (frames == null
+        || connectFailure != null
+        || (socket == null && client.getEventLoop().isShuttingDown())) {
       return;
     }
     if (socket == null) {

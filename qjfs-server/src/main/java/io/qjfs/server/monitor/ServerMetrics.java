@@ -12,6 +12,7 @@ import io.qjfs.server.status.NamespaceServerStatus;
 import io.qjfs.server.status.ProcessStatus;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Derives metrics from a server's status at scrape time, so they add nothing to a client call. */
 final class ServerMetrics {
@@ -64,6 +65,9 @@ final class ServerMetrics {
         status.digestMismatchCount());
     metrics.addCounter(
         "audit_dropped_entries", "Lost audit log entries.", status.droppedAuditEntryCount());
+    if (!status.takeovers().isEmpty()) {
+      addClientPhases(status.takeovers().getLast().clientPhases());
+    }
     addCalls("read", status.reads());
     addCalls("change", status.changes());
     CheckpointInfo checkpoint = status.lastCheckpoint();
@@ -129,24 +133,29 @@ final class ServerMetrics {
     addJournalEvents(journal.eventCounts());
     JournalStatus.Takeover takeover = journal.lastTakeover();
     if (takeover != null) {
-      Map.of(
-              "detection",
-              takeover.detectionMicros(),
-              "claim",
-              takeover.claimMicros(),
-              "recovery",
-              takeover.recoveryMicros(),
-              "replay",
-              takeover.replayMicros())
-          .forEach(
-              (phase, micros) ->
-                  metrics.addGauge(
-                      "last_takeover_seconds",
-                      "Phases of this server's last takeover.",
-                      micros / MICROS_PER_SECOND,
-                      "phase",
-                      phase));
+      addTakeoverPhase("detection", takeover.detectionMicros());
+      addTakeoverPhase("claim", takeover.claimMicros());
+      addTakeoverPhase("recovery", takeover.recoveryMicros());
+      addTakeoverPhase("replay", takeover.replayMicros());
     }
+  }
+
+  private void addClientPhases(NamespaceServerStatus.@Nullable ClientPhases phases) {
+    if (phases != null) {
+      addTakeoverPhase("redirection", phases.redirectionMicros());
+      addTakeoverPhase("reconnection", phases.reconnectionMicros());
+      addTakeoverPhase("backlog", phases.backlogMicros());
+      addTakeoverPhase("compilation", phases.compilationMicros());
+    }
+  }
+
+  private void addTakeoverPhase(String phase, long micros) {
+    metrics.addGauge(
+        "last_takeover_seconds",
+        "Phases of this server's last takeover.",
+        micros / MICROS_PER_SECOND,
+        "phase",
+        phase);
   }
 
   private void addBlocks(BlockStatistics blocks) {

@@ -73,6 +73,27 @@ public record NamespaceServerStatus(
       long p99Micros,
       long maxMicros) {}
 
-  /** A promotion that completed at {@code timeMillis}, in milliseconds since 1970. */
-  public record Takeover(long timeMillis, JournalStatus.Takeover phases) {}
+  /**
+   * A promotion that completed at {@code timeMillis}, in milliseconds since 1970.
+   *
+   * @param clientPhases null during the two seconds in which they are measured
+   */
+  public record Takeover(
+      long timeMillis, JournalStatus.Takeover phases, @Nullable ClientPhases clientPhases) {}
+
+  /**
+   * The overlapping phases that follow a promotion.
+   *
+   * @param redirectionMicros until the first retried call arrived; 0 if one was waiting or none
+   *     came
+   * @param reconnectionMicros until 90% of the added connections were open
+   * @param backlogMicros longest time from a retried call's arrival, or the promotion, to its reply
+   * @param compilationMicros time of all JIT compiler threads, as a measure of cold code
+   */
+  public record ClientPhases(
+      long redirectionMicros,
+      long reconnectionMicros,
+      long backlogMicros,
+      long compilationMicros,
+      int addedConnectionCount) {}
 }

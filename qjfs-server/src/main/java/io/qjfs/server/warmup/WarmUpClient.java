@@ -1,36 +1,43 @@
 package io.qjfs.server.warmup;
 
-import java.io.IOException;
-import java.util.Random;
-import org.apache.hadoop.hdfs.protocol.proto.AclProtos.FsPermissionProto;
-import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AddBlockRequestProto;
-import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AddBlockResponseProto;
-import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CompleteRequestProto;
-import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CreateFlagProto;
-import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CreateRequestProto;
-import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CreateResponseProto;
-import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DeleteRequestProto;
-import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetBlockLocationsRequestProto;
-import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetContentSummaryRequestProto;
-import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFileInfoRequestProto;
-import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetListingRequestProto;
-import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.MkdirsRequestProto;
-import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.RenameRequestProto;
-import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.RenewLeaseRequestProto;
-import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
-import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
-import org.apache.hadoop.thirdparty.protobuf.ByteString;
+import static io.qjfs.protocol.ProtoWriter.beginMessage;
+import static io.qjfs.protocol.ProtoWriter.endMessage;
+import static io.qjfs.protocol.ProtoWriter.writeBooleanField;
+import static io.qjfs.protocol.ProtoWriter.writeStringField;
+import static io.qjfs.protocol.ProtoWriter.writeVarintField;
 
-/** One ordinary user who writes, reads, renames and deletes files in the scratch namespace. */
+import io.netty.buffer.ByteBuf;
+import io.qjfs.protocol.ProtoReader;
+import io.qjfs.protocol.Protocols;
+import io.qjfs.protocol.client.RpcMethod;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One user who writes, reads, renames and deletes files in the scratch namespace, one call at a
+ * time. It encodes by hand, because compiling Hadoop's message classes would delay the server's.
+ */
 final class WarmUpClient {
   private static final long BLOCK_BYTES = 128L << 20;
-  private static final int MAX_BLOCK_COUNT = 4;
-  private static final int MAX_FILE_COUNT = 6;
+  private static final int MAX_FILE_COUNT = 5;
+  private static final int CREATE_FLAG = 1;
+  private static final Map<String, RpcMethod> METHODS = new ConcurrentHashMap<>();
+
+  /** A call whose request has {@code path} as its first field. */
+  private record Step(
+      String method, String path, Consumer<ByteBuf> fieldWriter, Consumer<ProtoReader> action) {}
 
   private final WarmUpConnection connection;
   private final WarmUpStorageNodes storageNodes;
   private final String homePath;
-  private final Random random = new Random();
+  private final SplittableRandom random = new SplittableRandom();
+  private final ArrayDeque<Step> steps = new ArrayDeque<>();
+  private long fileId;
+  private @Nullable WarmUpBlock lastBlock;
 
   WarmUpClient(WarmUpConnection connection, WarmUpStorageNodes storageNodes, String homePath) {
     this.connection = connection;
@@ -38,96 +45,140 @@ final class WarmUpClient {
     this.homePath = homePath;
   }
 
-  /** Fills a temporary directory, and then renames or deletes it. */
-  void runJob() throws IOException {
-    String directory = createPath(homePath);
-    createDirectory(directory, 0755);
-    for (int count = random.nextInt(MAX_FILE_COUNT); count > 0; count--) {
+  /** Plans calls that fill a temporary directory, and then rename or delete it. */
+  void planJob() {
+    String parent = homePath + "/batch-" + random.nextInt(4);
+    String directory = createPath(parent);
+    int fileCount = random.nextInt(MAX_FILE_COUNT);
+    if (fileCount == 0 || random.nextBoolean()) {
+      planDirectory(directory, 0755);
+    }
+    for (; fileCount > 0; fileCount--) {
       String path = createPath(directory);
-      writeFile(path);
-      readFile(path);
-      if (random.nextBoolean()) {
-        renameOrDelete(path);
+      planWrite(path);
+      planReads(path, directory);
+      if (random.nextInt(4) > 0) {
+        planRenameAndDelete(path, parent);
       }
     }
-    connection.callMethod(
-        "getContentSummary", GetContentSummaryRequestProto.newBuilder().setPath(directory));
-    connection.callMethod(
-        "renewLease", RenewLeaseRequestProto.newBuilder().setClientName(homePath));
-    listDirectory(homePath);
-    renameOrDelete(directory);
+    planCall("getContentSummary", directory, _ -> {});
+    planCall("renewLease", homePath, _ -> {});
+    planListing(parent);
+    planRenameAndDelete(directory, parent);
   }
 
-  void createDirectory(String path, int permission) {
-    connection.callMethod(
+  void planDirectory(String path, int permission) {
+    planCall(
         "mkdirs",
-        MkdirsRequestProto.newBuilder()
-            .setSrc(path)
-            .setCreateParent(true)
-            .setMasked(FsPermissionProto.newBuilder().setPerm(permission)));
+        path,
+        request -> {
+          writePermission(request, permission);
+          writeBooleanField(request, 3, true);
+        });
   }
 
-  private void writeFile(String path) throws IOException {
-    CreateRequestProto.Builder create =
-        CreateRequestProto.newBuilder()
-            .setSrc(path)
-            .setClientName(homePath)
-            .setMasked(FsPermissionProto.newBuilder().setPerm(0644))
-            .setCreateFlag(CreateFlagProto.CREATE_VALUE)
-            .setCreateParent(true)
-            .setReplication(3)
-            .setBlockSize(BLOCK_BYTES);
-    long fileId =
-        CreateResponseProto.parseFrom(connection.callMethod("create", create)).getFs().getFileId();
-    AddBlockRequestProto.Builder addBlock =
-        AddBlockRequestProto.newBuilder().setSrc(path).setClientName(homePath).setFileId(fileId);
-    CompleteRequestProto.Builder complete =
-        CompleteRequestProto.newBuilder().setSrc(path).setClientName(homePath).setFileId(fileId);
-    for (int count = random.nextInt(MAX_BLOCK_COUNT); count > 0; count--) {
-      LocatedBlockProto located =
-          AddBlockResponseProto.parseFrom(connection.callMethod("addBlock", addBlock)).getBlock();
-      long length = count == 1 ? random.nextLong(1, BLOCK_BYTES) : BLOCK_BYTES;
-      ExtendedBlockProto block = located.getB().toBuilder().setNumBytes(length).build();
-      located.getLocsList().forEach(node -> storageNodes.reportReplica(node.getId(), block));
-      addBlock.setPrevious(block);
-      complete.setLast(block);
+  /** Makes the planned calls, a quarter of them on a new connection, and then runs nextAction. */
+  void runCalls(Runnable nextAction) {
+    Step step = steps.poll();
+    if (step == null) {
+      nextAction.run();
+      return;
     }
-    connection.callMethod("complete", complete);
+    if (random.nextInt(4) == 0) {
+      connection.disconnect();
+    }
+    connection.sendCall(
+        METHODS.computeIfAbsent(step.method(), name -> new RpcMethod(Protocols.CLIENT, name)),
+        request -> {
+          writeStringField(request, 1, step.path());
+          step.fieldWriter().accept(request);
+        },
+        reply -> {
+          step.action().accept(reply);
+          runCalls(nextAction);
+        });
   }
 
-  private void readFile(String path) {
-    connection.disconnect();
-    connection.callMethod(
+  private void planCall(String method, String path, Consumer<ByteBuf> fieldWriter) {
+    steps.add(new Step(method, path, fieldWriter, _ -> {}));
+  }
+
+  private void planWrite(String path) {
+    steps.add(new Step("create", path, this::writeCreateFields, this::handleCreateReply));
+    for (int count = (int) (2 * random.nextExponential()); count > 0; count--) {
+      long length =
+          count == 1 ? random.nextLong(1, BLOCK_BYTES >> random.nextInt(24)) : BLOCK_BYTES;
+      steps.add(
+          new Step(
+              "addBlock",
+              path,
+              request -> writeOpenFileFields(request, 5),
+              reply -> {
+                lastBlock = WarmUpBlock.parseAddBlockReply(reply, length);
+                storageNodes.reportReplicas(lastBlock);
+              }));
+    }
+    planCall("complete", path, request -> writeOpenFileFields(request, 4));
+  }
+
+  private void writeCreateFields(ByteBuf request) {
+    writePermission(request, 0644);
+    writeStringField(request, 3, homePath);
+    writeVarintField(request, 4, CREATE_FLAG);
+    writeBooleanField(request, 5, true); // createParent
+    writeVarintField(request, 6, 3); // replication
+    writeVarintField(request, 7, BLOCK_BYTES);
+    writeVarintField(request, 8, 2); // cryptoProtocolVersion
+  }
+
+  private void handleCreateReply(ProtoReader reply) {
+    WarmUpBlock.seekField(reply, 1).beginMessage();
+    fileId = WarmUpBlock.seekField(reply, 13).readVarint();
+    lastBlock = null;
+  }
+
+  private void writeOpenFileFields(ByteBuf request, int fileIdField) {
+    writeStringField(request, 2, homePath);
+    if (lastBlock != null) {
+      lastBlock.writeExtendedBlock(request, 3);
+    }
+    writeVarintField(request, fileIdField, fileId);
+  }
+
+  private static void writePermission(ByteBuf request, int permission) {
+    int start = beginMessage(request, 2);
+    writeVarintField(request, 1, permission);
+    endMessage(request, start);
+  }
+
+  private void planReads(String path, String directory) {
+    planCall(
         "getBlockLocations",
-        GetBlockLocationsRequestProto.newBuilder()
-            .setSrc(path)
-            .setOffset(0)
-            .setLength(2 * BLOCK_BYTES));
-    connection.callMethod("getFileInfo", GetFileInfoRequestProto.newBuilder().setSrc(path));
-    connection.callMethod(
-        "getFileInfo",
-        GetFileInfoRequestProto.newBuilder()
-            .setSrc(random.nextBoolean() ? homePath : createPath(homePath)));
-    connection.disconnect();
-    listDirectory(path.substring(0, path.lastIndexOf('/')));
+        path,
+        request -> {
+          writeVarintField(request, 2, random.nextInt(8) == 0 ? BLOCK_BYTES : 0);
+          writeVarintField(request, 3, random.nextInt(1, 10) * BLOCK_BYTES);
+        });
+    planCall("getFileInfo", path, _ -> {});
+    planCall("getFileInfo", random.nextBoolean() ? directory : createPath(directory), _ -> {});
+    planListing(directory);
   }
 
-  private void listDirectory(String path) {
-    connection.callMethod(
+  private void planListing(String path) {
+    planCall(
         "getListing",
-        GetListingRequestProto.newBuilder()
-            .setSrc(path)
-            .setStartAfter(ByteString.EMPTY)
-            .setNeedLocation(random.nextInt(8) == 0));
+        path,
+        request -> {
+          writeStringField(request, 2, random.nextInt(8) == 0 ? "part-5" : "");
+          writeBooleanField(request, 3, random.nextInt(8) == 0);
+        });
   }
 
-  private void renameOrDelete(String path) {
-    if (random.nextBoolean()) {
-      connection.callMethod(
-          "rename", RenameRequestProto.newBuilder().setSrc(path).setDst(createPath(homePath)));
-    } else {
-      connection.callMethod(
-          "delete", DeleteRequestProto.newBuilder().setSrc(path).setRecursive(true));
+  private void planRenameAndDelete(String path, String targetDirectory) {
+    String target = createPath(targetDirectory);
+    planCall("rename", path, request -> writeStringField(request, 2, target));
+    if (random.nextInt(4) > 0) {
+      planCall("delete", target, request -> writeBooleanField(request, 2, true));
     }
   }
 

@@ -1,41 +1,100 @@
 package io.qjfs.server.warmup;
 
+import io.netty.buffer.ByteBuf;
+import io.qjfs.protocol.ErrorType;
+import io.qjfs.protocol.ProtoReader;
+import io.qjfs.protocol.RemoteError;
 import io.qjfs.protocol.client.ClientConnection;
 import io.qjfs.protocol.client.ClientId;
-import io.qjfs.protocol.client.RpcClient;
+import io.qjfs.protocol.client.ReplyHandler;
 import io.qjfs.protocol.client.RpcMethod;
-import java.net.InetSocketAddress;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.hadoop.thirdparty.protobuf.MessageLite;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
 
-/** Blocking calls of one client. Thread-safe. */
+/** The calls of one client, which fail over between servers. Confined to its event loop. */
 final class WarmUpConnection {
-  private final RpcClient client;
-  private final String protocol;
-  private final ClientConnection connection;
-  private final ClientId clientId = ClientId.createRandom();
-  private final AtomicInteger nextCallId = new AtomicInteger();
-  private final Map<String, RpcMethod> methods = new ConcurrentHashMap<>();
+  private static final int MAX_RETRY_COUNT = 100;
 
-  WarmUpConnection(RpcClient client, InetSocketAddress address, String protocol, String user) {
-    this.client = client;
-    this.protocol = protocol;
-    connection = client.newConnection(address, protocol, user);
+  /** Every this many calls, one is sent again after its reply, as if the reply had been lost. */
+  private static final int DUPLICATE_INTERVAL = 7;
+
+  private final List<ClientConnection> servers;
+  private final Consumer<Exception> failureHandler;
+  private final ClientId clientId = ClientId.createRandom();
+  private int serverIndex;
+  private int nextCallId;
+
+  WarmUpConnection(List<ClientConnection> servers, Consumer<Exception> failureHandler) {
+    this.servers = servers;
+    this.failureHandler = failureHandler;
   }
 
-  /** Returns the response message. Every other call claims to be a retry, as after a failover. */
-  byte[] callMethod(String name, MessageLite.Builder request) {
-    RpcMethod method = methods.computeIfAbsent(name, _ -> new RpcMethod(protocol, name));
-    int callId = nextCallId.getAndIncrement();
-    return connection
-        .submitCall(method, clientId, callId, callId % 2, request.build().toByteArray())
-        .join();
+  void sendCall(RpcMethod method, Consumer<ByteBuf> requestWriter, Consumer<ProtoReader> action) {
+    new Call(method, requestWriter, action).sendAttempt();
   }
 
   /** Closes the socket. The next call opens another. */
   void disconnect() {
-    client.getEventLoop().execute(connection::disconnect);
+    servers.get(serverIndex).disconnect();
+  }
+
+  private final class Call implements ReplyHandler {
+    private final int callId = nextCallId++;
+    private final RpcMethod method;
+    private final Consumer<ByteBuf> requestWriter;
+    private final Consumer<ProtoReader> action;
+    private boolean needsDuplicate = servers.size() > 1 && callId % DUPLICATE_INTERVAL == 0;
+
+    /** Every third call claims to be a retry from the start, as after a failover. */
+    private int retryCount = callId % 3 == 0 ? 1 : 0;
+
+    private int attemptServerIndex;
+
+    Call(RpcMethod method, Consumer<ByteBuf> requestWriter, Consumer<ProtoReader> action) {
+      this.method = method;
+      this.requestWriter = requestWriter;
+      this.action = action;
+    }
+
+    void sendAttempt() {
+      attemptServerIndex = serverIndex;
+      ClientConnection server = servers.get(serverIndex);
+      requestWriter.accept(server.beginCall(method, clientId, callId, retryCount++));
+      server.sendCall(this);
+    }
+
+    @Override
+    public void handleReply(ProtoReader reply) {
+      if (needsDuplicate) {
+        needsDuplicate = false;
+        sendAttempt();
+      } else {
+        action.accept(reply);
+      }
+    }
+
+    @Override
+    public void handleError(RemoteError error) {
+      if (error.hasType(ErrorType.STANDBY) || error.hasType(ErrorType.RETRIABLE)) {
+        retryCall(error);
+      } else {
+        failureHandler.accept(error);
+      }
+    }
+
+    @Override
+    public void handleConnectionFailure(IOException failure) {
+      retryCall(failure);
+    }
+
+    private void retryCall(Exception cause) {
+      if (retryCount > MAX_RETRY_COUNT) {
+        failureHandler.accept(cause);
+      } else {
+        serverIndex = (attemptServerIndex + 1) % servers.size();
+        sendAttempt();
+      }
+    }
   }
 }

@@ -5,67 +5,77 @@ import io.qjfs.common.net.Transport;
 import io.qjfs.protocol.Protocols;
 import io.qjfs.protocol.client.RpcClient;
 import io.qjfs.protocol.client.RpcTimeouts;
-import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.CompletableFuture;
 
 /** Runs enough concurrent jobs for every hot method to pass the optimizing compiler's threshold. */
-public final class WarmUpLoad {
-  private static final int CLIENT_COUNT = 32;
-  private static final int JOBS_PER_CLIENT = 100;
+public final class WarmUpLoad implements AutoCloseable {
+  private static final int CLIENT_COUNT = 96;
+  private static final int JOB_COUNT = Integer.getInteger("jobs", 5000);
   private static final RpcTimeouts TIMEOUTS = new RpcTimeouts(5000, 5000, 5000);
   private static final String ROOT_PATH = "/warm-up";
 
-  private WarmUpLoad() {}
+  private final EventLoopGroup eventLoops = Transport.newEventLoopGroup("warm-up", 1);
+  private final RpcClient rpc = new RpcClient(eventLoops.next(), TIMEOUTS);
+  private final CompletableFuture<Integer> completion = new CompletableFuture<>();
+  private final List<InetSocketAddress> addresses;
+  private final String realm;
+  private int startedJobCount;
 
-  /** Loads the scratch server at address until the jobs are done or isCancelled is true. */
-  public static void runJobs(
-      InetSocketAddress address, String superuserName, String realm, BooleanSupplier isCancelled)
-      throws IOException, InterruptedException, ExecutionException {
-    String superuser = superuserName + "@" + realm;
-    EventLoopGroup eventLoops = Transport.newEventLoopGroup("warm-up", 1);
-    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      RpcClient rpc = new RpcClient(eventLoops.next(), TIMEOUTS);
-      WarmUpStorageNodes nodes =
-          new WarmUpStorageNodes(new WarmUpConnection(rpc, address, Protocols.DATANODE, superuser));
-      new WarmUpClient(new WarmUpConnection(rpc, address, Protocols.CLIENT, superuser), nodes, "/")
-          .createDirectory(ROOT_PATH, 0777);
-      List<Callable<Integer>> tasks = new ArrayList<>();
-      for (int index = 0; index < CLIENT_COUNT; index++) {
-        String user = "user" + index;
-        WarmUpClient client =
-            new WarmUpClient(
-                new WarmUpConnection(rpc, address, Protocols.CLIENT, user + "@" + realm),
-                nodes,
-                ROOT_PATH + "/" + user + "/project/run/output");
-        tasks.add(() -> runClient(client, nodes, isCancelled));
-      }
-      for (Future<Integer> task : threads.invokeAll(tasks)) {
-        task.get();
-      }
-    } finally {
-      Transport.shutdownGroup(eventLoops);
+  /** {@code addresses} are the scratch servers' client ports, which require {@code realm}. */
+  public WarmUpLoad(List<InetSocketAddress> addresses, String realm) {
+    this.addresses = addresses;
+    this.realm = realm;
+  }
+
+  /** The future completes with the number of jobs, or with the first failed call. */
+  public CompletableFuture<Integer> startJobs(String superuser) {
+    List<WarmUpConnection> nodeConnections =
+        addresses.stream()
+            .map(address -> createConnection(List.of(address), Protocols.DATANODE, superuser))
+            .toList();
+    WarmUpStorageNodes nodes = new WarmUpStorageNodes(nodeConnections, rpc.getEventLoop());
+    WarmUpClient rootOwner =
+        new WarmUpClient(createConnection(addresses, Protocols.CLIENT, superuser), nodes, "/");
+    rootOwner.planDirectory(ROOT_PATH, 0777);
+    eventLoops.execute(
+        () -> nodes.registerNodes(() -> rootOwner.runCalls(() -> startClients(nodes))));
+    return completion;
+  }
+
+  @Override
+  public void close() {
+    Transport.shutdownGroup(eventLoops);
+  }
+
+  private void startClients(WarmUpStorageNodes nodes) {
+    for (int index = 0; index < CLIENT_COUNT; index++) {
+      String user = "user" + index / 2;
+      runJobs(
+          new WarmUpClient(
+              createConnection(addresses, Protocols.CLIENT, user),
+              nodes,
+              ROOT_PATH + "/" + user + "/project/run-" + index + "/output"));
     }
   }
 
-  /** Returns the number of jobs run. */
-  private static int runClient(
-      WarmUpClient client, WarmUpStorageNodes nodes, BooleanSupplier isCancelled)
-      throws IOException {
-    int jobCount = 0;
-    while (jobCount < JOBS_PER_CLIENT && !isCancelled.getAsBoolean()) {
-      client.runJob();
-      if (++jobCount % CLIENT_COUNT == 0) {
-        nodes.sendHeartbeats();
-      }
+  private void runJobs(WarmUpClient client) {
+    if (startedJobCount == JOB_COUNT) {
+      completion.complete(JOB_COUNT);
+    } else {
+      startedJobCount++;
+      client.planJob();
+      client.runCalls(() -> runJobs(client));
     }
-    return jobCount;
+  }
+
+  private WarmUpConnection createConnection(
+      List<InetSocketAddress> servers, String protocol, String user) {
+    return new WarmUpConnection(
+        servers.stream()
+            .map(server -> rpc.newConnection(server, protocol, user + "@" + realm))
+            .toList(),
+        completion::completeExceptionally);
   }
 }

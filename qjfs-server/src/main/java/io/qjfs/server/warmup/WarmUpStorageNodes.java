@@ -1,25 +1,38 @@
 package io.qjfs.server.warmup;
 
+import static io.qjfs.protocol.ProtoWriter.beginMessage;
+import static io.qjfs.protocol.ProtoWriter.endMessage;
+import static io.qjfs.protocol.ProtoWriter.writeBytesField;
+import static io.qjfs.protocol.ProtoWriter.writeStringField;
+import static io.qjfs.protocol.ProtoWriter.writeVarintField;
+
+import io.netty.buffer.ByteBuf;
+import io.qjfs.protocol.ProtoReader;
+import io.qjfs.protocol.Protocols;
 import io.qjfs.protocol.client.DatanodeRegistrations;
+import io.qjfs.protocol.client.RpcMethod;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockReceivedAndDeletedRequestProto;
+import java.util.Objects;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockReportRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeRegistrationProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ReceivedDeletedBlockInfoProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.RegisterDatanodeRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.StorageBlockReportProto;
-import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.StorageReceivedDeletedBlocksProto;
-import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.BlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeStorageProto;
-import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageReportProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.NamespaceInfoProto;
-import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.VersionRequestProto;
-import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.VersionResponseProto;
+import org.apache.hadoop.thirdparty.protobuf.MessageLite;
 
 /** The least that the scratch namespace needs from storage nodes in order to complete files. */
 @SuppressWarnings("deprecation") // storageUuid is deprecated, but still a required field.
@@ -30,67 +43,130 @@ final class WarmUpStorageNodes {
   private static final DatanodeStorageProto STORAGE =
       DatanodeStorageProto.newBuilder().setStorageUuid("storage").build();
 
-  private final WarmUpConnection connection;
-  private final Map<String, DatanodeRegistrationProto> registrationsByUuid = new HashMap<>();
+  private static final byte[] ENCODED_STORAGE = STORAGE.toByteArray();
+  private static final long HEARTBEAT_INTERVAL_MILLIS = 300;
+  private static final RpcMethod INCREMENTAL_REPORT = createMethod("blockReceivedAndDeleted");
 
-  /** Registers the nodes and sends their empty full reports. */
-  WarmUpStorageNodes(WarmUpConnection connection) throws IOException {
-    this.connection = connection;
-    NamespaceInfoProto namespace =
-        VersionResponseProto.parseFrom(
-                connection.callMethod("versionRequest", VersionRequestProto.newBuilder()))
-            .getInfo();
+  private final List<WarmUpConnection> servers;
+  private final ScheduledExecutorService eventLoop;
+  private final List<DatanodeRegistrationProto> registrations = new ArrayList<>();
+  private final Map<String, byte[]> encodedRegistrationsByUuid = new HashMap<>();
+  private String poolId = "";
+
+  WarmUpStorageNodes(List<WarmUpConnection> servers, ScheduledExecutorService eventLoop) {
+    this.servers = servers;
+    this.eventLoop = eventLoop;
+  }
+
+  /** Registers the nodes, sends their empty full reports and heartbeats, and runs nextAction. */
+  void registerNodes(Runnable nextAction) {
+    servers
+        .getFirst()
+        .sendCall(
+            createMethod("versionRequest"),
+            _ -> {},
+            reply -> {
+              createRegistrations(parseNamespace(reply));
+              callFromAllNodes(
+                  "registerDatanode",
+                  RegisterDatanodeRequestProto.newBuilder()::setRegistration,
+                  () -> sendFullReports(nextAction));
+            });
+  }
+
+  void reportReplicas(WarmUpBlock block) {
+    for (String uuid : block.nodeUuids()) {
+      for (WarmUpConnection server : servers) {
+        server.sendCall(INCREMENTAL_REPORT, request -> writeReport(request, uuid, block), _ -> {});
+      }
+    }
+  }
+
+  private static NamespaceInfoProto parseNamespace(ProtoReader versionReply) {
+    try {
+      return NamespaceInfoProto.parseFrom(WarmUpBlock.seekField(versionReply, 1).readBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void createRegistrations(NamespaceInfoProto namespace) {
+    poolId = namespace.getBlockPoolID();
     for (int index = 0; index < REGISTRATION_COUNT; index++) {
       DatanodeRegistrationProto registration = createRegistration(index, namespace);
-      registrationsByUuid.put(registration.getDatanodeID().getDatanodeUuid(), registration);
-      connection.callMethod(
-          "registerDatanode",
-          RegisterDatanodeRequestProto.newBuilder().setRegistration(registration));
-      connection.callMethod(
-          "blockReport",
-          BlockReportRequestProto.newBuilder()
-              .setRegistration(registration)
-              .setBlockPoolId(namespace.getBlockPoolID())
-              .addReports(
-                  StorageBlockReportProto.newBuilder().setStorage(STORAGE).setNumberOfBlocks(0)));
-    }
-    sendHeartbeats();
-  }
-
-  void sendHeartbeats() {
-    StorageReportProto usage =
-        StorageReportProto.newBuilder()
-            .setStorageUuid(STORAGE.getStorageUuid())
-            .setStorage(STORAGE)
-            .setCapacity(CAPACITY_BYTES)
-            .setRemaining(CAPACITY_BYTES)
-            .build();
-    for (DatanodeRegistrationProto registration : registrationsByUuid.values()) {
-      connection.callMethod(
-          "sendHeartbeat",
-          HeartbeatRequestProto.newBuilder().setRegistration(registration).addReports(usage));
+      registrations.add(registration);
+      encodedRegistrationsByUuid.put(
+          registration.getDatanodeID().getDatanodeUuid(), registration.toByteArray());
     }
   }
 
-  void reportReplica(DatanodeIDProto node, ExtendedBlockProto block) {
-    ReceivedDeletedBlockInfoProto.Builder replica =
-        ReceivedDeletedBlockInfoProto.newBuilder()
-            .setStatus(ReceivedDeletedBlockInfoProto.BlockStatus.RECEIVED)
-            .setBlock(
-                BlockProto.newBuilder()
-                    .setBlockId(block.getBlockId())
-                    .setGenStamp(block.getGenerationStamp())
-                    .setNumBytes(block.getNumBytes()));
-    connection.callMethod(
-        "blockReceivedAndDeleted",
-        BlockReceivedAndDeletedRequestProto.newBuilder()
-            .setRegistration(registrationsByUuid.get(node.getDatanodeUuid()))
-            .setBlockPoolId(block.getPoolId())
-            .addBlocks(
-                StorageReceivedDeletedBlocksProto.newBuilder()
+  private void sendFullReports(Runnable nextAction) {
+    var report =
+        BlockReportRequestProto.newBuilder()
+            .setBlockPoolId(poolId)
+            .addReports(
+                StorageBlockReportProto.newBuilder().setStorage(STORAGE).setNumberOfBlocks(0));
+    callFromAllNodes("blockReport", report::setRegistration, () -> sendHeartbeats(nextAction));
+  }
+
+  private void sendHeartbeats(Runnable nextAction) {
+    var heartbeat =
+        HeartbeatRequestProto.newBuilder()
+            .addReports(
+                StorageReportProto.newBuilder()
                     .setStorageUuid(STORAGE.getStorageUuid())
                     .setStorage(STORAGE)
-                    .addBlocks(replica)));
+                    .setCapacity(CAPACITY_BYTES)
+                    .setRemaining(CAPACITY_BYTES));
+    callFromAllNodes(
+        "sendHeartbeat",
+        heartbeat::setRegistration,
+        () -> {
+          eventLoop.schedule(
+              () -> sendHeartbeats(() -> {}), HEARTBEAT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+          nextAction.run();
+        });
+  }
+
+  /** Sends one call from every node to every server, and runs nextAction after the last reply. */
+  private void callFromAllNodes(
+      String methodName,
+      Function<DatanodeRegistrationProto, MessageLite.Builder> requestFactory,
+      Runnable nextAction) {
+    RpcMethod method = createMethod(methodName);
+    AtomicInteger pendingCount = new AtomicInteger(registrations.size() * servers.size());
+    for (DatanodeRegistrationProto registration : registrations) {
+      byte[] message = requestFactory.apply(registration).build().toByteArray();
+      for (WarmUpConnection server : servers) {
+        server.sendCall(
+            method,
+            request -> request.writeBytes(message),
+            _ -> {
+              if (pendingCount.decrementAndGet() == 0) {
+                nextAction.run();
+              }
+            });
+      }
+    }
+  }
+
+  private void writeReport(ByteBuf request, String uuid, WarmUpBlock block) {
+    writeBytesField(request, 1, Objects.requireNonNull(encodedRegistrationsByUuid.get(uuid)));
+    writeBytesField(request, 2, block.poolId());
+    int storage = beginMessage(request, 3);
+    writeStringField(request, 1, STORAGE.getStorageUuid());
+    int change = beginMessage(request, 2);
+    int replica = beginMessage(request, 1);
+    block.writeFields(request, 1);
+    endMessage(request, replica);
+    writeVarintField(request, 3, ReceivedDeletedBlockInfoProto.BlockStatus.RECEIVED_VALUE);
+    endMessage(request, change);
+    writeBytesField(request, 3, ENCODED_STORAGE);
+    endMessage(request, storage);
+  }
+
+  private static RpcMethod createMethod(String name) {
+    return new RpcMethod(Protocols.DATANODE, name);
   }
 
   private static DatanodeRegistrationProto createRegistration(
