@@ -1,5 +1,12 @@
 package io.qjfs.protocol;
 
+import io.qjfs.common.net.Transport;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.EventLoop;
+import java.util.concurrent.ConcurrentHashMap;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import static io.qjfs.protocol.TestClient.PREAMBLE;
 import static io.qjfs.protocol.TestClient.SASL_PREAMBLE;
 import static io.qjfs.protocol.TestClient.concatenateBytes;
@@ -130,6 +137,41 @@ class RpcServerTest {
       server.connect().sendBytes(SASL_PREAMBLE, NEGOTIATE).assertFatal("not in a trusted network");
       server.connect().sendBytes(SASL_PREAMBLE, encodeContext("bob", "")).assertFatal("callId=-3");
       assertThat(server.server.getStatistics().receivedCalls()).isZero();
+    }
+  }
+
+  @Test
+  void privateServerRefusesClientsWithoutItsSecret() throws Exception {
+    try (TestServer server = new TestServer(RpcLimits.DEFAULT, Authentication.createPrivate(TestServer.GROUPS, "secret"))) {
+      for (String user : List.of("root", "secret", "root@", "root@secre", "root@secret2")) {
+        server.connectAs(user).sendCalls(1, "echo").assertFatal("its own process only");
+      }
+      assertThat(server.server.getStatistics().receivedCalls()).isZero();
+      server.connectAs("alice@secret").sendCalls(1, "hold");
+      assertThat(server.takeHeldCall().getCaller().user()).isEqualTo("alice");
+    }
+  }
+
+  @Test
+  void dividesFewConnectionsEvenlyAmongEventLoops() throws Exception {
+    EventLoopGroup group = Transport.newEventLoopGroup("test", 4);
+    Map<EventLoop, Integer> countsByLoop = new ConcurrentHashMap<>();
+    List<TestClient> clients = new ArrayList<>();
+    try (RpcServer server = RpcServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), group,
+        loop -> call -> {
+          countsByLoop.merge(loop, 1, Integer::sum);
+          call.sendEmptyReply();
+        }, Authentication.createSimple(TestServer.GROUPS), RpcLimits.DEFAULT)) {
+      while (clients.size() < 24) {
+        clients.add(new TestClient(server.getAddress()));
+        clients.getLast().sendBytes(PREAMBLE, encodeContext("alice", "")).sendCalls(1, "echo").readReply();
+      }
+      assertThat(countsByLoop.values()).containsExactly(6, 6, 6, 6);
+    } finally {
+      for (TestClient client : clients) {
+        client.close();
+      }
+      Transport.shutdownGroup(group);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.qjfs.systemtests.takeover;
 
+import io.qjfs.harness.Commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.harness.LocalCluster;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The warm-up and the address space holder fail with a warning only, so this reads the logs. */
 class WarmUpTest {
   @Test
-  void standbyWarmsUpWithoutTraceAndTheHolderExitsWithItsServer(@TempDir Path directory)
+  void standbyWarmsUpWithoutTraceAndReceivesNoHandoverBeforeItIsReady(@TempDir Path directory)
       throws Exception {
     try (LocalCluster cluster =
         LocalCluster.newBuilder(directory).addArguments("--generate-scale", "0.0005").start()) {
@@ -38,6 +39,19 @@ class WarmUpTest {
 
       FileSystem fileSystem = cluster.openFileSystem();
       assertThat(fileSystem.exists(new org.apache.hadoop.fs.Path("/warm-up"))).isFalse();
+      assertThat(cluster.readLog(standbyId)).doesNotContain("Active[epoch=9]");
+      Polling.waitUntil("the client phases are logged", Duration.ofSeconds(30),
+          () -> cluster.readLog(standbyId).contains("reconnectionMicros="));
+
+      cluster.killNode("storage");
+      cluster.startNode(activeId);
+      String configFile = cluster.getDirectory().resolve("qjfs.yaml").toString();
+      Polling.waitUntil("a handover is refused for lack of block reports", Duration.ofMinutes(2),
+          () -> {
+            Commands.Result result = LocalCluster.runQjfs("admin", "failover", "--config", configFile);
+            assertThat(result.exitCode()).isNotZero();
+            return result.toString().contains("waiting for block reports");
+          });
     }
   }
 }
