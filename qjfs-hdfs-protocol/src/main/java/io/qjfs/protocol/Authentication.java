@@ -62,7 +62,7 @@ public final class Authentication {
         groupResolver, InetAddress::isLoopbackAddress, null, Map.of(), secretRealm.getBytes(UTF_8));
   }
 
-  GroupResolver getGroupResolver() {
+  public GroupResolver getGroupResolver() {
     return groupResolver;
   }
 

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +30,7 @@ public final class GroupResolver {
   private static final int MAX_CACHED_USERS = 200_000;
   private static final int THREAD_COUNT = 8;
   private static final int REFRESH_DELAY_DIVISOR = 300;
-  private static final long REFRESH_INTERVAL_NANOS = 4_000_000;
+  private static final int REFRESH_THREAD_COUNT = 2;
 
   /** A source of group memberships, which may block. An unknown user has no groups. */
   @FunctionalInterface
@@ -50,7 +51,8 @@ public final class GroupResolver {
   private final Queue<Runnable> dueRefreshes = new ConcurrentLinkedQueue<>();
 
   private final AtomicBoolean refreshScheduled = new AtomicBoolean();
-  private final WorkerPool workers = new WorkerPool("group-lookup", THREAD_COUNT);
+  private final WorkerPool lookupWorkers = new WorkerPool("group-lookup", THREAD_COUNT);
+  private final WorkerPool refreshWorkers = new WorkerPool("group-refresh", REFRESH_THREAD_COUNT);
   private final GroupSource source;
   private final long cacheNanos;
 
@@ -70,6 +72,17 @@ public final class GroupResolver {
             this.staticGroups.put(user, CompletableFuture.completedFuture(Set.copyOf(groups))));
     this.source = source;
     cacheNanos = cacheTime.toNanos();
+  }
+
+  /** Caches the groups of users who may connect later, with one lookup at a time. Blocks. */
+  public void prefetchGroups(Collection<String> users) throws InterruptedException {
+    for (String user : users.stream().limit(MAX_CACHED_USERS / 2).toList()) {
+      try {
+        resolveGroups(user).get();
+      } catch (ExecutionException e) {
+        throw new IllegalStateException("A failed lookup must yield no groups: user=" + user, e);
+      }
+    }
   }
 
   /** Returns a completed future unless this is the first lookup of {@code user}. */
@@ -99,29 +112,25 @@ public final class GroupResolver {
   /** A first lookup starts at once. Refreshes wait, so that they do not prolong a failover. */
   private void scheduleRefresh(String user, CacheEntry entry) {
     if (!entry.groups.isDone()) {
-      startRefresh(user, entry);
+      startRefresh(user, entry, lookupWorkers);
       return;
     }
-    dueRefreshes.add(() -> startRefresh(user, entry));
-    scheduleNextRefreshes(cacheNanos / REFRESH_DELAY_DIVISOR);
-  }
-
-  private void scheduleNextRefreshes(long delayNanos) {
-    if (!dueRefreshes.isEmpty() && refreshScheduled.compareAndSet(false, true)) {
-      CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run)
-          .execute(this::startNextRefreshes);
+    dueRefreshes.add(() -> startRefresh(user, entry, refreshWorkers));
+    if (refreshScheduled.compareAndSet(false, true)) {
+      CompletableFuture.delayedExecutor(
+              cacheNanos / REFRESH_DELAY_DIVISOR, TimeUnit.NANOSECONDS, Runnable::run)
+          .execute(this::startDueRefreshes);
     }
   }
 
-  private void startNextRefreshes() {
-    for (int count = 0; count < THREAD_COUNT && !dueRefreshes.isEmpty(); count++) {
-      dueRefreshes.remove().run();
-    }
+  private void startDueRefreshes() {
     refreshScheduled.set(false);
-    scheduleNextRefreshes(REFRESH_INTERVAL_NANOS);
+    for (Runnable refresh = dueRefreshes.poll(); refresh != null; refresh = dueRefreshes.poll()) {
+      refresh.run();
+    }
   }
 
-  private void startRefresh(String user, CacheEntry entry) {
+  private void startRefresh(String user, CacheEntry entry, WorkerPool workers) {
     workers
         .submitTask(0, () -> Set.copyOf(source.lookUpGroups(user)))
         .whenComplete(

@@ -1,12 +1,5 @@
 package io.qjfs.protocol;
 
-import io.qjfs.common.net.Transport;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.EventLoop;
-import java.util.concurrent.ConcurrentHashMap;
-import java.net.InetSocketAddress;
-import java.util.ArrayList;
-import java.util.List;
 import static io.qjfs.protocol.TestClient.PREAMBLE;
 import static io.qjfs.protocol.TestClient.SASL_PREAMBLE;
 import static io.qjfs.protocol.TestClient.concatenateBytes;
@@ -17,13 +10,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.qjfs.common.net.Transport;
 import java.io.EOFException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.SocketException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcSaslProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcSaslProto.SaslState;
@@ -142,7 +142,9 @@ class RpcServerTest {
 
   @Test
   void privateServerRefusesClientsWithoutItsSecret() throws Exception {
-    try (TestServer server = new TestServer(RpcLimits.DEFAULT, Authentication.createPrivate(TestServer.GROUPS, "secret"))) {
+    try (TestServer server =
+        new TestServer(
+            RpcLimits.DEFAULT, Authentication.createPrivate(TestServer.GROUPS, "secret"))) {
       for (String user : List.of("root", "secret", "root@", "root@secre", "root@secret2")) {
         server.connectAs(user).sendCalls(1, "echo").assertFatal("its own process only");
       }
@@ -157,14 +159,24 @@ class RpcServerTest {
     EventLoopGroup group = Transport.newEventLoopGroup("test", 4);
     Map<EventLoop, Integer> countsByLoop = new ConcurrentHashMap<>();
     List<TestClient> clients = new ArrayList<>();
-    try (RpcServer server = RpcServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), group,
-        loop -> call -> {
-          countsByLoop.merge(loop, 1, Integer::sum);
-          call.sendEmptyReply();
-        }, Authentication.createSimple(TestServer.GROUPS), RpcLimits.DEFAULT)) {
+    try (RpcServer server =
+        RpcServer.start(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            group,
+            loop ->
+                call -> {
+                  countsByLoop.merge(loop, 1, Integer::sum);
+                  call.sendEmptyReply();
+                },
+            Authentication.createSimple(TestServer.GROUPS),
+            RpcLimits.DEFAULT)) {
       while (clients.size() < 24) {
         clients.add(new TestClient(server.getAddress()));
-        clients.getLast().sendBytes(PREAMBLE, encodeContext("alice", "")).sendCalls(1, "echo").readReply();
+        clients
+            .getLast()
+            .sendBytes(PREAMBLE, encodeContext("alice", ""))
+            .sendCalls(1, "echo")
+            .readReply();
       }
       assertThat(countsByLoop.values()).containsExactly(6, 6, 6, 6);
     } finally {

@@ -39,6 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class NamespaceServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NamespaceServer.class);
   private static final Duration LOAD_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration GROUP_PREFETCH_INTERVAL = Duration.ofMinutes(5);
   private static final long STOP_TIMEOUT_SECONDS = 5;
 
   /** The warm-up takes seconds of CPU time, which a trial cluster's traffic would not repay. */
@@ -57,10 +58,11 @@ public final class NamespaceServer implements AutoCloseable {
   private final JournalPurger purger;
   private final ScheduledExecutorService backgroundThreads =
       Executors.newScheduledThreadPool(
-          4, Thread.ofPlatform().name("background-", 0).daemon().factory());
+          5, Thread.ofPlatform().name("background-", 0).daemon().factory());
   private final Thread supervisorThread;
   private volatile @Nullable NamespaceService service;
   private volatile boolean isWarmedUp;
+  private volatile long nextGroupPrefetchNanos = System.nanoTime();
   private volatile String loadObstacle = "it is loading a checkpoint";
 
   private NamespaceServer(ClusterConfig config, NamespaceServerConfig server) throws IOException {
@@ -80,6 +82,8 @@ public final class NamespaceServer implements AutoCloseable {
         () -> FatalErrors.runOrTerminate(this::maintainCheckpoints), 0, 500, TimeUnit.MILLISECONDS);
     backgroundThreads.scheduleWithFixedDelay(
         () -> FatalErrors.runOrTerminate(this::warmUpIfNeeded), 0, 100, TimeUnit.MILLISECONDS);
+    backgroundThreads.scheduleWithFixedDelay(
+        () -> FatalErrors.runOrTerminate(this::prefetchGroupsIfDue), 0, 1, TimeUnit.SECONDS);
     supervisorThread = Thread.ofPlatform().name("supervisor").start(this::superviseService);
   }
 
@@ -251,6 +255,24 @@ public final class NamespaceServer implements AutoCloseable {
       LOG.warn(
           "Checkpoint maintenance failed and will be repeated: {}", Failures.describeFailure(e));
     }
+  }
+
+  /** The owners of files are the likely clients, whose first lookups would prolong a takeover. */
+  private void prefetchGroupsIfDue() {
+    NamespaceService current = service;
+    if (current == null || current.isActive() || System.nanoTime() - nextGroupPrefetchNanos < 0) {
+      return;
+    }
+    try {
+      context
+          .security()
+          .getClientAuthentication()
+          .getGroupResolver()
+          .prefetchGroups(current.getKnownOwners());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    nextGroupPrefetchNanos = System.nanoTime() + GROUP_PREFETCH_INTERVAL.toNanos();
   }
 
   private boolean needsWarmUp(NamespaceService current) {

@@ -35,6 +35,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -142,6 +143,10 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
   long getInodeCount() {
     Summary summary = rootSummary;
     return summary.fileCount() + summary.directoryCount();
+  }
+
+  Set<String> getKnownOwners() {
+    return state.getStore().getKnownOwners();
   }
 
   boolean hasDigestMismatch() {

@@ -23,7 +23,8 @@ class NativeCallSequenceTest {
         calls.addCall("mkdir", arena.allocateFrom(nested.toString()).address(), 0700);
       }
       MemorySegment status = arena.allocateFrom(JAVA_INT, -1);
-      NativeCallSequence.callFunction("waitpid", calls.startProcess(CLONE_VM), status.address(), WAIT_ALL);
+      NativeCallSequence.callFunction(
+          "waitpid", calls.startProcess(CLONE_VM), status.address(), WAIT_ALL);
 
       assertThat(status.get(JAVA_INT, 0)).isZero();
       assertThat(nested).isDirectory();

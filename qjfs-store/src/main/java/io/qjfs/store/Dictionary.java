@@ -91,6 +91,10 @@ final class Dictionary<T> {
     return table.getPlain(getHomeSlot(hash, table.length() - 1));
   }
 
+  synchronized int getLastIndex() {
+    return lastIndex;
+  }
+
   int getKeyLength(int index) {
     return keys[index].length;
   }

@@ -2,6 +2,9 @@ package io.qjfs.store;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Moves versions through their life cycle: latest, sealed, published, reclaimed. */
 final class MultiVersionStore implements NamespaceStore {
@@ -126,6 +129,13 @@ final class MultiVersionStore implements NamespaceStore {
   @Override
   public long getPublishedDigest() {
     return registry.getPublished().counters().computeDigest();
+  }
+
+  @Override
+  public Set<String> getKnownOwners() {
+    return IntStream.rangeClosed(1, tables.attributes.getLastIndex())
+        .mapToObj(index -> tables.attributes.getValue(index).getOwner())
+        .collect(Collectors.toSet());
   }
 
   @Override

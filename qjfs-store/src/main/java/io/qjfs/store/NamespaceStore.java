@@ -1,6 +1,7 @@
 package io.qjfs.store;
 
 import java.nio.ByteBuffer;
+import java.util.Set;
 
 /**
  * The multi-version namespace. Edits change the <em>latest</em> version; {@link #sealVersion} makes
@@ -74,6 +75,9 @@ public interface NamespaceStore extends AutoCloseable {
 
   /** Returns the off-heap bytes in use when the published version was sealed. Any thread. */
   long getUsedBytes();
+
+  /** Returns the owners in the attribute dictionary, which may include former ones. Any thread. */
+  Set<String> getKnownOwners();
 
   /** Returns {@link #getUsedBytes} plus free memory that is still resident. Any thread. */
   long getResidentBytes();

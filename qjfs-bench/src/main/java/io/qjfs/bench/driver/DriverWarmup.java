@@ -12,6 +12,7 @@ import io.qjfs.protocol.RpcServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.Collections;
@@ -49,11 +50,16 @@ public final class DriverWarmup {
                 _ -> DriverWarmup::handleCall,
                 authentication,
                 RpcLimits.DEFAULT);
+        var resettingServer = new ServerSocket(0, 4 * CLIENT_COUNT, anyPort.getAddress());
         var refusingSocket = new Socket()) {
       // A bound port without a listener refuses connections, as that of a killed server does.
       refusingSocket.bind(anyPort);
+      Thread.ofPlatform().daemon().start(() -> resetConnections(resettingServer));
       Configuration configuration =
-          createConfiguration(server.getAddress().getPort(), refusingSocket.getLocalPort());
+          createConfiguration(
+              server.getAddress().getPort(),
+              refusingSocket.getLocalPort(),
+              resettingServer.getLocalPort());
       var random = new SplittableRandom(0);
       try (ClientGroup fast =
               ClientGroup.createFastGroup(USER, THREAD_COUNT, configuration, random);
@@ -71,14 +77,16 @@ public final class DriverWarmup {
     }
   }
 
-  private static Configuration createConfiguration(int serverPort, int refusingPort) {
+  private static Configuration createConfiguration(
+      int serverPort, int refusingPort, int resettingPort) {
     var configuration = new Configuration();
     configuration.set("fs.defaultFS", "hdfs://mock");
     configuration.set("dfs.nameservices", "mock");
-    configuration.set("dfs.ha.namenodes.mock", "a,b,c");
+    configuration.set("dfs.ha.namenodes.mock", "a,b,c,d");
     configuration.set("dfs.namenode.rpc-address.mock.a", "127.0.0.1:" + serverPort);
     configuration.set("dfs.namenode.rpc-address.mock.b", "127.0.0.1:" + serverPort);
     configuration.set("dfs.namenode.rpc-address.mock.c", "127.0.0.1:" + refusingPort);
+    configuration.set("dfs.namenode.rpc-address.mock.d", "127.0.0.1:" + resettingPort);
     configuration.set(
         "dfs.client.failover.proxy.provider.mock", ConfiguredFailoverProxyProvider.class.getName());
     configuration.setInt("dfs.client.failover.sleep.base.millis", 1);
@@ -87,6 +95,18 @@ public final class DriverWarmup {
     configuration.setBoolean("ipc.client.ping", false);
     configuration.setInt("ipc.ping.interval", 100);
     return configuration;
+  }
+
+  /** Resets connections as a killed server does, alternately before and after their first bytes. */
+  private static void resetConnections(ServerSocket server) {
+    for (int count = 0; !server.isClosed(); count++) {
+      try (Socket socket = server.accept()) {
+        socket.setSoLinger(true, 0);
+        socket.getInputStream().readNBytes(count % 2);
+      } catch (IOException e) {
+        // The client has left, or the server socket is closed and the loop ends.
+      }
+    }
   }
 
   private static void handleCall(RpcCall call) {

@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 /** Runs enough concurrent jobs for every hot method to pass the optimizing compiler's threshold. */
 public final class WarmUpLoad implements AutoCloseable {
   private static final int CLIENT_COUNT = 96;
-  private static final int JOB_COUNT = Integer.getInteger("jobs", 5000);
+  private static final int JOB_COUNT = 5000;
   private static final RpcTimeouts TIMEOUTS = new RpcTimeouts(5000, 5000, 5000);
   private static final String ROOT_PATH = "/warm-up";
 

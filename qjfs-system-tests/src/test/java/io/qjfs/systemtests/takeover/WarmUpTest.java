@@ -1,8 +1,8 @@
 package io.qjfs.systemtests.takeover;
 
-import io.qjfs.harness.Commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.qjfs.harness.Commands;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
 import java.nio.file.Files;
@@ -40,15 +40,20 @@ class WarmUpTest {
       FileSystem fileSystem = cluster.openFileSystem();
       assertThat(fileSystem.exists(new org.apache.hadoop.fs.Path("/warm-up"))).isFalse();
       assertThat(cluster.readLog(standbyId)).doesNotContain("Active[epoch=9]");
-      Polling.waitUntil("the client phases are logged", Duration.ofSeconds(30),
+      Polling.waitUntil(
+          "the client phases are logged",
+          Duration.ofSeconds(30),
           () -> cluster.readLog(standbyId).contains("reconnectionMicros="));
 
       cluster.killNode("storage");
       cluster.startNode(activeId);
       String configFile = cluster.getDirectory().resolve("qjfs.yaml").toString();
-      Polling.waitUntil("a handover is refused for lack of block reports", Duration.ofMinutes(2),
+      Polling.waitUntil(
+          "a handover is refused for lack of block reports",
+          Duration.ofMinutes(2),
           () -> {
-            Commands.Result result = LocalCluster.runQjfs("admin", "failover", "--config", configFile);
+            Commands.Result result =
+                LocalCluster.runQjfs("admin", "failover", "--config", configFile);
             assertThat(result.exitCode()).isNotZero();
             return result.toString().contains("waiting for block reports");
           });
