@@ -108,6 +108,16 @@ public final class ClientMethods {
   }
 
   /**
+   * Like {@link #find}, but returns a {@link ReadMethod} if the arguments make a change a query.
+   */
+  public @Nullable ClientMethod findForRequest(String protocol, String name, byte[] request) {
+    ClientMethod method = find(protocol, name);
+    ClientMethod query =
+        method != null && name.equals("setSafeMode") ? SafeMode.findQueryMethod(request) : null;
+    return query == null ? method : query;
+  }
+
+  /**
    * Returns the method with which a standby answers the request from its own view, or null if only
    * the active may. It is never a {@link ChangeMethod}. {@code dfsadmin} sends these calls to every
    * namespace server and fails if one rejects them.

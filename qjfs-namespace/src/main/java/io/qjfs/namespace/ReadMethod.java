@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 @FunctionalInterface
 public non-sealed interface ReadMethod extends ClientMethod {
   /**
-   * Appends the response message, without a length prefix, to {@code reply}. Runs on an event loop
-   * with the committed view. After an exception the content of {@code reply} is undefined.
+   * Appends the response message, without a length prefix, to the heap buffer {@code reply}. Runs
+   * on an event loop with the committed view. After an exception the content of {@code reply} is
+   * undefined.
    */
   void execute(CallContext context, Caller caller, byte[] request, ByteBuf reply)
       throws RemoteError, NotReadyException;

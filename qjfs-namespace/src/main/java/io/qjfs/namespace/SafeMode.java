@@ -53,6 +53,18 @@ final class SafeMode {
     }
   }
 
+  /** Returns a read if the request only queries the state, so that it needs no journal sync. */
+  static @Nullable ReadMethod findQueryMethod(byte[] bytes) {
+    try {
+      return SetSafeModeRequestProto.parseFrom(bytes).getAction()
+              == SafeModeActionProto.SAFEMODE_GET
+          ? (context, _, _, reply) -> reply.writeBytes(encodeState(context))
+          : null;
+    } catch (InvalidProtocolBufferException _) {
+      return null;
+    }
+  }
+
   /** Returns a method that reports the standby's own state, unless the request needs the active. */
   static @Nullable ReadMethod findStandbyMethod(byte[] bytes) {
     SetSafeModeRequestProto request;

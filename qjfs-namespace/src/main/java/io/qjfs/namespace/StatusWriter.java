@@ -3,7 +3,6 @@ package io.qjfs.namespace;
 import static io.qjfs.protocol.ProtoWriter.beginMessage;
 import static io.qjfs.protocol.ProtoWriter.endMessage;
 import static io.qjfs.protocol.ProtoWriter.writeBooleanField;
-import static io.qjfs.protocol.ProtoWriter.writeBytesField;
 import static io.qjfs.protocol.ProtoWriter.writeVarintField;
 
 import io.netty.buffer.ByteBuf;
@@ -22,6 +21,8 @@ import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlocksProto;
 final class StatusWriter {
   /** Marks an inode with an ACL in the permission field, where Hadoop 2 clients expect it. */
   private static final int ACL_BIT = 1 << 12;
+
+  private static final int MAX_VARINT_FIELD_BYTES = 11;
 
   private StatusWriter() {}
 
@@ -85,32 +86,76 @@ final class StatusWriter {
     return inode.getLength() + (construction == null ? 0 : construction.excessBytes());
   }
 
+  // These three write to the buffer's array, because each ByteBuf call checks bounds and the
+  // reference count.
+
   static void writeEntry(
       ByteBuf output, boolean isDirectory, byte[] name, int nameLength, long length) {
-    writeVarintField(
-        output,
-        HdfsFileStatusProto.FILETYPE_FIELD_NUMBER,
-        isDirectory
-            ? HdfsFileStatusProto.FileType.IS_DIR_VALUE
-            : HdfsFileStatusProto.FileType.IS_FILE_VALUE);
-    writeBytesField(output, HdfsFileStatusProto.PATH_FIELD_NUMBER, name, 0, nameLength);
-    writeVarintField(output, HdfsFileStatusProto.LENGTH_FIELD_NUMBER, length);
+    int offset = reserveBytes(output, nameLength);
+    byte[] array = output.array();
+    offset =
+        putField(
+            array,
+            offset,
+            HdfsFileStatusProto.FILETYPE_FIELD_NUMBER,
+            isDirectory
+                ? HdfsFileStatusProto.FileType.IS_DIR_VALUE
+                : HdfsFileStatusProto.FileType.IS_FILE_VALUE);
+    offset = putField(array, offset, HdfsFileStatusProto.PATH_FIELD_NUMBER, name, nameLength);
+    commitBytes(output, putField(array, offset, HdfsFileStatusProto.LENGTH_FIELD_NUMBER, length));
   }
 
   static void writeOwnership(ByteBuf output, int wirePermission, byte[] owner, byte[] group) {
-    int start = beginMessage(output, HdfsFileStatusProto.PERMISSION_FIELD_NUMBER);
-    writeVarintField(output, FsPermissionProto.PERM_FIELD_NUMBER, wirePermission);
-    endMessage(output, start);
-    writeBytesField(output, HdfsFileStatusProto.OWNER_FIELD_NUMBER, owner);
-    writeBytesField(output, HdfsFileStatusProto.GROUP_FIELD_NUMBER, group);
+    int start = reserveBytes(output, owner.length + group.length);
+    byte[] array = output.array();
+    int offset = putField(array, start + 2, FsPermissionProto.PERM_FIELD_NUMBER, wirePermission);
+    array[start] =
+        (HdfsFileStatusProto.PERMISSION_FIELD_NUMBER << 3) | ProtoReader.LENGTH_DELIMITED;
+    array[start + 1] = (byte) (offset - start - 2);
+    offset = putField(array, offset, HdfsFileStatusProto.OWNER_FIELD_NUMBER, owner, owner.length);
+    commitBytes(
+        output,
+        putField(array, offset, HdfsFileStatusProto.GROUP_FIELD_NUMBER, group, group.length));
   }
 
   static void writeTimesAndLayout(
       ByteBuf output, long modificationTime, long accessTime, int replication, long blockSize) {
-    writeVarintField(output, HdfsFileStatusProto.MODIFICATION_TIME_FIELD_NUMBER, modificationTime);
-    writeVarintField(output, HdfsFileStatusProto.ACCESS_TIME_FIELD_NUMBER, accessTime);
-    writeVarintField(output, HdfsFileStatusProto.BLOCK_REPLICATION_FIELD_NUMBER, replication);
-    writeVarintField(output, HdfsFileStatusProto.BLOCKSIZE_FIELD_NUMBER, blockSize);
+    int offset = reserveBytes(output, 0);
+    byte[] array = output.array();
+    offset =
+        putField(
+            array, offset, HdfsFileStatusProto.MODIFICATION_TIME_FIELD_NUMBER, modificationTime);
+    offset = putField(array, offset, HdfsFileStatusProto.ACCESS_TIME_FIELD_NUMBER, accessTime);
+    offset =
+        putField(array, offset, HdfsFileStatusProto.BLOCK_REPLICATION_FIELD_NUMBER, replication);
+    commitBytes(
+        output, putField(array, offset, HdfsFileStatusProto.BLOCKSIZE_FIELD_NUMBER, blockSize));
+  }
+
+  /**
+   * Reserves four varint fields and {@code stringBytes} in a heap buffer. Returns their offset in
+   * its array.
+   */
+  private static int reserveBytes(ByteBuf output, int stringBytes) {
+    return output.ensureWritable(4 * MAX_VARINT_FIELD_BYTES + stringBytes).arrayOffset()
+        + output.writerIndex();
+  }
+
+  private static void commitBytes(ByteBuf output, int endOffset) {
+    output.writerIndex(endOffset - output.arrayOffset());
+  }
+
+  /** {@code fieldNumber} is below 16. Returns the offset after the field. */
+  private static int putField(byte[] array, int offset, int fieldNumber, long value) {
+    array[offset] = (byte) (fieldNumber << 3);
+    return ProtoWriter.putVarint(array, offset + 1, value);
+  }
+
+  private static int putField(byte[] array, int offset, int fieldNumber, byte[] value, int length) {
+    array[offset] = (byte) ((fieldNumber << 3) | ProtoReader.LENGTH_DELIMITED);
+    int valueOffset = ProtoWriter.putVarint(array, offset + 1, length);
+    System.arraycopy(value, 0, array, valueOffset, length);
+    return valueOffset + length;
   }
 
   static void writeIdentity(ByteBuf output, long inodeId, int childCount, int wirePermission) {

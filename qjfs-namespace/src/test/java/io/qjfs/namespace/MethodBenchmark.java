@@ -29,9 +29,11 @@ import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.Create
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DeleteRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFileInfoRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFileInfoResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetListingRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.MkdirsRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.RenameRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
+import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.apache.hadoop.thirdparty.protobuf.MessageLite;
 import org.junit.jupiter.api.Test;
 
@@ -112,7 +114,9 @@ class MethodBenchmark {
                     .setSrc(paths.get(index) + "2")
                     .setRecursive(true)
                     .build());
-        runReads(generatePaths(random, ""));
+        List<String> existingPaths = generatePaths(random, "");
+        runReads(existingPaths);
+        runListings(existingPaths);
       }
     }
     nanosByStage.forEach(
@@ -249,6 +253,27 @@ class MethodBenchmark {
     reader.end();
     assertThat(GetFileInfoResponseProto.parseFrom(reply.nioBuffer()).getFs().getLength())
         .isEqualTo(1000);
+  }
+
+  private void runListings(List<String> paths) throws Exception {
+    List<byte[]> requests =
+        paths.stream()
+            .map(
+                path ->
+                    GetListingRequestProto.newBuilder()
+                        .setSrc(path.substring(0, path.lastIndexOf('/')))
+                        .setStartAfter(ByteString.EMPTY)
+                        .setNeedLocation(false)
+                        .build()
+                        .toByteArray())
+            .toList();
+    var method = (ReadMethod) methods.find(Protocols.CLIENT, "getListing");
+    ByteBuf reply = Unpooled.buffer(4096);
+    context.reset(reader.begin(), false);
+    measureStage(
+        "getListing of 16 files",
+        index -> method.execute(context, CALLER, requests.get(index), reply.clear()));
+    reader.end();
   }
 
   private void measureStage(String name, Stage stage) throws Exception {

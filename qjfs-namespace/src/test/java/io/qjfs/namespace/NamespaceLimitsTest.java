@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.qjfs.protocol.ErrorType;
+import io.qjfs.protocol.Protocols;
 import io.qjfs.store.Inode;
 import io.qjfs.store.NamespaceView;
+import java.util.List;
 import org.apache.hadoop.hdfs.protocol.proto.XAttrProtos.GetXAttrsResponseProto;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -78,5 +80,14 @@ class NamespaceLimitsTest {
     Inode root = new Inode();
     namespace.getView().readDirectory(NamespaceView.ROOT_DIRECTORY, root);
     assertThat(root.hasExtension()).isFalse();
+  }
+
+  @Test
+  void onlyTheSafeModeQueryIsARead() {
+    for (String action : List.of("GET", "ENTER", "LEAVE")) {
+      byte[] request = NamespaceFixture.encodeRequest("setSafeMode", "action: SAFEMODE_%s", action);
+      assertThat(namespace.methods.findForRequest(Protocols.CLIENT, "setSafeMode", request))
+          .isInstanceOf(action.equals("GET") ? ReadMethod.class : ChangeMethod.class);
+    }
   }
 }

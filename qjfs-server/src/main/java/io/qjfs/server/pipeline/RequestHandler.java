@@ -68,7 +68,8 @@ final class RequestHandler implements RpcHandler {
 
   @Override
   public void handleCall(RpcCall rpc) {
-    ClientMethod method = methods.find(rpc.getProtocol(), rpc.getMethod());
+    ClientMethod method =
+        methods.findForRequest(rpc.getProtocol(), rpc.getMethod(), rpc.getRequest());
     if (method == null) {
       rpc.sendError(
           new RemoteError(
