@@ -109,10 +109,16 @@ public final class CallContext {
 
   /** Requests a retry until a timeout that all attempts of the call share. */
   void waitForReplica(long blockId) throws NotReadyException {
-    waitUntil(
+    waitUntil(!mayWaitForReplica(blockId));
+  }
+
+  /** Returns false once the timeout of {@link #waitForReplica} has expired. */
+  boolean mayWaitForReplica(long blockId) {
+    boolean isTimedOut =
         waitedNanos >= ReplicaWaits.UNTRACKED_NANOS
             && blocks.isWarm()
-            && replicaWaits.pollTimeout(blockId, leaseTimers.getTimeMillis()));
+            && replicaWaits.pollTimeout(blockId, leaseTimers.getTimeMillis());
+    return !isTimedOut && waitingAllowed;
   }
 
   /** Rejects a change that adds data to a full store. Sequencer only. */

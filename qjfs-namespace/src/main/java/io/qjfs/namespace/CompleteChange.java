@@ -1,5 +1,6 @@
 package io.qjfs.namespace;
 
+import io.qjfs.blocks.BlockService;
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
@@ -38,13 +39,28 @@ final class CompleteChange extends BlockCommitChange {
         || !ClientBlock.matchesBlock(finishedBlock, file, lastIndex)) {
       return;
     }
-    mayClose =
-        !context.options.closeWaitsForReport()
-            || context.blocks.hasFinalizedReplica(
-                finishedBlock.blockId(), finishedBlock.generationStamp(), finishedBlock.length());
+    mayClose = !context.options.closeWaitsForReport() || isReported(context.blocks, finishedBlock);
     if (!mayClose) {
-      context.waitForReplica(finishedBlock.blockId());
+      waitForReport(context, finishedBlock);
     }
+  }
+
+  private static void waitForReport(CallContext context, ClientBlock block)
+      throws NotReadyException {
+    if (context.mayWaitForReplica(block.blockId())) {
+      BlockService blocks = context.blocks;
+      throw new NotReadyException(
+          callback -> {
+            blocks.notifyOnReport(block.blockId(), callback);
+            if (isReported(blocks, block)) {
+              callback.run();
+            }
+          });
+    }
+  }
+
+  private static boolean isReported(BlockService blocks, ClientBlock block) {
+    return blocks.hasFinalizedReplica(block.blockId(), block.generationStamp(), block.length());
   }
 
   @Override

@@ -22,6 +22,7 @@ final class FakeBlockService implements BlockService {
 
   final Set<Long> unreportedBlockIds = new HashSet<>();
   final Set<Long> badBlockIds = new HashSet<>();
+  Runnable reportCallback = () -> {};
   boolean isAwaitingReports;
 
   @Override
@@ -104,7 +105,9 @@ final class FakeBlockService implements BlockService {
   }
 
   @Override
-  public void notifyOnReport(long blockId, Runnable callback) {}
+  public void notifyOnReport(long blockId, Runnable callback) {
+    reportCallback = callback;
+  }
 
   @Override
   public long[] getReplicaNodeKeys(long blockId) {

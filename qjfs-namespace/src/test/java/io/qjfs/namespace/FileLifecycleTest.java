@@ -3,11 +3,14 @@ package io.qjfs.namespace;
 import static io.qjfs.namespace.NamespaceFixture.ALICE;
 import static io.qjfs.namespace.NamespaceFixture.BOB;
 import static io.qjfs.namespace.NamespaceFixture.ROOT;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.store.Inode;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AppendResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.ListCorruptFileBlocksResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.CorruptFileBlocksProto;
@@ -53,6 +56,30 @@ class FileLifecycleTest {
     assertThat(namespace.callMethod(ALICE, "complete", request, true))
         .as("a resend")
         .isEqualTo(Outcomes.TRUE);
+  }
+
+  @Test
+  void completeIsNotifiedOfReportBeforeOrAfterRegistration() throws Exception {
+    namespace.createFile(ALICE, "/file");
+    ExtendedBlockProto block = namespace.addBlock(ALICE, "/file", null, 10);
+    byte[] request =
+        NamespaceFixture.encodeRequest(
+            "complete", "src: '/file' clientName: 'alice' last {%s}", block);
+    namespace.blocks.unreportedBlockIds.add(block.getBlockId());
+    NotReadyException reason =
+        catchThrowableOfType(
+            NotReadyException.class, () -> namespace.callMethod(ALICE, "complete", request, true));
+    var notifier = requireNonNull(reason.getNotifier());
+    AtomicInteger notificationCount = new AtomicInteger();
+
+    notifier.accept(notificationCount::incrementAndGet);
+    assertThat(notificationCount).hasValue(0);
+    namespace.blocks.reportCallback.run();
+    assertThat(notificationCount).hasValue(1);
+
+    namespace.blocks.unreportedBlockIds.clear();
+    notifier.accept(notificationCount::incrementAndGet);
+    assertThat(notificationCount).hasValue(2);
   }
 
   @ParameterizedTest

@@ -41,6 +41,11 @@ final class DelayedCalls {
 
   /** Passes the call to timeoutAction after delayNanos, unless it is removed earlier. */
   void addCall(ClientCall call, long delayNanos) {
+    addCall(call, delayNanos, _ -> {});
+  }
+
+  /** Also passes to notifier a callback with which any thread can end the delay early. */
+  void addCall(ClientCall call, long delayNanos, Consumer<Runnable> notifier) {
     if (retainedBytes >= MAX_RETAINED_BYTES) {
       call.rpc()
           .sendError(
@@ -61,11 +66,16 @@ final class DelayedCalls {
     eventLoop.scheduleTask(
         () -> {
           retainedBytes -= requestBytes;
-          if (removeDelay(delay)) {
-            timeoutAction.accept(call);
-          }
+          endDelay(delay);
         },
         delayNanos);
+    notifier.accept(() -> eventLoop.execute(() -> endDelay(delay)));
+  }
+
+  private void endDelay(Delay delay) {
+    if (removeDelay(delay)) {
+      timeoutAction.accept(delay.call);
+    }
   }
 
   /**

@@ -208,6 +208,10 @@ final class RequestHandler implements RpcHandler {
   }
 
   private void delayCall(ClientCall call, NotReadyException reason, long nowNanos) {
+    if (reason.getNotifier() != null) {
+      delayedCalls.addCall(call, MAX_REPORT_POLL_NANOS, reason.getNotifier());
+      return;
+    }
     long delayNanos = reason.hasProgress() ? 0 : (nowNanos - call.arrivalNanos()) / 4;
     delayedCalls.addCall(
         call, Math.clamp(delayNanos, MIN_REPORT_POLL_NANOS, MAX_REPORT_POLL_NANOS));

@@ -1,0 +1,33 @@
+package io.qjfs.server.pipeline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.qjfs.namespace.ReadMethod;
+import io.qjfs.protocol.FakeCall;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DelayedCallsTest {
+  @Test
+  void notificationEndsDelayExactlyOnce() {
+    try (PipelineFixture eventLoop = new PipelineFixture()) {
+      List<ClientCall> resumedCalls = new ArrayList<>();
+      List<Runnable> callbacks = new ArrayList<>();
+      ReadMethod method = (_, _, _, _) -> {};
+      ClientCall call = new ClientCall(new FakeCall("complete", 1, new byte[0]), method, 0);
+
+      new DelayedCalls(eventLoop, resumedCalls::add).addCall(call, 1_000_000, callbacks::add);
+      eventLoop.runTasks();
+      assertThat(resumedCalls).isEmpty();
+
+      callbacks.getFirst().run();
+      eventLoop.runTasks();
+      assertThat(resumedCalls).containsExactly(call);
+
+      callbacks.getFirst().run();
+      eventLoop.runTimers();
+      assertThat(resumedCalls).containsExactly(call);
+    }
+  }
+}
