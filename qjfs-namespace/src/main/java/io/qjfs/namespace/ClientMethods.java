@@ -16,8 +16,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The method table of a namespace server, and the soft state that the methods share. */
 public final class ClientMethods {
-  /** Inodes and blocks that one background edit frees. It bounds the delay of client changes. */
-  private static final int FREE_WORK_LIMIT = 2000;
+  // Inodes and blocks that one background edit frees. They bound the delay of client changes and
+  // the rate of replica deletions (journal/heavy-operations.md).
+  private static final int MIN_FREE_WORK = 400;
+  private static final int MAX_FREE_WORK = 2000;
+
+  /** An edit usually adds at most one inode or block, so freeing outpaces creation. */
+  private static final int FREE_WORK_PER_EDIT = 2;
 
   private final NamespaceOptions options;
   private final BlockService blocks;
@@ -159,15 +164,19 @@ public final class ClientMethods {
    * the deleted subtrees, and an occasional call scans the open files.
    *
    * @param elapsedMillis the nominal period, so that a pause of the server expires no lease
+   * @param editCount the edits committed since the previous call
    */
-  public List<Change> collectBackgroundChanges(CallContext context, long elapsedMillis) {
+  public List<Change> collectBackgroundChanges(
+      CallContext context, long elapsedMillis, long editCount) {
     leaseTimers.advanceTime(elapsedMillis);
     replicaWaits.removeIdleWaits(leaseTimers.getTimeMillis());
     suspendedChecks.removeIdleChecks(leaseTimers.getTimeMillis());
     List<Change> changes = new ArrayList<>(leaseMonitor.collectRecoveries(context));
     changes.addAll(trashEmptier.collectChanges(context));
     if (context.getView().hasDetachedDirectories()) {
-      changes.add(new FreeDetachedChange());
+      changes.add(
+          new FreeDetachedChange(
+              Math.clamp(FREE_WORK_PER_EDIT * editCount, MIN_FREE_WORK, MAX_FREE_WORK)));
     }
     for (BackgroundTask task : backgroundTasks) {
       changes.addAll(task.collectChanges(context, elapsedMillis));
@@ -175,10 +184,10 @@ public final class ClientMethods {
     return changes;
   }
 
-  private static final class FreeDetachedChange implements Change {
+  private record FreeDetachedChange(int workLimit) implements Change {
     @Override
     public byte[] plan(CallContext context, long timeMillis, EditBuilder edit) {
-      edit.freeDetached(FREE_WORK_LIMIT);
+      edit.freeDetached(workLimit);
       return Outcomes.EMPTY;
     }
 

@@ -219,13 +219,18 @@ final class NamespaceFixture implements AutoCloseable {
   /** Runs the periodic task once per simulated second. */
   void advanceSeconds(int seconds) throws RemoteError {
     for (int second = 0; second < seconds; second++) {
-      timeMillis += 1000;
-      List<Change> changes =
-          methods.collectBackgroundChanges(context.reset(reader.begin(), false), 1000);
-      reader.end();
-      for (Change change : changes) {
-        applyChange(change);
-      }
+      runBackgroundChanges(1000, 0);
+    }
+  }
+
+  void runBackgroundChanges(long elapsedMillis, long editCount) throws RemoteError {
+    timeMillis += elapsedMillis;
+    List<Change> changes =
+        methods.collectBackgroundChanges(
+            context.reset(reader.begin(), false), elapsedMillis, editCount);
+    reader.end();
+    for (Change change : changes) {
+      applyChange(change);
     }
   }
 

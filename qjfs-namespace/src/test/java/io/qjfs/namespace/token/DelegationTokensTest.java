@@ -130,7 +130,7 @@ class DelegationTokensTest {
     TokenProto expired = issueToken();
     TokenProto renewed = issueToken();
     List<Change> removals =
-        methods.collectBackgroundChanges(createContext(), TokenExpiry.SCAN_INTERVAL_MILLIS);
+        methods.collectBackgroundChanges(createContext(), TokenExpiry.SCAN_INTERVAL_MILLIS, 0);
     timeMillis = 90;
     renewToken(renewed);
     timeMillis = 110;

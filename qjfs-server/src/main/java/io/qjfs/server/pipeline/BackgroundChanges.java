@@ -20,6 +20,7 @@ public final class BackgroundChanges {
   private final BooleanSupplier isActive;
   private final CallContext context;
   private long submissionTxid = -1;
+  private long collectionTxid;
 
   /** The thread must be neither the sequencer nor an event loop: it scans the open files. */
   public BackgroundChanges(
@@ -55,7 +56,10 @@ public final class BackgroundChanges {
     context.reset(reader.begin(), false);
     try {
       if (reader.getTxid() != submissionTxid) {
-        List<Change> changes = methods.collectBackgroundChanges(context, elapsedMillis);
+        List<Change> changes =
+            methods.collectBackgroundChanges(
+                context, elapsedMillis, reader.getTxid() - collectionTxid);
+        collectionTxid = reader.getTxid();
         if (changes.isEmpty()) {
           return false;
         }
