@@ -127,6 +127,14 @@ public final class BenchCommand implements Callable<Integer> {
   int threadCount = LoadSettings.getDefaultThreadCount();
 
   @Option(
+      names = "--report-interval-ms",
+      paramLabel = "N",
+      description =
+          "Minimum time between a storage node's incremental reports in pipelined scenarios"
+              + " (default: 10).")
+  int reportIntervalMillis = 10;
+
+  @Option(
       names = "--empty-files",
       description = "Use files without blocks. Implied by a --cluster other than qjfs.")
   boolean emptyFiles;
@@ -206,6 +214,7 @@ public final class BenchCommand implements Callable<Integer> {
     checkPositive("--warmup-seconds", warmupSeconds);
     checkPositive("--connections", getConnectionCount());
     checkPositive("--driver-threads", threadCount);
+    checkPositive("--report-interval-ms", reportIntervalMillis);
     secondsByScenario.values().forEach(value -> checkPositive("--scenario-seconds", value));
     scenarios.forEach(clusterOptions::checkSupport);
     clusterOptions.checkActiveCores();
@@ -298,7 +307,8 @@ public final class BenchCommand implements Callable<Integer> {
       Consumer<ScenarioResult> output)
       throws IOException {
     var loadSettings =
-        new LoadSettings(load, getConnectionCount(), threadCount, clusterOptions.isQjfs());
+        new LoadSettings(
+            load, getConnectionCount(), threadCount, clusterOptions.isQjfs(), reportIntervalMillis);
     var settings =
         new ScenarioRunner.Settings(
             mixes,

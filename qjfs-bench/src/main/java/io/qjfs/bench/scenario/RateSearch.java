@@ -7,8 +7,10 @@ import io.qjfs.bench.driver.Measurement;
 import io.qjfs.bench.workload.LoadSample;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.DoubleConsumer;
 import java.util.function.DoublePredicate;
 import java.util.stream.IntStream;
 
@@ -35,12 +37,15 @@ final class RateSearch {
   /** Estimates the limit with short probes, then lowers the rate until it holds. */
   static LoadSample findHighestRate(ScenarioRun run) throws IOException {
     double saturationRate = ThroughputScenarios.findSaturation(run).operationsPerSecond();
-    run.getResult().putFigure("saturationOperationsPerSecond", saturationRate);
     if (saturationRate == 0) {
       throw new IllegalStateException("No operation succeeded in the closed loop");
     }
+    var servedRates = new DoubleSummaryStatistics();
+    servedRates.accept(saturationRate);
     double probedRate =
-        estimateLimit(FIRST_PROBE_FACTOR * saturationRate, rate -> probeRate(run, rate));
+        estimateLimit(
+            FIRST_PROBE_FACTOR * saturationRate, rate -> probeRate(run, rate, servedRates));
+    run.getResult().putFigure("saturationOperationsPerSecond", servedRates.getMax());
     run.getResult().putFigure("probedOperationsPerSecond", probedRate);
     for (double factor : HOLD_FACTORS) {
       Optional<LoadSample> sample = holdRate(run, factor * probedRate);
@@ -78,10 +83,11 @@ final class RateSearch {
     return lowRate;
   }
 
-  private static boolean probeRate(ScenarioRun run, double rate) {
+  private static boolean probeRate(ScenarioRun run, double rate, DoubleConsumer servedRates) {
     startRate(run, rate);
     LoadSample sample = run.measureLoad(Math.min(PROBE_SECONDS, run.getSeconds()));
     printSample(run, "%,.0f operations/s offered".formatted(rate), sample);
+    servedRates.accept(sample.getOperationsPerSecond());
     return sample.site().getP99Millis() <= MAXIMUM_P99_MILLIS
         && sample.getOperationsPerSecond() > rate / 2;
   }

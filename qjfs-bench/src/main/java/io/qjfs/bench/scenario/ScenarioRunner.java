@@ -128,7 +128,7 @@ public final class ScenarioRunner {
         Objects.requireNonNullElse(
             settings.seconds().apply(scenario), (double) scenario.getDefaultSeconds());
     var run = new ScenarioRun(cluster, load, log, result, mix, seconds);
-    if (settings.activeCoreCount() != null) {
+    if (settings.activeCoreCount() != null && settings.activeCoreCount() < cores.size()) {
       cluster.confineActive(run.findActive(), cores, settings.activeCoreCount());
     }
     log.printEvent("%s: the load starts".formatted(scenario));

@@ -9,7 +9,6 @@ import java.util.TreeMap;
 
 /** Scenarios that raise the load to the cluster's limit and beyond. */
 final class ThroughputScenarios {
-  private static final int INCREMENTAL_REPORT_INTERVAL_MILLIS = 5;
   private static final double SATURATION_PROBE_SECONDS = 1;
   private static final double SETTLE_SECONDS = 0.3;
 
@@ -61,7 +60,8 @@ final class ThroughputScenarios {
     if (run.getCluster().hasSimulator()) {
       run.getCluster()
           .getSimulator()
-          .setIncrementalReportInterval(pipelined ? INCREMENTAL_REPORT_INTERVAL_MILLIS : 0);
+          .setIncrementalReportInterval(
+              pipelined ? run.getLoad().getSettings().reportIntervalMillis() : 0);
     }
   }
 

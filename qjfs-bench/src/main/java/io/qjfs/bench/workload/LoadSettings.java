@@ -7,9 +7,15 @@ package io.qjfs.bench.workload;
  * @param connectionCount connections of the fast driver
  * @param threadCount threads of the fast driver
  * @param providerClients whether additional stock clients use the qjfs failover provider
+ * @param reportIntervalMillis minimum time between a storage node's incremental reports while the
+ *     driver pipelines
  */
 public record LoadSettings(
-    double load, int connectionCount, int threadCount, boolean providerClients) {
+    double load,
+    int connectionCount,
+    int threadCount,
+    boolean providerClients,
+    int reportIntervalMillis) {
   public static final int SITE_CONNECTION_COUNT = 10_000;
 
   public static int getDefaultConnectionCount(double load) {

@@ -173,6 +173,10 @@ public final class SiteLoad implements AutoCloseable {
     return allClients.getLast();
   }
 
+  public LoadSettings getSettings() {
+    return settings;
+  }
+
   public SiteNamespace getNamespace() {
     return namespace;
   }

@@ -62,9 +62,9 @@ final class NameEncoder {
   private static long toDecimalDigits(int value) {
     long quads = value / 10_000 | (long) (value % 10_000) << 32;
     // Multiplications by the reciprocals of 100 and 10 divide every lane at once.
-    long hundreds = (quads * 10_486 >>> 20) & 0x7F_0000_007FL;
+    long hundreds = ((quads * 10_486) >>> 20) & 0x7F_0000_007FL;
     long pairs = hundreds | (quads - 100 * hundreds) << 16;
-    long tens = (pairs * 103 >>> 10) & 0x000F_000F_000F_000FL;
+    long tens = ((pairs * 103) >>> 10) & 0x000F_000F_000F_000FL;
     return tens | (pairs - 10 * tens) << 8;
   }
 }
