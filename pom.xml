@@ -171,7 +171,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx2g</argLine>
+            <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-exports=java.base/jdk.internal.misc=ALL-UNNAMED -Xmx2g</argLine>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
             <environmentVariables><QJFS_SKIP_BUILD>1</QJFS_SKIP_BUILD></environmentVariables>
           </configuration>

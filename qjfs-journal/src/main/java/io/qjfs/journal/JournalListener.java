@@ -1,17 +1,16 @@
 package io.qjfs.journal;
 
-import java.nio.ByteBuffer;
+import io.qjfs.journal.protocol.Batch;
+import java.util.List;
 
 /** Events of a {@link JournalClient}, delivered in order on its executor. Must not block. */
 public interface JournalListener {
   /**
-   * Delivers the next committed batch. Batches of the current active epoch are reported by {@link
-   * #onCommit} instead.
-   *
-   * @param payload heap buffer that the listener may retain but must not modify; empty for an
-   *     epoch-start record, which occupies one txid
+   * Delivers the next committed batches, at least one. Batches of the current active epoch are
+   * reported by {@link #onCommit} instead. The listener may retain the list. An epoch-start record
+   * occupies one txid and has an empty payload.
    */
-  void onEdits(long firstTxid, long lastTxid, ByteBuffer payload);
+  void onEdits(List<Batch> batches);
 
   /**
    * This server is the active. {@link #onEdits} has delivered everything through {@code lastTxid},

@@ -78,11 +78,10 @@ final class PathLookup {
 
   /** Adds the first directory that {@link #resolvePath} will search after {@link #prepare}. */
   void addPrefetchHint(NamespacePrefetcher prefetcher) {
-    if (preparedVersion != 0 && pathDepth > 0) {
-      prefetcher.addDirectory(getAncestor());
-    }
     if (validLastName != null) {
-      prefetcher.addLoadedValue(validLastName[validLastName.length - 1]);
+      prefetcher.addEntry(getAncestor(), validLastName, 0, validLastName.length);
+    } else if (preparedVersion != 0 && pathDepth > 0) {
+      prefetcher.addDirectory(getAncestor());
     }
   }
 

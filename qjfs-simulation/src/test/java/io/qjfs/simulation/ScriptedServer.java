@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalListener;
+import io.qjfs.journal.protocol.Batch;
 import io.qjfs.simulation.cluster.NamespaceNode;
 import io.qjfs.simulation.environment.SimulatedProcess;
 import io.qjfs.simulation.environment.SimulatedThread;
@@ -68,10 +69,11 @@ final class ScriptedServer implements JournalListener {
   }
 
   @Override
-  public void onEdits(long firstTxid, long batchLastTxid, ByteBuffer payload) {
-    if (payload.hasRemaining()) {
-      appliedEdits.add(StandardCharsets.UTF_8.decode(payload).toString());
-    }
+  public void onEdits(List<Batch> batches) {
+    batches.stream()
+        .map(Batch::getPayload)
+        .filter(ByteBuffer::hasRemaining)
+        .forEach(payload -> appliedEdits.add(StandardCharsets.UTF_8.decode(payload).toString()));
   }
 
   @Override

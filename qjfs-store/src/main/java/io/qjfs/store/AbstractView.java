@@ -136,7 +136,7 @@ abstract class AbstractView implements NamespaceView {
   @Override
   public final boolean readOpenFile(long inodeId, Inode result) {
     OpenFile file = tables.openFiles.findFile(inodeId, getVersionNumber());
-    if (file == null || (hasDetachedDirectories() && isDetached(file.header().parent()))) {
+    if (file == null || (hasDetachedDirectories() && isDetached(file.header.parent()))) {
       return false;
     }
     file.copyTo(result);

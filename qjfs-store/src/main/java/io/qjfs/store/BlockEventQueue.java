@@ -27,17 +27,20 @@ final class BlockEventQueue {
     return events.getTailPosition();
   }
 
-  /** Adds an event for the last block of {@code blocks}. */
-  void addLastBlockEvent(
-      int type, BlockChain blocks, int replication, @Nullable BlockConstruction construction) {
+  void addLastBlockEvent(int type, OpenFile file) {
     addEvent(
-        type, blocks.blockId, blocks.generationStamp, blocks.length, replication, construction);
+        type,
+        file.blockId,
+        file.generationStamp,
+        file.blockLength,
+        file.header.replication(),
+        file.construction);
   }
 
-  /** Adds an event for every block of {@code file}. */
-  void addFileEvents(int type, Inode file, int replication) {
+  /** Adds an event for every block of {@code file} from {@code firstIndex} on. */
+  void addFileEvents(int type, Inode file, int firstIndex, int replication) {
     int blockCount = file.getBlockCount();
-    for (int i = 0; i < blockCount; i++) {
+    for (int i = firstIndex; i < blockCount; i++) {
       addEvent(
           type,
           file.getBlockId(i),
@@ -45,6 +48,21 @@ final class BlockEventQueue {
           file.getBlockLength(i),
           replication,
           i == blockCount - 1 ? file.getConstruction() : null);
+    }
+  }
+
+  /** Moves the events before {@code endPosition} from {@code source} to this queue. */
+  void transferEvents(BlockEventQueue source, long endPosition) {
+    LongQueue words = source.events;
+    while (words.getHeadPosition() < endPosition) {
+      for (int i = 1; i < EVENT_WORDS; i++) {
+        events.addLast(words.removeFirst());
+      }
+      long flags = words.removeFirst();
+      events.addLast(flags);
+      if ((flags & HAS_CONSTRUCTION) != 0) {
+        constructions.addLast(source.constructions.removeFirst());
+      }
     }
   }
 

@@ -4,7 +4,6 @@ import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
 
 import java.util.Arrays;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reusable list of a file's blocks, and its encoding in leaves and checkpoints. Not thread-safe.
@@ -13,7 +12,9 @@ import org.jspecify.annotations.Nullable;
  * others are full. The file length then implies everything but the block IDs.
  */
 final class BlockList {
-  private static final int FIELD_COUNT = 3;
+  /** A block is its ID, generation stamp and length. */
+  static final int FIELD_COUNT = 3;
+
   private static final long MAX_REGULAR_BLOCK_SIZE = 1L << 40;
   private static final int MAX_REGULAR_BLOCK_COUNT = 1 << 20;
 
@@ -21,8 +22,10 @@ final class BlockList {
   private int blockCount;
   private long totalLength;
 
-  /** A prefix of the list that is not yet copied to {@code fields}. */
-  private @Nullable BlockChain pendingPrefix;
+  /** The first blocks of an open file, which are not copied. {@code fields} has the others. */
+  private long[] sharedFields = fields;
+
+  private int sharedCount;
 
   int getBlockCount() {
     return blockCount;
@@ -46,45 +49,32 @@ final class BlockList {
 
   private long getField(int index, int field) {
     Objects.checkIndex(index, blockCount);
-    if (pendingPrefix != null) {
-      pendingPrefix = copyChainSuffix(pendingPrefix, index);
-    }
-    return fields[index * FIELD_COUNT + field];
-  }
-
-  private BlockChain copyChainSuffix(BlockChain chain, int firstIndex) {
-    BlockChain block = chain;
-    for (; block.blockCount > firstIndex; block = block.getPrevious()) {
-      setBlock(block.blockCount - 1, block.blockId, block.generationStamp, block.length);
-    }
-    return block;
+    return index < sharedCount
+        ? sharedFields[index * FIELD_COUNT + field]
+        : fields[(index - sharedCount) * FIELD_COUNT + field];
   }
 
   void clear() {
     blockCount = 0;
     totalLength = 0;
-    pendingPrefix = null;
+    sharedCount = 0;
   }
 
   void addBlock(long blockId, long generationStamp, long length) {
-    ensureCapacity(blockCount + 1);
-    setBlock(blockCount++, blockId, generationStamp, length);
+    int index = blockCount++ - sharedCount;
+    if (index * FIELD_COUNT == fields.length) {
+      fields = Arrays.copyOf(fields, 2 * fields.length);
+    }
+    setBlock(fields, index, blockId, generationStamp, length);
     totalLength += length;
   }
 
-  void setChain(BlockChain chain) {
-    ensureCapacity(chain.blockCount);
-    blockCount = chain.blockCount;
-    totalLength = chain.totalLength;
-    pendingPrefix = chain;
-  }
-
-  BlockChain toChain() {
-    BlockChain chain = BlockChain.EMPTY;
-    for (int i = 0; i < blockCount; i++) {
-      chain = chain.appendBlock(getBlockId(i), getGenerationStamp(i), getLength(i));
-    }
-    return chain;
+  void setBlocks(OpenFile file) {
+    sharedFields = file.earlierBlocks;
+    sharedCount = Math.max(file.blockCount - 1, 0);
+    setBlock(fields, 0, file.blockId, file.generationStamp, file.blockLength);
+    blockCount = file.blockCount;
+    totalLength = file.getLength();
   }
 
   long computeHash() {
@@ -143,15 +133,9 @@ final class BlockList {
     }
   }
 
-  private void setBlock(int index, long blockId, long generationStamp, long length) {
+  static void setBlock(long[] fields, int index, long blockId, long generationStamp, long length) {
     fields[index * FIELD_COUNT] = blockId;
     fields[index * FIELD_COUNT + 1] = generationStamp;
     fields[index * FIELD_COUNT + 2] = length;
-  }
-
-  private void ensureCapacity(int capacity) {
-    if (capacity * FIELD_COUNT > fields.length) {
-      fields = Arrays.copyOf(fields, Math.max(capacity * FIELD_COUNT, 2 * fields.length));
-    }
   }
 }

@@ -212,16 +212,14 @@ final class CheckpointLoader implements NamespaceLoader {
     Inode entry = new Inode();
     for (TableBuilder builder : builders) {
       for (OpenFile file : builder.openFiles) {
-        long inodeId = file.header().inodeId();
-        entry.name.setBytes(file.header().name());
+        long inodeId = file.inodeId;
+        entry.name.setBytes(file.header.name());
         checkCondition(
-            cursor.seekName(directories.getRoot(file.header().parent()), entry.name),
+            cursor.seekName(directories.getRoot(file.header.parent()), entry.name),
             "An open file has no directory entry");
         cursor.readValue(entry);
         checkCondition(entry.isOpen() && entry.id == inodeId, "An open file has the wrong entry");
-        checkCondition(
-            tables.openFiles.findFile(inodeId, 0) == null, "An open file is defined twice");
-        tables.openFiles.putFile(inodeId, file);
+        tables.openFiles.addFile(file);
       }
     }
     checkCondition(

@@ -31,6 +31,12 @@ final class Counters {
     lastGenerationStamp = Math.max(lastGenerationStamp, generationStamp);
   }
 
+  /** Raises the counters to those of the file's last block. */
+  void raiseLastValues(OpenFile file) {
+    long recoveryId = file.construction == null ? 0 : file.construction.recoveryId();
+    raiseLastValues(0, file.blockId, Math.max(file.generationStamp, recoveryId));
+  }
+
   long computeDigest() {
     return recordDigest + Digests.hashCounters(lastInodeId, lastBlockId, lastGenerationStamp);
   }

@@ -51,8 +51,8 @@ final class Digests {
   }
 
   static long hashOpenFile(
-      long headerHash, BlockChain blocks, @Nullable BlockConstruction construction) {
-    long hash = mixLong(headerHash, blocks.hash);
+      long headerHash, long blocksHash, @Nullable BlockConstruction construction) {
+    long hash = mixLong(headerHash, blocksHash);
     if (construction != null) {
       hash = mixLong(mixLong(hash, construction.state().ordinal()), construction.recoveryId());
       if (construction.excessBytes() != 0) {

@@ -15,21 +15,17 @@ final class DirectoryEditor {
   private final SummaryBuffer summaries;
   private final EntryEditor entries;
   private final FileEditor files;
-  private final DeferredEntries deferredEntries;
+
   private final Inode scratch = new Inode();
 
   /** Inodes and blocks that the current primitive may still free. */
   private int remainingWork;
 
-  DirectoryEditor(
-      LatestVersion latest,
-      EntryEditor entries,
-      FileEditor files,
-      DeferredEntries deferredEntries) {
+  DirectoryEditor(LatestVersion latest, EntryEditor entries, FileEditor files) {
     this.latest = latest;
     this.entries = entries;
     this.files = files;
-    this.deferredEntries = deferredEntries;
+
     table = latest.tables.directories;
     counters = latest.counters;
     summaries = latest.summaries;
@@ -130,7 +126,7 @@ final class DirectoryEditor {
     summaries.flushDeltas();
     int directory = root;
     while (remainingWork > 0 && directory != NO_DIRECTORY) {
-      deferredEntries.flushDirectory(directory);
+
       if (!entries.findLastEntry(directory, scratch) || scratch.name.length == 0) {
         directory = freeEmptyDirectory(directory);
         remainingWork--;

@@ -1,15 +1,19 @@
 package io.qjfs.store;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Decodes the primitives that {@link EditBuilder} encodes and applies them to the latest version.
  * This is the only code that changes a loaded namespace, on the active and on a standby alike.
  */
 final class EditApplier {
-  final DeferredEntries deferredEntries;
+  private final EntryEditor entries;
+  private final BlockEventQueue blockEvents;
+  private final Dictionary.Reader<InodeAttributes> attributes;
+  private final ValueCodec codec = new ValueCodec();
 
   private final Tables tables;
   private final Counters counters;
-  private final EntryEditor entries;
   private final FileEditor files;
   private final DirectoryEditor directories;
   private final ByteReader primitives = new ByteReader();
@@ -20,18 +24,26 @@ final class EditApplier {
   EditApplier(LatestVersion latest) {
     tables = latest.tables;
     counters = latest.counters;
+    blockEvents = latest.blockEvents;
+    attributes = tables.attributes.newReader();
     entries = new EntryEditor(latest);
-    deferredEntries = new DeferredEntries(entries, tables.openFiles);
-    files = new FileEditor(latest, entries, deferredEntries);
-    directories = new DirectoryEditor(latest, entries, files, deferredEntries);
+    files = new FileEditor(latest, entries);
+    directories = new DirectoryEditor(latest, entries, files);
   }
 
-  void applyPrimitives(byte[] bytes, int length) {
-    primitives.wrapArray(bytes, 0, length);
+  /** Applies a range of bytes. It may hold local opcodes only if there are {@code foldedEvents}. */
+  void applyPrimitives(byte[] bytes, int start, int end, @Nullable BlockEventQueue foldedEvents) {
+    primitives.wrapArray(bytes, start, end);
     while (primitives.getRemainingBytes() > 0) {
       int opcode = primitives.readByte();
       primitives.readSlice(operands);
-      applyPrimitive(opcode);
+      if (foldedEvents != null && opcode == Opcode.ADD_CLOSED_FILE) {
+        addClosedFile();
+      } else if (foldedEvents != null && opcode == Opcode.ADD_BLOCK_EVENTS) {
+        blockEvents.transferEvents(foldedEvents, operands.readVarint());
+      } else {
+        applyPrimitive(opcode);
+      }
       if (operands.getRemainingBytes() != 0) {
         throw new StoreFormatException(
             "Primitive has trailing bytes: opcode=%d, trailingBytes=%d"
@@ -52,19 +64,8 @@ final class EditApplier {
       case Opcode.CONCAT -> concatFiles();
       case Opcode.MOVE -> moveInode();
       case Opcode.REMOVE -> removeInode();
-      case Opcode.APPEND_BLOCK ->
-          files.appendBlock(
-              operands.readVarint(),
-              operands.readVarint(),
-              operands.readVarint(),
-              operands.readVarint(),
-              BlockConstruction.readOptional(operands));
-      case Opcode.UPDATE_LAST_BLOCK ->
-          files.updateLastBlock(
-              operands.readVarint(),
-              operands.readVarint(),
-              operands.readVarint(),
-              BlockConstruction.readOptional(operands));
+      case Opcode.APPEND_BLOCK, Opcode.UPDATE_LAST_BLOCK ->
+          files.applyBlockPrimitive(operands.readVarint(), opcode, operands);
       case Opcode.TRUNCATE_BLOCKS ->
           files.truncateBlocks(
               operands.readVarint(), operands.readBoundedInt("blockCount", Integer.MAX_VALUE));
@@ -76,9 +77,7 @@ final class EditApplier {
       case Opcode.RAISE_COUNTERS ->
           counters.raiseLastValues(
               operands.readVarint(), operands.readVarint(), operands.readVarint());
-      default ->
-          throw new StoreFormatException(
-              "Unknown primitive, possibly from a newer release: opcode=" + opcode);
+      default -> throw Opcode.createUnknownError(opcode);
     }
   }
 
@@ -90,10 +89,18 @@ final class EditApplier {
 
   private void addFile() {
     readNewInode();
-    inode.holder = operands.readByteString();
-    inode.clientMachine = operands.readByteString();
-    inode.accessTime = inode.modificationTime;
+    NewInodeOperands.readFileFields(operands, inode);
     files.addFile(inode);
+  }
+
+  private void addClosedFile() {
+    readLocation(inode);
+    codec.baseAttributesIndex = (int) operands.readVarint();
+    codec.readValue(operands.readByte(), operands, attributes, inode);
+    counters.raiseLastValues(inode.id, 0, 0);
+    // The access time of a new file is its creation time.
+    directories.raiseModificationTime(inode.parent, inode.accessTime);
+    files.addClosedFile(inode);
   }
 
   private void updateInode(int opcode) {
@@ -170,12 +177,7 @@ final class EditApplier {
   /** Reads the common operands of a new inode, and updates its parent's time and the counter. */
   private void readNewInode() {
     readLocation(inode);
-    inode.id = operands.readVarint();
-    tables.readAttributes(operands, inode);
-    inode.modificationTime = operands.readVarint();
-    inode.accessTime = 0;
-    inode.extension = operands.readByteString();
-    inode.blocks.clear();
+    NewInodeOperands.readCommonFields(operands, tables, inode);
     counters.raiseLastValues(inode.id, 0, 0);
     directories.raiseModificationTime(inode.parent, inode.modificationTime);
   }

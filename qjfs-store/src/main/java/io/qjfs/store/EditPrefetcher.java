@@ -2,6 +2,8 @@ package io.qjfs.store;
 
 /** Passes the operands of encoded primitives to a {@link NamespacePrefetcher}. Sequencer only. */
 final class EditPrefetcher {
+  private static final int GROUP_BYTES = 4 << 10;
+
   private final NamespacePrefetcher prefetcher;
   private final int maxDirectory;
   private final ByteReader primitives = new ByteReader();
@@ -12,15 +14,20 @@ final class EditPrefetcher {
     this.maxDirectory = maxDirectory;
   }
 
-  void prefetchPrimitives(byte[] bytes, int length) {
-    primitives.wrapArray(bytes, 0, length);
-    while (primitives.getRemainingBytes() > 0) {
+  /** Prefetches for a group of primitives at the start of a range. Returns the end of the group. */
+  int prefetchGroup(byte[] bytes, int start, int end) {
+    primitives.wrapArray(bytes, start, end);
+    while (primitives.getRemainingBytes() > 0 && primitives.getPosition() - start < GROUP_BYTES) {
       int opcode = primitives.readByte();
       primitives.readSlice(operands);
       switch (opcode) {
         case Opcode.ADD_DIRECTORY, Opcode.ADD_FILE -> readNewInode();
         case Opcode.APPEND_BLOCK, Opcode.CLOSE_FILE ->
             prefetcher.addOpenFile(operands.readVarint(), opcode == Opcode.CLOSE_FILE);
+        case Opcode.ADD_CLOSED_FILE -> {
+          readLocation();
+          prefetcher.addAttributesIndex((int) operands.readVarint());
+        }
         case Opcode.MOVE -> {
           readLocation();
           readLocation();
@@ -30,6 +37,7 @@ final class EditPrefetcher {
       }
     }
     prefetcher.prefetchAll();
+    return primitives.getPosition();
   }
 
   private void readNewInode() {
@@ -41,7 +49,8 @@ final class EditPrefetcher {
   }
 
   private void readLocation() {
-    prefetcher.addDirectory(operands.readBoundedInt("directory", maxDirectory));
-    operands.skipBytes(operands.readByte());
+    int directory = operands.readBoundedInt("directory", maxDirectory);
+    int length = operands.readByte();
+    prefetcher.addEntry(directory, operands.getArray(), operands.skipBytes(length), length);
   }
 }

@@ -1,24 +1,19 @@
 package io.qjfs.store;
 
-import static io.qjfs.store.BlockEventQueue.ADDED;
 import static io.qjfs.store.BlockEventQueue.CHANGED;
 import static io.qjfs.store.BlockEventQueue.REMOVED;
-
-import org.jspecify.annotations.Nullable;
 
 /** Changes files in the latest version, with their summaries, digest and block events. */
 final class FileEditor {
   private final EntryEditor entries;
-  private final DeferredEntries deferredEntries;
   private final OpenFileTable openFiles;
   private final Counters counters;
   private final SummaryBuffer summaries;
   private final BlockEventQueue blockEvents;
   private final Inode scratch = new Inode();
 
-  FileEditor(LatestVersion latest, EntryEditor entries, DeferredEntries deferredEntries) {
+  FileEditor(LatestVersion latest, EntryEditor entries) {
     this.entries = entries;
-    this.deferredEntries = deferredEntries;
     openFiles = latest.tables.openFiles;
     counters = latest.counters;
     summaries = latest.summaries;
@@ -27,10 +22,7 @@ final class FileEditor {
 
   /** Loads the entry with the parent and name of {@code entry}, and all fields of an open file. */
   void loadEntry(Inode entry) {
-    if (!entries.findEntry(entry)) {
-      deferredEntries.flushDirectory(entry.parent);
-      entries.requireEntry(entry);
-    }
+    entries.requireEntry(entry);
     if (entry.isOpen()) {
       requireOpenFile(entry.id).copyTo(entry);
     }
@@ -57,15 +49,21 @@ final class FileEditor {
   /** Reports the blocks of {@code file} if their replication is about to change. */
   void reportReplication(Inode file, int newReplication) {
     if (file.attributes.getReplication() != newReplication) {
-      blockEvents.addFileEvents(CHANGED, file, newReplication);
+      blockEvents.addFileEvents(CHANGED, file, 0, newReplication);
     }
   }
 
   void addFile(Inode file) {
     file.type = EntryType.OPEN_FILE;
     addOpenFile(file);
-    deferredEntries.deferEntry(file.id, file.parent);
+    entries.addEntry(file);
     summaries.addDelta(file.parent, DirectoryRow.ONE_FILE, 0, 0, 0);
+  }
+
+  void addClosedFile(Inode file) {
+    entries.addEntry(file);
+    addToSummary(file, 1);
+    counters.blockCount += file.getBlockCount();
   }
 
   void openFile(Inode file, byte[] holder, byte[] clientMachine) {
@@ -80,55 +78,33 @@ final class FileEditor {
     finishUpdate(file);
   }
 
-  void appendBlock(
-      long inodeId,
-      long blockId,
-      long generationStamp,
-      long length,
-      @Nullable BlockConstruction construction) {
-    OpenFile file = requireCompleteOpenFile(inodeId);
-    BlockChain blocks = file.blocks().appendBlock(blockId, generationStamp, length);
-    replaceLastBlock(ADDED, file, blocks, construction);
-  }
-
-  void updateLastBlock(
-      long inodeId, long generationStamp, long length, @Nullable BlockConstruction construction) {
-    OpenFile file = requireOpenFile(inodeId);
-    BlockChain last = file.blocks();
-    if (last.blockCount == 0) {
-      throw new StoreFormatException("File has no block: inodeId=" + inodeId);
-    }
-    BlockChain blocks = last.getPrevious().appendBlock(last.blockId, generationStamp, length);
-    replaceLastBlock(CHANGED, file, blocks, construction);
+  void applyBlockPrimitive(long inodeId, int opcode, ByteReader operands) {
+    OpenFile file = beginBlockUpdate(requireOpenFile(inodeId));
+    int eventType = file.applyBlockPrimitive(opcode, operands);
+    finishBlockUpdate(file);
+    counters.raiseLastValues(file);
+    blockEvents.addLastBlockEvent(eventType, file);
   }
 
   void truncateBlocks(long inodeId, int blockCount) {
-    OpenFile file = requireOpenFile(inodeId);
-    BlockChain blocks = file.blocks();
-    if (blocks.blockCount <= blockCount) {
+    OpenFile oldFile = requireOpenFile(inodeId);
+    if (oldFile.blockCount <= blockCount) {
       return;
     }
-    for (; blocks.blockCount > blockCount; blocks = blocks.getPrevious()) {
-      blockEvents.addLastBlockEvent(REMOVED, blocks, 0, null);
-    }
-    replaceBlocks(file, blocks, null);
+    oldFile.copyTo(scratch);
+    blockEvents.addFileEvents(REMOVED, scratch, blockCount, 0);
+    OpenFile file = beginBlockUpdate(oldFile);
+    file.truncateBlocks(blockCount);
+    finishBlockUpdate(file);
   }
 
   void closeFile(long inodeId, long modificationTime) {
-    OpenFile file = requireCompleteOpenFile(inodeId);
-    file.copyTo(scratch);
-    boolean hasEntry = !deferredEntries.cancelEntry(inodeId);
-    if (hasEntry) {
-      entries.requireEntry(scratch);
-      scratch.blocks.setChain(file.blocks());
-    }
-    scratch.type = EntryType.FILE;
-    scratch.modificationTime = modificationTime;
-    if (hasEntry) {
-      entries.replaceEntry(scratch);
-    } else {
-      entries.addEntry(scratch);
-    }
+    OpenFile file = requireOpenFile(inodeId);
+    scratch.parent = file.header.parent();
+    scratch.name.setBytes(file.header.name());
+    entries.requireEntry(scratch);
+    file.copyClosedTo(scratch, modificationTime);
+    entries.replaceEntry(scratch);
     removeOpenFile(file);
   }
 
@@ -174,7 +150,7 @@ final class FileEditor {
       openFile.copyTo(file);
       removeOpenFile(openFile);
     }
-    blockEvents.addFileEvents(REMOVED, file, 0);
+    blockEvents.addFileEvents(REMOVED, file, 0, 0);
     counters.blockCount -= file.getBlockCount();
   }
 
@@ -187,69 +163,50 @@ final class FileEditor {
         0);
   }
 
-  private void replaceLastBlock(
-      int eventType, OpenFile file, BlockChain blocks, @Nullable BlockConstruction construction) {
-    long recoveryId = construction == null ? 0 : construction.recoveryId();
-    counters.raiseLastValues(0, blocks.blockId, Math.max(blocks.generationStamp, recoveryId));
-    blockEvents.addLastBlockEvent(
-        eventType, blocks, file.header().attributes().getReplication(), construction);
-    replaceBlocks(file, blocks, construction);
+  /**
+   * Removes a file from the totals, and returns it for changes before {@link #finishBlockUpdate}.
+   */
+  private OpenFile beginBlockUpdate(OpenFile oldFile) {
+    addToTotals(oldFile, -1);
+    return openFiles.beginUpdate(oldFile);
   }
 
-  private void replaceBlocks(
-      OpenFile oldFile, BlockChain blocks, @Nullable BlockConstruction construction) {
-    OpenFile newFile = new OpenFile(oldFile.header(), blocks, construction);
-    counters.blockCount += blocks.blockCount - oldFile.blocks().blockCount;
+  private void finishBlockUpdate(OpenFile file) {
+    openFiles.finishUpdate(file);
+    addToTotals(file, 1);
+  }
+
+  private void addToTotals(OpenFile file, int sign) {
+    counters.recordDigest += sign * file.computeHash();
+    counters.blockCount += (long) sign * file.blockCount;
     summaries.addDelta(
-        oldFile.header().parent(),
-        0,
-        blocks.totalLength - oldFile.blocks().totalLength,
-        newFile.spaceConsumed() - oldFile.spaceConsumed(),
-        0);
-    replaceOpenFile(oldFile, newFile);
+        file.header.parent(), 0, sign * file.getLength(), sign * file.getSpaceConsumed(), 0);
   }
 
-  private void replaceHeader(Inode file) {
-    OpenFile oldFile = requireOpenFile(file.id);
-    replaceOpenFile(
-        oldFile,
-        new OpenFile(OpenFile.Header.copyFrom(file), oldFile.blocks(), oldFile.construction()));
+  private void replaceHeader(Inode inode) {
+    OpenFile file = openFiles.beginUpdate(requireOpenFile(inode.id));
+    counters.recordDigest -= file.computeHash();
+    file.header = OpenFile.Header.copyFrom(inode);
+    counters.recordDigest += file.computeHash();
+    openFiles.finishUpdate(file);
   }
 
   private void addOpenFile(Inode file) {
-    if (openFiles.findFile(file.id, Long.MAX_VALUE) != null) {
-      throw new StoreFormatException("Another open file has the same ID: inodeId=" + file.id);
-    }
     file.construction = null;
-    OpenFile openFile = new OpenFile(OpenFile.Header.copyFrom(file), file.blocks.toChain(), null);
-    counters.recordDigest += openFile.hash();
+    counters.recordDigest += openFiles.addFile(file).computeHash();
     counters.openFileCount++;
-    openFiles.putFile(file.id, openFile);
-  }
-
-  private void replaceOpenFile(OpenFile oldFile, OpenFile newFile) {
-    counters.recordDigest += newFile.hash() - oldFile.hash();
-    openFiles.putFile(newFile.header().inodeId(), newFile);
   }
 
   private void removeOpenFile(OpenFile file) {
-    counters.recordDigest -= file.hash();
+    counters.recordDigest -= file.computeHash();
     counters.openFileCount--;
-    openFiles.putFile(file.header().inodeId(), null);
+    openFiles.removeFile(file);
   }
 
   private OpenFile requireOpenFile(long inodeId) {
     OpenFile file = openFiles.findFile(inodeId, Long.MAX_VALUE);
     if (file == null) {
       throw new StoreFormatException("File is not open: inodeId=" + inodeId);
-    }
-    return file;
-  }
-
-  private OpenFile requireCompleteOpenFile(long inodeId) {
-    OpenFile file = requireOpenFile(inodeId);
-    if (file.construction() != null) {
-      throw new StoreFormatException("Last block is not complete: inodeId=" + inodeId);
     }
     return file;
   }

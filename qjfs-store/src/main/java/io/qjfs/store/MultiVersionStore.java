@@ -8,7 +8,6 @@ import java.util.stream.IntStream;
 
 /** Moves versions through their life cycle: latest, sealed, published, reclaimed. */
 final class MultiVersionStore implements NamespaceStore {
-  private static final int DEFERRED_BATCH_BYTES = 16 << 10;
 
   /** Open files are on the Java heap, at about 570 bytes each. They may use 30% of it. */
   private static final long MAX_OPEN_FILE_COUNT = Runtime.getRuntime().maxMemory() / 2000;
@@ -23,7 +22,7 @@ final class MultiVersionStore implements NamespaceStore {
   private final EditPrefetcher editPrefetcher;
   private final ReaderRegistry registry;
   private final SnapshotRetention retention;
-  private final ByteWriter pendingPrimitives = new ByteWriter();
+
   private final ArrayDeque<Version> unpublishedVersions = new ArrayDeque<>();
 
   /** Published versions whose predecessors may still have readers. */
@@ -41,7 +40,7 @@ final class MultiVersionStore implements NamespaceStore {
 
   @Override
   public NamespaceView getLatestView() {
-    finishDeferredWork();
+    registry.checkOpen();
     return latest;
   }
 
@@ -53,18 +52,29 @@ final class MultiVersionStore implements NamespaceStore {
 
   @Override
   public void apply(ByteBuffer primitives) {
-    applyDeferredPrimitives();
-    pendingPrimitives.writeBytes(primitives, primitives.position(), primitives.remaining());
-    applyPendingPrimitives();
-    applier.deferredEntries.flushAll();
+    registry.checkOpen();
+    int start = primitives.arrayOffset() + primitives.position();
+    applier.applyPrimitives(primitives.array(), start, start + primitives.remaining(), null);
   }
 
   @Override
-  public void applyDeferred(ByteBuffer buffer, int offset, int length) {
-    pendingPrimitives.writeBytes(buffer, offset, length);
-    if (pendingPrimitives.getSize() >= DEFERRED_BATCH_BYTES) {
-      applyDeferredPrimitives();
+  public CompactedEdits compactEdits(ByteBuffer primitives) {
+    int start = primitives.arrayOffset() + primitives.position();
+    return EditCompactor.compactEdits(
+        tables, primitives.array(), start, start + primitives.remaining());
+  }
+
+  @Override
+  public void replayEdits(CompactedEdits edits) {
+    registry.checkOpen();
+    byte[] bytes = edits.primitives.getArray();
+    for (int start = 0; start < edits.primitives.getSize(); ) {
+      int end = editPrefetcher.prefetchGroup(bytes, start, edits.primitives.getSize());
+      applier.applyPrimitives(bytes, start, end, edits.blockEvents);
+      start = end;
     }
+    latest.counters.raiseLastValues(
+        0, edits.counters.lastBlockId, edits.counters.lastGenerationStamp);
   }
 
   @Override
@@ -75,7 +85,7 @@ final class MultiVersionStore implements NamespaceStore {
       throw new IllegalArgumentException(
           "Txid decreases: lastTxid=%d, previousTxid=%d".formatted(lastTxid, previousTxid));
     }
-    finishDeferredWork();
+    registry.checkOpen();
     Version version = latest.sealVersion(lastTxid);
     unpublishedVersions.addLast(version);
     return version.counters().computeDigest();
@@ -93,8 +103,7 @@ final class MultiVersionStore implements NamespaceStore {
   @Override
   public void rollback() {
     registry.checkOpen();
-    pendingPrimitives.clear();
-    applier.deferredEntries.clear();
+
     unpublishedVersions.clear();
     publishVersion(latest.rollBackTo(registry.getPublished()));
     reclaimMemory();
@@ -151,25 +160,6 @@ final class MultiVersionStore implements NamespaceStore {
   @Override
   public void close() {
     registry.closeStore();
-  }
-
-  private void finishDeferredWork() {
-    applyDeferredPrimitives();
-    applier.deferredEntries.flushAll();
-  }
-
-  private void applyDeferredPrimitives() {
-    registry.checkOpen();
-    if (pendingPrimitives.getSize() > 0) {
-      editPrefetcher.prefetchPrimitives(pendingPrimitives.getArray(), pendingPrimitives.getSize());
-      applyPendingPrimitives();
-    }
-  }
-
-  private void applyPendingPrimitives() {
-    int length = pendingPrimitives.getSize();
-    pendingPrimitives.clear();
-    applier.applyPrimitives(pendingPrimitives.getArray(), length);
   }
 
   private void publishVersion(Version version) {

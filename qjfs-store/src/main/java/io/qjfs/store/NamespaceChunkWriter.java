@@ -181,7 +181,7 @@ public final class NamespaceChunkWriter {
     BlockConstruction.writeOptional(file.construction, output);
     counters.recordDigest +=
         Digests.hashOpenFile(
-            Digests.hashOpenFileHeader(file), file.blocks.toChain(), file.construction);
+            Digests.hashOpenFileHeader(file), file.blocks.computeHash(), file.construction);
   }
 
   private void setScratchFields(

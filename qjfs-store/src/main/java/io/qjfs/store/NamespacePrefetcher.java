@@ -9,29 +9,35 @@ public final class NamespacePrefetcher {
   private static final int GROUP_SIZE = 64;
 
   private final Tables tables;
-  private final NodePrefetcher nodePrefetcher = new NodePrefetcher();
-  private final int[] directories = new int[GROUP_SIZE];
-  private final int[] roots = new int[GROUP_SIZE];
+  private final TreePrefetcher trees;
+
   private final long[] inodeIds = new long[GROUP_SIZE];
   private final boolean[] closingFlags = new boolean[GROUP_SIZE];
   private final long[] attributesHashes = new long[GROUP_SIZE];
-  private int directoryCount;
+
+  private final int[] attributesIndexes = new int[GROUP_SIZE];
   private int openFileCount;
   private int attributesCount;
+  private int attributesIndexCount;
 
   /** Written so that the compiler keeps the loads. */
   long loadedSum;
 
   NamespacePrefetcher(Tables tables) {
     this.tables = tables;
+    trees = new TreePrefetcher(tables);
   }
 
-  /** Adds a directory in which a name will be looked up, added or removed. */
+  /** Adds a directory whose row and root node will be read. */
   public void addDirectory(int directory) {
-    directories[directoryCount++] = directory;
-    if (directoryCount == GROUP_SIZE) {
-      prefetchDirectories();
-    }
+    addEntry(directory, Bytes.EMPTY, 0, 0);
+  }
+
+  /**
+   * Adds a name that will be looked up, added or removed. It must not change until it is loaded.
+   */
+  public void addEntry(int directory, byte[] name, int offset, int length) {
+    trees.addEntry(directory, name, offset, length);
   }
 
   /** Adds an open file that will get a block or, if {@code isClosing}, be closed. */
@@ -60,11 +66,18 @@ public final class NamespacePrefetcher {
     }
   }
 
+  void addAttributesIndex(int index) {
+    attributesIndexes[attributesIndexCount++] = index;
+    if (attributesIndexCount == GROUP_SIZE) {
+      prefetchAttributes();
+    }
+  }
+
   /** Loads everything that was added and is not loaded yet. */
   public void prefetchAll() {
     prefetchOpenFiles();
     prefetchAttributes();
-    prefetchDirectories();
+    trees.prefetchAll();
   }
 
   private void prefetchOpenFiles() {
@@ -83,13 +96,14 @@ public final class NamespacePrefetcher {
       }
     }
     for (int i = 0; i < fileCount; i++) {
-      OpenFile.Header header = files[i].header();
-      sum += header.inodeId() + header.holder().length + header.name().length;
-      sum += header.attributes().hash + files[i].blocks().prefetchPrevious();
+      OpenFile.Header header = files[i].header;
+      sum += header.hash() + header.holder().length + header.name().length;
+      sum += header.attributes().hash + files[i].earlierBlocks[0];
     }
     for (int i = 0; i < fileCount; i++) {
       if (closingFlags[i]) {
-        addDirectory(files[i].header().parent());
+        byte[] name = files[i].header.name();
+        addEntry(files[i].header.parent(), name, 0, name.length);
       }
     }
     loadedSum += sum;
@@ -107,19 +121,14 @@ public final class NamespacePrefetcher {
         sum += tables.attributes.getKeyLength(index) + tables.attributes.getValue(index).hash;
       }
     }
+    for (int i = 0; i < attributesIndexCount; i++) {
+      if (attributesIndexes[i] != Dictionary.ABSENT) {
+        InodeAttributes attributes = tables.attributes.getValue(attributesIndexes[i]);
+        sum += attributes.hash + attributes.getReplication();
+      }
+    }
     loadedSum += sum;
     attributesCount = 0;
-  }
-
-  /** Stops at the root node: descending costs more than it saves (journal/store-speed.md). */
-  private void prefetchDirectories() {
-    for (int i = 0; i < directoryCount; i++) {
-      roots[i] = tables.directories.getRoot(directories[i]);
-    }
-    // The null node is readable, so this loop needs no branch for an empty directory.
-    for (int i = 0; i < directoryCount; i++) {
-      nodePrefetcher.prefetchStart(tables.heap.getAddress(roots[i]));
-    }
-    directoryCount = 0;
+    attributesIndexCount = 0;
   }
 }

@@ -35,7 +35,7 @@ public interface NamespaceStore extends AutoCloseable {
   NamespacePrefetcher getPrefetcher();
 
   /**
-   * Applies the remaining bytes of {@code primitives}, without changing the buffer's position.
+   * Applies the remaining bytes of a heap buffer, without changing the buffer's position.
    *
    * @throws StoreFormatException if a primitive is malformed or its precondition fails; only {@link
    *     #publish} and {@link #close} are then valid until {@link #rollback}
@@ -43,11 +43,13 @@ public interface NamespaceStore extends AutoCloseable {
   void apply(ByteBuffer primitives);
 
   /**
-   * Like {@link #apply}, for replay: copies the bytes at the absolute {@code offset} and applies
-   * them together with later edits, so that their cache misses overlap. They take effect, or throw,
-   * no later than the next {@link #apply}, {@link #getLatestView} or {@link #sealVersion}.
+   * Prepares the concatenated primitives of consecutive edits, in a heap buffer, for {@link
+   * #replayEdits}. Any thread; earlier edits need not have been applied yet.
    */
-  void applyDeferred(ByteBuffer buffer, int offset, int length);
+  CompactedEdits compactEdits(ByteBuffer primitives);
+
+  /** Has the effect of {@link #apply} for each of the edits, in less time. */
+  void replayEdits(CompactedEdits edits);
 
   /** Ends the latest version at {@code lastTxid} and returns its digest. */
   long sealVersion(long lastTxid);

@@ -24,5 +24,14 @@ final class Opcode {
   static final int REMOVE_RECORD = 34;
   static final int RAISE_COUNTERS = 35;
 
+  // Local: only EditCompactor writes these, and they are never journaled.
+  static final int ADD_CLOSED_FILE = 254;
+  static final int ADD_BLOCK_EVENTS = 255;
+
   private Opcode() {}
+
+  static StoreFormatException createUnknownError(int opcode) {
+    return new StoreFormatException(
+        "Unknown primitive, possibly from a newer release: opcode=" + opcode);
+  }
 }

@@ -1,20 +1,20 @@
 package io.qjfs.store;
 
+import static io.qjfs.store.BlockList.FIELD_COUNT;
+
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One version of an open file. Immutable. It caches its derived values, so that replacing it does
- * not dereference its attributes or its block state.
+ * An open file from one version on. It is modified only while that version is the latest, when
+ * readers skip it. All that adding a block changes is in this one object, since each further object
+ * costs the sequencer a cache miss.
  */
-record OpenFile(
-    Header header,
-    BlockChain blocks,
-    @Nullable BlockConstruction construction,
-    long hash,
-    long spaceConsumed) {
+final class OpenFile {
+  private static final long[] NO_BLOCKS = {0};
+
   /** The fields that adding a block leaves unchanged. */
   record Header(
-      long inodeId,
       int parent,
       byte[] name,
       InodeAttributes attributes,
@@ -28,11 +28,7 @@ record OpenFile(
       byte[] clientMachine,
       long hash) {
     static Header copyFrom(Inode file) {
-      if (file.id == 0) {
-        throw new StoreFormatException("Open file has inode ID 0: name=" + file.name);
-      }
       return new Header(
-          file.id,
           file.parent,
           file.name.toArray(),
           file.attributes,
@@ -48,20 +44,125 @@ record OpenFile(
     }
   }
 
-  OpenFile(Header header, BlockChain blocks, @Nullable BlockConstruction construction) {
-    this(
-        header,
-        blocks,
-        construction,
-        Digests.hashOpenFile(header.hash, blocks, construction),
-        header.replication
-            * Inode.computeReservedLength(
-                blocks.totalLength, header.blockSize, construction == null, blocks.length));
+  final long inodeId;
+  final long version;
+  Header header;
+  boolean isClosed;
+  int blockCount;
+
+  // The last block. All zero without one.
+  long blockId;
+  long generationStamp;
+  long blockLength;
+  @Nullable BlockConstruction construction;
+
+  /** The previous revision. Cleared only when no reader precedes {@code version}. */
+  @Nullable OpenFile older;
+
+  /**
+   * The {@link BlockList} fields of the blocks before the last. Revisions share the array: its last
+   * element counts the elements in use by any of them, and those never change.
+   */
+  long[] earlierBlocks = NO_BLOCKS;
+
+  private long earlierLength;
+  private long earlierHash;
+
+  OpenFile(Inode file, long version) {
+    if (file.id == 0) {
+      throw new StoreFormatException("Open file has inode ID 0: name=" + file.name);
+    }
+    inodeId = file.id;
+    this.version = version;
+    header = Header.copyFrom(file);
+    for (int i = 0; i < file.getBlockCount(); i++) {
+      appendBlock(file.getBlockId(i), file.getBlockGenerationStamp(i), file.getBlockLength(i));
+    }
+    construction = file.construction;
+  }
+
+  /** Creates the revision that follows {@code older}. */
+  OpenFile(OpenFile older, long version) {
+    this.older = older;
+    this.version = version;
+    inodeId = older.inodeId;
+    header = older.header;
+    blockCount = older.blockCount;
+    blockId = older.blockId;
+    generationStamp = older.generationStamp;
+    blockLength = older.blockLength;
+    construction = older.construction;
+    earlierBlocks = older.earlierBlocks;
+    earlierLength = older.earlierLength;
+    earlierHash = older.earlierHash;
+  }
+
+  long getLength() {
+    return earlierLength + blockLength;
+  }
+
+  long getSpaceConsumed() {
+    return header.replication
+        * Inode.computeReservedLength(
+            getLength(), header.blockSize, construction == null, blockLength);
+  }
+
+  long computeHash() {
+    return Digests.hashOpenFile(header.hash, computeBlocksHash(), construction);
+  }
+
+  /** Appends a block or updates the last one. Returns the type of the block event. */
+  int applyBlockPrimitive(int opcode, ByteReader operands) {
+    if (opcode == Opcode.APPEND_BLOCK) {
+      checkComplete();
+      appendBlock(operands.readVarint(), 0, 0);
+    } else if (blockCount == 0) {
+      throw new StoreFormatException("File has no block: inodeId=" + inodeId);
+    }
+    generationStamp = operands.readVarint();
+    blockLength = operands.readVarint();
+    construction = BlockConstruction.readOptional(operands);
+    return opcode == Opcode.APPEND_BLOCK ? BlockEventQueue.ADDED : BlockEventQueue.CHANGED;
+  }
+
+  private void appendBlock(long newBlockId, long newGenerationStamp, long newLength) {
+    if (blockCount > 0) {
+      int offset = (blockCount - 1) * FIELD_COUNT;
+      int countIndex = earlierBlocks.length - 1;
+      if (offset == countIndex || offset != earlierBlocks[countIndex]) {
+        countIndex = 2 * (offset + FIELD_COUNT);
+        earlierBlocks = Arrays.copyOf(earlierBlocks, countIndex + 1);
+      }
+      BlockList.setBlock(earlierBlocks, blockCount - 1, blockId, generationStamp, blockLength);
+      earlierBlocks[countIndex] = offset + FIELD_COUNT;
+      earlierLength = getLength();
+      earlierHash = computeBlocksHash();
+    }
+    blockCount++;
+    blockId = newBlockId;
+    generationStamp = newGenerationStamp;
+    blockLength = newLength;
+  }
+
+  /** Keeps only the first {@code keptCount} blocks, which are fewer than all. */
+  void truncateBlocks(int keptCount) {
+    long[] oldBlocks = earlierBlocks;
+    earlierBlocks = NO_BLOCKS;
+    earlierLength = 0;
+    earlierHash = 0;
+    blockCount = 0;
+    blockId = 0;
+    generationStamp = 0;
+    blockLength = 0;
+    construction = null;
+    for (int offset = 0; offset < keptCount * FIELD_COUNT; offset += FIELD_COUNT) {
+      appendBlock(oldBlocks[offset], oldBlocks[offset + 1], oldBlocks[offset + 2]);
+    }
   }
 
   void copyTo(Inode file) {
     file.type = EntryType.OPEN_FILE;
-    file.id = header.inodeId;
+    file.id = inodeId;
     file.parent = header.parent;
     file.name.setBytes(header.name);
     file.attributes = header.attributes;
@@ -71,7 +172,27 @@ record OpenFile(
     file.extension = header.extension;
     file.holder = header.holder;
     file.clientMachine = header.clientMachine;
-    file.blocks.setChain(blocks);
+    file.blocks.setBlocks(this);
     file.construction = construction;
+  }
+
+  /** Loads the file as it is once closed. */
+  void copyClosedTo(Inode file, long modificationTime) {
+    checkComplete();
+    copyTo(file);
+    file.type = EntryType.FILE;
+    file.modificationTime = modificationTime;
+  }
+
+  private void checkComplete() {
+    if (construction != null) {
+      throw new StoreFormatException("Last block is not complete: inodeId=" + inodeId);
+    }
+  }
+
+  private long computeBlocksHash() {
+    return blockCount == 0
+        ? 0
+        : Digests.mixBlock(earlierHash, blockId, generationStamp, blockLength);
   }
 }

@@ -7,34 +7,10 @@ import org.jspecify.annotations.Nullable;
 /** Multi-version map from inode ID to open file. The sequencer writes; any thread reads. */
 final class OpenFileTable {
 
-  /** A file from one version on. A null file means closed or removed. */
-  private static final class Revision {
-    final long inodeId;
-    final long version;
-
-    /** Modified only while {@code version} is the latest, when readers skip this revision. */
-    @Nullable OpenFile file;
-
-    /** Cleared only when no reader precedes {@code version}. */
-    @Nullable Revision older;
-
-    boolean hasNewer;
-
-    Revision(long inodeId, long version, @Nullable OpenFile file, @Nullable Revision older) {
-      this.inodeId = inodeId;
-      this.version = version;
-      this.file = file;
-      this.older = older;
-      if (older != null) {
-        older.hasNewer = true;
-      }
-    }
-  }
-
-  private final SingleWriterLongMap<Revision> newestRevisions = new SingleWriterLongMap<>();
+  private final SingleWriterLongMap<OpenFile> newestRevisions = new SingleWriterLongMap<>();
 
   /** Revisions that some reader may still precede, in version order. */
-  private final ArrayDeque<Revision> recentRevisions = new ArrayDeque<>();
+  private final ArrayDeque<OpenFile> recentRevisions = new ArrayDeque<>();
 
   /** The incomplete blocks of the latest version. Sequencer only. */
   private final IncompleteBlockIndex incompleteBlocks = new IncompleteBlockIndex();
@@ -46,11 +22,11 @@ final class OpenFileTable {
   }
 
   @Nullable OpenFile findFile(long inodeId, long version) {
-    Revision revision = newestRevisions.getValue(inodeId);
-    while (revision != null && revision.version > version) {
-      revision = revision.older;
+    OpenFile file = newestRevisions.getValue(inodeId);
+    while (file != null && file.version > version) {
+      file = file.older;
     }
-    return revision == null ? null : revision.file;
+    return file == null || file.isClosed ? null : file;
   }
 
   long prefetchSlot(long inodeId) {
@@ -62,41 +38,63 @@ final class OpenFileTable {
     newestRevisions.forEachKey(visitor);
   }
 
-  /** Sets the file in the latest version. Null removes it. */
-  void putFile(long inodeId, @Nullable OpenFile file) {
-    Revision newest = newestRevisions.getValue(inodeId);
-    updateBlockIndex(inodeId, newest == null ? null : newest.file, file);
-    if (newest != null && newest.version == latestVersion) {
-      newest.file = file;
-      return;
+  /** Adds a file to the latest version. */
+  OpenFile addFile(Inode inode) {
+    OpenFile file = new OpenFile(inode, latestVersion);
+    addFile(file);
+    return file;
+  }
+
+  void addFile(OpenFile file) {
+    file.older = newestRevisions.getValue(file.inodeId);
+    if (file.older != null && !file.older.isClosed) {
+      throw new StoreFormatException("Another open file has the same ID: inodeId=" + file.inodeId);
     }
-    Revision revision = new Revision(inodeId, latestVersion, file, newest);
-    newestRevisions.putValue(inodeId, revision);
-    recentRevisions.addLast(revision);
+    addRevision(file);
+    indexLastBlock(file);
+  }
+
+  /**
+   * Returns the file's revision in the latest version, to be modified before {@link #finishUpdate}.
+   */
+  OpenFile beginUpdate(OpenFile newest) {
+    unindexLastBlock(newest);
+    return newest.version == latestVersion
+        ? newest
+        : addRevision(new OpenFile(newest, latestVersion));
+  }
+
+  void finishUpdate(OpenFile file) {
+    indexLastBlock(file);
+  }
+
+  void removeFile(OpenFile newest) {
+    beginUpdate(newest).isClosed = true;
   }
 
   /** Drops what only versions before {@code oldestVisibleVersion} can see. */
+  @SuppressWarnings("ReferenceEquality")
   void reclaimRevisions(long oldestVisibleVersion) {
     while (!recentRevisions.isEmpty()
         && recentRevisions.getFirst().version <= oldestVisibleVersion) {
-      Revision revision = recentRevisions.removeFirst();
-      revision.older = null;
-      if (revision.file == null && !revision.hasNewer) {
-        newestRevisions.removeKey(revision.inodeId);
+      OpenFile file = recentRevisions.removeFirst();
+      file.older = null;
+      if (file.isClosed && newestRevisions.getValue(file.inodeId) == file) {
+        newestRevisions.removeKey(file.inodeId);
       }
     }
   }
 
   void rollBackTo(long version) {
     while (!recentRevisions.isEmpty() && recentRevisions.getLast().version > version) {
-      Revision revision = recentRevisions.removeLast();
-      Revision older = revision.older;
-      updateBlockIndex(revision.inodeId, revision.file, older == null ? null : older.file);
-      if (older == null || (older.file == null && older.older == null)) {
-        newestRevisions.removeKey(revision.inodeId);
+      OpenFile file = recentRevisions.removeLast();
+      OpenFile older = file.older;
+      unindexLastBlock(file);
+      if (older == null || (older.isClosed && older.older == null)) {
+        newestRevisions.removeKey(file.inodeId);
       } else {
-        older.hasNewer = false;
-        newestRevisions.putValue(revision.inodeId, older);
+        newestRevisions.putValue(file.inodeId, older);
+        indexLastBlock(older);
       }
     }
   }
@@ -106,13 +104,21 @@ final class OpenFileTable {
     return incompleteBlocks.findInodeId(blockId);
   }
 
-  private void updateBlockIndex(
-      long inodeId, @Nullable OpenFile oldFile, @Nullable OpenFile newFile) {
-    if (oldFile != null && oldFile.construction() != null) {
-      incompleteBlocks.removeBlock(oldFile.blocks().blockId);
+  private OpenFile addRevision(OpenFile file) {
+    newestRevisions.putValue(file.inodeId, file);
+    recentRevisions.addLast(file);
+    return file;
+  }
+
+  private void indexLastBlock(OpenFile file) {
+    if (file.construction != null && !file.isClosed) {
+      incompleteBlocks.addBlock(file.blockId, file.inodeId);
     }
-    if (newFile != null && newFile.construction() != null) {
-      incompleteBlocks.addBlock(newFile.blocks().blockId, inodeId);
+  }
+
+  private void unindexLastBlock(OpenFile file) {
+    if (file.construction != null && !file.isClosed) {
+      incompleteBlocks.removeBlock(file.blockId);
     }
   }
 }

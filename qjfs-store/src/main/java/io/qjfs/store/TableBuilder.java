@@ -116,10 +116,9 @@ final class TableBuilder {
     if (file.construction != null && file.getBlockCount() == 0) {
       throw new StoreFormatException("File has a block state but no block: inodeId=" + file.id);
     }
-    var openFile =
-        new OpenFile(OpenFile.Header.copyFrom(file), file.blocks.toChain(), file.construction);
+    var openFile = new OpenFile(file, 0);
     openFiles.add(openFile);
-    counters.recordDigest += openFile.hash();
+    counters.recordDigest += openFile.computeHash();
     addLengths(file.parent, file.getLength(), file.getSpaceConsumed());
     reportBlocks(file);
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -127,11 +128,13 @@ class NamespaceStoreModelTest {
   }
 
   private void replayOnReplica() {
+    var edits = new ByteArrayOutputStream();
     for (int txid = (int) replica.getPublishedTxid() + 1; txid < committed.size(); txid++) {
       for (byte[] edit : committed.get(txid).edits) {
-        replica.applyDeferred(ByteBuffer.wrap(edit), 0, edit.length);
+        edits.writeBytes(edit);
       }
     }
+    replica.replayEdits(replica.compactEdits(ByteBuffer.wrap(edits.toByteArray())));
     assertThat(replica.sealVersion(committed.getLast().txid)).isEqualTo(committed.getLast().digest);
     replica.publish(committed.getLast().txid);
   }

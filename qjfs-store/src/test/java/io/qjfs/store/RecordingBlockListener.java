@@ -5,13 +5,16 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Builds a block map from events, and fails on an event that contradicts the map. */
 final class RecordingBlockListener implements BlockListener {
   record State(long generationStamp, long length, int replication, String construction) {}
 
   final Map<Long, State> blocks = new ConcurrentHashMap<>();
+  final Queue<String> events = new ConcurrentLinkedQueue<>();
 
   @Override
   public void onBlockAdded(
@@ -27,12 +30,15 @@ final class RecordingBlockListener implements BlockListener {
 
   @Override
   public void onBlockRemoved(long blockId, long stamp) {
+    events.add("removed " + blockId);
     assertEquals(blocks.remove(blockId).generationStamp(), stamp);
   }
 
   private State putBlock(
       long blockId, long stamp, long length, int replication, BlockConstruction construction) {
     String description = NamespaceModel.describeConstruction(construction);
-    return blocks.put(blockId, new State(stamp, length, replication, description));
+    State state = new State(stamp, length, replication, description);
+    events.add(blockId + " " + state);
+    return blocks.put(blockId, state);
   }
 }

@@ -32,8 +32,8 @@ public final class StoreBenchmark {
   private static final long MEMORY_LIMIT_BYTES = 30L << 30;
   private static final int EDIT_COUNT = 4_000_000;
   private static final int LOOKUP_COUNT = 500_000;
-  private static final int ACTIVE_EDITS_PER_VERSION = 32;
-  private static final int REPLAY_EDITS_PER_VERSION = 4000;
+  private static final int EDITS_PER_VERSION = 32;
+
   private static final int ROUND_COUNT = 3;
 
   private record Chunk(int type, ByteBuffer bytes) {}
@@ -83,10 +83,7 @@ public final class StoreBenchmark {
       System.out.printf("loadMillionInodesPerSecond=%.1f", getMillionInodesPerSecond(startNanos));
       System.out.printf(" saveMillionInodesPerSecond=%.1f", measureSave(store));
       System.out.printf(" pathLookupNanos=%d", measureLookups(store));
-      System.out.printf(" applyNanos=%d", measureEdits(store, ACTIVE_EDITS_PER_VERSION, false));
-    }
-    try (NamespaceStore store = loadStore()) {
-      System.out.printf(" replayNanos=%d%n", measureEdits(store, REPLAY_EDITS_PER_VERSION, true));
+      System.out.printf(" applyNanos=%d%n", measureEdits(store));
     }
   }
 
@@ -139,19 +136,15 @@ public final class StoreBenchmark {
     view.lookup(directory, path, start, path.length - start, inode);
   }
 
-  private long measureEdits(NamespaceStore store, int editsPerVersion, boolean isReplay) {
+  private long measureEdits(NamespaceStore store) {
     ByteBuffer primitives = edits.duplicate();
     long startNanos = getThreadCpuNanos();
     int end = 0;
     for (int txid = 1; txid <= EDIT_COUNT; txid++) {
       int start = end + Integer.BYTES;
       end = start + edits.getInt(end);
-      if (isReplay) {
-        store.applyDeferred(edits, start, end - start);
-      } else {
-        store.apply(primitives.limit(end).position(start));
-      }
-      if (txid % editsPerVersion == 0) {
+      store.apply(primitives.limit(end).position(start));
+      if (txid % EDITS_PER_VERSION == 0) {
         store.sealVersion(txid);
         store.publish(txid);
       }

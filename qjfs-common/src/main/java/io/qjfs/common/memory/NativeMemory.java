@@ -1,86 +1,83 @@
 package io.qjfs.common.memory;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
-
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Objects;
+import org.agrona.BufferUtil;
+import org.agrona.UnsafeApi;
 
 /**
- * Plain little-endian loads and stores at absolute addresses inside a {@link NativeRegion}.
+ * Plain little-endian loads and stores at absolute addresses inside a {@link NativeRegion}. The
+ * caller is responsible for the bounds of addresses and for memory ordering.
  *
- * <p>The segment is a constant that spans the address space, so the JIT compiler drops the liveness
- * and upper bound checks. The caller is responsible for bounds and for memory ordering.
+ * <p>An access through a {@link MemorySegment} is a dozen nested calls, which exhaust the JIT
+ * compiler's inlining budget (journal/store-speed.md).
  */
 public final class NativeMemory {
-  @SuppressWarnings("restricted")
-  private static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
-
-  private static final ValueLayout.OfChar CHAR =
-      ValueLayout.JAVA_CHAR_UNALIGNED.withOrder(LITTLE_ENDIAN);
-  private static final ValueLayout.OfInt INT =
-      ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
-  private static final ValueLayout.OfLong LONG =
-      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
-
-  private static final VarHandle ALIGNED_LONG =
-      ValueLayout.JAVA_LONG.withOrder(LITTLE_ENDIAN).varHandle();
+  static {
+    if (!ByteOrder.nativeOrder().equals(ByteOrder.LITTLE_ENDIAN)) {
+      throw new UnsupportedOperationException("qjfs requires a little-endian processor");
+    }
+  }
 
   private NativeMemory() {}
 
+  @SuppressWarnings("restricted")
   static MemorySegment getSegment(long address, long sizeBytes) {
-    return ADDRESS_SPACE.asSlice(address, sizeBytes);
+    return MemorySegment.ofAddress(address).reinterpret(sizeBytes);
   }
 
   public static int getUnsignedByte(long address) {
-    return ADDRESS_SPACE.get(JAVA_BYTE, address) & 0xff;
+    return UnsafeApi.getByte(address) & 0xff;
   }
 
   public static void putByte(long address, int value) {
-    ADDRESS_SPACE.set(JAVA_BYTE, address, (byte) value);
+    UnsafeApi.putByte(address, (byte) value);
   }
 
   public static int getUnsignedShort(long address) {
-    return ADDRESS_SPACE.get(CHAR, address);
+    return UnsafeApi.getChar(address);
   }
 
   public static void putShort(long address, int value) {
-    ADDRESS_SPACE.set(CHAR, address, (char) value);
+    UnsafeApi.putChar(address, (char) value);
   }
 
   public static int getInt(long address) {
-    return ADDRESS_SPACE.get(INT, address);
+    return UnsafeApi.getInt(address);
   }
 
   public static void putInt(long address, int value) {
-    ADDRESS_SPACE.set(INT, address, value);
+    UnsafeApi.putInt(address, value);
   }
 
   public static long getLong(long address) {
-    return ADDRESS_SPACE.get(LONG, address);
+    return UnsafeApi.getLong(address);
   }
 
   public static void putLong(long address, long value) {
-    ADDRESS_SPACE.set(LONG, address, value);
+    UnsafeApi.putLong(address, value);
   }
 
   /** Atomic, with volatile ordering. {@code address} must be a multiple of 8. */
   public static boolean compareAndSetLong(long address, long expected, long value) {
-    return ALIGNED_LONG.compareAndSet(ADDRESS_SPACE, address, expected, value);
+    return UnsafeApi.compareAndSetLong(null, address, expected, value);
   }
 
   public static void getBytes(long address, byte[] target, int offset, int length) {
-    MemorySegment.copy(ADDRESS_SPACE, JAVA_BYTE, address, target, offset, length);
+    UnsafeApi.copyMemory(null, address, target, getArrayOffset(target, offset, length), length);
   }
 
   public static void putBytes(long address, byte[] source, int offset, int length) {
-    MemorySegment.copy(source, offset, ADDRESS_SPACE, JAVA_BYTE, address, length);
+    UnsafeApi.copyMemory(source, getArrayOffset(source, offset, length), null, address, length);
   }
 
   /** Copies {@code length} bytes. The ranges may overlap. */
   public static void copyBytes(long sourceAddress, long targetAddress, long length) {
-    MemorySegment.copy(
-        ADDRESS_SPACE, JAVA_BYTE, sourceAddress, ADDRESS_SPACE, JAVA_BYTE, targetAddress, length);
+    UnsafeApi.copyMemory(sourceAddress, targetAddress, length);
+  }
+
+  private static long getArrayOffset(byte[] array, int offset, int length) {
+    return BufferUtil.ARRAY_BASE_OFFSET + Objects.checkFromIndexSize(offset, length, array.length);
   }
 }

@@ -6,8 +6,10 @@ import io.qjfs.journal.io.TickClock;
 import io.qjfs.journal.protocol.Batch;
 import io.qjfs.journal.protocol.Message;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -117,14 +119,17 @@ final class Tailer {
     if (!running || edits.afterTxid() > receivedTxid) {
       return;
     }
+    List<Batch> newBatches = new ArrayList<>(edits.batches().size());
     long sizeBytes = 0;
     for (Batch batch : edits.batches()) {
       if (batch.getLastTxid() > receivedTxid) {
-        deliverBatch(batch);
+        advanceOver(batch);
+        newBatches.add(batch);
         sizeBytes += batch.getSizeBytes();
       }
     }
     if (sizeBytes > 0) {
+      listener.onEdits(newBatches);
       unapplied.add(new Delivery(receivedTxid, sizeBytes));
       unappliedBytes += sizeBytes;
       preferredSource = link;
@@ -142,13 +147,12 @@ final class Tailer {
     }
   }
 
-  private void deliverBatch(Batch batch) {
+  private void advanceOver(Batch batch) {
     if (batch.getFirstTxid() != receivedTxid + 1) {
       throw new IllegalStateException(
           "Non-contiguous %s: receivedTxid=%d".formatted(batch, receivedTxid));
     }
     receivedTxid = batch.getLastTxid();
-    listener.onEdits(batch.getFirstTxid(), batch.getLastTxid(), batch.getPayload());
   }
 
   /** Sends a request if none is pending for the next batch, or if its source has stalled. */

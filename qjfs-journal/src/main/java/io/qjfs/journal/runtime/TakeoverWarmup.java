@@ -135,7 +135,7 @@ final class TakeoverWarmup implements Scheduler, JournalListener {
   public void schedule(long delayNanos, Runnable task) {}
 
   @Override
-  public void onEdits(long firstTxid, long lastTxid, ByteBuffer payload) {}
+  public void onEdits(List<Batch> batches) {}
 
   @Override
   public void onActive(long epoch, long lastTxid) {}

@@ -3,6 +3,7 @@ package io.qjfs.journal.runtime;
 import io.netty.handler.ssl.SslContext;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalListener;
+import io.qjfs.journal.protocol.Batch;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -75,7 +76,12 @@ final class RecordingClient implements JournalListener, AutoCloseable {
   }
 
   @Override
-  public void onEdits(long firstTxid, long lastTxid, ByteBuffer payload) {
+  public void onEdits(List<Batch> batches) {
+    batches.forEach(
+        batch -> applyBatch(batch.getFirstTxid(), batch.getLastTxid(), batch.getPayload()));
+  }
+
+  private void applyBatch(long firstTxid, long lastTxid, ByteBuffer payload) {
     if (firstTxid != commitTxid + 1
         || (payload.hasRemaining() && payload.getLong(0) != firstTxid)) {
       throw new IllegalStateException(

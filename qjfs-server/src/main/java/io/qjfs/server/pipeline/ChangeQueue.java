@@ -34,7 +34,9 @@ final class ChangeQueue {
   /** Queue length from which the calls of closed connections are removed. */
   private static final int MIN_PURGE_THRESHOLD = 16_384;
 
-  private record UncommittedBatch(EditBatch batch, List<PlannedCall> calls) {}
+  /** The calls are grouped while they are planned, when they are still in this core's cache. */
+  private record UncommittedBatch(
+      EditBatch batch, Map<RequestHandler, List<PlannedCall>> callsByHandler) {}
 
   private final long epoch;
   private final ReplicatedState state;
@@ -50,6 +52,11 @@ final class ChangeQueue {
 
   /** Retries whose originals are in uncommittedBatches. */
   private final List<PendingChange> waitingRetries = new ArrayList<>();
+
+  private final long[] keyDigests = new long[PREFETCH_GROUP_SIZE];
+
+  /** Written so that the compiler keeps the prefetching loads. */
+  int prefetchedSum;
 
   private int purgeThreshold = MIN_PURGE_THRESHOLD;
   private long uncommittedBytes;
@@ -135,7 +142,7 @@ final class ChangeQueue {
     batchWriter.beginBatch(unrecordedServiceMillis);
     unrecordedServiceMillis = 0;
     long timeMillis = clock.millis();
-    List<PlannedCall> calls = new ArrayList<>();
+    Map<RequestHandler, List<PlannedCall>> calls = new LinkedHashMap<>();
     int editCount = 0;
     Iterator<PendingChange> prefetchCursor = queuedChanges.iterator();
     for (PendingChange pending : queuedChanges) {
@@ -145,7 +152,9 @@ final class ChangeQueue {
       try {
         switch (pending) {
           case PendingChange.FromClient request ->
-              calls.add(new PlannedCall(request, planner.planCall(request, timeMillis)));
+              calls
+                  .computeIfAbsent(request.handler(), _ -> new ArrayList<>())
+                  .add(new PlannedCall(request, planner.planCall(request, timeMillis)));
           case PendingChange.Background _ ->
               planner.planBackgroundChange(pending.change(), timeMillis);
         }
@@ -169,9 +178,23 @@ final class ChangeQueue {
   }
 
   private void prefetchGroup(Iterator<PendingChange> changes) {
+    PendingChange[] group = new PendingChange[PREFETCH_GROUP_SIZE];
+    int changeCount = 0;
+    int keyCount = 0;
+    while (changeCount < PREFETCH_GROUP_SIZE && changes.hasNext()) {
+      group[changeCount++] = changes.next();
+    }
+    // No branch here depends on the method, so that the loads of all changes overlap.
+    for (int i = 0; i < changeCount; i++) {
+      prefetchedSum += group[i].change().getClass().getModifiers();
+      if (group[i] instanceof PendingChange.FromClient request) {
+        keyDigests[keyCount++] = request.clientKey().computeDigest();
+      }
+    }
+    state.getRetryTable().prefetchClients(keyDigests, keyCount);
     NamespacePrefetcher prefetcher = state.getStore().getPrefetcher();
-    for (int count = 0; count < PREFETCH_GROUP_SIZE && changes.hasNext(); count++) {
-      changes.next().change().addPrefetchHints(prefetcher);
+    for (int i = 0; i < changeCount; i++) {
+      group[i].change().addPrefetchHints(prefetcher);
     }
     prefetcher.prefetchAll();
   }
@@ -179,16 +202,12 @@ final class ChangeQueue {
   /** Publishes the batches through txid, and only then releases their replies. */
   void commitBatches(long txid) {
     state.commitBatches(txid);
-    Map<RequestHandler, List<PlannedCall>> callsByHandler = new LinkedHashMap<>();
     while (!uncommittedBatches.isEmpty()
         && uncommittedBatches.element().batch().getLastTxid() <= txid) {
       UncommittedBatch committed = uncommittedBatches.remove();
       uncommittedBytes -= committed.batch().payload().capacity();
-      for (PlannedCall call : committed.calls()) {
-        callsByHandler.computeIfAbsent(call.request().handler(), _ -> new ArrayList<>()).add(call);
-      }
+      committed.callsByHandler().forEach(RequestHandler::submitReplies);
     }
-    callsByHandler.forEach(RequestHandler::submitReplies);
     if (!waitingRetries.isEmpty()) {
       List<PendingChange> retries = List.copyOf(waitingRetries);
       waitingRetries.clear();
@@ -203,7 +222,8 @@ final class ChangeQueue {
   void abortChanges(long lastSentTxid) {
     state.rollback();
     for (UncommittedBatch uncommitted : uncommittedBatches) {
-      for (PlannedCall call : uncommitted.calls()) {
+      for (PlannedCall call :
+          uncommitted.callsByHandler().values().stream().flatMap(List::stream).toList()) {
         if (uncommitted.batch().firstTxid() <= lastSentTxid) {
           call.request().handler().submitDisconnect(call.request().call());
         } else {

@@ -48,6 +48,10 @@ final class Outcomes {
   }
 
   private static byte[] prependTag(char tag, byte[] body) {
-    return ByteBuffer.allocate(Character.BYTES + body.length).putChar(tag).put(body).array();
+    byte[] outcome = new byte[Character.BYTES + body.length];
+    outcome[0] = (byte) (tag >>> Byte.SIZE);
+    outcome[1] = (byte) tag;
+    System.arraycopy(body, 0, outcome, Character.BYTES, body.length);
+    return outcome;
   }
 }

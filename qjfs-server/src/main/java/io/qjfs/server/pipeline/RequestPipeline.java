@@ -2,13 +2,14 @@ package io.qjfs.server.pipeline;
 
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalListener;
+import io.qjfs.journal.protocol.Batch;
 import io.qjfs.namespace.Change;
 import io.qjfs.namespace.ClientMethods;
 import io.qjfs.protocol.RpcHandler;
+import io.qjfs.server.state.ReplayGroup;
 import io.qjfs.server.state.ReplicatedState;
 import io.qjfs.server.state.StateSnapshot;
 import io.qjfs.server.state.StateVersion;
-import java.nio.ByteBuffer;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -113,8 +114,9 @@ public final class RequestPipeline implements JournalListener {
   }
 
   @Override
-  public void onEdits(long firstTxid, long lastTxid, ByteBuffer payload) {
-    sequencerThread.execute(() -> sequencer.replayBatch(firstTxid, lastTxid, payload));
+  public void onEdits(List<Batch> batches) {
+    ReplayGroup group = state.prepareReplay(batches);
+    sequencerThread.execute(() -> sequencer.replayBatches(group));
   }
 
   @Override

@@ -1,10 +1,10 @@
 package io.qjfs.server.pipeline;
 
 import io.qjfs.namespace.ClientMethods;
+import io.qjfs.server.state.ReplayGroup;
 import io.qjfs.server.state.ReplicatedState;
 import io.qjfs.server.state.StateSnapshot;
 import io.qjfs.server.state.StateVersion;
-import java.nio.ByteBuffer;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
@@ -73,9 +73,9 @@ final class Sequencer {
     }
   }
 
-  void replayBatch(long firstTxid, long lastTxid, ByteBuffer payload) {
-    state.replayBatch(firstTxid, lastTxid, payload);
-    if (lastTxid - state.getCommittedVersion().txid() >= MAX_UNPUBLISHED_EDITS) {
+  void replayBatches(ReplayGroup group) {
+    state.replayBatches(group);
+    if (group.getLastTxid() - state.getCommittedVersion().txid() >= MAX_UNPUBLISHED_EDITS) {
       publishReplayedBatches();
     } else {
       scheduleFlush();

@@ -25,7 +25,7 @@ public record ClientKey(long clientIdHigh, long clientIdLow, long userHash) {
     buffer.putLong(clientIdHigh).putLong(clientIdLow).putLong(userHash);
   }
 
-  long computeDigest() {
+  public long computeDigest() {
     return Hashes.combine(Hashes.combine(Hashes.combine(0, clientIdHigh), clientIdLow), userHash);
   }
 }

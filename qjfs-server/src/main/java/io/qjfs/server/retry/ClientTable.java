@@ -25,6 +25,9 @@ final class ClientTable {
   private int clientsWithOutcomes;
   private long digest;
 
+  /** Written so that the compiler keeps the prefetching loads. */
+  long prefetchedSum;
+
   /** Returns the index of the client, or -1. */
   int findIndex(ClientKey key) {
     int index = chainHeads[getChainIndex(key.computeDigest())] - 1;
@@ -32,6 +35,15 @@ final class ClientTable {
       index = chainLinks[index] - 1;
     }
     return index;
+  }
+
+  void prefetchRows(long[] keyDigests, int keyCount) {
+    long sum = 0;
+    for (int i = 0; i < keyCount; i++) {
+      int offset = Math.max(chainHeads[getChainIndex(keyDigests[i])] - 1, 0) * ROW_LONGS;
+      sum += rows[offset] + rows[offset + ROW_LONGS - 1];
+    }
+    prefetchedSum = sum;
   }
 
   int findFreeIndex() {

@@ -1,7 +1,6 @@
 package io.qjfs.server.retry;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,7 +21,7 @@ final class OutcomeLog {
   private static final int PAGE_BYTES = 1 << PAGE_SHIFT;
 
   private final List<ByteBuffer> pages = new ArrayList<>();
-  private final ArrayDeque<ByteBuffer> freePages = new ArrayDeque<>();
+  final PageAllocator pageAllocator = new PageAllocator(PAGE_BYTES);
   private long firstPageNumber;
   private long endPosition;
 
@@ -31,7 +30,7 @@ final class OutcomeLog {
     // The last byte of a page stays unused, so endPosition always lies in the last page.
     if (pages.isEmpty() || getOffset(endPosition) + HEADER_BYTES + length >= PAGE_BYTES) {
       endPosition = (firstPageNumber + pages.size()) << PAGE_SHIFT;
-      pages.add(freePages.isEmpty() ? ByteBuffer.allocateDirect(PAGE_BYTES) : freePages.pop());
+      pages.add(pageAllocator.allocatePage());
     }
     long position = endPosition;
     int offset = getOffset(position);
@@ -108,7 +107,7 @@ final class OutcomeLog {
   /** Removes the entries after an earlier end position. */
   void truncate(long position) {
     while (firstPageNumber + pages.size() - 1 > position >>> PAGE_SHIFT) {
-      freePages.push(pages.removeLast());
+      pageAllocator.freePage(pages.removeLast());
     }
     if (!pages.isEmpty()) {
       pages.getLast().limit(getOffset(position));
@@ -119,7 +118,7 @@ final class OutcomeLog {
   /** Makes the pages that end at or before position available for reuse. */
   void releaseBefore(long position) {
     for (; firstPageNumber < position >>> PAGE_SHIFT; firstPageNumber++) {
-      freePages.push(pages.removeFirst());
+      pageAllocator.freePage(pages.removeFirst());
     }
   }
 

@@ -3,7 +3,6 @@ package io.qjfs.server.retry;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RetryTable {
   public static final int MAX_OUTCOME_BYTES = 32 * 1024;
-
-  /** 32 consecutive call IDs share a bucket, so most insertions touch a cached one. */
-  private static final int BUCKET_SEQUENCE_SHIFT = 5;
 
   private static final long INITIAL_COUNTERS_HASH = Hashes.combine(Hashes.combine(0, 0), 0);
 
@@ -47,9 +43,7 @@ public final class RetryTable {
   private final ClientTable clients;
   private final OutcomeLog log;
 
-  /** Position of each bucket's newest entry. A chain ends at the first evicted position. */
-  private final long[] buckets;
-
+  private final OutcomeIndex outcomeIndex;
   private final ArrayDeque<Savepoint> savepoints = new ArrayDeque<>();
   private final AtomicInteger openSnapshotCount = new AtomicInteger();
   private long startPosition;
@@ -75,8 +69,8 @@ public final class RetryTable {
     this.firstOrdinal = firstOrdinal;
     this.nextOrdinal = firstOrdinal;
     this.serviceMillis = serviceMillis;
-    buckets = new long[Integer.highestOneBit(Math.max(limits.maxOutcomeCount() / 8, 1))];
-    Arrays.fill(buckets, -1);
+    log.pageAllocator.enablePreallocation();
+    outcomeIndex = new OutcomeIndex(log, limits.maxOutcomeCount());
     for (long position = 0; position < log.getEndPosition(); position = log.getEntryEnd(position)) {
       position = log.skipPadding(position);
       indexEntry(position, log.getClientIndex(position), log.getSequence(position));
@@ -84,6 +78,11 @@ public final class RetryTable {
           computeEntryDigest(
               log, position, clients.getRecord(log.getClientIndex(position)), nextOrdinal++);
     }
+  }
+
+  /** Loads the rows of the first keyCount clients into the cache. Affects speed only. */
+  public void prefetchClients(long[] keyDigests, int keyCount) {
+    clients.prefetchRows(keyDigests, keyCount);
   }
 
   public RetryLookup findCall(ClientKey key, int callId) {
@@ -98,14 +97,11 @@ public final class RetryTable {
     if (sequence > client.highestSequence()) {
       return RetryLookup.Absent.NEW_CALL;
     }
-    for (long position = buckets[getBucketIndex(clientIndex, sequence)];
-        position >= startPosition;
-        position = log.getPreviousPosition(position)) {
-      if (log.getSequence(position) == sequence && log.getClientIndex(position) == clientIndex) {
-        byte[] outcome = new byte[log.getOutcomeLength(position)];
-        log.copyOutcome(position, ByteBuffer.wrap(outcome));
-        return new RetryLookup.Recorded(outcome, position < getCommittedCounters().endPosition());
-      }
+    long position = outcomeIndex.findEntry(clientIndex, sequence, startPosition);
+    if (position != OutcomeIndex.NO_POSITION) {
+      byte[] outcome = new byte[log.getOutcomeLength(position)];
+      log.copyOutcome(position, ByteBuffer.wrap(outcome));
+      return new RetryLookup.Recorded(outcome, position < getCommittedCounters().endPosition());
     }
     return sequence <= client.evictedSequence()
         ? RetryLookup.Absent.POSSIBLY_EVICTED
@@ -189,16 +185,7 @@ public final class RetryTable {
   /** Reverts every uncommitted change. */
   public void rollback() {
     Counters committed = getCommittedCounters();
-    for (long position = committed.endPosition();
-        position < log.getEndPosition();
-        position = log.getEntryEnd(position)) {
-      position = log.skipPadding(position);
-      long previousPosition = log.getPreviousPosition(position);
-      if (previousPosition < committed.endPosition()) {
-        buckets[getBucketIndex(log.getClientIndex(position), log.getSequence(position))] =
-            previousPosition;
-      }
-    }
+    outcomeIndex.truncate(committed.endPosition());
     getClientUndos().forEach(undo -> undo.restoreRecord(clients));
     savepoints.clear();
     log.truncate(committed.endPosition());
@@ -248,18 +235,10 @@ public final class RetryTable {
   private void indexEntry(long position, int clientIndex, long sequence) {
     long committedStartPosition =
         savepoints.isEmpty() ? startPosition : savepoints.element().counters().startPosition();
-    int bucketIndex = getBucketIndex(clientIndex, sequence);
-    log.setPreviousPosition(
-        position, buckets[bucketIndex] >= committedStartPosition ? buckets[bucketIndex] : -1);
-    buckets[bucketIndex] = position;
+    outcomeIndex.addEntry(position, clientIndex, sequence, committedStartPosition);
     if (openSnapshotCount.get() == 0) {
       log.releaseBefore(committedStartPosition);
     }
-  }
-
-  private int getBucketIndex(int clientIndex, long sequence) {
-    long hash = Hashes.combine(Hashes.combine(0, clientIndex), sequence >> BUCKET_SEQUENCE_SHIFT);
-    return (int) hash & (buckets.length - 1);
   }
 
   private void updateClient(int clientIndex, ClientRecord record) {

@@ -84,9 +84,9 @@ public final class BatchWriter {
   private void finishEdit(int editOffset, ByteBuffer primitives) {
     int length = primitives.remaining();
     payload.putInt(length).put(payload.position(), primitives, primitives.position(), length);
-    state.applyOutcome(payload.position(editOffset));
+    EditReader.recordOutcome(payload.position(editOffset), retryTable);
     state.getStore().apply(primitives);
-    payload.position(payload.position() + length);
+    EditReader.skipBytes(payload, payload.getInt());
     editCount++;
   }
 }

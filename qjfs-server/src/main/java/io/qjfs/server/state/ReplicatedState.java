@@ -1,10 +1,10 @@
 package io.qjfs.server.state;
 
-import io.qjfs.server.retry.ClientKey;
+import io.qjfs.journal.protocol.Batch;
 import io.qjfs.server.retry.RetryTable;
 import io.qjfs.store.NamespaceStore;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.List;
 
 /**
  * The store and the retry table, which change together and only through edits. The active creates
@@ -42,32 +42,21 @@ public final class ReplicatedState implements AutoCloseable {
     return committedVersion;
   }
 
-  /** Applies a committed batch. Readers see it after {@link #publishReplayedBatches}. */
-  public void replayBatch(long firstTxid, long lastTxid, ByteBuffer batchPayload) {
-    if (firstTxid != journaledVersion.txid() + 1 || !uncommittedVersions.isEmpty()) {
+  /** Starts to prepare consecutive committed batches for {@link #replayBatches}. Any thread. */
+  public ReplayGroup prepareReplay(List<Batch> batches) {
+    return new ReplayGroup(batches, store);
+  }
+
+  /** Applies committed batches. Readers see them after {@link #publishReplayedBatches}. */
+  public void replayBatches(ReplayGroup group) {
+    if (group.getFirstTxid() != journaledVersion.txid() + 1 || !uncommittedVersions.isEmpty()) {
       throw new IllegalStateException(
           "Non-contiguous journal batch: firstTxid=%d, replayedTxid=%d, uncommittedVersions=%s"
-              .formatted(firstTxid, journaledVersion.txid(), uncommittedVersions));
+              .formatted(group.getFirstTxid(), journaledVersion.txid(), uncommittedVersions));
     }
-    if (!batchPayload.hasRemaining()) {
-      journaledVersion = new StateVersion(lastTxid, journaledVersion.digest());
-      return;
-    }
-    ByteBuffer payload = batchPayload.slice();
-    BatchHeader header = BatchHeader.readFrom(payload);
-    retryTable.setServiceMillis(header.serviceMillis());
-    for (long txid = firstTxid; txid <= lastTxid; txid++) {
-      int length = applyOutcome(payload);
-      store.applyDeferred(payload, payload.position(), length);
-      payload.position(payload.position() + length);
-    }
-    for (int count = 0; count < header.evictionCount(); count++) {
-      retryTable.evictOldestOutcome();
-    }
-    if (header.expiryCutoffMillis() > 0) {
-      retryTable.expireClients(header.expiryCutoffMillis());
-    }
-    journaledVersion = new StateVersion(lastTxid, header.digest());
+    group.applyEdits(retryTable);
+    journaledVersion =
+        new StateVersion(group.getLastTxid(), group.getLastDigest(journaledVersion.digest()));
   }
 
   /** Publishes the replayed batches. Returns whether the digest equals the journaled one. */
@@ -109,21 +98,6 @@ public final class ReplicatedState implements AutoCloseable {
   @Override
   public void close() {
     store.close();
-  }
-
-  /**
-   * Records the outcome of the edit at the buffer's position, advances to the edit's primitives and
-   * returns their length.
-   */
-  int applyOutcome(ByteBuffer edit) {
-    if (edit.get() == BatchHeader.EDIT_WITH_CALL) {
-      ClientKey key = ClientKey.readFrom(edit);
-      int callId = edit.getInt();
-      int outcomeLength = edit.getChar();
-      retryTable.recordOutcome(key, callId, edit, edit.position(), outcomeLength);
-      edit.position(edit.position() + outcomeLength);
-    }
-    return edit.getInt();
   }
 
   /** Ends a batch of editCount edits that the active has applied. */

@@ -3,6 +3,7 @@ package io.qjfs.server.pipeline;
 import io.qjfs.blocks.BlockManager;
 import io.qjfs.blocks.BlockOptions;
 import io.qjfs.journal.JournalClient;
+import io.qjfs.journal.protocol.Batch;
 import io.qjfs.namespace.ClientMethods;
 import io.qjfs.namespace.NamespaceOptions;
 import io.qjfs.protocol.FakeCall;
@@ -73,7 +74,7 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
   /** Delivers an epoch-start record and the promotion. */
   void becomeActive(long epoch) {
     long txid = state.getCommittedVersion().txid() + 1;
-    pipeline.onEdits(txid, txid, ByteBuffer.allocate(0));
+    pipeline.onEdits(List.of(Batch.encode(epoch, txid, 1, ByteBuffer.allocate(0))));
     pipeline.onActive(epoch, txid);
     runTasks();
   }
@@ -92,9 +93,11 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
 
   /** Replays the first epoch of writer. */
   void replayBatches(PipelineFixture writer) {
-    pipeline.onEdits(1, 1, ByteBuffer.allocate(0));
-    writer.appendedBatches.forEach(
-        batch -> pipeline.onEdits(batch.firstTxid(), batch.getLastTxid(), batch.payload()));
+    pipeline.onEdits(List.of(Batch.encode(1, 1, 1, ByteBuffer.allocate(0))));
+    pipeline.onEdits(
+        writer.appendedBatches.stream()
+            .map(batch -> Batch.encode(1, batch.firstTxid(), batch.editCount(), batch.payload()))
+            .toList());
     runTasks();
   }
 

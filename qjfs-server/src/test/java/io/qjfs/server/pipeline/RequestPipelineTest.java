@@ -116,6 +116,18 @@ class RequestPipelineTest {
   }
 
   @Test
+  void longBacklogReplaysOnSeveralThreadsToTheSameState() {
+    for (int callId = 1; callId <= 3000; callId++) {
+      active.sendCall(createMkdirs(callId, "/a" + callId));
+      active.commitAppendedBatches();
+    }
+    standby.replayBatches(active);
+
+    assertThat(standby.state.getCommittedVersion()).isEqualTo(active.state.getCommittedVersion());
+    assertThat(standby.mismatchCount).isZero();
+  }
+
+  @Test
   void evictedCallFailsInsteadOfExecutingAgain() throws IOException {
     active.sendCall(createDelete(1, "/a"));
     for (int callId = 2; callId <= 6; callId++) {

@@ -1,16 +1,21 @@
 package io.qjfs.simulation.cluster;
 
 import io.qjfs.journal.JournalListener;
+import io.qjfs.journal.protocol.Batch;
 import io.qjfs.journal.protocol.LogPosition;
-import java.nio.ByteBuffer;
+import java.util.List;
 
 /** Shows a journal client's events to the invariants. */
 record ObservedListener(NamespaceNode node, JournalListener listener) implements JournalListener {
   @Override
-  public void onEdits(long firstTxid, long lastTxid, ByteBuffer payload) {
-    node.cluster.notifyObservers(
-        observer -> observer.onEdits(node, firstTxid, lastTxid, payload.slice()));
-    listener.onEdits(firstTxid, lastTxid, payload);
+  public void onEdits(List<Batch> batches) {
+    for (Batch batch : batches) {
+      node.cluster.notifyObservers(
+          observer ->
+              observer.onEdits(
+                  node, batch.getFirstTxid(), batch.getLastTxid(), batch.getPayload()));
+    }
+    listener.onEdits(batches);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.qjfs.simulation.journal;
 
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalListener;
+import io.qjfs.journal.protocol.Batch;
 import io.qjfs.simulation.cluster.NamespaceNode;
 import io.qjfs.simulation.environment.SimulatedProcess;
 import io.qjfs.simulation.environment.SimulatedThread;
@@ -9,6 +10,7 @@ import io.qjfs.simulation.environment.World;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 
 /** The smallest user of a {@link JournalClient}: its state is a hash of all committed batches. */
@@ -97,7 +99,12 @@ final class HashingServer implements JournalListener {
   }
 
   @Override
-  public void onEdits(long firstTxid, long lastTxid, ByteBuffer payload) {
+  public void onEdits(List<Batch> batches) {
+    batches.forEach(
+        batch -> applyBatch(batch.getFirstTxid(), batch.getLastTxid(), batch.getPayload()));
+  }
+
+  private void applyBatch(long firstTxid, long lastTxid, ByteBuffer payload) {
     sequencer.execute(
         () -> {
           checkCommitTxid(firstTxid - 1);
