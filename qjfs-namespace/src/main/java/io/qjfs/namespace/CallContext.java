@@ -10,6 +10,7 @@ import io.qjfs.store.Inode;
 import io.qjfs.store.NamespaceView;
 import io.qjfs.store.PathHint;
 import java.util.function.BooleanSupplier;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.ListCorruptFileBlocksRequestProto;
 import org.jspecify.annotations.Nullable;
 
 /** The view that a call uses, the shared services, and one thread's flyweights. Not thread-safe. */
@@ -18,7 +19,8 @@ public final class CallContext {
   final BlockService blocks;
   final LeaseTimers leaseTimers;
   final AccessChangeLog accessChanges;
-  final SuspendedChecks suspendedChecks;
+  final SuspendedWalks<SubtreeAccessCheck.Subject, SubtreeAccessCheck> suspendedChecks;
+  final SuspendedWalks<ListCorruptFileBlocksRequestProto, CorruptFileListing> suspendedListings;
 
   /** The inode that the call addresses. */
   final Inode inode = new Inode();
@@ -44,7 +46,8 @@ public final class CallContext {
       LeaseTimers leaseTimers,
       ReplicaWaits replicaWaits,
       AccessChangeLog accessChanges,
-      SuspendedChecks suspendedChecks,
+      SuspendedWalks<SubtreeAccessCheck.Subject, SubtreeAccessCheck> suspendedChecks,
+      SuspendedWalks<ListCorruptFileBlocksRequestProto, CorruptFileListing> suspendedListings,
       BooleanSupplier hasCapacity) {
     this.options = options;
     this.blocks = blocks;
@@ -52,6 +55,7 @@ public final class CallContext {
     this.replicaWaits = replicaWaits;
     this.accessChanges = accessChanges;
     this.suspendedChecks = suspendedChecks;
+    this.suspendedListings = suspendedListings;
     this.hasCapacity = hasCapacity;
   }
 

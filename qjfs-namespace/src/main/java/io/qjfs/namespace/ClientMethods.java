@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.hadoop.ha.proto.HAServiceProtocolProtos.HAServiceStateProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.ListCorruptFileBlocksRequestProto;
 import org.jspecify.annotations.Nullable;
 
 /** The method table of a namespace server, and the soft state that the methods share. */
@@ -32,7 +33,10 @@ public final class ClientMethods {
   private final TrashEmptier trashEmptier = new TrashEmptier();
   private final ReplicaWaits replicaWaits = new ReplicaWaits();
   private final AccessChangeLog accessChanges = new AccessChangeLog();
-  private final SuspendedChecks suspendedChecks = new SuspendedChecks();
+  private final SuspendedWalks<SubtreeAccessCheck.Subject, SubtreeAccessCheck> suspendedChecks =
+      new SuspendedWalks<>();
+  private final SuspendedWalks<ListCorruptFileBlocksRequestProto, CorruptFileListing>
+      suspendedListings = new SuspendedWalks<>();
   private final Map<String, Map<String, ClientMethod>> methodsByProtocol = new HashMap<>();
   private final List<BackgroundTask> backgroundTasks = new ArrayList<>();
 
@@ -142,7 +146,14 @@ public final class ClientMethods {
   /** Returns a context for the calls of one thread. */
   public CallContext newContext() {
     return new CallContext(
-        options, blocks, leaseTimers, replicaWaits, accessChanges, suspendedChecks, hasCapacity);
+        options,
+        blocks,
+        leaseTimers,
+        replicaWaits,
+        accessChanges,
+        suspendedChecks,
+        suspendedListings,
+        hasCapacity);
   }
 
   /** Restarts the lease timers. Call it at takeover, before the first client call. */
@@ -170,7 +181,8 @@ public final class ClientMethods {
       CallContext context, long elapsedMillis, long editCount) {
     leaseTimers.advanceTime(elapsedMillis);
     replicaWaits.removeIdleWaits(leaseTimers.getTimeMillis());
-    suspendedChecks.removeIdleChecks(leaseTimers.getTimeMillis());
+    suspendedListings.removeIdleWalks(leaseTimers.getTimeMillis());
+    suspendedChecks.removeIdleWalks(leaseTimers.getTimeMillis());
     List<Change> changes = new ArrayList<>(leaseMonitor.collectRecoveries(context));
     changes.addAll(trashEmptier.collectChanges(context));
     if (context.getView().hasDetachedDirectories()) {

@@ -139,14 +139,16 @@ final class CreateChange extends PathChange {
   /** Reuses the template from {@link #prepare}, unless the parent changed since. */
   private FileTemplate getTemplate(CallContext context, Inheritance inheritance) {
     if (template == null || !lookup.hasValidLastName()) {
-      template =
-          context.fileTemplates.getTemplate(
-              new FileTemplate.Key(
-                  lookup.getCaller().user(),
-                  lookup.getAncestorAttributes().getGroup(),
-                  StatusWriter.getWirePermission(inheritance.mode(), inheritance.extension()),
-                  replication,
-                  blockSize));
+      var key =
+          new FileTemplate.Key(
+              lookup.getCaller().user(),
+              lookup.getAncestorAttributes().getGroup(),
+              StatusWriter.getWirePermission(inheritance.mode(), inheritance.extension()),
+              replication,
+              blockSize);
+      if (template == null || !template.key().equals(key)) {
+        template = context.fileTemplates.getTemplate(key);
+      }
     }
     return template;
   }

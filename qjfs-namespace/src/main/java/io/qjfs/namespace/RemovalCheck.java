@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * journal/subtree-permissions.md.
  */
 final class RemovalCheck {
-  private static final int SEQUENCER_WORK_LIMIT = 4 * SuspendedChecks.WORK_PER_SLICE;
+  private static final int SEQUENCER_WORK_LIMIT = 4 * SuspendedWalks.WORK_PER_SLICE;
 
   /**
    * For a smaller subtree, a traversal costs the sequencer no more than reading the log of changes.
@@ -31,7 +31,7 @@ final class RemovalCheck {
         || Quotas.countNames(view.getSummary(root.getDirectory())) < MIN_PREPARED_INODE_COUNT) {
       return null;
     }
-    return context.suspendedChecks.finishCheck(context, lookup, root, Purpose.REMOVAL);
+    return SubtreeAccessCheck.finishCheck(context, lookup, root, Purpose.REMOVAL);
   }
 
   static void checkSubtree(

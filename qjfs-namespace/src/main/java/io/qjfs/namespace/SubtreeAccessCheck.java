@@ -25,6 +25,8 @@ final class SubtreeAccessCheck {
     QUOTA_USAGE
   }
 
+  record Subject(Caller caller, long rootInodeId, Purpose purpose) {}
+
   /** The work of checking a directory, whose row and root node miss the cache. A file counts 1. */
   private static final int DIRECTORY_WORK = 4;
 
@@ -74,6 +76,17 @@ final class SubtreeAccessCheck {
         && !view.isSubtreeOwnedBy(inode.getDirectory(), lookup.getCaller().user());
   }
 
+  /** Runs one slice on an event loop. Returns the check once it has granted or denied access. */
+  static SubtreeAccessCheck finishCheck(
+      CallContext context, PathLookup lookup, Inode root, Purpose purpose)
+      throws NotReadyException {
+    return context.suspendedChecks.finishWalk(
+        context,
+        new Subject(lookup.getCaller(), root.getId(), purpose),
+        new SubtreeAccessCheck(lookup, root, purpose),
+        (check, workLimit) -> check.checkCommittedView(context, workLimit));
+  }
+
   boolean hasRoot(Inode inode) {
     return inode.getId() == rootInodeId;
   }
@@ -82,7 +95,7 @@ final class SubtreeAccessCheck {
    * Runs a slice in a committed view that contains the root. Returns whether the check has
    * finished. After a denial, a further slice examines the same directory again.
    */
-  boolean checkCommittedView(CallContext context, int workLimit) {
+  private boolean checkCommittedView(CallContext context, int workLimit) {
     long viewVersion = context.getView().getVersion();
     try {
       // Another thread may have run the previous slice, in a newer version.

@@ -136,7 +136,7 @@ final class FakeBlockService implements BlockService {
 
   @Override
   public BlockStatistics getStatistics() {
-    return new BlockStatistics(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    return new BlockStatistics(0, 0, badBlockIds.size(), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
   }
 
   @Override

@@ -10,6 +10,8 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.store.Inode;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AppendResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.ListCorruptFileBlocksResponseProto;
@@ -287,6 +289,29 @@ class FileLifecycleTest {
 
     assertThat(page.getFilesList()).containsExactly("/a/b/corrupt");
     assertThat(listCorruptFiles(page.getCookie()).getFilesList()).isEmpty();
+  }
+
+  @Test
+  void corruptFileListingYieldsAndResumesInLargeSubtree() throws Exception {
+    for (int index = 0; index < 60; index++) {
+      namespace.makeDirectory(ALICE, "/large/" + index + "/d".repeat(99), 0755);
+    }
+    List<String> expected = List.of("/large/7/d/d/file", "/large/7/file", "/last");
+    for (String path : expected) {
+      namespace.blocks.badBlockIds.add(namespace.writeFile(ALICE, path, 10).getBlockId());
+    }
+    byte[] request = NamespaceFixture.encodeRequest("listCorruptFileBlocks", "path: '/'");
+    assertThatThrownBy(() -> namespace.callMethod(ROOT, "listCorruptFileBlocks", request, true))
+        .isInstanceOf(NotReadyException.class);
+
+    List<String> paths = new ArrayList<>();
+    for (var page = listCorruptFiles("");
+        page.getFilesCount() > 0;
+        page = listCorruptFiles(page.getCookie())) {
+      paths.addAll(page.getFilesList());
+    }
+
+    assertThat(paths).isEqualTo(expected);
   }
 
   private CorruptFileBlocksProto listCorruptFiles(String cookie) throws Exception {

@@ -8,7 +8,7 @@ import org.agrona.collections.Long2LongHashMap;
  * Sequencer only.
  */
 final class IncompleteBlockIndex {
-  static final int SLOT_COUNT = 4096;
+  static final int SLOT_COUNT = 1 << 15;
   private static final long NO_ID = 0;
 
   /** Pairs of block ID and inode ID. */

@@ -92,7 +92,7 @@ final class MethodScenario {
     boolean warmsUp = scaleCount(MANY_CLIENTS) == MANY_CLIENTS;
     for (Layout layout : warmsUp ? List.of(small, huge, small) : List.of(small, huge)) {
       run.printEvent("Timing methods: directory=" + layout.name());
-      timeManyClients(layout);
+      timeManyClients(run, layout);
       timeOneClient(layout, configuration);
       timeCommands(layout, configuration);
     }
@@ -105,13 +105,15 @@ final class MethodScenario {
         entryCount, index -> layout.filledDirectory() + "/" + createName(index) + ".existing");
   }
 
-  private void timeManyClients(Layout layout) {
+  private void timeManyClients(ScenarioRun run, Layout layout) {
+    String activeId = run.getCluster().isLocal() ? run.findActive() : null;
     int clientCount = scaleCount(MANY_CLIENTS);
     List<MethodCall.Entry> entries = layout.createEntries(scaleCount(CALLS_FOR_MANY_CLIENTS));
     // Opens the connections.
     load.runOperations(
         clientCount, entries.size(), _ -> methods.getFirst().newOperation(entries.getFirst()));
     for (MethodCall method : methods) {
+      double startCpuSeconds = activeId == null ? 0 : run.getCluster().updateCpuSeconds(activeId);
       long startNanos = System.nanoTime();
       Measurement calls =
           load.runOperations(
@@ -124,6 +126,14 @@ final class MethodScenario {
           "callsPerSecond" + layout.name(),
           Math.round((double) calls.getOperationCount() / ScenarioRun.getSecondsSince(startNanos)));
       total.addMeasurement(calls);
+      if (activeId != null) {
+        double cpuSeconds = run.getCluster().updateCpuSeconds(activeId) - startCpuSeconds;
+        putFigure(
+            methodFigures,
+            method.getLabel(),
+            "activeCpuMicros" + layout.name(),
+            Math.round(cpuSeconds * 1e6 / countCalls(method, entries)));
+      }
     }
   }
 

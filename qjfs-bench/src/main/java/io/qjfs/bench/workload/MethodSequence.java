@@ -62,7 +62,7 @@ public final class MethodSequence {
           defineRead("getContentSummary", "path: '@..'", "summary { directoryCount: 1 length: 0 }")
               .setLabel("getContentSummary (parent)")
               .setRare(),
-          defineRead("listCorruptFileBlocks", "path: '@..'", "corrupt { cookie: '0' }").setRare(),
+          defineRead("listCorruptFileBlocks", "path: '@..'", "corrupt {}").setRare(),
           defineRead("getFileLinkInfo", "src: '@'", "fs { owner: 'analyst1' }"),
           defineRead("getStoragePolicy", "path: '@'", "storagePolicy { name: 'HOT' }"),
           defineRead("getErasureCodingPolicy", "src: '@'", ""),
