@@ -7,6 +7,7 @@ import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -97,6 +98,22 @@ public final class RpcServer implements AutoCloseable {
   /** Callable from any thread. */
   public RpcStatistics getStatistics() {
     return counters.toStatistics();
+  }
+
+  /**
+   * Answers one first attempt of a client call on each open connection with StandbyException, so
+   * that its client connects to the other servers. Blocks for {@code duration}, which is at most a
+   * few seconds. The connections take their turns in its first three quarters; one that makes no
+   * call afterwards is left alone.
+   */
+  public void redirectClients(Duration duration) throws InterruptedException {
+    int stepCount = Math.toIntExact(duration.toMillis() * 3 / 4);
+    loops.forEach(loop -> loop.eventLoop.execute(() -> loop.startRedirection(stepCount)));
+    try {
+      Thread.sleep(duration);
+    } finally {
+      loops.forEach(loop -> loop.eventLoop.execute(loop::stopRedirection));
+    }
   }
 
   /** Stops listening and closes every connection. */

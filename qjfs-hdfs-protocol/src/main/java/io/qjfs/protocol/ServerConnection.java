@@ -45,6 +45,7 @@ final class ServerConnection implements RpcConnection, SocketHandler {
 
   private volatile boolean open = true;
   private boolean resumeScheduled;
+  private boolean redirectionDue;
 
   /** Whether buffered input waits for the server, not for more bytes from the client. */
   private boolean inputBlocked;
@@ -198,12 +199,29 @@ final class ServerConnection implements RpcConnection, SocketHandler {
       FrameArrayPool pool = isPoolable && frames.tryDisownArray() ? loop.frameArrays : null;
       ServerCall call = loop.decoder.readCall(this, requireNonNull(caller), pool);
       countCall(call.getRequestLength(), 1);
+      if (redirectionDue && tryRedirectCall(call)) {
+        return;
+      }
       loop.dispatchCall(call);
     } else if (callId == RequestDecoder.PING_CALL_ID) {
       loop.dispatchPing(this);
     } else {
       throw FatalRpcException.createProtocolError("Unexpected callId=" + callId);
     }
+  }
+
+  /** See {@link RpcServer#redirectClients}. */
+  void setRedirectionDue(boolean due) {
+    redirectionDue = due;
+  }
+
+  private boolean tryRedirectCall(ServerCall call) {
+    if (call.getRetryCount() != 0 || !call.getProtocol().equals(Protocols.CLIENT)) {
+      return false;
+    }
+    redirectionDue = false;
+    call.sendError(new RemoteError(ErrorType.STANDBY, "This server is about to hand over"));
+    return true;
   }
 
   private void countCall(int requestBytes, int sign) {

@@ -49,6 +49,7 @@ final class ServerLoop {
   private final Map<String, UserQuota> quotas = new HashMap<>();
   private final ArrayDeque<ServerConnection> flushQueue = new ArrayDeque<>();
   private final ArrayDeque<ServerConnection> resumeQueue = new ArrayDeque<>();
+  private final List<ScheduledFuture<?>> redirectionTimers = new ArrayList<>();
   private final Runnable finishTask = this::finishIteration;
   private final Runnable resumeTask = this::resumeConnections;
   private final long budgetBytes;
@@ -254,6 +255,28 @@ final class ServerLoop {
     if (remaining.hasNext() && !closed) {
       eventLoop.schedule(() -> checkConnections(remaining), 1, TimeUnit.MILLISECONDS);
     }
+  }
+
+  /** Marks the connections evenly over stepCount milliseconds. */
+  void startRedirection(int stepCount) {
+    List<ServerConnection> targets = List.copyOf(connections);
+    for (int step = 0; step < stepCount; step++) {
+      List<ServerConnection> slice =
+          targets.subList(
+              Math.ceilDiv(step * targets.size(), stepCount),
+              Math.ceilDiv((step + 1) * targets.size(), stepCount));
+      redirectionTimers.add(
+          eventLoop.schedule(
+              () -> slice.forEach(connection -> connection.setRedirectionDue(true)),
+              step,
+              TimeUnit.MILLISECONDS));
+    }
+  }
+
+  void stopRedirection() {
+    redirectionTimers.forEach(pending -> pending.cancel(false));
+    redirectionTimers.clear();
+    connections.forEach(connection -> connection.setRedirectionDue(false));
   }
 
   /** Logs at a bounded rate, and without control characters, because clients choose the text. */

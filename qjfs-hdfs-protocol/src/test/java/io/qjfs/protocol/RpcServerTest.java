@@ -13,10 +13,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.qjfs.common.net.Transport;
+import io.qjfs.protocol.client.ClientConnection;
+import io.qjfs.protocol.client.ClientId;
+import io.qjfs.protocol.client.RpcClient;
+import io.qjfs.protocol.client.RpcMethod;
+import io.qjfs.protocol.client.RpcTimeouts;
 import java.io.EOFException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,12 +30,16 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcSaslProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcSaslProto.SaslState;
 import org.junit.jupiter.api.Test;
 
 class RpcServerTest {
+  private static final RpcMethod ECHO = new RpcMethod(Protocols.CLIENT, "echo");
   private static final byte[] NEGOTIATE =
       encodeFrame(
           -33, RpcSaslProto.newBuilder().setState(SaslState.NEGOTIATE).build().toByteArray());
@@ -152,6 +162,43 @@ class RpcServerTest {
       server.connectAs("alice@secret").sendCalls(1, "hold");
       assertThat(server.takeHeldCall().getCaller().user()).isEqualTo("alice");
     }
+  }
+
+  @Test
+  void redirectsOneFirstAttemptOfAConnection() throws Exception {
+    try (TestServer server = new TestServer(RpcLimits.DEFAULT);
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      RpcClient client = new RpcClient(server.group.next(), RpcTimeouts.STOCK_DEFAULTS);
+      ClientConnection busy =
+          client.newConnection(server.server.getAddress(), Protocols.CLIENT, "a");
+      ClientConnection idle =
+          client.newConnection(server.server.getAddress(), Protocols.CLIENT, "b");
+      assertThat(isRedirected(busy) || isRedirected(idle)).isFalse();
+      Future<?> redirection =
+          executor.submit(
+              () -> {
+                server.server.redirectClients(Duration.ofSeconds(2));
+                return true;
+              });
+      int redirectedCount = 0;
+      while (!redirection.isDone()) {
+        redirectedCount += isRedirected(busy) ? 1 : 0;
+        busy.submitCall(ECHO, new ClientId(1, 2), 0, 1, new byte[0]).get();
+      }
+      assertThat(redirectedCount).isOne();
+      assertThat(isRedirected(idle)).isFalse();
+    }
+  }
+
+  private static boolean isRedirected(ClientConnection connection) {
+    return connection
+        .submitCall(ECHO, new ClientId(1, 2), 0, 0, new byte[0])
+        .handle(
+            (_, failure) ->
+                failure != null
+                    && failure.getCause() instanceof RemoteError error
+                    && error.hasType(ErrorType.STANDBY))
+        .join();
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.qjfs.common.Failures;
 import io.qjfs.common.admin.AdminClient;
 import io.qjfs.common.admin.AdminException;
 import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalServerStatus;
 import io.qjfs.server.status.AdminApi;
@@ -14,12 +15,30 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Planned failover. The methods block until the successor is active. */
 record FailoverControl(ClusterConfig config, String localId, AdminClient adminClient) {
+  private static final Logger LOG = LoggerFactory.getLogger(FailoverControl.class);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+  /** Well below the 10 s after which a stock client closes an idle connection. */
+  private static final Duration PRECONNECT_DURATION = Duration.ofMillis(1600);
+
+  /** Covers the preconnect phase and the handover that follows it. */
+  static final Duration REJECTION_DURATION = PRECONNECT_DURATION.plusSeconds(1);
+
+  /** Fewer clients than this reconnect within milliseconds. */
+  private static final int MIN_PRECONNECT_CONNECTIONS = 500;
+
+  /**
+   * Time in which busy clients leave a former active. A stopping server stays up for it, because a
+   * StandbyException costs them less than a closed port.
+   */
+  private static final Duration REDIRECTION_DURATION = Duration.ofMillis(400);
 
   /**
    * Passes the active role from this server to targetId, or to any standby if it is null. Refuses a
@@ -32,18 +51,62 @@ record FailoverControl(ClusterConfig config, String localId, AdminClient adminCl
     if (localId.equals(targetId)) {
       return new FailoverReply(localId);
     }
-    return transferLease(service, selectSuccessor(service, targetId));
+    return transferLease(service, prepareSuccessor(service, targetId));
   }
 
   /** For a server that stops: prefers a ready standby, but accepts one that is catching up. */
   FailoverReply handOverBeforeStop(NamespaceService service) throws IOException {
     String successorId;
     try {
-      successorId = selectSuccessor(service, null);
+      successorId = prepareSuccessor(service, null);
     } catch (AdminException e) {
       successorId = null;
     }
-    return transferLease(service, successorId);
+    FailoverReply reply = transferLease(service, successorId);
+    if (hasManyClients(service)) {
+      LockSupport.parkNanos(REDIRECTION_DURATION.toNanos());
+    }
+    return reply;
+  }
+
+  private String prepareSuccessor(NamespaceService service, @Nullable String targetId)
+      throws AdminException {
+    String successorId = selectSuccessor(service, targetId);
+    if (config.namespace().handoverPreconnect() && hasManyClients(service)) {
+      preconnectClients(service);
+    }
+    return successorId;
+  }
+
+  private static boolean hasManyClients(NamespaceService service) {
+    return service.getClientServer().getStatistics().openConnections()
+        >= MIN_PRECONNECT_CONNECTIONS;
+  }
+
+  /**
+   * Sends each client once to the standbys and back while this server still serves, so that the
+   * clients need not all connect and authenticate at the instant of the handover.
+   */
+  private void preconnectClients(NamespaceService service) {
+    try {
+      for (NamespaceServerConfig server : config.namespaceServers()) {
+        if (!server.id().equals(localId)) {
+          adminClient.call(
+              server.getAdminAddress(),
+              AdminApi.PRECONNECT_PATH,
+              NamespaceServerStatus.class,
+              READINESS_TIMEOUT);
+        }
+      }
+      service.getClientServer().redirectClients(PRECONNECT_DURATION);
+      // Lets the last redirected calls return.
+      Thread.sleep(POLL_INTERVAL.multipliedBy(2));
+    } catch (IOException e) {
+      // A client that is sent to a silent server would wait for its RPC timeout.
+      LOG.warn("Handing over without preconnecting the clients: {}", Failures.describeFailure(e));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private String selectSuccessor(NamespaceService service, @Nullable String targetId)
@@ -78,6 +141,7 @@ record FailoverControl(ClusterConfig config, String localId, AdminClient adminCl
 
   private FailoverReply transferLease(NamespaceService service, @Nullable String targetId)
       throws IOException {
+    service.rejectRetriesFor(REDIRECTION_DURATION);
     if (!service.callJournal(client -> client.handOver(targetId))) {
       throw new AdminException(AdminException.CONFLICT, describeRefusal(targetId));
     }

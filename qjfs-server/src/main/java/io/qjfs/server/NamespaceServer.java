@@ -165,6 +165,12 @@ public final class NamespaceServer implements AutoCloseable {
   private void addAdminHandlers(AdminServer admin) {
     admin.addHandler(AdminApi.STATUS_PATH, this::getStatus);
     admin.addHandler(
+        AdminApi.PRECONNECT_PATH,
+        () -> {
+          getService().rejectRetriesFor(FailoverControl.REJECTION_DURATION);
+          return getStatus();
+        });
+    admin.addHandler(
         AdminApi.FAILOVER_PATH,
         AdminApi.FailoverRequest.class,
         request -> context.failoverControl().handOver(getService(), request.target()));

@@ -31,6 +31,7 @@ import io.qjfs.store.NamespaceReader;
 import io.qjfs.store.NamespaceView;
 import io.qjfs.store.Summary;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,6 +65,7 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
   private volatile JournalStatus journalStatus;
   private volatile Summary rootSummary;
   private volatile long blockIndexBytes;
+  private volatile long rejectionEndNanos = System.nanoTime();
   private volatile boolean hasDigestMismatch;
 
   /** Starts the service, which takes ownership of state and blocks. */
@@ -198,6 +200,15 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
         clientServer.getStatistics());
   }
 
+  RpcServer getClientServer() {
+    return clientServer;
+  }
+
+  /** Around a handover a retried call is no sign of a failed active, so a standby holds none. */
+  void rejectRetriesFor(Duration duration) {
+    rejectionEndNanos = System.nanoTime() + duration.toNanos();
+  }
+
   SnapshotSource getSnapshots() {
     return snapshots;
   }
@@ -279,7 +290,8 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
         scheduler,
         pipeline.createHandler(scheduler, context.recorders().createObserver(context.takeovers())),
         blocks,
-        new HaService(this, context.failoverControl(), context.config().namespace()));
+        new HaService(this, context.failoverControl(), context.config().namespace()),
+        () -> role instanceof ServerRole.Standby && System.nanoTime() - rejectionEndNanos < 0);
   }
 
   private JournalClientRuntime connectJournal() throws IOException {

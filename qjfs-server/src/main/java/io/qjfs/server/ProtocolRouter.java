@@ -8,18 +8,21 @@ import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.RpcConnection;
 import io.qjfs.protocol.RpcHandler;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /**
  * Dispatches the calls of one event loop by protocol.
  *
  * @param servesClients false on the storage port, which does not authenticate users
+ * @param rejectsRetries see {@link NamespaceService#rejectRetriesFor}
  */
 record ProtocolRouter(
     boolean servesClients,
     Executor eventLoop,
     RpcHandler pipeline,
     BlockManager blocks,
-    HaService haService)
+    HaService haService,
+    BooleanSupplier rejectsRetries)
     implements RpcHandler {
   @Override
   public void handleCall(RpcCall call) {
@@ -28,7 +31,7 @@ record ProtocolRouter(
       switch (call.getProtocol()) {
         case Protocols.HA_SERVICE -> haService.handleCall(call, eventLoop);
         case Protocols.DATANODE, Protocols.NAMENODE -> handleStorageCall(call);
-        default -> pipeline.handleCall(call);
+        default -> handleClientCall(call);
       }
     } catch (RemoteError e) {
       call.sendError(e);
@@ -42,6 +45,13 @@ record ProtocolRouter(
       throw new RemoteError(
           ErrorType.NO_SUCH_PROTOCOL, "The storage port does not serve protocol=" + protocol);
     }
+  }
+
+  private void handleClientCall(RpcCall call) throws RemoteError {
+    if (call.getRetryCount() > 0 && rejectsRetries.getAsBoolean()) {
+      throw new RemoteError(ErrorType.STANDBY, "This namespace server is a standby");
+    }
+    pipeline.handleCall(call);
   }
 
   private void handleStorageCall(RpcCall call) throws RemoteError {

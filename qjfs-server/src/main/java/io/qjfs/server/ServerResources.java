@@ -38,6 +38,7 @@ public record ServerResources(
       adminServer.grantAccess(
           AdminApi.STATUS_PATH, MemberRole.NAMESPACE_SERVER, MemberRole.JOURNAL_SERVER);
       adminServer.grantAccess(AdminApi.FAILOVER_PATH, MemberRole.NAMESPACE_SERVER);
+      adminServer.grantAccess(AdminApi.PRECONNECT_PATH, MemberRole.NAMESPACE_SERVER);
       transfer.addHandlers(adminServer, CheckpointPeers.RETAINED_CHECKPOINT_COUNT);
       return new ServerResources(
           directory,

@@ -10,7 +10,9 @@ import java.util.function.IntSupplier;
  * stock clients do, as far as the process has descriptors to spare. Confined to its event loop.
  */
 final class IdleConnections {
-  private static final long DELAY_MILLIS = 1000;
+  /** Shorter than their 10 s, so that the next scenario finds no connection left open. */
+  private static final long DELAY_MILLIS = 3000;
+
   private static final int CLOSES_PER_MILLISECOND = 2;
 
   private final ScheduledExecutorService eventLoop;

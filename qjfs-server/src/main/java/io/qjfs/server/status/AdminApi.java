@@ -10,6 +10,11 @@ public final class AdminApi {
   /** On the active: takes a {@link FailoverRequest}, and replies once the successor is active. */
   public static final String FAILOVER_PATH = "/failover";
 
+  /**
+   * Sent by the active: the standby holds no retried call for a moment. Replies with its status.
+   */
+  public static final String PRECONNECT_PATH = "/preconnect";
+
   /** Writes a checkpoint and replies with its {@code CheckpointInfo}. */
   public static final String CHECKPOINT_PATH = "/checkpoint";
 
