@@ -28,3 +28,23 @@ peer sees the close: 504, 504, 443 ms without the holder; 0.7, 6.4, 0.6 ms with 
 
 At scale 0.01 with 10,000 connections it gained little (detection 182-192 against 132-172 ms), because
 closing the sockets themselves then dominated; see [reconnection](reconnection.md).
+
+## Closing in parallel
+
+One thread needs about 120 ms to reset 10,000 sockets, and a call on the last of them waits that long.
+
+| Option | Why not |
+|---|---|
+| A private descriptor table for each event loop thread | Files that other threads open later, such as jars and logs, would be invisible to it |
+| Holders with duplicates of the sockets | A system call per connection, and a close must reach the duplicate |
+| Several holders that share the descriptor table (chosen) | |
+
+A shared table keeps the pipe open, so the holders wait on a `pidfd` instead, which fires after the server's
+last thread has exited. They need several calls now, still without native code of ours: `makecontext` chains
+`poll`, `shutdown` of the listeners and journal connections, `close_range` and `_exit`. Nothing is paid per
+connection. If the holders are killed too, as by the OOM killer, the sockets close serially as before.
+
+We did not measure this change by itself; [reconnection](reconnection.md) has the combined figures.
+
+The first holder blocked every signal on its parent thread, `SIGSEGV` included. That was harmless only
+because the thread never ran compiled code, whose safepoint polls raise it.

@@ -20,7 +20,7 @@ The first three changes together, in two alternating runs of
 | Before | 164, 184 | 904, 927 | 443, 426 |
 | After | 40, 41 | 595, 743 | 507, 533 |
 
-## What remains
+## What remained in the first version
 
 The goal of accepting 10,000 connections within 100 ms was missed on 8 cores.
 `experiments/rpc-transport/RpcBenchmark.java connect` needs 870–970 ms in a fresh server and
@@ -33,3 +33,51 @@ A wrong guess: a machine with only 16,384 ephemeral ports needed 560–1,100 ms 
 we gave the driver's clients 254 source addresses. The stall did not improve (550, 741, 758 ms against
 541, 605 ms), and the change was dropped. At that load only about 3,000 clients reconnect within the
 first second, so it may still help at full load.
+
+## Second round
+
+The site's calls go to random connections, so after a failover 69,000 connections/s are needed at first,
+falling with a time constant of 145 ms. With eight threads on each side, a call with its reconnection may
+cost 116 µs before a queue forms.
+
+`experiments/failover-trace` records per-thread CPU time, deoptimizations and class loading around a
+takeover. In a handover of 740 ms, the new active's compiler used as many cores as its client loops.
+
+| Finding | Change |
+|---|---|
+| A Netty channel brings a pipeline, promises and several socket option calls per connection, and its failure paths deoptimized the driver 112 times in one kill. | `TcpSocket` registers a bare socket with Netty's event loop. Options are inherited from the listener, a client writes without waiting for `EPOLLOUT`, and a connection usually stays on the loop that accepted it. |
+| Every expired group cache entry started a lookup during the takeover. Lookups used half as much CPU time as the client loops. | Refreshes wait for a second, and a standby looks up all file owners in advance. |
+| The driver closed its old connections during the failover; stock clients do so 10 s later. | `IdleConnections` |
+| The stock clients' failover code was cold. | They take part in `DriverWarmup`. |
+| Cold server code; sockets of the killed process | [Warm-up](standby-warm-up.md#second-version); [parallel close](kill-detection.md#closing-in-parallel) |
+
+The 32-core machine was scarce, so these changes were measured only together: scale 0.01, site load, ms.
+
+| | Kill | Freeze | Handover |
+|---|---|---|---|
+| Before | 492, 573, 672 | 1,293 to 1,654 (scale 1) | 175 to 721 (scale 1) |
+| After | 83, 117, 137 | 1,085 | 107, 113, 148, 193 |
+
+The driver then needs about 60 µs per reconnection. Against mock servers on idle cores, the same load per
+thread stalls for 3 to 10 ms. The rest is competition for CPUs: in a handover both servers, the driver and the
+compilers are busy on one machine. The driver started calls up to 72 ms late, while the server's backlog was
+21 to 40 ms.
+
+## Connecting before a planned handover
+
+A stock client keeps an idle connection for 10 s. If the active answers one call with `StandbyException`
+and the standby rejects the retry at once, the client returns after 1 to 3 ms with both connections open.
+Spread over 1.2 s, this takes the connections, and Kerberos handshakes, out of the handover.
+
+- The price: a handover starts 1.6 s later, and a client with Hadoop's default backoff sleeps for 0.5 to
+  1.5 s on its way back. Hence the switch `namespace.handover-preconnect`.
+- It is skipped unless every standby answers, because a silent one would cost each client its timeout.
+- Clients with delegation tokens gain nothing, because a standby does not verify tokens.
+- With a limit of 20,000 descriptors, the driver keeps only 7,000 of its 10,000 second connections.
+
+## A stall of 76 s
+
+It was seen once, after a handover while the other server was restarting on an overloaded machine, and was not
+reproduced. The code allowed it: a server offered itself as a successor as soon as it had loaded its checkpoint,
+before replay and block reports. `FailoverControl` now asks the successor for its state. A server that
+receives SIGTERM still hands over to an unready standby if there is no other.

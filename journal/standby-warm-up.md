@@ -38,3 +38,35 @@ its effect on the stall alone.
 - **What remains** is the kernel. A 40 ms trace of one kill shows 120 ms in which the dying process
   resets 10,000 sockets, then about 33,000 accepted connections per second, with the driver's eight
   threads and the server's eight nearly saturated.
+
+## Second version
+
+`-Xlog:deoptimization=debug,class+load` around a handover showed what one scratch takeover had missed:
+
+| Cause | Example | Change |
+|---|---|---|
+| A class first loaded in the takeover | `ChangeQueue.addChanges`, `CallExecutor.prepareChange` | `ClassPreloader` |
+| Code that only a step-down or a held call runs | `DelayedCalls`, the switch on the role | Two scratch servers hand over every 80 ms under load |
+| Type speculation, which the trap limits do not cover | `ReplicaPlacement.chooseRandomNode` | `-XX:-UseTypeSpeculation` |
+| The former active began its own warm-up within 100 ms of the handover | | An idle active warms up too; a busy one needs none |
+| Each journal server deoptimized 12 to 22 times | | The same JVM options |
+
+The new active went from 16 deoptimizations in the first 400 ms to between 0 and 3. The warm-up's client is
+now asynchronous and encodes by hand, so the compiler works on the server. We hoped that this would shorten
+the warm-up. It does more and takes longer: 6 to 7 s on 32 cores, 12 s beside a loaded cluster, and 15 to
+20 s on 8 cores while a whole cluster starts.
+
+`-XX:NmethodSweepActivity=0` keeps the JVM from unloading code that a standby has not run for many
+collections. That is argued from its log (`cold_count=50`), not measured.
+
+The trap limits cost about 25% CPU time in replay, so we tried a limit of 1, which keeps intrinsics. Single
+runs on 8 cores at load 0.035:
+
+| `PerMethodTrapLimit` | Methods deoptimized in the new active | Kill, ms | Handover, ms |
+|---|---|---|---|
+| 0 (chosen) | 0 | 155 | 39 |
+| 1 | 15 | 126 | 116 |
+| Default | 24 or more | 344 | 81 |
+
+The scratch servers first trusted every local process. Their clients now state `user@SECRET`. The scratch
+journal server requires a certificate of the real cluster.

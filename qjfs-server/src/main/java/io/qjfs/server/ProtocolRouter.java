@@ -47,11 +47,12 @@ record ProtocolRouter(
     }
   }
 
-  private void handleClientCall(RpcCall call) throws RemoteError {
+  private void handleClientCall(RpcCall call) {
     if (call.getRetryCount() > 0 && rejectsRetries.getAsBoolean()) {
-      throw new RemoteError(ErrorType.STANDBY, "This namespace server is a standby");
+      call.sendError(new RemoteError(ErrorType.STANDBY, "This namespace server is a standby"));
+    } else {
+      pipeline.handleCall(call);
     }
-    pipeline.handleCall(call);
   }
 
   private void handleStorageCall(RpcCall call) throws RemoteError {
