@@ -39,15 +39,6 @@ final class PipelineServer implements PipelineListener {
   static final long MEMORY_LIMIT_BYTES = 64 << 20;
   private static final int EVENT_LOOP_COUNT = 2;
   private static final long MAINTENANCE_NANOS = 50 * World.MILLISECOND;
-  private static final BlockOptions BLOCK_OPTIONS =
-      BlockOptions.newBuilder(SimulatedCluster.CLUSTER_ID)
-          .setHeartbeatInterval(StorageSession.HEARTBEAT_INTERVAL)
-          .setStaleTimeout(Duration.ofSeconds(3))
-          .setDeadTimeout(Duration.ofSeconds(5))
-          .setTransferTimeout(Duration.ofSeconds(2))
-          .setReportThreadCount(1)
-          .setMinReusableSlots(4)
-          .build();
 
   private record ClientLoop(SimulatedThread thread, RpcHandler handler) {}
 
@@ -98,7 +89,8 @@ final class PipelineServer implements PipelineListener {
     sequencer = createThread();
     maintenance = createThread();
     blocks =
-        new BlockManager(BLOCK_OPTIONS, process::getClockNanos, createThread(), world::getRandom);
+        new BlockManager(
+            drawBlockOptions(), process::getClockNanos, createThread(), world::getRandom);
     Map.Entry<Long, Checkpoint> checkpoint = workload.checkpoints.getLocalCheckpoint(node);
     var loader =
         new StateLoader(NamespaceStore.newLoader(MEMORY_LIMIT_BYTES, blocks.getBlockListener()));
@@ -120,6 +112,18 @@ final class PipelineServer implements PipelineListener {
             new ThreadAdapter(sequencer, this::checkDigest),
             () -> START_TIME.plusNanos(world.getTimeNanos()),
             this);
+  }
+
+  private BlockOptions drawBlockOptions() {
+    return BlockOptions.newBuilder(SimulatedCluster.CLUSTER_ID)
+        .setHeartbeatInterval(StorageSession.HEARTBEAT_INTERVAL)
+        .setStaleTimeout(Duration.ofSeconds(3))
+        .setDeadTimeout(Duration.ofSeconds(5))
+        .setTransferTimeout(Duration.ofSeconds(2))
+        .setReportThreadCount(1)
+        .setMinReusableSlots(4)
+        .setMinChecksumReplicas(world.drawBoolean(0.5) ? 0 : Long.MAX_VALUE)
+        .build();
   }
 
   /** Threads differ in speed, so that the order of tasks across threads varies. */
