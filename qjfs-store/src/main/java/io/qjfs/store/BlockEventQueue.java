@@ -1,6 +1,5 @@
 package io.qjfs.store;
 
-import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /** Holds block changes from the time they are applied until they are committed. Sequencer only. */
@@ -9,15 +8,17 @@ final class BlockEventQueue {
   static final int CHANGED = 1;
   static final int REMOVED = 2;
 
-  // An event is the block ID, the generation stamp, the length and a word of flags.
-  private static final int EVENT_WORDS = 4;
+  // An event is a word of flags, the block ID, the generation stamp and the length. That of an
+  // incomplete block continues with the recovery ID, the excess bytes and the target keys.
   private static final int TYPE_MASK = 3;
-  private static final int HAS_CONSTRUCTION = 4;
-  private static final int REPLICATION_SHIFT = 3;
+  private static final int STATE_SHIFT = 2;
+  private static final int STATE_MASK = 0xf;
+  private static final int REPLICATION_SHIFT = 16;
+  private static final int TARGET_COUNT_SHIFT = 32;
+  private static final BlockConstruction.State[] STATES = BlockConstruction.State.values();
 
   private final BlockListener listener;
   private final LongQueue events = new LongQueue();
-  private final ArrayDeque<BlockConstruction> constructions = new ArrayDeque<>();
 
   BlockEventQueue(BlockListener listener) {
     this.listener = listener;
@@ -53,31 +54,18 @@ final class BlockEventQueue {
 
   /** Moves the events before {@code endPosition} from {@code source} to this queue. */
   void transferEvents(BlockEventQueue source, long endPosition) {
-    LongQueue words = source.events;
-    while (words.getHeadPosition() < endPosition) {
-      for (int i = 1; i < EVENT_WORDS; i++) {
-        events.addLast(words.removeFirst());
-      }
-      long flags = words.removeFirst();
-      events.addLast(flags);
-      if ((flags & HAS_CONSTRUCTION) != 0) {
-        constructions.addLast(source.constructions.removeFirst());
-      }
-    }
+    events.transferFrom(source.events, endPosition);
   }
 
   void deliverEventsBefore(long endPosition) {
-    for (long position = events.getHeadPosition();
-        position < endPosition;
-        position += EVENT_WORDS) {
-      deliverEvent(position);
+    while (events.getHeadPosition() < endPosition) {
+      deliverFirstEvent();
     }
     events.discardBefore(endPosition);
   }
 
   void discardEvents() {
     events.discardFrom(events.getHeadPosition());
-    constructions.clear();
   }
 
   private void addEvent(
@@ -87,31 +75,51 @@ final class BlockEventQueue {
       long length,
       int replication,
       @Nullable BlockConstruction construction) {
-    int flags = type | (replication << REPLICATION_SHIFT);
+    long flags = type | ((long) replication << REPLICATION_SHIFT);
     if (construction != null) {
-      flags |= HAS_CONSTRUCTION;
-      constructions.addLast(construction);
+      flags |= (construction.state().ordinal() + 1L) << STATE_SHIFT;
+      flags |= (long) construction.targetKeys().length << TARGET_COUNT_SHIFT;
     }
+    events.addLast(flags);
     events.addLast(blockId);
     events.addLast(generationStamp);
     events.addLast(length);
-    events.addLast(flags);
+    if (construction != null) {
+      events.addLast(construction.recoveryId());
+      events.addLast(construction.excessBytes());
+      for (long targetKey : construction.targetKeys()) {
+        events.addLast(targetKey);
+      }
+    }
   }
 
-  private void deliverEvent(long position) {
-    long blockId = events.getElement(position);
-    long generationStamp = events.getElement(position + 1);
-    long length = events.getElement(position + 2);
-    int flags = (int) events.getElement(position + 3);
-    int replication = flags >>> REPLICATION_SHIFT;
-    BlockConstruction construction =
-        (flags & HAS_CONSTRUCTION) == 0 ? null : constructions.removeFirst();
-    switch (flags & TYPE_MASK) {
+  private void deliverFirstEvent() {
+    long flags = events.removeFirst();
+    long blockId = events.removeFirst();
+    long generationStamp = events.removeFirst();
+    long length = events.removeFirst();
+    int replication = (int) flags >>> REPLICATION_SHIFT;
+    BlockConstruction construction = removeConstruction(flags);
+    switch ((int) flags & TYPE_MASK) {
       case ADDED ->
           listener.onBlockAdded(blockId, generationStamp, length, replication, construction);
       case CHANGED ->
           listener.onBlockChanged(blockId, generationStamp, length, replication, construction);
       default -> listener.onBlockRemoved(blockId, generationStamp);
     }
+  }
+
+  private @Nullable BlockConstruction removeConstruction(long flags) {
+    int stateCode = ((int) flags >>> STATE_SHIFT) & STATE_MASK;
+    if (stateCode == 0) {
+      return null;
+    }
+    long recoveryId = events.removeFirst();
+    long excessBytes = events.removeFirst();
+    long[] targetKeys = new long[(int) (flags >>> TARGET_COUNT_SHIFT)];
+    for (int i = 0; i < targetKeys.length; i++) {
+      targetKeys[i] = events.removeFirst();
+    }
+    return new BlockConstruction(STATES[stateCode - 1], recoveryId, excessBytes, targetKeys);
   }
 }
