@@ -2,6 +2,8 @@ package io.qjfs.blocks;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -12,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The state that the components of one {@link BlockManager} share. Thread-safe. */
 final class BlockContext {
+  private static final int MAX_UNCHECKED_BLOCKS = 1024;
+
   final BlockOptions options;
   final String blockPoolId;
   final byte[] encodedBlockPoolId;
@@ -33,7 +37,11 @@ final class BlockContext {
   /** Whether the index holds every block of the checkpoint. */
   volatile boolean isLoaded;
 
+  /** Whether the last or the running scan has counted a block, so that removals affect counts. */
+  volatile boolean mayCountUnhealthyBlocks;
+
   private final AtomicBoolean isScanRequested = new AtomicBoolean();
+  private final Queue<Long> uncheckedBlockIds = new ArrayBlockingQueue<>(MAX_UNCHECKED_BLOCKS);
   private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
   private boolean isClosed;
 
@@ -57,6 +65,28 @@ final class BlockContext {
   void requestScan() {
     if (!isScanRequested.get()) {
       isScanRequested.set(true);
+    }
+  }
+
+  /**
+   * Requests a scan if the block still exists at the next step. A standby often learns of a
+   * replica's deletion just before it removes the block, which would keep it scanning.
+   */
+  void requestCheck(long blockId) {
+    if (!uncheckedBlockIds.offer(blockId)) {
+      requestScan();
+    }
+  }
+
+  /** Applies the queued edits and decides the requested checks. Maintenance thread only. */
+  void applyEditsAndChecks() {
+    int checkCount = uncheckedBlockIds.size();
+    edits.applyChangesAndRemovals();
+    BlockRecord block = ThreadBuffers.getBuffers().block();
+    for (int i = 0; i < checkCount; i++) {
+      if (index.readBlock(uncheckedBlockIds.remove(), block)) {
+        requestScan();
+      }
     }
   }
 

@@ -167,7 +167,7 @@ final class EditApplier {
       throw new IllegalStateException("Removed block is not in the index: blockId=" + blockId);
     }
     try {
-      if (block.needsRepair()) {
+      if (block.needsRepair() && context.mayCountUnhealthyBlocks) {
         context.requestScan();
       }
       index.freeAndUnlock(block);

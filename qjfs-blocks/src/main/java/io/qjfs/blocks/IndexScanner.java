@@ -71,6 +71,7 @@ final class IndexScanner {
               + PERIODIC_SCAN_HEARTBEATS * context.options.heartbeatIntervalMillis();
       if (isCounting) {
         result = new Result(missingCount, underReplicatedCount, corruptCount);
+        context.mayCountUnhealthyBlocks = underReplicatedCount + corruptCount > 0;
       }
     }
   }
@@ -143,6 +144,10 @@ final class IndexScanner {
       block.purgeReplicas();
       if (isCounting && block.isComplete()) {
         expireExpectedReplicas();
+      }
+      if (isCounting && block.needsRepair()) {
+        // Under the lock, so that the removal of this block sees it.
+        context.mayCountUnhealthyBlocks = true;
       }
       if (!block.isComplete() || block.getReplicaCount() != replicaCount) {
         context.index.storeAndUnlock(block);

@@ -82,7 +82,7 @@ final class ReplicaUpdater {
     } else if (state == ReplicaState.DELETED) {
       block.removeReplicas(replica -> replica.node.equals(node));
       index.storeAndUnlock(block);
-      context.requestScan();
+      context.requestCheck(blockId);
       context.deletionPolicy.finishDeletion(node, blockId);
     } else {
       if (block.needsRepair()) {
