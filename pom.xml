@@ -37,6 +37,10 @@
     <format.options>--dry-run --set-exit-if-changed</format.options>
     <nullaway.scope>-Xep:RequireExplicitNullMarking:ERROR -XepOpt:NullAway:OnlyNullMarked=true</nullaway.scope>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
+    <!-- -DskipUnitTests runs only qjfs-system-tests. -->
+    <skipUnitTests>false</skipUnitTests>
+    <skipTests>${skipUnitTests}</skipTests>
+    <test.jvmOptions/>
   </properties>
 
   <dependencyManagement>
@@ -171,7 +175,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-exports=java.base/jdk.internal.misc=ALL-UNNAMED -Xmx2g</argLine>
+            <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-exports=java.base/jdk.internal.misc=ALL-UNNAMED -Xmx2g ${test.jvmOptions}</argLine>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
             <environmentVariables><QJFS_SKIP_BUILD>1</QJFS_SKIP_BUILD></environmentVariables>
           </configuration>

@@ -11,8 +11,13 @@
 
   <properties>
     <excludedGroups>compatibility</excludedGroups>
+    <skipTests>false</skipTests>
     <!-- Test classes have their own clusters: three at a time on 8 cores, one on 2. -->
     <forkCount>0.4C</forkCount>
+    <!-- In this order, the longest classes do not start last. -->
+    <surefire.runOrder>reversealphabetical</surefire.runOrder>
+    <!-- The optimizing compiler doubles the CPU time of a cluster's start (journal/test-time.md). -->
+    <test.jvmOptions>-XX:TieredStopAtLevel=1</test.jvmOptions>
   </properties>
 
   <dependencies>
@@ -43,6 +48,21 @@
       </exclusions>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <environmentVariables>
+            <!-- The fault tests reset QJFS_OPTS, so their servers run as in production. -->
+            <QJFS_OPTS>${test.jvmOptions}</QJFS_OPTS>
+            <QJFS_STORAGE_SIM_OPTS>${test.jvmOptions}</QJFS_STORAGE_SIM_OPTS>
+          </environmentVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 
   <profiles>
     <!-- Only the tests that need Apache HDFS, large downloads or other programs. -->

@@ -20,6 +20,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
@@ -166,7 +167,7 @@ public final class FaultTestCommand implements Callable<Integer> {
     var proxiedTopology =
         new FaultCluster.Topology(
             topology.journalServerCount, topology.namespaceServerCount, true, arguments);
-    try (var cluster = new FaultCluster(clusterDirectory, proxiedTopology);
+    try (var cluster = new FaultCluster(clusterDirectory, proxiedTopology, Map.of());
         var workload = new Workload(cluster.getEndpoints(), options)) {
       List<FaultType> types = Objects.requireNonNullElse(faultTypes, List.of(FaultType.values()));
       try {

@@ -67,8 +67,9 @@ public final class FaultCluster implements AutoCloseable {
   private final Set<String> frozenIds = new HashSet<>();
   private @Nullable ClusterConfig config;
 
-  /** Formats and starts a cluster in {@code directory}. */
-  public FaultCluster(Path directory, Topology topology) throws IOException {
+  /** Formats and starts a cluster in {@code directory}, with additional environment variables. */
+  public FaultCluster(Path directory, Topology topology, Map<String, String> environment)
+      throws IOException {
     this.directory = directory;
     if (Files.exists(getConfigFile())) {
       throw new IllegalArgumentException(
@@ -86,6 +87,7 @@ public final class FaultCluster implements AutoCloseable {
               .addArguments("--journal-servers=" + journalIds.size())
               .addArguments("--namespace-servers=" + namespaceIds.size())
               .addArguments(topology.startArguments().toArray(String[]::new));
+      environment.forEach(builder::setEnvironment);
       processes = (hasDiskFaults ? builder.enableDiskFaults() : builder).start();
     } catch (IOException | RuntimeException e) {
       network.close();

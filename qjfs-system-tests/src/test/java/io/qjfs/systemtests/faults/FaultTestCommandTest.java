@@ -3,8 +3,10 @@ package io.qjfs.systemtests.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.faulttests.workload.WorkloadReport;
+import io.qjfs.harness.Commands;
 import io.qjfs.harness.LocalCluster;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,8 +17,15 @@ class FaultTestCommandTest {
   void keepsEveryPromiseUnderRandomFaults(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
     String output =
-        LocalCluster.runQjfs(
-                "fault-test", "--seed=1", "--seconds=15", "--json", "--dir=" + directory)
+        Commands.runCommand(
+                List.of(
+                    LocalCluster.findQjfsScript().toString(),
+                    "fault-test",
+                    "--seed=1",
+                    "--seconds=15",
+                    "--json",
+                    "--dir=" + directory),
+                Workloads.PRODUCTION_ENVIRONMENT)
             .getOutputOrThrow();
 
     WorkloadReport report = JsonMapper.shared().readValue(output, WorkloadReport.class);

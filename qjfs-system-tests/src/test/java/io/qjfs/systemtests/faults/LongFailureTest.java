@@ -9,7 +9,6 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import io.netty.channel.EventLoopGroup;
 import io.qjfs.common.net.Transport;
 import io.qjfs.faulttests.faults.ClusterProbe;
-import io.qjfs.faulttests.faults.FaultCluster;
 import io.qjfs.faulttests.faults.FaultCluster.Topology;
 import io.qjfs.faulttests.workload.ClusterEndpoints;
 import io.qjfs.faulttests.workload.ServerChannel;
@@ -59,7 +58,7 @@ class LongFailureTest {
     assumeTrue(DiskFaults.isSupported(), "Disk faults need a C compiler");
     Duration stall = Duration.ofMillis(200);
     int changesPerClient = 200;
-    try (var cluster = new FaultCluster(directory, DEFAULT_TOPOLOGY);
+    try (var cluster = Workloads.startCluster(directory, DEFAULT_TOPOLOGY);
         Workload workload = Workloads.startWorkload(cluster, Duration.ZERO)) {
       for (String id : cluster.getJournalIds()) {
         cluster.removeFaults();
@@ -80,7 +79,7 @@ class LongFailureTest {
   void activeThatWakesAfter40SecondsChangesNothingAndAnswersNoStaleRead() throws Exception {
     EventLoopGroup eventLoops = Transport.newEventLoopGroup("pinned-client", 1);
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-        var cluster = new FaultCluster(directory, DEFAULT_TOPOLOGY);
+        var cluster = Workloads.startCluster(directory, DEFAULT_TOPOLOGY);
         Workload workload = Workloads.startWorkload(cluster, CALL_DELAY);
         DistributedFileSystem fileSystem = cluster.getProcesses().openFileSystem()) {
       ClusterEndpoints endpoints = cluster.getEndpoints();
@@ -134,7 +133,7 @@ class LongFailureTest {
     var site = new SiteModel(new SiteParameters(0.0005, 1, 4000, false));
     var topology =
         new Topology(3, 2, false, List.of("--generate-scale=0.0005", "--storage-nodes=4000"));
-    try (var cluster = new FaultCluster(directory, topology);
+    try (var cluster = Workloads.startCluster(directory, topology);
         var simulator = new SimulatorControl(cluster.getEndpoints().simulatorAddresses());
         var creator = new DirectoryCreator(cluster.getConfig(), 4);
         Workload workload = Workloads.startWorkload(cluster, CALL_DELAY);

@@ -39,7 +39,7 @@ abstract class SharedClusterFixture {
       throws IOException {
 
     cluster =
-        new FaultCluster(
+        Workloads.startCluster(
             directory, new FaultCluster.Topology(3, 2, true, FaultCluster.FREQUENT_CHECKPOINTS));
     probe = cluster.getProbe();
   }

@@ -9,13 +9,22 @@ import io.qjfs.faulttests.workload.WorkloadReport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 
 /** Starts and checks the recorded workload of the named fault tests. */
 final class Workloads {
   /** Two groups of four, each with one stock client. */
   static final int CLIENT_COUNT = 8;
 
+  /** Restores the optimizing compiler, which pom.xml disables: its reorderings expose races. */
+  static final Map<String, String> PRODUCTION_ENVIRONMENT = Map.of("QJFS_OPTS", "");
+
   private Workloads() {}
+
+  static FaultCluster startCluster(Path directory, FaultCluster.Topology topology)
+      throws IOException {
+    return new FaultCluster(directory, topology, PRODUCTION_ENVIRONMENT);
+  }
 
   static Workload startWorkload(FaultCluster cluster, Duration callDelay) throws IOException {
     Path historyDirectory = cluster.getProcesses().getDirectory().resolve("history");
