@@ -15,7 +15,7 @@ final class EntryBuffer {
   private static final int RECORD_MASK = MAX_CAPACITY - 1;
   private static final int MAX_CONTENTS_BYTES = 128 * MAX_CAPACITY;
   private static final int NO_RECORD = 0;
-  
+
   private static final int PREFETCH_GROUP_SIZE = 32;
 
   // The fields of a record, which holds the net change of one name.
@@ -219,10 +219,7 @@ final class EntryBuffer {
         int record = (int) flushOrder[i] & RECORD_MASK;
         int offset = getField(record, OFFSET) + 1;
         prefetcher.addEntry(
-            getField(record, PARENT),
-            contents.getArray(),
-            offset,
-            getNameEnd(record) - offset);
+            getField(record, PARENT), contents.getArray(), offset, getNameEnd(record) - offset);
       }
       prefetcher.prefetchAll();
       for (int i = start; i < end; i++) {

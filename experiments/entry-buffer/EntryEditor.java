@@ -6,7 +6,7 @@ package io.qjfs.store;
  * search found. Sequencer only.
  */
 final class EntryEditor {
-  
+
   private final Counters counters;
   private final TreeEditor trees;
   private final EntryBuffer buffer;
