@@ -58,7 +58,11 @@ public final class GroupResolver {
 
   /** Uses {@code staticGroups}, keyed by user, and the operating system for all other users. */
   public GroupResolver(Map<String, ? extends Collection<String>> staticGroups) {
-    this(staticGroups, SystemGroups::lookUpGroups, CACHE_TIME);
+    this(staticGroups, CACHE_TIME);
+  }
+
+  public GroupResolver(Map<String, ? extends Collection<String>> staticGroups, Duration cacheTime) {
+    this(staticGroups, SystemGroups::lookUpGroups, cacheTime);
     // Links the native functions and loads the name service modules before the first client.
     resolveGroups("root");
   }

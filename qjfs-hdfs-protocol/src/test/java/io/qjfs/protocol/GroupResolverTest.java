@@ -29,6 +29,17 @@ class GroupResolverTest {
   }
 
   @Test
+  void prefetchedUsersNeedNoLookupWhenTheyConnect() throws InterruptedException {
+    AtomicInteger lookupCount = new AtomicInteger();
+    GroupResolver resolver =
+        new GroupResolver(
+            Map.of(), _ -> Set.of("group" + lookupCount.incrementAndGet()), Duration.ofHours(1));
+    resolver.prefetchGroups(List.of("alice", "bob"));
+    assertThat(resolver.resolveGroups("bob")).isCompletedWithValue(Set.of("group2"));
+    assertThat(lookupCount).hasValue(2);
+  }
+
+  @Test
   void failedRefreshKeepsTheCachedGroups() {
     AtomicInteger lookupCount = new AtomicInteger();
     GroupResolver.GroupSource source =

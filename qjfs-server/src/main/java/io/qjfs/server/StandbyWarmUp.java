@@ -49,6 +49,9 @@ final class StandbyWarmUp {
 
   private static final long HANDOVER_INTERVAL_MILLIS = 80;
 
+  /** Short, so that entries expire, as most have by the time of a takeover. */
+  private static final Duration GROUP_CACHE_TIME = Duration.ofSeconds(2);
+
   private StandbyWarmUp() {}
 
   /** A failure costs only speed, so it is logged and not thrown. */
@@ -102,7 +105,9 @@ final class StandbyWarmUp {
     JournalFormatter.format(journalDirectory, config.clusterId());
     String secretRealm = UUID.randomUUID().toString();
     var security =
-        new ClientSecurity(Authentication.createPrivate(new GroupResolver(Map.of()), secretRealm));
+        new ClientSecurity(
+            Authentication.createPrivate(
+                new GroupResolver(Map.of(), GROUP_CACHE_TIME), secretRealm));
     try (ServerContext context =
             ServerContext.open(
                 config,
