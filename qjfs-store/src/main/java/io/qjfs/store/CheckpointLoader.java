@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -24,7 +25,9 @@ final class CheckpointLoader implements NamespaceLoader {
   private final Tables tables;
   private final DirectoryTable directories;
   private final BlockListener listener;
-  private final ConcurrentLinkedDeque<ChunkDecoder> idleDecoders = new ConcurrentLinkedDeque<>();
+  private final ConcurrentLinkedDeque<SlabAllocator> idleAllocators = new ConcurrentLinkedDeque<>();
+  private final ConcurrentLinkedDeque<TableBuilder> finishedBuilders =
+      new ConcurrentLinkedDeque<>();
 
   /** Shared while a chunk is decoded, so that the memory cannot be unmapped under a thread. */
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
@@ -55,16 +58,20 @@ final class CheckpointLoader implements NamespaceLoader {
     lock.readLock().lock();
     try {
       checkCondition(isAcceptingChunks, "The load has already ended or failed");
-      ChunkDecoder decoder = idleDecoders.pollFirst();
-      if (decoder == null) {
-        decoder = new ChunkDecoder(tables, listener);
-      }
+      SlabAllocator allocator =
+          Objects.requireNonNullElseGet(
+              idleAllocators.pollFirst(), () -> new SlabAllocator(tables.heap));
+      // Not reused: the garbage collector would move the objects of different threads into shared
+      // cache lines.
+      var builder = new TableBuilder(tables, allocator, listener);
+      var decoder = new ChunkDecoder(tables, builder);
       switch (chunkType) {
         case ChunkFormat.HEADER_CHUNK -> header = decoder.decodeHeader(chunk);
         case ChunkFormat.RECORDS_CHUNK -> decoder.decodeRecords(chunk);
         default -> throw new StoreFormatException("Unknown chunk type: chunkType=" + chunkType);
       }
-      idleDecoders.addFirst(decoder);
+      finishedBuilders.add(builder);
+      idleAllocators.addFirst(allocator);
     } catch (StoreFormatException e) {
       isAcceptingChunks = false;
       throw new IOException("Invalid namespace chunk: " + e.getMessage(), e);
@@ -85,7 +92,7 @@ final class CheckpointLoader implements NamespaceLoader {
     } catch (StoreFormatException e) {
       throw new IOException("Invalid namespace checkpoint: " + e.getMessage(), e);
     } finally {
-      idleDecoders.clear();
+      finishedBuilders.clear();
       lock.writeLock().unlock();
     }
   }
@@ -108,7 +115,7 @@ final class CheckpointLoader implements NamespaceLoader {
     if (expected == null) {
       throw new StoreFormatException("The header chunk is missing");
     }
-    List<TableBuilder> builders = idleDecoders.stream().map(decoder -> decoder.builder).toList();
+    List<TableBuilder> builders = List.copyOf(finishedBuilders);
     Counters counters = sumCounters(builders, expected);
     joinPartialRuns(builders);
     int directoryLimit = builders.stream().mapToInt(b -> b.directoryLimit).max().orElseThrow();
@@ -152,9 +159,9 @@ final class CheckpointLoader implements NamespaceLoader {
         runsByDirectory.computeIfAbsent(run.directory(), _ -> new ArrayList<>()).add(run);
       }
     }
-    NodeAllocator allocator = builders.getFirst().allocator;
+    NodeAllocator allocator = idleAllocators.getFirst();
     runsByDirectory.forEach((directory, runs) -> joinDirectoryRuns(directory, runs, allocator));
-    builders.forEach(builder -> builder.allocator.releaseRemainder());
+    idleAllocators.forEach(SlabAllocator::releaseRemainder);
   }
 
   private void joinDirectoryRuns(int directory, List<PartialRun> runs, NodeAllocator allocator) {

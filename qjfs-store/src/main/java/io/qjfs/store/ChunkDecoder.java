@@ -1,17 +1,14 @@
 package io.qjfs.store;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import java.util.function.IntFunction;
 
-/** Parses the record chunks that {@link NamespaceChunkWriter} writes. Not thread-safe. */
+/** Parses one chunk that {@link NamespaceChunkWriter} writes. Not thread-safe. */
 final class ChunkDecoder {
   private static final int NO_RUN = -1;
 
-  private record Definition(InodeAttributes attributes, int dictionaryIndex) {}
-
-  final TableBuilder builder;
+  private final TableBuilder builder;
 
   private final Tables tables;
   private final ByteWriter chunkCopy = new ByteWriter();
@@ -20,17 +17,21 @@ final class ChunkDecoder {
   private final NamespacePrefetcher prefetcher;
   private final ChunkNameReader names;
   private final ValueCodec codec = new ValueCodec();
-  private final List<Definition> definitions = new ArrayList<>();
   private final IntFunction<InodeAttributes> chunkDictionary = this::getAttributes;
   private final Inode inode = new Inode();
   private final Name previousName = new Name();
   private int currentDirectory = NO_RUN;
 
-  ChunkDecoder(Tables tables, BlockListener listener) {
+  // By attributes index in the chunk, which starts at 1.
+  private InodeAttributes[] definedAttributes = new InodeAttributes[1];
+  private int[] dictionaryIndexes = new int[1];
+  private int definitionCount;
+
+  ChunkDecoder(Tables tables, TableBuilder builder) {
     this.tables = tables;
     names = new ChunkNameReader(tables.nameTemplates);
     prefetcher = new NamespacePrefetcher(tables);
-    builder = new TableBuilder(tables, listener);
+    this.builder = builder;
   }
 
   ChunkFormat.Header decodeHeader(ByteBuffer chunk) {
@@ -65,19 +66,16 @@ final class ChunkDecoder {
           chunk.arrayOffset() + chunk.position(),
           chunk.arrayOffset() + chunk.limit());
     } else {
-      chunkCopy.clear();
       chunkCopy.writeBytes(chunk, chunk.position(), chunk.remaining());
       input.wrapArray(chunkCopy.getArray(), 0, chunkCopy.getSize());
     }
-    definitions.clear();
-    codec.clearBase();
     int version = input.readByte();
     if (version != ChunkFormat.VERSION && version != ChunkFormat.VERSION_WITHOUT_TEMPLATES) {
       throw new StoreFormatException(
           "Unsupported chunk format: version=%d, supportedVersion=%d"
               .formatted(version, ChunkFormat.VERSION));
     }
-    names.beginChunk(version);
+    names.setFormatVersion(version);
   }
 
   /** Decodes a sequence of definitions, whose dictionary lookups overlap their cache misses. */
@@ -92,7 +90,12 @@ final class ChunkDecoder {
     prefetcher.prefetchAll();
     do {
       tables.readAttributes(input, inode);
-      definitions.add(new Definition(inode.attributes, inode.attributesIndex));
+      if (++definitionCount == dictionaryIndexes.length) {
+        definedAttributes = Arrays.copyOf(definedAttributes, 2 * definitionCount);
+        dictionaryIndexes = Arrays.copyOf(dictionaryIndexes, 2 * definitionCount);
+      }
+      definedAttributes[definitionCount] = inode.attributes;
+      dictionaryIndexes[definitionCount] = inode.attributesIndex;
     } while (input.skipByteIfEqual(ChunkFormat.DEFINE_ATTRIBUTES));
   }
 
@@ -155,7 +158,7 @@ final class ChunkDecoder {
     codec.readValue(flags, input, chunkDictionary, inode);
     if (inode.type == EntryType.FILE) {
       codec.advanceBase(inode, inode.attributesIndex);
-      inode.attributesIndex = getDefinition(inode.attributesIndex).dictionaryIndex;
+      inode.attributesIndex = dictionaryIndexes[inode.attributesIndex];
     }
   }
 
@@ -173,13 +176,10 @@ final class ChunkDecoder {
   }
 
   private InodeAttributes getAttributes(int index) {
-    return getDefinition(index).attributes;
-  }
 
-  private Definition getDefinition(int index) {
-    if (index < 1 || index > definitions.size()) {
+    if (index < 1 || index > definitionCount) {
       throw new StoreFormatException("Attributes are not defined: index=" + index);
     }
-    return definitions.get(index - 1);
+    return definedAttributes[index];
   }
 }

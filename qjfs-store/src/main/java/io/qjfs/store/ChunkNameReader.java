@@ -2,7 +2,7 @@ package io.qjfs.store;
 
 import java.util.Arrays;
 
-/** Decodes the entry names that {@link ChunkNameWriter} writes. Not thread-safe. */
+/** Decodes one chunk's entry names, which {@link ChunkNameWriter} writes. Not thread-safe. */
 final class ChunkNameReader {
   private final NameTemplates templates;
   private final Dictionary.Reader<long[]> storeTemplates;
@@ -20,8 +20,7 @@ final class ChunkNameReader {
     storeTemplates = templates.newReader();
   }
 
-  void beginChunk(int formatVersion) {
-    definitionCount = 0;
+  void setFormatVersion(int formatVersion) {
     hasTemplateIndexes = formatVersion != ChunkFormat.VERSION_WITHOUT_TEMPLATES;
   }
 

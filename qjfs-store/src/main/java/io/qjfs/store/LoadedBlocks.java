@@ -1,6 +1,6 @@
 package io.qjfs.store;
 
-/** Passes the blocks that one loading thread decodes to the listener in batches. */
+/** Passes the blocks of one checkpoint chunk to the listener in batches. */
 final class LoadedBlocks {
   private final BlockListener listener;
   private final long[] blockIds = new long[BlockListener.MAX_LOADED_BLOCK_COUNT];

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Adds the records that one loading thread decodes to the shared tables. Not thread-safe.
+ * Adds the records of one chunk to the shared tables. Not thread-safe.
  *
  * <p>A <em>run</em> is a sequence of entries of one directory in one chunk. If it holds all of the
  * directory's children its tree is built at once; otherwise {@link CheckpointLoader} joins the
@@ -22,11 +22,11 @@ final class TableBuilder {
   final Counters counters = new Counters();
   final List<PartialRun> partialRuns = new ArrayList<>();
   final List<OpenFile> openFiles = new ArrayList<>();
-  final SlabAllocator allocator;
   int directoryCount;
   int directoryLimit;
 
   private final NodeHeap heap;
+  private final NodeAllocator allocator;
   private final DirectoryTable directories;
   private final LeafBuilder leafBuilder;
   private final LoadedBlocks blocks;
@@ -39,10 +39,10 @@ final class TableBuilder {
   private long length;
   private long spaceConsumed;
 
-  TableBuilder(Tables tables, BlockListener listener) {
+  TableBuilder(Tables tables, NodeAllocator allocator, BlockListener listener) {
     heap = tables.heap;
     directories = tables.directories;
-    allocator = new SlabAllocator(heap);
+    this.allocator = allocator;
     leafBuilder = new LeafBuilder(tables, allocator);
     blocks = new LoadedBlocks(listener);
   }
