@@ -80,6 +80,11 @@ final class ServerConnection implements RpcConnection, SocketHandler {
     }
   }
 
+  @Override
+  public boolean expectsBulkInput() {
+    return frameReservationBytes > 0;
+  }
+
   private void processInput() {
     if (inputBlocked && handshake == null) {
       lastFrameMillis = loop.getTimeMillis();

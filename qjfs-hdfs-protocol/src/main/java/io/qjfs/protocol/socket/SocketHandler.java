@@ -9,6 +9,11 @@ public interface SocketHandler {
   /** The first {@code length} bytes of {@code array} are valid until this method returns. */
   void handleInput(byte[] array, int length);
 
+  /** Returns whether the handler awaits the rest of a large message. */
+  default boolean expectsBulkInput() {
+    return false;
+  }
+
   /** The kernel has accepted output that had to wait. */
   void handleOutputProgress();
 

@@ -20,11 +20,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One TCP connection, confined to its event loop. Its owner bounds the unsent bytes. Epoll is
- * level-triggered, and each event causes one read, so a busy peer cannot starve the others.
+ * level-triggered, and each event causes few reads, so a busy peer cannot starve the others.
  */
 public final class TcpSocket {
   private static final int IPPROTO_IP = 0;
   private static final int IP_BIND_ADDRESS_NO_PORT = 24;
+
+  /** With one read per iteration, a loop that is busy with small calls starves block reports. */
+  private static final int MAX_BULK_READS_PER_EVENT = 8;
 
   private final SocketLoop loop;
   private final NativeSocket socket;
@@ -187,13 +190,14 @@ public final class TcpSocket {
     return true;
   }
 
-  private void readInput() {
+  /** Returns whether the input filled the buffer. */
+  private boolean readInput() {
     int length;
     try {
       length = socket.recvAddress(loop.transferAddress, 0, SocketLoop.READ_BYTES);
     } catch (IOException | NotYetConnectedException e) {
       reportFailure(e);
-      return;
+      return false;
     }
     if (length > 0) {
       loop.transferBuffer.get(0, loop.readArray, 0, length);
@@ -201,6 +205,7 @@ public final class TcpSocket {
     } else if (length < 0) {
       reportFailure(new EndOfStreamException());
     }
+    return length == SocketLoop.READ_BYTES;
   }
 
   private void updateEvents() {
@@ -264,8 +269,11 @@ public final class TcpSocket {
           handler.handleOutputProgress();
         }
       }
-      if (events != EpollIoOps.EPOLLOUT.value() && socket.isOpen() && !failed) {
-        readInput();
+      boolean shouldRead = events != EpollIoOps.EPOLLOUT.value();
+      for (int count = 0;
+          shouldRead && count < MAX_BULK_READS_PER_EVENT && socket.isOpen() && !failed;
+          count++) {
+        shouldRead = readInput() && handler.expectsBulkInput();
       }
     }
 
