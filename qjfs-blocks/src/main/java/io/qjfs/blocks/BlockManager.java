@@ -9,7 +9,6 @@ import io.qjfs.store.BlockListener;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -41,6 +40,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
   private final ReportProcessor reportProcessor;
   private final DatanodeService datanodeService;
   private final BlockMaintenance maintenance;
+  private final BlockLocator locator;
   private final List<ExecutorService> ownedExecutors = new ArrayList<>();
 
   /**
@@ -61,6 +61,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
     reportProcessor = new ReportProcessor(context, updater, workers);
     datanodeService = new DatanodeService(context, reportProcessor, updater);
     maintenance = new BlockMaintenance(context, reportProcessor);
+    locator = new BlockLocator(context, maintenance);
   }
 
   /**
@@ -221,41 +222,8 @@ public final class BlockManager implements BlockService, AutoCloseable {
       long length,
       long offset,
       InetAddress clientAddress) {
-    ThreadBuffers buffers = ThreadBuffers.getBuffers();
-    BlockRecord block = buffers.block();
-    List<NodeLocation> locations = buffers.encoder().resetLocations();
-    boolean isCurrent = false;
-    boolean isCorrupt = false;
-    boolean isFound = findLocations(blockId, block, clientAddress, locations);
-    if (!isFound
-        || !block.isComplete()
-        || block.generationStamp != generationStamp
-        || locations.size() < block.replication) {
-      // The caller's view may include changes that are still queued.
-      context.edits.applyChanges();
-      locations.clear();
-      isFound = findLocations(blockId, block, clientAddress, locations);
-    }
-    if (isFound) {
-      isCurrent =
-          block.generationStamp == generationStamp
-              && (locations.size() >= block.replication || maintenance.isWarmForCurrentBlocks());
-      if (locations.isEmpty()) {
-        // As in HDFS, a client that disables checksum verification can still read these.
-        block
-            .selectNodes(
-                replica -> replica.isPresent() && replica.generationStamp >= generationStamp)
-            .forEach(node -> locations.add(node.getLocation()));
-        isCorrupt = !locations.isEmpty();
-        isCurrent &= isCorrupt || !maintenance.isAwaitingReports();
-      }
-    }
-    buffers
-        .encoder()
-        .encodeBlock(
-            context.encodedBlockPoolId, blockId, generationStamp, length, offset, isCorrupt);
-    buffers.encoder().writeField(output, fieldNumber);
-    return isCurrent;
+    return locator.writeLocatedBlock(
+        output, fieldNumber, blockId, generationStamp, length, offset, clientAddress);
   }
 
   @Override
@@ -268,56 +236,14 @@ public final class BlockManager implements BlockService, AutoCloseable {
       long offset,
       long[] nodeKeys) {
     LocatedBlockEncoder encoder = ThreadBuffers.getBuffers().encoder();
-    List<NodeLocation> locations = encoder.resetLocations();
+    List<byte[]> locations = encoder.resetLocations();
     for (StorageNode node : findRegisteredNodes(nodeKeys)) {
-      locations.add(node.getLocation());
+      locations.add(node.getLocation().encodedInfo());
     }
     encoder.encodeBlock(
         context.encodedBlockPoolId, blockId, generationStamp, length, offset, false);
     encoder.writeField(output, fieldNumber);
     return locations.size() == nodeKeys.length || !maintenance.isAwaitingRegistrations();
-  }
-
-  /** Returns false if the block is not in the index. */
-  private boolean findLocations(
-      long blockId, BlockRecord block, InetAddress clientAddress, List<NodeLocation> locations) {
-    if (!context.index.readBlock(blockId, block)) {
-      return false;
-    }
-    addReadableLocations(block, clientAddress, locations);
-    // A replica looks omitted if its node's full report ended after the row was read.
-    if (locations.size() < block.getReplicaCount() && context.index.lockBlock(blockId, block)) {
-      try {
-        locations.clear();
-        addReadableLocations(block, clientAddress, locations);
-      } finally {
-        context.index.unlockBlock(block);
-      }
-    }
-    return true;
-  }
-
-  /** Orders the client's host first, stale nodes last, and the others randomly. */
-  private void addReadableLocations(
-      BlockRecord block, InetAddress clientAddress, List<NodeLocation> locations) {
-    int replicaCount = block.getReplicaCount();
-    int position = replicaCount > 1 ? context.randomSource.get().nextInt(replicaCount) : 0;
-    int responsiveCount = 0;
-    for (int i = 0; i < replicaCount; i++) {
-      position = position + 1 == replicaCount ? 0 : position + 1;
-      Replica replica = block.getReplica(position);
-      if (block.isReadable(replica)) {
-        NodeLocation location = replica.node.getLocation();
-        locations.add(location);
-        if (replica.node.isResponsive()) {
-          Collections.swap(locations, responsiveCount, locations.size() - 1);
-          if (location.hasAddress(clientAddress)) {
-            Collections.swap(locations, 0, responsiveCount);
-          }
-          responsiveCount++;
-        }
-      }
-    }
   }
 
   @Override

@@ -31,12 +31,12 @@ final class LocatedBlockEncoder {
   private static final int MAX_FIXED_BYTES = 80;
   private static final int MAX_FIXED_BYTES_PER_NODE = 16;
 
-  private final List<NodeLocation> locations = new ArrayList<>();
+  private final List<byte[]> locations = new ArrayList<>();
   private byte[] bytes = new byte[0];
   private int size;
 
-  /** Returns the list to fill, in the order of preference, before {@link #encodeBlock}. */
-  List<NodeLocation> resetLocations() {
+  /** Returns the list to fill with encoded nodes, preferred first, before {@link #encodeBlock}. */
+  List<byte[]> resetLocations() {
     locations.clear();
     return locations;
   }
@@ -52,7 +52,7 @@ final class LocatedBlockEncoder {
     int locationCount = locations.size();
     int maxSize = MAX_FIXED_BYTES + poolId.length;
     for (int i = 0; i < locationCount; i++) {
-      maxSize += MAX_FIXED_BYTES_PER_NODE + locations.get(i).encodedInfo().length;
+      maxSize += MAX_FIXED_BYTES_PER_NODE + locations.get(i).length;
     }
     if (bytes.length < maxSize) {
       bytes = new byte[2 * maxSize];
@@ -66,7 +66,7 @@ final class LocatedBlockEncoder {
     bytes[1] = (byte) (size - 2);
     putVarintField(OFFSET_TAG, offset);
     for (int i = 0; i < locationCount; i++) {
-      putBytesField(LOCATION_TAG, locations.get(i).encodedInfo());
+      putBytesField(LOCATION_TAG, locations.get(i));
     }
     putVarintField(CORRUPT_TAG, isCorrupt ? 1 : 0);
     putBytesField(TOKEN_TAG, EMPTY_TOKEN);

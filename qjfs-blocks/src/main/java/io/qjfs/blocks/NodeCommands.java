@@ -61,7 +61,9 @@ final class NodeCommands {
 
   void addRecovery(BlockRecord block, List<StorageNode> holders) {
     LocatedBlockEncoder encoder = ThreadBuffers.getBuffers().encoder();
-    encoder.resetLocations().addAll(holders.stream().map(StorageNode::getLocation).toList());
+    encoder
+        .resetLocations()
+        .addAll(holders.stream().map(node -> node.getLocation().encodedInfo()).toList());
     encoder.encodeBlock(
         context.encodedBlockPoolId, block.blockId, block.generationStamp, block.length, 0, false);
     int start = ProtoWriter.beginMessage(recoveries, BlockRecoveryCommandProto.BLOCKS_FIELD_NUMBER);

@@ -29,6 +29,7 @@ final class NodeRegistry {
   private final AtomicLong membershipVersion = new AtomicLong();
   private final AtomicLong declaredDeadCount = new AtomicLong();
   private final AtomicLongArray entryCounts = StorageNode.createEntryCounts();
+  private final LocationTable locationTable = new LocationTable();
 
   /** The node with index i is at position i - 1. */
   private volatile StorageNode[] nodes = new StorageNode[INITIAL_CAPACITY];
@@ -44,6 +45,10 @@ final class NodeRegistry {
   NodeRegistry(BlockOptions options, ServiceClock clock) {
     this.options = options;
     this.clock = clock;
+  }
+
+  LocationTable getLocationTable() {
+    return locationTable;
   }
 
   StorageNode getNode(int nodeIndex) {
@@ -103,7 +108,7 @@ final class NodeRegistry {
       nodes = Arrays.copyOf(nodes, 2 * count);
       rebuildKeyTable();
     }
-    node = new StorageNode(count + 1, key, entryCounts);
+    node = new StorageNode(count + 1, key, entryCounts, locationTable);
     nodes[count] = node;
     nodeCount = count + 1;
     insertNode(nodesByKey, node);

@@ -31,6 +31,7 @@ final class StorageNode {
    */
   private final AtomicLongArray entryCounts;
 
+  private final LocationTable locationTable;
   private final int index;
   private final NodeReportState reports = new NodeReportState();
   private final DeletionQueue deletions = new DeletionQueue();
@@ -44,10 +45,11 @@ final class StorageNode {
   private volatile NodeUsage usage = NodeUsage.UNKNOWN;
   private volatile long lastContactMillis;
 
-  StorageNode(int index, long key, AtomicLongArray entryCounts) {
+  StorageNode(int index, long key, AtomicLongArray entryCounts, LocationTable locationTable) {
     this.index = index;
     this.key = key;
     this.entryCounts = entryCounts;
+    this.locationTable = locationTable;
   }
 
   static AtomicLongArray createEntryCounts() {
@@ -80,6 +82,11 @@ final class StorageNode {
 
   void setLiveness(Liveness liveness) {
     this.liveness = liveness;
+    publishState();
+  }
+
+  private synchronized void publishState() {
+    locationTable.updateNode(this);
   }
 
   /** Returns whether the node is registered and not dead. It may be stale. */
@@ -107,6 +114,7 @@ final class StorageNode {
 
   void setLocation(NodeLocation location) {
     this.location = location;
+    publishState();
   }
 
   String getRack() {
@@ -174,6 +182,7 @@ final class StorageNode {
       return false;
     }
     omittedMark = NO_MARK;
+    publishState();
     currentMark = nextMark;
     return true;
   }
@@ -181,6 +190,7 @@ final class StorageNode {
   /** Ends a full report. */
   void omitUnmarkedReplicas() {
     omittedMark = 1 - currentMark;
+    publishState();
   }
 
   @Override

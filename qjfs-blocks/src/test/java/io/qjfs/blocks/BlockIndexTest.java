@@ -119,7 +119,7 @@ class BlockIndexTest {
       context.edits.onBlockAdded(BlockIds.FIRST_ID, 1001, 5, 3, null);
       context.editApplier.finishLoad(BlockIds.FIRST_ID);
       // A node without counters makes the update fail after the row is locked.
-      var node = new StorageNode(1, 1, new AtomicLongArray(0));
+      var node = new StorageNode(1, 1, new AtomicLongArray(0), new LocationTable());
       var batch = new ReplicaBatch();
       batch.addReplica(BlockIds.FIRST_ID, 1002, 5, ReplicaState.FINALIZED, _ -> {});
       assertThatThrownBy(

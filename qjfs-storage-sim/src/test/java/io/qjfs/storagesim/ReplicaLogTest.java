@@ -49,6 +49,9 @@ class ReplicaLogTest {
           flushedStates.add(new ArrayList<>(expected));
         }
       }
+      // What a killed process leaves behind.
+      assertThat(listReplicas(loadReplicas(Files.copy(path, directory.resolve("unclosed")))))
+          .isEqualTo(expected);
     }
     byte[] content = Files.readAllBytes(path);
     assertThat(listReplicas(loadReplicas(path))).isEqualTo(expected);
