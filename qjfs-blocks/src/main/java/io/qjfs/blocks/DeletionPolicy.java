@@ -2,6 +2,7 @@ package io.qjfs.blocks;
 
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 
 /**
  * Decides whether a replica of a live block may be deleted. Thread-safe.
@@ -151,7 +152,7 @@ final class DeletionPolicy {
     removeExpiredEntries(history);
   }
 
-  private void removeExpiredEntries(LinkedHashMap<ReplicaId, Long> deadlines) {
+  private void removeExpiredEntries(SequencedMap<ReplicaId, Long> deadlines) {
     while (!deadlines.isEmpty()
         && deadlines.firstEntry().getValue() < context.clock.getTimeMillis()) {
       deadlines.pollFirstEntry();
