@@ -43,7 +43,7 @@ final class BlockMaintenance {
   boolean isAwaitingReports() {
     // Nodes that start late are not dead sooner than nodes that fall silent.
     return !isWarmForCurrentBlocks()
-        || (isAwaitingRegistrations())
+        || isAwaitingRegistrations()
         || (!hasMostLocations
             && context.clock.getTimeMillis() - loadEndMillis
                 <= context.options.deadTimeoutMillis());

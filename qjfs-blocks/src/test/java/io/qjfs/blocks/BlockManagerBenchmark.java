@@ -59,6 +59,7 @@ final class BlockManagerBenchmark {
     benchmark.measureScan();
     for (int run = 0; run < 3; run++) {
       benchmark.measureCalls();
+      benchmark.measureReplay();
     }
     System.out.println(benchmark.server.manager.getStatistics());
   }
@@ -137,7 +138,10 @@ final class BlockManagerBenchmark {
               node.buildFullReport(server.requestLease(node), 1, 0, 1, storage).toByteArray();
           long startNanos = System.nanoTime();
           server.sendCall("blockReport", request);
-          elapsedNanos.add(System.nanoTime() - startNanos);
+          // The first half includes the JIT compilation.
+          if (position >= nodes.size() / 2) {
+            elapsedNanos.add(2 * (System.nanoTime() - startNanos));
+          }
         });
     assertThat(server.manager.getStatistics().replicaCount()).isEqualTo(3 * blockCount);
     System.out.printf(
@@ -167,6 +171,40 @@ final class BlockManagerBenchmark {
       operation.execute(i);
     }
     nanosByLabel.merge(label, System.nanoTime() - startNanos, Long::sum);
+  }
+
+  /** Applies edits back to back, as a standby that catches up does. */
+  private void measureReplay() throws RemoteError {
+    Map<String, Long> nanos = new LinkedHashMap<>();
+    long[] keys = TestServer.getKeys(nodes);
+    SplittableRandom random = new SplittableRandom(lastBlockId);
+    for (int round = 0; round < CALL_COUNT / ROUND_SIZE; round++) {
+      measureRound(
+          nanos,
+          "queue",
+          _ -> {
+            long[] targetKeys = new long[3];
+            Arrays.setAll(targetKeys, _ -> keys[random.nextInt(keys.length)]);
+            server.listener.onBlockAdded(
+                ++lastBlockId,
+                INITIAL_GENERATION_STAMP,
+                0,
+                3,
+                BlockConstruction.ofTargets(targetKeys));
+            server.completeBlock(lastBlockId, 3);
+            server.listener.onBlockRemoved(lastBlockId, INITIAL_GENERATION_STAMP);
+          });
+      measureRound(nanos, "applyChanges", this::applyChangesOnce);
+      measureRound(nanos, "applyRemoved", this::runMaintenanceOnce);
+    }
+    nanos.replaceAll((_, total) -> total / CALL_COUNT);
+    System.out.println("ns per replayed block: " + nanos);
+  }
+
+  private void runMaintenanceOnce(int index) {
+    if (index == 0) {
+      server.manager.runMaintenance();
+    }
   }
 
   private void applyChangesOnce(int index) {
@@ -231,14 +269,7 @@ final class BlockManagerBenchmark {
                   1,
                   0,
                   TestServer.LOOPBACK));
-      measureRound(
-          nanos,
-          "applyRemoved",
-          i -> {
-            if (i == 0) {
-              manager.runMaintenance();
-            }
-          });
+      measureRound(nanos, "applyRemoved", this::runMaintenanceOnce);
     }
     nanos.replaceAll((_, total) -> total / CALL_COUNT);
     System.out.println("ns per call: " + nanos);

@@ -16,6 +16,7 @@ import java.nio.file.Path;
  * Writes a new file through a memory mapping, so that an append survives a process crash without a
  * system call. Until {@link #close}, zeros follow the content. Not thread-safe.
  */
+@SuppressWarnings("MustBeClosedChecker") // Each arena is closed by the next window or by close().
 final class MappedAppender extends OutputStream {
   private static final int WINDOW_BYTES = 4 << 20;
 
