@@ -23,9 +23,14 @@ of laps fills up because almost every lap leaves survivors. So higher bits go to
 created on first need. A busy site passes lap 63 within days to weeks and then approaches 11.7 bytes
 per block, with a second miss per lookup. The benchmarks run in the first lap and do not show this.
 
+We looked for the missing eight bits again, by calculation only, and kept the column. Ordering the three
+nodes frees 2.6 bits, and a second format for rows under construction 3: that delays the column to about
+lap 2,000 but does not remove it. Omitting the length of full blocks frees enough only where at least one
+row in three is full, which fails for small files.
+
 ## Finding omitted replicas
 
-Comparing a count or checksum per node fails under load, because blocks are deleted during a report.
+Comparing one count or checksum per node fails under load, because blocks are deleted during a report.
 Instead each entry has a mark bit, and each node counts its entries per mark. A report flips the
 mark, so a nonzero count for the old mark means exactly that replicas were omitted. Readers filter
 them at once, and one scan removes them for all nodes. That scan also finds all repair work, so
@@ -76,5 +81,27 @@ servers, 3 for their storage loops, 5 for the simulator and 7 for clients. More 
 shorten the storm, so a warm server uses half of them. Yielding was not kept. Lowering the workers'
 priority was not tried: a descheduled thread delays safepoints, which already reached 30-60 ms.
 
-The next step would be to apply several reports together by slot range, so that they share TLB
-entries, and to run the storage nodes on other machines.
+[Report checksums](report-checksums.md) describes what replaced this.
+
+## Edits leave the sequencer
+
+Adding and completing a block cost the sequencer 560-680 ns, against a budget of 500 ns per replayed edit.
+The listener now appends the frequent changes to a ring: 12-15 ns for a completion and 42-93 ns for a new
+block, including the ring's first page faults, which a server takes at its start. A timer applies them every
+10 ms, and so does a thread that needs them: a report of an unknown block, a read that finds no healthy row,
+a heartbeat before it decides commands. Applying takes 0.23-0.26 µs per replayed block, and its removal
+0.37-0.46 µs on a third thread. Recoveries stay synchronous: a queued one could reach the scheduler of a later
+epoch, and a recovery ID must be issued only once.
+
+Removing the listener's prefetch call was a wrong guess: the checkpoint load needs it.
+
+Reading a healthy block's nodes from dense arrays gained little in the benchmark, whose phases evict each
+other's data: 1.1-1.6 µs against 1.25-1.5 µs, while the unchanged `chooseTargets` went from 1.2-1.4 to
+1.6-2.5 µs in the same runs. It was not measured on a server.
+
+## Blocks without locations after a start
+
+A fault test once saw 14 such blocks. Reading found two causes. A server stopped waiting when no node had
+registered for 9 s, even with no node at all; `BlockReportTest.awaitsNodesThatStartAfterServer` covers that.
+And a read that had waited 10 s was answered with whatever was known, although first reports take longer at
+full size. Such a read now gets `RetriableException`, as in HDFS's safe mode.

@@ -1,0 +1,83 @@
+# Report checksums and the cost of reports
+
+## Problem
+
+The storm took 73 s. One machine encodes and applies 3.3 billion replicas twice, so 30 s on 12 free cores
+allows 55 ns per replica for simulator, socket and server together. The server alone took 63-90 ns.
+
+## Roofline
+
+One node's rows are 14 KB apart. A loop over such addresses in a 1 GiB table, on six threads of a shared
+virtual machine, in ns per row (two runs):
+
+| Access | One report at a time | Eight reports in slot order |
+|---|---|---|
+| Batched loads | 20-27 | 19-22 |
+| Loads, then plain stores | 26-44 | 21-25 |
+| Loads, then compare-and-set | 34-51 | 30 |
+| Compare-and-set alone | 66-80 | 51-53 |
+
+Merging reports was expected to remove most of the cost by sharing TLB entries. It would gain a quarter,
+needs eight reports in memory per thread, and works only for sorted reports, which the protocol does not
+promise. It was not built. No design that touches every row fits the budget.
+
+## Checksums (chosen)
+
+Each node has a sum of keyed hashes of its index entries for each of 1,024 slot ranges. One sum per node fails
+under load, because some change is always in flight. Ranges confine such a change to a thousandth of the report.
+
+1. Hash the report and compare the sums.
+2. Apply the entries of the ranges that differ, and sum what the index now holds for them.
+3. Equal sums prove that the index has no further entry, so nothing was omitted. Otherwise repeat, because a
+   block may have been removed meanwhile, and after three passes fall back to [marks](block-index.md).
+
+Marks therefore stayed as they were; marks per range would have cost every reader a cache miss. A valid
+pipeline target has no term in the sum, or nearly every report under load would fall back. The price is that
+the scan, not the report, drops a target that never reports. The sums also cost 8 KiB per node and one cache
+miss per written or removed replica.
+
+`BlockManagerBenchmark 100000000 4000 6` on 8 cores, alternating, in ns per replica:
+
+| Report | Before | After |
+|---|---|---|
+| Repeated | 63; 64 | 10.0; 10.1; 10.2 |
+| First | 68; 70 | 57; 57; 60 |
+
+## First reports stay slow
+
+They must write every row. Separate loops for addresses, loads, comparisons and stores were expected to reach
+35 ns and reached 57. The profile: 20 ns of cache and TLB misses, 12 of comparisons, 10 of locking and storing,
+7 of decoding, 5 of hashes and counters. Java has no prefetch instruction, so misses and computation do not
+overlap. Batches of 32, 64 and 1,024 gave 60, 57 and 58 ns; omitting the lock, which is unsafe, gave 49.
+The default thread count rose from 8 to 12, and the threads have a low priority instead of being halved on a
+warm server.
+
+## Simulator and sockets
+
+`report-storm --scale 0.1 --load 0.02` on 8 cores took 9.3 s. Of the samples in report threads and storage
+loops, 42% were the simulator's encoding and sending, 29% the servers' comparison and 29% their storage loops.
+
+- Encoding takes 9 ns per replica alone. Overlapping its length lookups changed nothing there, and lowered their
+  loop's share under load from about 44% to 32% of the encoder threads, which by then also sent the reports.
+- Encoding once for both servers was not built: a node rarely holds both leases at the same time.
+- At full size on a host that gave the machine 13.5 of its 32 cores, the storm had not ended after 250 s. The
+  storage loops were saturated by incremental reports, and read 32 KiB of a report per iteration. They now read
+  up to 256 KiB.
+
+## Incremental reports
+
+Site load causes 80,000 calls/s, on 8,000 sockets whose state is never in a cache. In a profile at a quarter of
+that load, system calls took 63% of the simulator's loops and 69% of a server's storage loop; `send` alone took
+about 17 µs. Block management was 19% of the storage loop. A simulator under one core is therefore out of reach
+without batching.
+
+The simulator now reads the reply to an incremental report only before the node's next call, which saves a
+wake-up. At load 0.1 with 1,000 nodes it used 0.57 and 0.58 cores against 0.67 and 0.70; the servers did not
+change. Its log is memory-mapped, which removed a system call that had taken 4% of its loops.
+
+## 10,000 storage nodes
+
+`bench failover-kill report-storm --scale 0.02 --storage-nodes 10000 --load 0.1`, everything on 8 cores, one
+run: no wrong answer, failed call or dead node. The stall was 633 ms, of which the takeover was 28 ms. The former
+active was a warm standby after 49 s. The storm took 23.5 s, and its slowest call, a `complete` during the
+20,000 registrations, 2.1 s.
