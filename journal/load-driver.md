@@ -57,3 +57,75 @@ close and Netty's channel set-up. The driver now runs those paths against a mock
 measures, which leaves the servers under test as cold as they were.
 
 Warming up the driver's reconnection path before a scenario showed no measurable gain in `stallMs`.
+
+## A cheaper driver
+
+The eight driver threads polled between batches, so `throughput` cost eight cores whatever its rate.
+Replies also arrived one socket at a time, and each caused its own write of follow-up calls.
+
+| Change | Effect |
+|---|---|
+| A pipelining thread sleeps outside epoll for the rest of a 0.5 ms tick | Its CPU time becomes its work, and `driverBusyShare` means something. Up to 1 ms more latency. |
+| A bucket index instead of binary searches, one row for each file, names written eight bytes at a time, no second decoding of a repeated last block | Generating, encoding and checking one read at scale 1 fell from 1.89 to 1.33 µs in a loop without sockets. |
+| 128 consecutive operations share a connection | Fewer writes for follow-up calls; not measured by itself. |
+
+We expected several times less and did not get it. Inside a cluster on 8 cores, one thread needed 7.0 µs
+per operation of the site mix with blocks (profiler attached), 4.9 µs with empty files and 3.7 µs for reads
+of empty files. The active needed 24, 14 and 8.2 µs in the same runs. The driver's profile is flat: 27% system
+calls, about 40% model and checks, and the rest RPC client and bookkeeping, with no method above 5%. Most of
+its top entries are first accesses to a table or an object, so we read the difference as cold caches.
+
+The 64 stock and provider clients cost 0.5 cores for 640 operations/s. They now run 20,000
+operations first, so that their code is not compiled during a scenario.
+
+## The rate search
+
+The first search bisected from zero, so a disturbed probe could halve the result, and it then
+lowered the rate by 10% up to twelve times. It now steps by 15% from the saturation rate and bisects
+only the last step, in about 15 s, and logs the p99 of every second of a hold.
+
+That did not close the gap to saturation: on 8 cores, 139,000 operations/s held and 332,000 was the
+saturation rate. The closed loop reaches its best rate only with 16,384 operations in flight, at a p99 of 88 ms,
+and at 1,024 it served 152,000. The gap is batching that a 10 ms limit does not allow, not a search error.
+
+## HDFS was still handicapped
+
+The comparison then gave HDFS 4.5 s after a kill and 6.7 s after a freeze, against 1.6 s and 2.9 s with a
+blocking client. Single runs on 8 cores with 400,000 inodes:
+
+| Change | Operations/s | Kill, s | Freeze, s |
+|---|---|---|---|
+| No pause in fencing, health check every 10 ms | 2,400 | 1.1 | 3.5 |
+| Also a 500 ms ZooKeeper session and a 50 ms fencing timeout | 2,400 | 0.87 | 1.7 |
+| The same | 10,700 | 3.4 | 4.2 |
+
+- **One second of every kill was a sleep.** The failover controller tries to fence the dead NameNode,
+  ignores `graceful-fence.connection.retries=0` and retries once after `ipc.client.connect.retry.interval`.
+  With 1 ms, the takeover takes 0.6 s.
+- **The rest was the load.** A cold NameNode works off the calls that arrived meanwhile slowly, and a blocking
+  client sends none meanwhile. The comparison now runs at 2,400 operations/s.
+- **The takeover grows with the namespace**: its quota scan takes 0.7 to 1.2 s for 10 million inodes.
+  HDFS now starts from a generated fsimage, which made that size practical and turned on the
+  checks of IDs, owners and times for it.
+
+No setting brought the mix near its best figure of 55,000 operations/s, which came from `getFileInfo` calls
+on 20,000 files. The NameNode uses 2.2 cores and leaves three idle, and changes alone run as fast as the mix,
+so we attribute the limit to hand-offs of the namespace lock. Its profile shows no avoidable work.
+
+| Saturation, thousands/s | Mix | Reads | Changes |
+|---|---|---|---|
+| 12 handlers, G1 | 32.5 | 126 | 32.0 |
+| 3 handlers | 27.3 | 108 | 24.7 |
+| 2 handlers | 26.8 | 65 | 22.3 |
+| 1 handler | 23.9 | 34 | 33.9 |
+| 6 handlers, parallel collector | 27.9 | 148 | 28.6 |
+
+The parallel collector loaded 10 million inodes at 734,000/s against G1's 471,000/s, and replayed 153,000
+edits/s against 116,000, with similar pauses under load, so the profile now uses it. Its stall after
+a kill was 2.3 s, and that of two G1 variants 2.3 and 1.9 s. ZGC on JDK 25,
+tried together with larger tailing batches, was slower in every figure.
+
+## Network delays
+
+Our machines' kernels have no netem. `journal-delays` uses the fault tests' TCP proxy instead, which
+adds two thread wake-ups in each direction. Its first step has no delay and shows that cost.

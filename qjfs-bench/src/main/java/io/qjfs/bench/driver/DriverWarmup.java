@@ -70,7 +70,11 @@ public final class DriverWarmup {
         stock.setConnections(new Connections(STOCK_CLIENT_COUNT, _ -> USER, false, 0));
         stock.startClosedLoop(_ -> Collections.nCopies(count / 10, operation).iterator(), 1);
         fast.waitUntilIdle(TIMEOUT);
-        stock.waitUntilIdle(TIMEOUT);
+        if (!stock.waitUntilIdle(TIMEOUT)) {
+          // A running stock call needs the group's event loop for its reply.
+          stock.stopLoad();
+          stock.waitUntilIdle(TIMEOUT);
+        }
       }
     } finally {
       Transport.shutdownGroup(serverLoops);
