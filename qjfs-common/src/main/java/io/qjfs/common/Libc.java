@@ -2,6 +2,7 @@ package io.qjfs.common;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -9,7 +10,7 @@ import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 
-/** File descriptor functions of the C library, under their C names. Each returns -1 on failure. */
+/** Functions of the C library, under their C names. Each returns -1 on failure. */
 public final class Libc {
   private static final Linker.Option VARIADIC = Linker.Option.firstVariadicArg(2);
   private static final MethodHandle OPEN =
@@ -34,6 +35,13 @@ public final class Libc {
 
   public static int close(int descriptor) {
     return invokeFunction(CLOSE, descriptor);
+  }
+
+  /** Returns free malloc memory to the operating system. Does nothing without glibc. */
+  public static void mallocTrim() {
+    if (Linker.nativeLinker().defaultLookup().find("malloc_trim").isPresent()) {
+      invokeFunction(linkFunction("malloc_trim", FunctionDescriptor.of(JAVA_INT, JAVA_LONG)), 0L);
+    }
   }
 
   /** Returns a handle for any function of the C library. */

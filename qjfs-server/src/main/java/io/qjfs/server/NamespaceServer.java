@@ -5,6 +5,7 @@ import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.checkpoint.CheckpointWriter;
 import io.qjfs.common.DataDirectory;
 import io.qjfs.common.Failures;
+import io.qjfs.common.Libc;
 import io.qjfs.common.admin.AdminException;
 import io.qjfs.common.admin.AdminServer;
 import io.qjfs.common.config.ClusterConfig;
@@ -291,6 +292,10 @@ public final class NamespaceServer implements AutoCloseable {
     NamespaceService current = service;
     if (current != null && needsWarmUp(current) && !isBusy()) {
       StandbyWarmUp.runWarmUp(context, this::isBusy);
+      if (!isBusy()) {
+        // Returns about 200 MiB that the JIT compiler has freed. It blocks malloc meanwhile.
+        Libc.mallocTrim();
+      }
       isWarmedUp = true;
     }
   }
