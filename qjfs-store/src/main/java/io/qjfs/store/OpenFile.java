@@ -134,7 +134,7 @@ final class OpenFile {
         earlierBlocks = Arrays.copyOf(earlierBlocks, countIndex + 1);
       }
       BlockList.setBlock(earlierBlocks, blockCount - 1, blockId, generationStamp, blockLength);
-      earlierBlocks[countIndex] = offset + FIELD_COUNT;
+      earlierBlocks[countIndex] = (long) offset + FIELD_COUNT;
       earlierLength = getLength();
       earlierHash = computeBlocksHash();
     }

@@ -29,6 +29,9 @@ final class ChangeQueue {
   /** With this many batches uncommitted, changes accumulate until they fill a batch. */
   private static final int MAX_PARTIAL_BATCHES = 4;
 
+  /** They do not accumulate for longer, or they would miss the next sync of a slow disk. */
+  private static final long MAX_BATCH_INTERVAL_NANOS = 250_000;
+
   private static final int MAX_UNCOMMITTED_BYTES = 4 << 20;
 
   /** Queue length from which the calls of closed connections are removed. */
@@ -60,6 +63,7 @@ final class ChangeQueue {
 
   private int purgeThreshold = MIN_PURGE_THRESHOLD;
   private long uncommittedBytes;
+  private long lastBatchNanos;
   private long unrecordedServiceMillis;
 
   /** The store rejected an edit. Its batch is rolled back once the earlier ones have committed. */
@@ -123,18 +127,20 @@ final class ChangeQueue {
     unrecordedServiceMillis += millis;
   }
 
-  boolean canWriteBatch() {
+  boolean canWriteBatch(long nowNanos) {
     if (queuedChanges.isEmpty() || uncommittedBytes > MAX_UNCOMMITTED_BYTES) {
       return false;
     }
     return needsRollback
         ? uncommittedBatches.isEmpty()
         : uncommittedBatches.size() < MAX_PARTIAL_BATCHES
-            || queuedChanges.size() >= MAX_BATCH_EDITS;
+            || queuedChanges.size() >= MAX_BATCH_EDITS
+            || nowNanos - lastBatchNanos >= MAX_BATCH_INTERVAL_NANOS;
   }
 
   /** Plans and applies the next queued changes, and appends them to the journal as one batch. */
-  void writeBatch() {
+  void writeBatch(long nowNanos) {
+    lastBatchNanos = nowNanos;
     if (needsRollback) {
       state.rollback();
       needsRollback = false;

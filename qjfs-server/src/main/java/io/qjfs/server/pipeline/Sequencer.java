@@ -8,7 +8,6 @@ import io.qjfs.server.state.StateVersion;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +22,7 @@ final class Sequencer {
   private final ReplicatedState state;
   private final ClientMethods methods;
   private final InstantSource clock;
-  private final Executor executor;
+  private final TaskScheduler executor;
   private final JournalLink journal;
   private final List<RequestHandler> handlers;
   private final PipelineListener listener;
@@ -40,7 +39,7 @@ final class Sequencer {
       ReplicatedState state,
       ClientMethods methods,
       InstantSource clock,
-      Executor executor,
+      TaskScheduler executor,
       JournalLink journal,
       List<RequestHandler> handlers,
       PipelineListener listener) {
@@ -155,7 +154,8 @@ final class Sequencer {
 
   /** The flush runs after the tasks already queued, so that their work forms one batch. */
   private void scheduleFlush() {
-    if (!isFlushScheduled && (changeQueue == null || changeQueue.canWriteBatch())) {
+    if (!isFlushScheduled
+        && (changeQueue == null || changeQueue.canWriteBatch(executor.getTimeNanos()))) {
       isFlushScheduled = true;
       executor.execute(this::flushWork);
     }
@@ -165,8 +165,8 @@ final class Sequencer {
     isFlushScheduled = false;
     if (changeQueue == null) {
       publishReplayedBatches();
-    } else if (changeQueue.canWriteBatch()) {
-      changeQueue.writeBatch();
+    } else if (changeQueue.canWriteBatch(executor.getTimeNanos())) {
+      changeQueue.writeBatch(executor.getTimeNanos());
       scheduleFlush();
     }
   }

@@ -41,6 +41,7 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
   final RpcHandler handler = pipeline.createHandler(this, (_, _, _, _) -> {});
   final List<EditBatch> appendedBatches = new ArrayList<>();
   long lastTicket;
+  long timeNanos;
   boolean isEligible;
   int mismatchCount;
   int handoverCount;
@@ -116,7 +117,7 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
 
   @Override
   public long getTimeNanos() {
-    return 0;
+    return timeNanos;
   }
 
   @Override

@@ -128,6 +128,19 @@ class RequestPipelineTest {
   }
 
   @Test
+  void partialBatchesContinueWhileCommitsAreSlow() {
+    int callCount = 0;
+    while (active.appendedBatches.size() == callCount) {
+      active.sendCall(createMkdirs(++callCount, "/a"));
+    }
+    active.timeNanos += 1_000_000;
+    active.sendCall(createMkdirs(callCount + 1, "/a"));
+
+    assertThat(active.appendedBatches).hasSize(callCount);
+    assertThat(active.appendedBatches.getLast().editCount()).isEqualTo(2);
+  }
+
+  @Test
   void evictedCallFailsInsteadOfExecutingAgain() throws IOException {
     active.sendCall(createDelete(1, "/a"));
     for (int callId = 2; callId <= 6; callId++) {
