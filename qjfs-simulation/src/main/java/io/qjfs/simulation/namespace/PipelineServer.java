@@ -38,6 +38,7 @@ final class PipelineServer implements PipelineListener {
 
   static final long MEMORY_LIMIT_BYTES = 64 << 20;
   private static final int EVENT_LOOP_COUNT = 2;
+  private static final Duration STALE_TIMEOUT = Duration.ofSeconds(3);
   private static final long MAINTENANCE_NANOS = 50 * World.MILLISECOND;
 
   private record ClientLoop(SimulatedThread thread, RpcHandler handler) {}
@@ -117,7 +118,7 @@ final class PipelineServer implements PipelineListener {
   private BlockOptions drawBlockOptions() {
     return BlockOptions.newBuilder(SimulatedCluster.CLUSTER_ID)
         .setHeartbeatInterval(StorageSession.HEARTBEAT_INTERVAL)
-        .setStaleTimeout(Duration.ofSeconds(3))
+        .setStaleTimeout(STALE_TIMEOUT)
         .setDeadTimeout(Duration.ofSeconds(5))
         .setTransferTimeout(Duration.ofSeconds(2))
         .setReportThreadCount(1)
@@ -160,7 +161,7 @@ final class PipelineServer implements PipelineListener {
 
   /** Matches the UUIDs of nodes that have not registered, once the server has waited for them. */
   Predicate<String> findOmissibleNodes() {
-    if (process.getClockNanos() - startNanos < 3 * StorageSession.HEARTBEAT_INTERVAL.toNanos()) {
+    if (process.getClockNanos() - startNanos < STALE_TIMEOUT.toNanos()) {
       return _ -> false;
     }
     List<String> registeredIds =
