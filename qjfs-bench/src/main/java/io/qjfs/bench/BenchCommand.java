@@ -123,7 +123,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--driver-threads",
       paramLabel = "N",
-      description = "Threads that send the load (default: a quarter of the cores).")
+      description = "Threads that send the load (default: 5/16 of the cores).")
   int threadCount = LoadSettings.getDefaultThreadCount();
 
   @Option(

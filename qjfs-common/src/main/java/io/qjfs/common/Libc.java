@@ -18,6 +18,8 @@ public final class Libc {
   private static final MethodHandle FCNTL =
       linkFunction(
           "fcntl", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT), VARIADIC);
+  private static final MethodHandle FLOCK =
+      linkFunction("flock", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
   private static final MethodHandle CLOSE =
       linkFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
 
@@ -31,6 +33,10 @@ public final class Libc {
 
   public static int fcntl(int descriptor, int command, int argument) {
     return invokeFunction(FCNTL, descriptor, command, argument);
+  }
+
+  public static int flock(int descriptor, int operation) {
+    return invokeFunction(FLOCK, descriptor, operation);
   }
 
   public static int close(int descriptor) {

@@ -1,14 +1,15 @@
 package io.qjfs.common;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.util.BitSet;
 import java.util.concurrent.ThreadFactory;
 
 /**
@@ -19,6 +20,9 @@ public final class ThreadScheduling {
   private static final boolean IS_AMD64 = "amd64".equals(System.getProperty("os.arch"));
   private static final long SYS_SCHED_SETATTR = IS_AMD64 ? 314 : 274;
   private static final long SYS_SCHED_GETATTR = SYS_SCHED_SETATTR + 1;
+  private static final long SYS_SCHED_SETAFFINITY = IS_AMD64 ? 203 : 122;
+  private static final long SYS_SCHED_GETAFFINITY = SYS_SCHED_SETAFFINITY + 1;
+  private static final long SYS_GETTID = IS_AMD64 ? 186 : 178;
   private static final boolean IS_SUPPORTED =
       "Linux".equals(System.getProperty("os.name"))
           && (IS_AMD64 || "aarch64".equals(System.getProperty("os.arch")));
@@ -31,6 +35,8 @@ public final class ThreadScheduling {
 
   private static final int SCHED_BATCH = 3;
   private static final int MAX_NICE = 19;
+  private static final int CPU_SET_BYTES = 1024;
+  private static final long LOW_LATENCY_SLICE_NANOS = 300_000;
 
   /**
    * A tenth of the normal weight. A safepoint waits for every running thread, so a lower weight,
@@ -41,7 +47,7 @@ public final class ThreadScheduling {
   private static final MethodHandle SYSCALL =
       Libc.linkFunction(
           "syscall",
-          FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
+          FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
           Linker.Option.firstVariadicArg(1));
 
   private ThreadScheduling() {}
@@ -67,27 +73,76 @@ public final class ThreadScheduling {
   public static void setBackgroundPolicy() {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
-      if (readProcessAttributes(attributes)) {
+      if (readAttributes(ProcessHandle.current().pid(), attributes)) {
         int nice = attributes.get(JAVA_INT, NICE_OFFSET) + BACKGROUND_NICE_INCREMENT;
         attributes.set(JAVA_INT, POLICY_OFFSET, SCHED_BATCH);
         attributes.set(JAVA_INT, NICE_OFFSET, Math.min(MAX_NICE, nice));
         attributes.set(JAVA_LONG, SLICE_OFFSET, 0);
-        invokeSystemCall(SYS_SCHED_SETATTR, 0, attributes, 0);
+        invokeSystemCall(SYS_SCHED_SETATTR, 0, attributes.address(), 0);
       }
     }
   }
 
-  private static boolean readProcessAttributes(MemorySegment attributes) {
-    return IS_SUPPORTED
-        && invokeSystemCall(
-            SYS_SCHED_GETATTR, ProcessHandle.current().pid(), attributes, ATTRIBUTES_BYTES);
+  /**
+   * Gives the current thread a short time slice. From Linux 6.12 on, it can then preempt a thread
+   * with the default slice when it wakes. Its share of CPU time does not change.
+   */
+  public static void setLowLatencyPolicy() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
+      if (readAttributes(0, attributes)) {
+        attributes.set(JAVA_LONG, SLICE_OFFSET, LOW_LATENCY_SLICE_NANOS);
+        invokeSystemCall(SYS_SCHED_SETATTR, 0, attributes.address(), 0);
+      }
+    }
   }
 
-  /** Returns whether the call succeeded. A {@code threadId} of 0 is the current thread. */
-  private static boolean invokeSystemCall(
-      long number, long threadId, MemorySegment attributes, long thirdArgument) {
+  /** Returns whether the thread has called {@link #setBackgroundPolicy}. */
+  public static boolean hasBackgroundPolicy(int threadId) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
+      return readAttributes(threadId, attributes)
+          && attributes.get(JAVA_INT, POLICY_OFFSET) == SCHED_BATCH;
+    }
+  }
+
+  /** Returns the kernel's ID of the current thread. */
+  public static int getCurrentThreadId() {
+    return (int) invokeSystemCall(SYS_GETTID, 0, 0, 0);
+  }
+
+  /** Returns the CPUs on which the thread may run. */
+  public static BitSet getAffinity(int threadId) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment mask = arena.allocate(CPU_SET_BYTES, Long.BYTES);
+      if (invokeSystemCall(SYS_SCHED_GETAFFINITY, threadId, CPU_SET_BYTES, mask.address()) < 0) {
+        throw new IOException("sched_getaffinity failed: threadId=" + threadId);
+      }
+      return BitSet.valueOf(mask.toArray(JAVA_LONG));
+    }
+  }
+
+  /** Restricts the thread to {@code cpus}. Threads and processes that it starts inherit that. */
+  public static void setAffinity(int threadId, BitSet cpus) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment mask = arena.allocateFrom(JAVA_LONG, cpus.toLongArray());
+      invokeSystemCall(SYS_SCHED_SETAFFINITY, threadId, mask.byteSize(), mask.address());
+    }
+  }
+
+  private static boolean readAttributes(long threadId, MemorySegment attributes) {
+    return invokeSystemCall(SYS_SCHED_GETATTR, threadId, attributes.address(), ATTRIBUTES_BYTES)
+        == 0;
+  }
+
+  /** Returns -1 on failure. A {@code threadId} of 0 is the current thread. */
+  private static long invokeSystemCall(
+      long number, long threadId, long secondArgument, long thirdArgument) {
+    if (!IS_SUPPORTED) {
+      return -1;
+    }
     try {
-      return (long) SYSCALL.invokeExact(number, threadId, attributes, thirdArgument, 0L) == 0;
+      return (long) SYSCALL.invokeExact(number, threadId, secondArgument, thirdArgument, 0L);
     } catch (Throwable e) {
       throw new IllegalStateException("System call failed: number=" + number, e);
     }

@@ -9,6 +9,7 @@ import io.netty.util.concurrent.EventExecutorGroup;
 import io.qjfs.blocks.BlockManager;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.net.Transport;
+import io.qjfs.common.placement.CpuPlacement;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.JournalStatus;
@@ -94,17 +95,19 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
             state,
             methods,
             new NettyScheduler(
-                addThreads(Transport.newPollingEventLoopGroup("sequencer", 1)).next()),
+                addThreads(Transport.newPollingEventLoopGroup("sequencer", 1, this::isActive))
+                    .next()),
             InstantSource.system(),
             this);
     snapshots = new SnapshotSource(pipeline);
     EventLoopGroup clientLoops =
         addThreads(
             Transport.newPollingEventLoopGroup(
-                "client", ServerSettings.getClientThreadCount(config)));
+                "client", ServerSettings.getClientThreadCount(config), this::isActive));
     EventLoopGroup storageLoops =
         addThreads(
-            Transport.newPollingEventLoopGroup("storage", ServerSettings.STORAGE_THREAD_COUNT));
+            Transport.newPollingEventLoopGroup(
+                "storage", ServerSettings.STORAGE_THREAD_COUNT, this::isActive));
     context
         .security()
         .enableTokens(
@@ -233,7 +236,11 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
     } else if (isActive()) {
       blocks.becomeStandby();
     }
+    boolean wasActive = isActive();
     role = newRole;
+    if (isActive() != wasActive) {
+      CpuPlacement.announceLoad(isActive());
+    }
     long timeMillis = System.currentTimeMillis();
     maintenanceThread.execute(() -> recordRoleChange(newRole, timeMillis));
   }

@@ -8,6 +8,7 @@ import io.qjfs.common.admin.AdminClient;
 import io.qjfs.common.admin.AdminServer;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.ServerConfig;
+import io.qjfs.common.placement.CpuPlacement;
 import io.qjfs.common.tls.MemberRole;
 import io.qjfs.common.tls.TlsIdentity;
 import io.qjfs.server.checkpoint.CheckpointPeers;
@@ -26,6 +27,9 @@ public record ServerResources(
     implements AutoCloseable {
 
   static ServerResources open(ClusterConfig config, ServerConfig server) throws IOException {
+    if (!config.resources().cpuPlacement()) {
+      CpuPlacement.disablePolicy();
+    }
     TlsIdentity identity = TlsIdentity.load(config, server.id());
     DataDirectory directory =
         DataDirectory.open(server.dataDirectory(), config.clusterId(), server.id());

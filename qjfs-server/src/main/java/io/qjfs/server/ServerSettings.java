@@ -22,7 +22,7 @@ final class ServerSettings {
   /** The default limit is at least this fraction of a machine too small for the maximum heap. */
   private static final int MIN_LIMIT_DIVISOR = 8;
 
-  static final int STORAGE_THREAD_COUNT = Math.max(1, CORE_COUNT / 10);
+  static final int STORAGE_THREAD_COUNT = Math.clamp(CORE_COUNT / 8, 1, 8);
   static final int CHECKPOINT_THREAD_COUNT = Math.max(2, CORE_COUNT / 8);
   static final int LOAD_THREAD_COUNT = Math.clamp(CORE_COUNT, 2, 32);
 
@@ -40,7 +40,7 @@ final class ServerSettings {
   }
 
   static int getClientThreadCount(ClusterConfig config) {
-    return config.resources().clientThreads().orElse(Math.max(1, CORE_COUNT / 4));
+    return config.resources().clientThreads().orElse(Math.clamp(CORE_COUNT * 3L / 8, 1, 24));
   }
 
   static long getMemoryLimitBytes(ClusterConfig config) {

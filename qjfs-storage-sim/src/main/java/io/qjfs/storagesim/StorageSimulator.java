@@ -23,9 +23,6 @@ import org.agrona.CloseHelper;
 public final class StorageSimulator implements AutoCloseable {
   private static final int NODES_PER_THREAD = 20;
 
-  /** More polling threads would take cores from the servers on the same machine. */
-  private static final int MAXIMUM_POLLING_THREAD_COUNT = 2;
-
   private static final int MAXIMUM_THREAD_COUNT = 8;
 
   /** In closing order. */
@@ -59,10 +56,7 @@ public final class StorageSimulator implements AutoCloseable {
         Integer.highestOneBit(
             Math.clamp(options.nodes().hostedCount() / NODES_PER_THREAD, 1, threadLimit));
     resources.push(DataDirectory.open(options.dataDirectory(), "simulated", "storage"));
-    EventLoopGroup eventLoops =
-        threadCount <= MAXIMUM_POLLING_THREAD_COUNT
-            ? Transport.newPollingEventLoopGroup("storage-node", threadCount)
-            : Transport.newEventLoopGroup("storage-node", threadCount);
+    EventLoopGroup eventLoops = Transport.newPollingEventLoopGroup("storage-node", threadCount);
     resources.push(() -> Transport.shutdownGroup(eventLoops));
 
     int dataPort = bindDataPort(options.addresses(), eventLoops);

@@ -34,6 +34,9 @@ public final class ClientGroup implements AutoCloseable {
   private final List<Function<String, Session>> sessionFactories;
   private int clientCount;
 
+  /** Pipelining workers sleep between batches, so they do not poll. */
+  private volatile boolean isPipelined;
+
   private ClientGroup(
       String name,
       int workerCount,
@@ -43,7 +46,7 @@ public final class ClientGroup implements AutoCloseable {
     eventLoops =
         workerCount == 1
             ? Transport.newEventLoopGroup(name, 1)
-            : Transport.newPollingEventLoopGroup(name, workerCount);
+            : Transport.newPollingEventLoopGroup(name, workerCount, () -> !isPipelined);
     workers =
         Stream.generate(() -> new Worker(eventLoops.next(), random.split()))
             .limit(workerCount)
@@ -100,6 +103,7 @@ public final class ClientGroup implements AutoCloseable {
 
   /** Stops the load and replaces every client. Clients connect on their first call. */
   public void setConnections(Connections connections) {
+    isPipelined = connections.pipelined();
     clientCount = connections.count();
     int workerCount = workers.size();
     runOnWorkers(

@@ -23,6 +23,6 @@ public record LoadSettings(
   }
 
   public static int getDefaultThreadCount() {
-    return Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 16);
+    return Math.clamp(Runtime.getRuntime().availableProcessors() * 5L / 16, 1, 16);
   }
 }

@@ -5,7 +5,9 @@ import java.util.Optional;
 /**
  * The {@code resources} section, for namespace servers.
  *
- * @param clientThreads event loops for client calls; by default one for every four cores
+ * @param clientThreads event loops for client calls; by default three for every eight cores, 24 at
+ *     most
+ * @param cpuPlacement whether busy event loops reserve CPUs, on a machine with 16 or more
  * @param memoryLimitBytes size of the inode and block tables at which creates are refused; by
  *     default the machine's memory less the maximum heap, the retry table and 1 GiB, and at least
  *     an eighth of it
@@ -13,5 +15,6 @@ import java.util.Optional;
  */
 public record ResourceConfig(
     @Range(min = 1, max = 1024) Optional<Integer> clientThreads,
+    @Default("true") boolean cpuPlacement,
     @Range(min = 1) Optional<Long> memoryLimitBytes,
     @Default("16777216") @Range(min = 1, max = 1 << 25) int retryTableOutcomes) {}

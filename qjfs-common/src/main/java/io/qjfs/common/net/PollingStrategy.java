@@ -6,23 +6,29 @@ import io.netty.channel.SelectStrategy;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.IntSupplier;
-import java.util.concurrent.Executor;
+import io.qjfs.common.placement.LoopThread;
+import io.qjfs.common.placement.LoopThread.IdleAction;
+import java.util.concurrent.ThreadFactory;
 
 /**
- * Makes an event loop poll for a short time after its last event before it sleeps. Waking a thread
- * on an idle virtual CPU costs the waker an inter-processor interrupt and the request up to 200 µs,
- * and a call passes through six threads. An idle server sleeps. See journal/thread-wake-ups.md.
+ * Makes an event loop poll instead of sleeping while it has a reserved CPU. It yields only to its
+ * partner: any other busy thread would keep the CPU for a whole time slice.
  */
 final class PollingStrategy implements SelectStrategy {
-  private static final long POLL_NANOS = 300_000;
-
+  private final LoopThread thread;
   private boolean hadWork;
-  private long deadlineNanos = System.nanoTime();
+  private boolean wasPolling;
+  private long iterationStartNanos;
 
-  static IoEventLoop createEventLoop(IoEventLoopGroup group, Executor executor) {
-    PollingStrategy strategy = new PollingStrategy();
+  private PollingStrategy(LoopThread thread) {
+    this.thread = thread;
+  }
+
+  static IoEventLoop createEventLoop(
+      IoEventLoopGroup group, ThreadFactory threadFactory, LoopThread thread) {
+    PollingStrategy strategy = new PollingStrategy(thread);
     return new SingleThreadIoEventLoop(
-        group, executor, EpollIoHandler.newFactory(0, () -> strategy)) {
+        group, threadFactory, EpollIoHandler.newFactory(0, () -> strategy)) {
       @Override
       protected boolean runAllTasks(long timeoutNanos) {
         boolean ranTasks = super.runAllTasks(timeoutNanos);
@@ -35,23 +41,22 @@ final class PollingStrategy implements SelectStrategy {
   @Override
   @SuppressWarnings("ThreadPriorityCheck")
   public int calculateStrategy(IntSupplier selectNow, boolean hasTasks) throws Exception {
+    IdleAction idleAction = thread.getIdleAction();
+    if (idleAction == IdleAction.SLEEP) {
+      wasPolling = false;
+      return hasTasks ? selectNow.get() : SELECT;
+    }
+    if (hadWork && wasPolling) {
+      thread.addWorkNanos(System.nanoTime() - iterationStartNanos);
+    }
+    // Also after work, because the partner may have waited for the whole iteration.
+    if (idleAction == IdleAction.POLL_AND_YIELD) {
+      Thread.yield();
+    }
+    wasPolling = true;
+    iterationStartNanos = System.nanoTime();
     int eventCount = selectNow.get();
-    if (eventCount > 0 || hasTasks) {
-      hadWork = true;
-      return eventCount;
-    }
-    long nowNanos = System.nanoTime();
-    if (hadWork) {
-      hadWork = false;
-      deadlineNanos = nowNanos + POLL_NANOS;
-    }
-    if (nowNanos - deadlineNanos >= 0) {
-      // An event ends the sleep.
-      hadWork = true;
-      return SELECT;
-    }
-    // The scheduler often places a woken thread on the core of the thread that woke it.
-    Thread.yield();
-    return CONTINUE;
+    hadWork = eventCount > 0;
+    return eventCount;
   }
 }

@@ -15,11 +15,15 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.qjfs.common.Libc;
+import io.qjfs.common.placement.CpuPlacement;
+import io.qjfs.common.placement.LoopThread;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 
 /** Creates epoll event loops, and bootstraps with the socket options that every qjfs port uses. */
 public final class Transport {
@@ -32,36 +36,37 @@ public final class Transport {
   private static final int MAX_DESCRIPTOR_TABLE_SIZE = 1 << 18;
   public static final int HIGH_DESCRIPTOR_COUNT = 256;
 
-  /** On fewer cores, polling would take CPU time from threads that have work. */
-  private static final int MIN_POLLING_CORE_COUNT = 16;
-
   private Transport() {}
 
   /** Creates event loops on daemon threads named {@code name-0}, {@code name-1} and so on. */
   public static EventLoopGroup newEventLoopGroup(String name, int threadCount) {
-    return new MultiThreadIoEventLoopGroup(
-        threadCount, createThreadFactory(name), EpollIoHandler.newFactory());
+    return newPollingEventLoopGroup(name, threadCount, () -> false);
   }
 
-  /** Like {@link #newEventLoopGroup}, for the request path: the threads poll before they sleep. */
+  /** Like {@link #newEventLoopGroup}, for the request path: busy loops reserve CPUs and poll. */
   public static EventLoopGroup newPollingEventLoopGroup(String name, int threadCount) {
-    boolean hasSpareCores = Runtime.getRuntime().availableProcessors() >= MIN_POLLING_CORE_COUNT;
-    if (!hasSpareCores) {
-      return newEventLoopGroup(name, threadCount);
-    }
-    return new MultiThreadIoEventLoopGroup(
-        threadCount, createThreadFactory(name), EpollIoHandler.newFactory()) {
+    return newPollingEventLoopGroup(name, threadCount, () -> true);
+  }
+
+  /** Creates loops that poll only while {@code mayPoll}, which another thread evaluates, holds. */
+  public static EventLoopGroup newPollingEventLoopGroup(
+      String name, int threadCount, BooleanSupplier mayPoll) {
+    List<LoopThread> loops = LoopThread.createGroup(threadCount, mayPoll);
+    AtomicInteger nextIndex = new AtomicInteger();
+    return new MultiThreadIoEventLoopGroup(threadCount, EpollIoHandler.newFactory()) {
       @Override
       protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... args) {
-        return PollingStrategy.createEventLoop(this, executor);
+        int index = nextIndex.getAndIncrement();
+        LoopThread loop = loops.get(index);
+        return PollingStrategy.createEventLoop(
+            this, createThreadFactory(name + "-" + index, loop), loop);
       }
     };
   }
 
-  private static ThreadFactory createThreadFactory(String name) {
-    AtomicInteger nextIndex = new AtomicInteger();
+  private static ThreadFactory createThreadFactory(String name, LoopThread loop) {
     return task -> {
-      Thread thread = new FastThreadLocalThread(task, name + "-" + nextIndex.getAndIncrement());
+      Thread thread = new FastThreadLocalThread(() -> CpuPlacement.runLoop(loop, task), name);
       thread.setDaemon(true);
       return thread;
     };

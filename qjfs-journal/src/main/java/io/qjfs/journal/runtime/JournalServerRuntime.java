@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslContext;
+import io.qjfs.common.ThreadScheduling;
 import io.qjfs.common.net.Transport;
 import io.qjfs.journal.JournalCounters;
 import io.qjfs.journal.JournalEvent;
@@ -66,6 +67,7 @@ public final class JournalServerRuntime implements AutoCloseable {
             scheduler.createWorker("journal-writer"),
             scheduler.createWorker("journal-reader"),
             scheduler.createWorker("journal-background"));
+    executors.writer().execute(ThreadScheduling::setLowLatencyPolicy);
     var environment =
         new LogEnvironment(scheduler, disk, executors, options, new JournalCounters());
     JournalServer server = new JournalServer(clusterId, serverId, environment, markStore);

@@ -31,7 +31,7 @@ final class AuditFile implements Closeable {
   private static final int BUFFER_BYTES = 128 << 10;
 
   /** Small syncs prevent a burst of write-back from delaying journal syncs on the same disk. */
-  private static final int SYNC_INTERVAL_BYTES = 1 << 20;
+  private static final int SYNC_INTERVAL_BYTES = 128 << 10;
 
   private final ByteArrayOutputStream buffer = new ByteArrayOutputStream(2 * BUFFER_BYTES);
   private final JsonGenerator json =

@@ -1,0 +1,37 @@
+package io.qjfs.common.placement;
+
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.Set;
+
+/** What {@link PlacementPolicy} needs from the operating system. Confined to one thread. */
+interface CpuSystem {
+  /** Cumulative time for which a thread has run, and has waited in a run queue. */
+  record ThreadTimes(long runningNanos, long waitingNanos) {}
+
+  /** Returns the affinity of the main thread, which is never changed. */
+  BitSet getAllowedCpus() throws IOException;
+
+  /** Returns the cumulative idle time of each online CPU. */
+  Map<Integer, Long> getIdleNanos() throws IOException;
+
+  Set<Integer> listThreadIds() throws IOException;
+
+  /** Returns zeros for a thread that has exited. */
+  ThreadTimes getThreadTimes(int threadId);
+
+  /** Returns whether the thread must stay off reserved CPUs. */
+  boolean isAuxiliaryThread(int threadId);
+
+  /** Has no effect on a thread that has exited. */
+  void setAffinity(int threadId, BitSet cpus);
+
+  /** Takes the machine-wide lock of the CPU, unless a process holds it. */
+  boolean tryLockCpu(int cpu);
+
+  void unlockCpu(int cpu);
+
+  /** Returns whether any process, this one included, holds the lock of the CPU. */
+  boolean isCpuLocked(int cpu);
+}

@@ -1,0 +1,134 @@
+package io.qjfs.common.placement;
+
+import io.qjfs.common.Libc;
+import io.qjfs.common.ThreadScheduling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Reads {@code /proc}. The lock of a CPU is an advisory lock on its directory in sysfs, which needs
+ * no file of its own and no privilege, and ends with the process.
+ */
+final class LinuxCpuSystem implements CpuSystem {
+  private static final Path THREADS_DIRECTORY = Path.of("/proc/self/task");
+  private static final long NANOS_PER_TICK = 10_000_000;
+  private static final int IDLE_FIELD_INDEX = 4;
+  private static final int O_CLOEXEC = 0x80000;
+  private static final int LOCK_SH = 1;
+  private static final int LOCK_EX = 2;
+  private static final int LOCK_NB = 4;
+  private static final int LOCK_UN = 8;
+
+  /**
+   * Threads of the JVM, of qjfs and of the Hadoop client that run regularly. Others keep every CPU,
+   * because a child process inherits the affinity, and availableProcessors depends on it.
+   */
+  private static final Pattern AUXILIARY_NAME_PREFIX =
+      Pattern.compile(
+          "Z[A-Z]|Shenandoah|C[12] Compiler|VM"
+              + " |ForkJoinPool|audit-log|block-|checkpoint-io|cpu-placement|group-lookup|journal-|native-memory|sasl|IPC"
+              + " |stock-client");
+
+  private final Map<Integer, Integer> lockDescriptors = new HashMap<>();
+  private final Path cpuDirectory;
+
+  /** {@code cpuDirectory} contains {@code cpu0}, {@code cpu1} and so on. */
+  LinuxCpuSystem(Path cpuDirectory) {
+    this.cpuDirectory = cpuDirectory;
+  }
+
+  private static int parseThreadId(Path directory) {
+    return Integer.parseInt(String.valueOf(directory.getFileName()));
+  }
+
+  @Override
+  public BitSet getAllowedCpus() throws IOException {
+    return ThreadScheduling.getAffinity((int) ProcessHandle.current().pid());
+  }
+
+  @Override
+  public Map<Integer, Long> getIdleNanos() throws IOException {
+    Map<Integer, Long> idleNanos = new HashMap<>();
+    for (String line : Files.readAllLines(Path.of("/proc/stat"))) {
+      if (line.startsWith("cpu") && !line.startsWith("cpu ")) {
+        String[] fields = line.substring("cpu".length()).split(" ", IDLE_FIELD_INDEX + 3);
+        long idleAndIoWaitTicks =
+            Long.parseLong(fields[IDLE_FIELD_INDEX]) + Long.parseLong(fields[IDLE_FIELD_INDEX + 1]);
+        idleNanos.put(Integer.parseInt(fields[0]), idleAndIoWaitTicks * NANOS_PER_TICK);
+      }
+    }
+    return idleNanos;
+  }
+
+  @Override
+  public Set<Integer> listThreadIds() throws IOException {
+    try (Stream<Path> directories = Files.list(THREADS_DIRECTORY)) {
+      return directories.map(LinuxCpuSystem::parseThreadId).collect(Collectors.toSet());
+    }
+  }
+
+  @Override
+  public ThreadTimes getThreadTimes(int threadId) {
+    String[] fields = readThreadFile(threadId, "schedstat", "0 0").split(" ", -1);
+    return new ThreadTimes(Long.parseLong(fields[0]), Long.parseLong(fields[1]));
+  }
+
+  @Override
+  public boolean isAuxiliaryThread(int threadId) {
+    return ThreadScheduling.hasBackgroundPolicy(threadId)
+        || AUXILIARY_NAME_PREFIX.matcher(readThreadFile(threadId, "comm", "")).lookingAt();
+  }
+
+  private static String readThreadFile(int threadId, String name, String defaultContent) {
+    try {
+      return Files.readString(THREADS_DIRECTORY.resolve(threadId + "/" + name));
+    } catch (IOException e) {
+      return defaultContent;
+    }
+  }
+
+  @Override
+  public void setAffinity(int threadId, BitSet cpus) {
+    ThreadScheduling.setAffinity(threadId, cpus);
+  }
+
+  @Override
+  public boolean tryLockCpu(int cpu) {
+    int descriptor = openCpuDirectory(cpu);
+    if (Libc.flock(descriptor, LOCK_EX | LOCK_NB) < 0) {
+      Libc.close(descriptor);
+      return false;
+    }
+    lockDescriptors.put(cpu, descriptor);
+    return true;
+  }
+
+  @Override
+  public void unlockCpu(int cpu) {
+    int descriptor = Objects.requireNonNull(lockDescriptors.remove(cpu));
+    // A child process may hold a duplicate of the descriptor.
+    Libc.flock(descriptor, LOCK_UN);
+    Libc.close(descriptor);
+  }
+
+  @Override
+  public boolean isCpuLocked(int cpu) {
+    int descriptor = openCpuDirectory(cpu);
+    boolean isLocked = descriptor >= 0 && Libc.flock(descriptor, LOCK_SH | LOCK_NB) < 0;
+    Libc.close(descriptor);
+    return isLocked;
+  }
+
+  private int openCpuDirectory(int cpu) {
+    return Libc.open(cpuDirectory.resolve("cpu" + cpu), O_CLOEXEC);
+  }
+}

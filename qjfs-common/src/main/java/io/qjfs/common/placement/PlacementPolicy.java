@@ -1,0 +1,271 @@
+package io.qjfs.common.placement;
+
+import io.qjfs.common.placement.LoopThread.IdleAction;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Derives the affinity of this process's threads from the CPU usage of the last period.
+ *
+ * <ul>
+ *   <li>While the machine has idle CPUs, each busy pair of event loops reserves one or two.
+ *   <li>The other loops of a group divide the unreserved CPUs among them.
+ *   <li>Auxiliary threads use all unreserved CPUs.
+ *   <li>When those are saturated, reservations end.
+ * </ul>
+ *
+ * <p>Loads and idle times are in CPUs.
+ */
+final class PlacementPolicy {
+  private static final double RESERVATION_LOAD = 0.1;
+  private static final double RELEASE_LOAD = 0.04;
+
+  /** A pair with one CPU needs a second one above this load. */
+  private static final double SPLIT_LOAD = 0.85;
+
+  /** A pair with two CPUs needs only one below this load. */
+  private static final double MERGE_LOAD = 0.65;
+
+  /** Share of time in the run queue that shows another program's thread on a reserved CPU. */
+  private static final double MAX_WAITING_SHARE = 0.3;
+
+  private static final double MAX_RESERVED_SHARE = 0.75;
+
+  /** Idle time, as a share of all CPUs, that a new reservation must leave. */
+  private static final double RESERVATION_SPARE_SHARE = 1.0 / 8;
+
+  /**
+   * The same share, below which reservations end if it lasts for {@link #CONGESTED_PERIOD_LIMIT}.
+   */
+  private static final double CONGESTED_SPARE_SHARE = 3.0 / 32;
+
+  private static final int CONGESTED_PERIOD_LIMIT = 4;
+
+  /** Idle time below which reservations end at once. */
+  private static final double SATURATED_SPARE_CPUS = 1;
+
+  /** A frozen process keeps its locks, but leaves its CPUs idle for more than this share. */
+  private static final double FROZEN_IDLE_SHARE = 0.3;
+
+  private final CpuSystem system;
+  private final int maxReservedCount;
+  private final Map<Integer, ThreadState> threads = new HashMap<>();
+  private final Map<Integer, Double> idleShares = new HashMap<>();
+
+  /** The CPUs that any process has reserved. */
+  private final BitSet lockedCpus = new BitSet();
+
+  private Map<Integer, Long> idleNanos = Map.of();
+  private BitSet allowedCpus = new BitSet();
+
+  /** The CPUs for threads without a reservation. */
+  private BitSet sharedCpus = new BitSet();
+
+  private double spareCpus;
+  private long congestedPeriodCount;
+
+  /** {@code processorCount} is below the number of allowed CPUs if the process has a CPU quota. */
+  PlacementPolicy(CpuSystem system, int processorCount) {
+    this.system = system;
+    maxReservedCount = (int) (processorCount * MAX_RESERVED_SHARE);
+  }
+
+  /** Ends a period of {@code periodNanos}. {@code loops} has the running loops by thread ID. */
+  void placeThreads(Map<Integer, LoopThread> loops, long periodNanos) throws IOException {
+    Map<Integer, Long> startNanos = idleNanos;
+    idleNanos = system.getIdleNanos();
+    idleNanos.forEach(
+        (cpu, nanos) ->
+            idleShares.put(
+                cpu, (double) (nanos - startNanos.getOrDefault(cpu, nanos)) / periodNanos));
+    Set<Integer> threadIds = system.listThreadIds();
+    threadIds.forEach(threadId -> threads.computeIfAbsent(threadId, ThreadState::new));
+    for (ThreadState thread : threads.values()) {
+      thread.loop = loops.get(thread.threadId);
+      thread.measurePeriod(system, periodNanos);
+    }
+    assignCpus();
+    threads
+        .values()
+        .removeIf(thread -> thread.loop == null && !threadIds.contains(thread.threadId));
+  }
+
+  /** Places the threads as if each loop had just worked for {@code load} CPUs. */
+  void assumeLoad(double load) throws IOException {
+    for (ThreadState thread : threads.values()) {
+      thread.load = load;
+      thread.waitingShare = 0;
+    }
+    assignCpus();
+  }
+
+  private void assignCpus() throws IOException {
+    inspectLocks();
+    List<List<ThreadState>> pairs = listPairs();
+    releaseCpus(pairs);
+    pairs.forEach(this::reserveFirstCpu);
+    pairs.forEach(this::placePartner);
+    threads.values().forEach(this::applyAffinity);
+  }
+
+  private void inspectLocks() throws IOException {
+    allowedCpus = system.getAllowedCpus();
+    lockedCpus.and(allowedCpus);
+    sharedCpus = new BitSet();
+    for (int cpu : allowedCpus.stream().toArray()) {
+      boolean wasLocked = lockedCpus.get(cpu);
+      boolean isLocked = system.isCpuLocked(cpu);
+      if (wasLocked && !isLocked) {
+        // Its thread has stopped polling, and other processes still avoid it.
+        idleShares.put(cpu, 1.0);
+      }
+      lockedCpus.set(cpu, isLocked);
+      sharedCpus.set(cpu, !isLocked || (wasLocked && getIdleShare(cpu) > FROZEN_IDLE_SHARE));
+    }
+    spareCpus = sharedCpus.stream().mapToDouble(this::getIdleShare).sum();
+  }
+
+  private double getIdleShare(int cpu) {
+    return idleShares.getOrDefault(cpu, 0.0);
+  }
+
+  /** Returns the loops that may poll. Single loops come first: every call passes through them. */
+  private List<List<ThreadState>> listPairs() {
+    Map<LoopThread, List<ThreadState>> pairs = new LinkedHashMap<>();
+    for (ThreadState thread : threads.values()) {
+      if (thread.loop != null && thread.mayPoll()) {
+        pairs.computeIfAbsent(thread.loop.pairLeader, _ -> new ArrayList<>()).add(thread);
+      }
+    }
+    return pairs.values().stream().sorted(Comparator.comparingInt(List::size)).toList();
+  }
+
+  private static double sumLoads(List<ThreadState> pair) {
+    return pair.stream().mapToDouble(thread -> thread.load).sum();
+  }
+
+  private static boolean hasReservedCpu(List<ThreadState> pair) {
+    return pair.stream().anyMatch(ThreadState::hasReservedCpu);
+  }
+
+  private void releaseCpus(List<List<ThreadState>> pairs) {
+    List<List<ThreadState>> holders =
+        pairs.stream().filter(PlacementPolicy::hasReservedCpu).toList();
+    boolean isCongested = spareCpus < CONGESTED_SPARE_SHARE * allowedCpus.cardinality();
+    congestedPeriodCount = isCongested ? congestedPeriodCount + 1 : 0;
+    boolean isSaturated =
+        spareCpus < SATURATED_SPARE_CPUS || congestedPeriodCount >= CONGESTED_PERIOD_LIMIT;
+    int excessCount = isSaturated ? Math.ceilDiv(holders.size(), 3) : 0;
+    for (List<ThreadState> pair : holders.reversed()) {
+      boolean isContended =
+          pair.stream().mapToDouble(thread -> thread.waitingShare).sum() > MAX_WAITING_SHARE;
+      if (excessCount-- > 0 || isContended || sumLoads(pair) < RELEASE_LOAD) {
+        pair.forEach(this::releaseCpu);
+      }
+    }
+    for (ThreadState thread : threads.values()) {
+      if (!thread.mayPoll()) {
+        releaseCpu(thread);
+      }
+    }
+  }
+
+  private void releaseCpu(ThreadState thread) {
+    int cpu = thread.reservedCpu;
+    if (cpu == ThreadState.NO_CPU) {
+      return;
+    }
+    thread.reservedCpu = ThreadState.NO_CPU;
+    if (countThreadsOn(cpu) == 0) {
+      system.unlockCpu(cpu);
+      lockedCpus.clear(cpu);
+      sharedCpus.set(cpu);
+    }
+  }
+
+  private long countThreadsOn(int cpu) {
+    return threads.values().stream().filter(thread -> thread.reservedCpu == cpu).count();
+  }
+
+  private void reserveFirstCpu(List<ThreadState> pair) {
+    double load = sumLoads(pair);
+    if (!hasReservedCpu(pair) && load >= RESERVATION_LOAD) {
+      tryReserveCpu(pair.getFirst(), load);
+    }
+  }
+
+  /** Moves the second loop of a pair to or from the CPU of the first. */
+  private void placePartner(List<ThreadState> pair) {
+    if (pair.size() < 2 || !hasReservedCpu(pair)) {
+      return;
+    }
+    List<ThreadState> orderedPair = pair.getFirst().hasReservedCpu() ? pair : pair.reversed();
+    int cpu = orderedPair.getFirst().reservedCpu;
+    ThreadState partner = orderedPair.getLast();
+    boolean isMerged = partner.reservedCpu == cpu;
+    boolean shouldMerge = sumLoads(pair) < (isMerged ? SPLIT_LOAD : MERGE_LOAD);
+    if (shouldMerge != isMerged) {
+      releaseCpu(partner);
+    }
+    if (shouldMerge) {
+      partner.reservedCpu = cpu;
+    } else if (!partner.hasReservedCpu()) {
+      tryReserveCpu(partner, partner.load);
+    }
+  }
+
+  private void tryReserveCpu(ThreadState thread, double load) {
+    double remainingCpus = spareCpus - Math.max(0, 1 - load);
+    List<Integer> candidates = new ArrayList<>(sharedCpus.stream().boxed().toList());
+    candidates.removeIf(lockedCpus::get);
+    candidates.sort(Comparator.comparingDouble(this::getIdleShare));
+    while (!thread.hasReservedCpu()
+        && remainingCpus >= RESERVATION_SPARE_SHARE * allowedCpus.cardinality()
+        && candidates.size() > Math.max(1, allowedCpus.cardinality() - maxReservedCount)) {
+      int cpu = candidates.removeLast();
+      if (system.tryLockCpu(cpu)) {
+        thread.reservedCpu = cpu;
+        lockedCpus.set(cpu);
+        sharedCpus.clear(cpu);
+        idleShares.put(cpu, 0.0);
+        spareCpus = remainingCpus;
+      }
+    }
+  }
+
+  private void applyAffinity(ThreadState thread) {
+    BitSet affinity = selectAffinity(thread);
+    if (!affinity.equals(thread.affinity)) {
+      thread.affinity = affinity;
+      system.setAffinity(thread.threadId, affinity);
+    }
+    thread.sharesCpu = thread.hasReservedCpu() && countThreadsOn(thread.reservedCpu) > 1;
+    if (thread.loop != null) {
+      IdleAction pollingAction = thread.sharesCpu ? IdleAction.POLL_AND_YIELD : IdleAction.POLL;
+      thread.loop.setIdleAction(thread.hasReservedCpu() ? pollingAction : IdleAction.SLEEP);
+    }
+  }
+
+  private BitSet selectAffinity(ThreadState thread) {
+    BitSet affinity = new BitSet();
+    LoopThread loop = thread.loop;
+    if (thread.hasReservedCpu()) {
+      affinity.set(thread.reservedCpu);
+    } else if (loop != null && loop.groupSize <= sharedCpus.cardinality()) {
+      int[] cpus = sharedCpus.stream().toArray();
+      for (int index = loop.groupIndex; index < cpus.length; index += loop.groupSize) {
+        affinity.set(cpus[index]);
+      }
+    } else if (loop != null || thread.isAuxiliary) {
+      affinity = sharedCpus;
+    }
+    return affinity.isEmpty() ? allowedCpus : affinity;
+  }
+}

@@ -1,0 +1,54 @@
+package io.qjfs.common.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.qjfs.common.ThreadScheduling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LinuxCpuSystemTest {
+  @Test
+  void locksCpuExclusively(@TempDir Path cpuDirectory) throws IOException {
+    Files.createDirectory(cpuDirectory.resolve("cpu0"));
+    var holder = new LinuxCpuSystem(cpuDirectory);
+    var contender = new LinuxCpuSystem(cpuDirectory);
+
+    assertThat(contender.isCpuLocked(0)).isFalse();
+    assertThat(holder.tryLockCpu(0)).isTrue();
+    assertThat(holder.isCpuLocked(0)).isTrue();
+    assertThat(contender.tryLockCpu(0)).isFalse();
+    holder.unlockCpu(0);
+    assertThat(contender.isCpuLocked(0)).isFalse();
+    assertThat(holder.tryLockCpu(1)).as("CPU without a directory").isFalse();
+  }
+
+  @Test
+  void inspectsAndRestrictsThread(@TempDir Path cpuDirectory) throws Exception {
+    var system = new LinuxCpuSystem(cpuDirectory);
+    int cpu = system.getAllowedCpus().length() - 1;
+    BitSet expectedCpus = new BitSet();
+    expectedCpus.set(cpu);
+    FutureTask<BitSet> task =
+        new FutureTask<>(
+            () -> {
+              int threadId = ThreadScheduling.getCurrentThreadId();
+              system.setAffinity(threadId, expectedCpus);
+              // The kernel updates the running time at a context switch.
+              Thread.sleep(1);
+              assertThat(system.listThreadIds()).contains(threadId);
+              assertThat(system.isAuxiliaryThread(threadId)).isTrue();
+              assertThat(system.getThreadTimes(threadId).runningNanos()).isPositive();
+              return ThreadScheduling.getAffinity(threadId);
+            });
+    ThreadScheduling.newBackgroundFactory("test").newThread(task).start();
+
+    assertThat(task.get()).isEqualTo(expectedCpus);
+    assertThat(system.isAuxiliaryThread(ThreadScheduling.getCurrentThreadId())).isFalse();
+    assertThat(system.getIdleNanos()).containsKey(cpu);
+  }
+}
