@@ -76,3 +76,24 @@ share is that of the sequencer's time before.
 | Retry table's buckets and client rows | 3.2% | Linked and prefetched in groups of 32 |
 | Grouping replies by event loop at commit | 3.3% | Grouped while the calls are planned |
 | Walking an open file's list of blocks | 2.2% | Revisions share one array |
+
+Afterwards, planning and applying took 4.0 to 4.5 µs per edit in batches of 128, at 123,000 edits/s on the 8-core
+VM (`qjfs bench tenfold --mix changes --scale 0.001 --load 0.45`). Applying is 26% of the thread's time, planning
+18%, prefetching 12% and the retry table 9%; no method has more than 2%. Nothing else that we tried changed it:
+
+| Variant | µs per edit |
+|---|---|
+| Changes sorted by method, for the instruction cache (alternating with unsorted every 500 ms) | 4.3 against 4.3 |
+| Objects aligned to 64 bytes, against false sharing | 4.5 to 4.7 |
+| Generational Shenandoah with huge pages and compact headers | 5.0 to 5.4 |
+| Default trap limits | 4.4 |
+| `prefetchw` further ahead of allocation, compact headers | 3.8 to 4.2, against 4.0 to 4.3 |
+
+One sequencer therefore ends near 220,000 edits/s on these cores, and ten times the site needs 260,000. Planning on the event
+loops, with the sequencer only validating and filling in IDs, would save an estimated 22%.
+
+## Partial batches
+
+With four batches uncommitted, the sequencer waited for a commit or a full batch. After each commit it sent four small
+batches at once, so with 5 ms syncs a change took three syncs: p50 16.4 ms. It now also sends a partial batch every
+250 µs: 12.3 ms (`qjfs bench journal-delays --load 0.1`, one run each).

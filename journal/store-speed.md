@@ -60,3 +60,4 @@ saved (40 million inodes).
 The profile is flat: no method has more than 8%. About 60% is tree updates, at 0.6 per edit. One thread will not
 reach 0.5 µs on this hardware. The next step is to apply a replayed version's tree updates in parallel, partitioned
 by directory, and to move the retry table and the block index off the replaying thread.
+[replay-speed.md](replay-speed.md) continues from here.
