@@ -48,12 +48,41 @@ and after an uncommitted value. Rollback restores the fields only and publishes 
 **A coalescing allocator behind per-size stacks.** Plain size classes strand memory when leaf sizes drift, as
 they do after a bulk load. Here free space and the allocator's bitmap stay at 3% of the bytes in use.
 
+## Level memory under churn
+
+Resident bytes per inode first grew from 38.3 to 41.9, 43.0, 43.4, 43.6, 43.7 and 43.9 over six rounds of random
+replacement (8 million inodes). It was mostly not fragmentation: neighbors in a leaf stop having nearby inode IDs,
+times and block IDs. But those three fields all say the same thing, when the file was created. A table now keeps one
+time and one block ID per 16,384 inode IDs, and two spare flag bits select it as the delta base. Only the inode ID's
+delta still grows, and the time's shrinks.
+
+| 20 million inodes (`MemoryBenchmark 0.05 6`) | Loaded | 1 round | 3 rounds | 6 rounds |
+|---|---|---|---|---|
+| In use | 37.9 | 37.6 | 37.5 | 37.5 |
+| Resident | 38.7 | 38.7 | 38.9 | 39.0 |
+
+The price is one more cache line for a reader, so the range's base is used only where the leaf's needs four bytes or
+more. That cost was not measured. The benchmark keeps the gaps between a file's block IDs. The real allocator reuses
+scattered slots, about one in 16, which adds an estimated 1 byte per inode.
+
+Bit-packed fields instead of varints would save an estimated 1 to 2 bytes, for a second codec; not built.
+
+## Memory outside the tables
+
+A server under `churn --scale 0.008` on 8 cores, from `/proc/PID/smaps` and native memory tracking:
+
+| Part | MiB |
+|---|---|
+| Java heap (200 to 400 after a collection) | 1,040 |
+| Full retry table and other direct buffers | 800 |
+| Code, classes, collector tables, mapped files | 120 |
+| The rest: stacks, queues, and memory that `malloc` retains | 260 |
+
+`VmHWM`, which the benchmarks report, includes ZGC's heap once, as shared memory. About 180 MiB of the last row had
+been freed by the JIT compiler. `-XX:TrimNativeHeapInterval` returns it, but one trim took 61 ms and holds `malloc`
+locks, so a server trims once, after its warm-up.
+
 ## Misses and wrong guesses
 
-- Memory is not flat under random replacement: 38.3 resident bytes per inode when built, then 41.9, 43.0, 43.4,
-  43.6, 43.7 and 43.9 after one to six rounds. That extrapolates to 16.4 GiB, above the 15 GiB budget. It is not
-  fragmentation: neighbors in a leaf stop having nearby IDs and times.
 - The granule first grew with the memory limit, so that 32-bit references covered any size. The default limit of
   a 128 GiB machine selected 64 bytes. The granule is now fixed at 16 bytes and nodes are limited to 64 GiB.
-- A checkpoint takes 48 bytes per inode, more than memory does, because it only shares prefixes and suffixes
-  between neighboring names. Templates per chunk would save an estimated 10 bytes; not tried.

@@ -3,6 +3,7 @@ package io.qjfs.server.retry;
 import io.qjfs.common.ChunkSink;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Committed state of the retry table, written as the chunks that {@link RetryTableLoader} reads.
@@ -24,6 +25,7 @@ public final class RetrySnapshot implements AutoCloseable {
   private final ClientTable clients;
   private final OutcomeLog log;
   private final Runnable releaseAction;
+  private final AtomicBoolean isClosed = new AtomicBoolean();
 
   RetrySnapshot(
       RetryTable.Counters counters, ClientTable clients, OutcomeLog log, Runnable releaseAction) {
@@ -33,7 +35,10 @@ public final class RetrySnapshot implements AutoCloseable {
     this.releaseAction = releaseAction;
   }
 
-  /** Writes every chunk and returns the digest, recomputed from the records written. */
+  /**
+   * Writes every chunk and returns the digest, recomputed from the records written. It then closes
+   * the snapshot, so that the table reuses its pages while the namespace is written.
+   */
   public long writeChunks(ChunkSink sink) throws IOException {
     long totalBytes =
         (clients.getClientCount() + 1L) * CLIENT_BYTES
@@ -43,6 +48,7 @@ public final class RetrySnapshot implements AutoCloseable {
     chunk.putLong(counters.firstOrdinal()).putLong(counters.serviceMillis());
     flushChunk(sink, COUNTERS_CHUNK, chunk);
     long digestSum = writeClients(sink, chunk) + writeOutcomes(sink, chunk);
+    close();
     return RetryTable.combineDigests(digestSum, counters.nextOrdinal(), counters.serviceMillis());
   }
 
@@ -97,6 +103,8 @@ public final class RetrySnapshot implements AutoCloseable {
 
   @Override
   public void close() {
-    releaseAction.run();
+    if (!isClosed.getAndSet(true)) {
+      releaseAction.run();
+    }
   }
 }

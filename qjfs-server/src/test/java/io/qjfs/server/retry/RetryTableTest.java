@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class RetryTableTest {
@@ -52,6 +53,19 @@ class RetryTableTest {
     }
     assertThat(table.findCall(ALICE, 5)).isEqualTo(NEW_CALL);
     assertRecorded(table, new Call(ALICE, 2_100_000_000, OUTCOME));
+  }
+
+  @Test
+  void snapshotReleasesItsPagesOnceWhenWritten() throws IOException {
+    var releaseCount = new AtomicInteger();
+    var counters = new RetryTable.Counters(0, 0, 0, 0, 0, 0);
+    try (var snapshot =
+        new RetrySnapshot(
+            counters, new ClientTable(), new OutcomeLog(), releaseCount::incrementAndGet)) {
+      snapshot.writeChunks((_, _) -> {});
+      assertThat(releaseCount).hasValue(1);
+    }
+    assertThat(releaseCount).hasValue(1);
   }
 
   @Test
