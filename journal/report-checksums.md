@@ -40,8 +40,8 @@ miss per written or removed replica.
 
 | Report | Before | After |
 |---|---|---|
-| Repeated | 63; 64 | 10.0; 10.1; 10.2 |
-| First | 68; 70 | 57; 57; 60 |
+| Repeated | 63; 64; 64 | 10.0; 10.1; 10.2 |
+| First | 68; 69; 70 | 57; 57; 60 |
 
 ## First reports stay slow
 
@@ -54,7 +54,8 @@ warm server.
 
 ## Simulator and sockets
 
-`report-storm --scale 0.1 --load 0.02` on 8 cores took 9.3 s. Of the samples in report threads and storage
+`report-storm --scale 0.2 --load 0.05`, with everything on 8 cores, took 15.7 s instead of 29.7 s (one run each,
+including unrelated changes). A profiled run at half that scale took 9.3 s. Of the samples in report threads and storage
 loops, 42% were the simulator's encoding and sending, 29% the servers' comparison and 29% their storage loops.
 
 - Encoding takes 9 ns per replica alone. Overlapping its length lookups changed nothing there, and lowered their
@@ -72,7 +73,8 @@ about 17 µs. Block management was 19% of the storage loop. A simulator under on
 without batching.
 
 The simulator now reads the reply to an incremental report only before the node's next call, which saves a
-wake-up. At load 0.1 with 1,000 nodes it used 0.57 and 0.58 cores against 0.67 and 0.70; the servers did not
+wake-up. At load 0.1 with 1,000 nodes it used 0.56-0.58 cores against 0.67-0.70 in three
+alternating runs; the servers did not
 change. Its log is memory-mapped, which removed a system call that had taken 4% of its loops.
 
 ## 10,000 storage nodes
@@ -80,4 +82,4 @@ change. Its log is memory-mapped, which removed a system call that had taken 4% 
 `bench failover-kill report-storm --scale 0.02 --storage-nodes 10000 --load 0.1`, everything on 8 cores, one
 run: no wrong answer, failed call or dead node. The stall was 633 ms, of which the takeover was 28 ms. The former
 active was a warm standby after 49 s. The storm took 23.5 s, and its slowest call, a `complete` during the
-20,000 registrations, 2.1 s.
+20,000 registrations, 2.1 s. A second kill, at scale 0.05, stalled for 775 ms, and the rejoin took 81 s.
