@@ -2,7 +2,6 @@ package io.qjfs.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
@@ -31,7 +30,6 @@ public final class ProtoReader {
   private static final byte[] EMPTY = new byte[0];
 
   private byte[] array = EMPTY;
-  private byte[] copyBuffer = EMPTY;
   private int position;
   private int limit;
 
@@ -58,15 +56,6 @@ public final class ProtoReader {
     array = source;
     position = offset;
     limit = offset + length;
-  }
-
-  /** Reads a copy of the given range, in an array that this reader reuses. */
-  public void reset(ByteBuf source, int index, int length) {
-    if (copyBuffer.length < length) {
-      copyBuffer = new byte[Math.max(length, 2 * copyBuffer.length)];
-    }
-    source.getBytes(index, copyBuffer, 0, length);
-    reset(copyBuffer, 0, length);
   }
 
   /** Returns the array that {@link #getPosition} indexes. */

@@ -47,7 +47,7 @@ class CodecTest {
       ProtoWriter.writeZigZagField(output, field, value);
       assertThat(ByteBufUtil.getBytes(output)).isEqualTo(expected.toByteArray());
 
-      reader.reset(output, 0, output.writerIndex());
+      reader.reset(ByteBufUtil.getBytes(output, 0, output.writerIndex()));
       output.release();
       assertThat(reader.readTag()).isEqualTo(field << 3);
       assertThat(reader.readVarint()).isEqualTo(value);

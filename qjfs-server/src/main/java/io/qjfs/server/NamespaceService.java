@@ -54,6 +54,7 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
   private final ReplicatedState state;
   private final BlockManager blocks;
   private final long memoryLimitBytes;
+  private final boolean reservesCpus = !CpuPlacement.BACKGROUND_SCOPE.isBound();
   private final List<EventLoopGroup> threadGroups = new ArrayList<>();
   private final NettyScheduler maintenanceThread;
   private final ClientMethods methods;
@@ -238,7 +239,7 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
     }
     boolean wasActive = isActive();
     role = newRole;
-    if (isActive() != wasActive) {
+    if (isActive() != wasActive && reservesCpus) {
       CpuPlacement.announceLoad(isActive());
     }
     long timeMillis = System.currentTimeMillis();

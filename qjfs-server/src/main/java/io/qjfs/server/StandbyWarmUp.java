@@ -6,6 +6,7 @@ import io.qjfs.common.PrivateFiles;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.JournalServerConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
+import io.qjfs.common.placement.CpuPlacement;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.runtime.JournalFormatter;
@@ -56,6 +57,11 @@ final class StandbyWarmUp {
 
   /** A failure costs only speed, so it is logged and not thrown. */
   static void runWarmUp(ServerContext realContext, BooleanSupplier isCancelled) {
+    ScopedValue.where(CpuPlacement.BACKGROUND_SCOPE, true)
+        .run(() -> runAndLogWarmUp(realContext, isCancelled));
+  }
+
+  private static void runAndLogWarmUp(ServerContext realContext, BooleanSupplier isCancelled) {
     long startNanos = System.nanoTime();
     Path directory =
         realContext

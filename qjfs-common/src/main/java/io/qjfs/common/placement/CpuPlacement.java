@@ -35,6 +35,9 @@ public final class CpuPlacement {
   /** The latest load that {@link #announceLoad} has announced, until the policy has used it. */
   private static final BlockingQueue<Double> ANNOUNCED_LOAD = new ArrayBlockingQueue<>(1);
 
+  /** Bound while a thread creates servers without real clients, whose loops reserve no CPU. */
+  public static final ScopedValue<Boolean> BACKGROUND_SCOPE = ScopedValue.newInstance();
+
   private CpuPlacement() {}
 
   /** Leaves all threads to the kernel's scheduler. Must precede the first event loop. */

@@ -40,9 +40,10 @@ public final class LoopThread {
 
   /** Describes loops with similar loads. They reserve CPUs only while {@code mayPoll} holds. */
   public static List<LoopThread> createGroup(int size, BooleanSupplier mayPoll) {
+    BooleanSupplier condition = CpuPlacement.BACKGROUND_SCOPE.isBound() ? () -> false : mayPoll;
     List<LoopThread> loops = new ArrayList<>();
     for (int index = 0; index < size; index++) {
-      loops.add(new LoopThread(index, size, mayPoll, index % 2 == 0 ? null : loops.getLast()));
+      loops.add(new LoopThread(index, size, condition, index % 2 == 0 ? null : loops.getLast()));
     }
     return loops;
   }
