@@ -75,6 +75,26 @@ Spread over 1.2 s, this takes the connections, and Kerberos handshakes, out of t
 - Clients with delegation tokens gain nothing, because a standby does not verify tokens.
 - With a limit of 20,000 descriptors, the driver keeps only 7,000 of its 10,000 second connections.
 
+`takeoverStallMs` of `handover` and, where marked, `failover-term`:
+
+| Machine | With | Without |
+|---|---|---|
+| 8 shared cores, scale 0.001, load 0.2, alternating | 87, 56, 158 | 99, 186, 144 |
+| The same at load 0.12, three in a row on one cluster | 28, 17, 28 (SIGTERM) | 164, 22, 30 (SIGTERM) |
+| 32 cores, scale 0.01, site load, single runs | 89 (busy host), 51 (SIGTERM) | 77, then 31 on the same cluster |
+| The same with a prototype of CPU placement | 42, 86, 34 (SIGTERM) | |
+
+The gain is small against the spread, and shows only in a cluster's first handover. It stays on because that
+is the usual case and because real handshakes cost more than these. **The target of 50 ms is not met
+reliably.** In the runs of 51 and 86 ms the slowest call fell into the preconnect phase, not the handover; we
+did not find the cause.
+
+On those 32-core builds a kill stalled for 139 (busy host), 97 and 88 ms, and a freeze for 1,078 and 1,081 ms.
+The restart of the former active on the same machine then delayed calls by 39 to 132 ms. Its warm-up
+reserved CPUs for the scratch servers; it no longer does, but we did not measure the effect.
+
+Not tried: reusing a driver socket after a reset or a refusal. After a kill, each client opens two.
+
 ## A stall of 76 s
 
 It was seen once, after a handover while the other server was restarting on an overloaded machine, and was not

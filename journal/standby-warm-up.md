@@ -51,9 +51,9 @@ its effect on the stall alone.
 | The former active began its own warm-up within 100 ms of the handover | | An idle active warms up too; a busy one needs none |
 | Each journal server deoptimized 12 to 22 times | | The same JVM options |
 
-The new active went from 16 deoptimizations in the first 400 ms to between 0 and 3. The warm-up's client is
+The new active went from 16 deoptimizations in a takeover to between 0 and 4. The warm-up's client is
 now asynchronous and encodes by hand, so the compiler works on the server. We hoped that this would shorten
-the warm-up. It does more and takes longer: 6 to 7 s on 32 cores, 12 s beside a loaded cluster, and 15 to
+the warm-up. It does more and takes longer: 6 to 9 s on 32 cores, 11 to 16 s beside a loaded cluster, and 15 to
 20 s on 8 cores while a whole cluster starts.
 
 `-XX:NmethodSweepActivity=0` keeps the JVM from unloading code that a standby has not run for many

@@ -98,6 +98,7 @@ record FailoverControl(ClusterConfig config, String localId, AdminClient adminCl
               READINESS_TIMEOUT);
         }
       }
+      LOG.info("Preconnecting the clients: durationMillis={}", PRECONNECT_DURATION.toMillis());
       service.getClientServer().redirectClients(PRECONNECT_DURATION);
       // Lets the last redirected calls return.
       Thread.sleep(POLL_INTERVAL.multipliedBy(2));

@@ -9,6 +9,7 @@ import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
 import io.qjfs.harness.StockClients;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -94,6 +95,27 @@ class FailoverTest {
       load.stopAndVerify();
     }
     assertThat(cluster.waitForActive()).isEqualTo(active.id());
+  }
+
+  @Test
+  void failsNoCallWhenAHandoverPreconnectsTheClients() throws Exception {
+    List<Socket> idleSockets = new ArrayList<>();
+    try (StockClientLoad load = new StockClientLoad(cluster.openFileSystem())) {
+      while (idleSockets.size() < 500) {
+        idleSockets.add(new Socket());
+        idleSockets.getLast().connect(active.getSocketAddress());
+      }
+      load.waitForProgress();
+      String configFile = cluster.getDirectory().resolve("qjfs.yaml").toString();
+      LocalCluster.runQjfs("admin", "failover", "--config", configFile).getOutputOrThrow();
+      load.stopAndVerify();
+    } finally {
+      for (Socket socket : idleSockets) {
+        socket.close();
+      }
+    }
+    assertThat(cluster.readLog(active.id())).contains("Preconnecting the clients");
+    assertThat(cluster.waitForActive()).isNotEqualTo(active.id());
   }
 
   @Test
