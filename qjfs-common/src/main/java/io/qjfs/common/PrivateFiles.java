@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.io.SyncFailedException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -43,8 +44,7 @@ public final class PrivateFiles {
             StandardOpenOption.CREATE,
             StandardOpenOption.TRUNCATE_EXISTING,
             StandardOpenOption.WRITE)) {
-      Channels.newOutputStream(channel).write(content.getBytes(UTF_8));
-      channel.force(true);
+      writeAndSync(channel, content, temporaryFile);
     }
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     syncDirectory(directory);
@@ -53,7 +53,20 @@ public final class PrivateFiles {
   /** Makes the creation, renaming and deletion of entries in {@code directory} durable. */
   public static void syncDirectory(Path directory) throws IOException {
     try (FileChannel channel = FileChannel.open(directory)) {
+      writeAndSync(channel, "", directory);
+    }
+  }
+
+  /** Reports a full or failing disk as {@link SyncFailedException}. */
+  private static void writeAndSync(FileChannel channel, String content, Path path)
+      throws SyncFailedException {
+    try {
+      Channels.newOutputStream(channel).write(content.getBytes(UTF_8));
       channel.force(true);
+    } catch (IOException e) {
+      var failure = new SyncFailedException(path + ": " + Failures.describeFailure(e));
+      failure.initCause(e);
+      throw failure;
     }
   }
 

@@ -15,7 +15,11 @@ import io.qjfs.server.checkpoint.CheckpointPeers;
 import io.qjfs.server.status.AdminApi;
 import io.qjfs.server.status.ProcessStatus;
 import java.io.IOException;
+import java.io.SyncFailedException;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.LoggerFactory;
 
 /** What both kinds of server have: a locked data directory, a key, an admin port, checkpoints. */
 public record ServerResources(
@@ -26,7 +30,23 @@ public record ServerResources(
     CheckpointPeers checkpoints)
     implements AutoCloseable {
 
+  private static final Duration DISK_RETRY_INTERVAL = Duration.ofSeconds(2);
+
+  /** Waits while the disk is full or failing, as a running server does. */
   static ServerResources open(ClusterConfig config, ServerConfig server) throws IOException {
+    while (true) {
+      try {
+        return tryOpen(config, server);
+      } catch (SyncFailedException e) {
+        LoggerFactory.getLogger(ServerResources.class)
+            .error("Waiting for the disk: {}", e.getMessage());
+        LockSupport.parkNanos(DISK_RETRY_INTERVAL.toNanos());
+      }
+    }
+  }
+
+  private static ServerResources tryOpen(ClusterConfig config, ServerConfig server)
+      throws IOException {
     if (!config.resources().cpuPlacement()) {
       CpuPlacement.disablePolicy();
     }

@@ -100,6 +100,20 @@ class SelfHealingTest extends SharedClusterFixture {
   }
 
   @Test
+  void serverThatStartsOnAFailingDiskWaitsForIt() {
+    cluster.wipeDisk("jn1");
+    cluster.startNode("jn1");
+    setDiskFaults(List.of("jn1"), Duration.ZERO, EIO, NO_ERROR);
+    // The status answers if the server has opened its directory before the fault began.
+    Polling.waitUntil(
+        "the first sync",
+        TIMEOUT,
+        () ->
+            cluster.getProcesses().readLog("jn1").contains("Waiting for the disk")
+                || probe.getStatus("jn1").has("id"));
+  }
+
+  @Test
   void changesProgressWhenCommitsTakeLongerThanTheClientTimeout() {
     delaySyncs(cluster.getJournalIds(), Duration.ofMillis(1200));
     workload.waitForChanges(1);
