@@ -55,8 +55,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <environmentVariables>
-            <!-- The fault tests reset QJFS_OPTS, so their servers run as in production. -->
-            <QJFS_OPTS>${test.jvmOptions}</QJFS_OPTS>
+            <!-- ZGC commits the initial heaps, 3 GiB per cluster. The fault tests keep only -Xms. -->
+            <QJFS_OPTS>-Xms64m ${test.jvmOptions}</QJFS_OPTS>
             <QJFS_STORAGE_SIM_OPTS>${test.jvmOptions}</QJFS_STORAGE_SIM_OPTS>
           </environmentVariables>
         </configuration>

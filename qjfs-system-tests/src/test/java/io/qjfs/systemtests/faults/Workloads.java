@@ -17,7 +17,7 @@ final class Workloads {
   static final int CLIENT_COUNT = 8;
 
   /** Restores the optimizing compiler, which pom.xml disables: its reorderings expose races. */
-  static final Map<String, String> PRODUCTION_ENVIRONMENT = Map.of("QJFS_OPTS", "");
+  static final Map<String, String> PRODUCTION_ENVIRONMENT = Map.of("QJFS_OPTS", "-Xms64m");
 
   private Workloads() {}
 
