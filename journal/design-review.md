@@ -45,13 +45,14 @@ These come from reading the code; none was reproduced.
 - The audit queue is bounded by count (2^18), not by bytes, and an entry retains its request. With a
   stalled audit disk, large `setXAttr` or `concat` requests could exhaust the heap.
 - `updatePipeline` or `updateBlockForPipeline` with an unknown block scans every open file on an event
-  loop, and any client may send it.
+  loop, and any client may send it. Since fixed: [replica-waits.md](replica-waits.md).
 - A violated invariant in a small incremental report, which runs on an event loop, only closes the
   connection. A block row could stay locked; the progress timeout would then cause a failover.
 - The warm-up's scratch cluster accepts simple authentication on loopback even with Kerberos. It holds
   no real data, but a violated invariant in it terminates the real standby.
 - `getContentSummary` checks permissions on only 1,000 entries, so totals can include unreadable
-  directories. As in HDFS, `reportBadBlocks` needs no permission, and `getBlockLocations` reveals
+  directories. Since fixed: [subtree-permissions.md](subtree-permissions.md).
+  As in HDFS, `reportBadBlocks` needs no permission, and `getBlockLocations` reveals
   whether a file exists below a directory without execute access.
 - `NamespaceServer` has several jobs: supervision, administration handlers and periodic work.
 - Three fake `RpcCall` classes remain; sharing them needs a test artifact. The store and the retry

@@ -35,4 +35,5 @@ not the default, because a client that names a wrong length then closes a file w
 
 `updatePipeline`, `updateBlockForPipeline` and `commitBlockSynchronization` name only a block, and used to scan all open
 files. The store now indexes the incomplete blocks. A plain hash map took 3.3% of the sequencer's batch time in a profile of
-`throughput --mix changes`, so a direct-mapped table of 4,096 slots precedes it.
+`throughput --mix changes`, so a direct-mapped table precedes it. With 4,096 slots that took 5.5% at saturation, where more
+blocks than that are open and are evicted to the map. It now has 32,768 slots; that size was not profiled.

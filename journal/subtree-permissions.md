@@ -33,6 +33,10 @@ again there too. If the log has wrapped, or edits were replayed in between, the 
 
 Unfinished walks are kept by caller and root, so they survive the client's RPC timeout. At most 32 advance at a time.
 
+One run on 8 cores, with the stock client and its 1 s timeout, on 2 million directories that needed the full walk, while one
+client added directories to the subtree and five read: summaries took 4.1, 3.3 and 3.0 s, a denial in the last directory
+3.5 s and the delete 2.1 s. The slowest other call took 26 ms, against 19 ms without a walk.
+
 **Remaining limit.** The sequencer examines about 4,000 directories at most. If more arrive between preparation and planning,
 as when a large foreign tree is renamed into the subtree, the delete fails without effect. That error cannot be a
 `RetriableException`, because the retry table would repeat it.
@@ -45,3 +49,5 @@ as when a large foreign tree is renamed into the subtree, the delete fails witho
   file in an empty directory that the caller cannot write, which changes no permission at all. `SubtreeAccessTest` has twelve
   such calls.
 - A content summary used to check 1,000 entries and then answer, which disclosed totals that HDFS refuses.
+- `listCorruptFileBlocks` scanned up to 100,000 inodes in one piece. The `methods` scenario sent 1,000 such calls for 60,000
+  inodes, and the cluster went through three takeovers. It now runs in the same slices, with a path as its cookie.
