@@ -95,6 +95,9 @@ sent, by any server in any epoch. Commands that name another stamp do not affect
 `CommandBarrier` and the counter in the heartbeat txid (item 2) are gone, and so is the full report after
 each drain. The cost: with r + 1 replicas, the fullest node keeps its replica in one of r + 1 cases.
 
+Seeds 0 to 20,149 pass, with and without checksum comparison of reports. The test also checks that a seed
+determines every heartbeat reply.
+
 The rank cannot apply to damaged replicas: on three nodes, a third of them could never be replaced. Their
 deletion, like a failed disk, can remove the replica on which pending deletions relied. Reports of the
 current epoch and the one-hour command history limit that case; they do not exclude it.
