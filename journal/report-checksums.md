@@ -65,6 +65,12 @@ loops, 42% were the simulator's encoding and sending, 29% the servers' compariso
   storage loops were saturated by incremental reports, and read 32 KiB of a report per iteration. They now read
   up to 256 KiB.
 
+Under full site load on 32 cores, `report-storm --scale 0.25` took 16.9 s with a read p99 of 28 ms and a change
+p99 of 44 ms (one run, 2 cores withheld by the host). That is no faster than the 15 s measured before on another
+day, and it extrapolates to about a minute at full size. Encoding and comparing took about 30 ns per replica, but
+got only 4 cores: site load and polling used nearly all the others, and the report threads now have a low
+priority. A run without CPU placement, or with normal priority, would show which of them matters; neither was made.
+
 ## Incremental reports
 
 Site load causes 80,000 calls/s, on 8,000 sockets whose state is never in a cache. In a profile at a quarter of
