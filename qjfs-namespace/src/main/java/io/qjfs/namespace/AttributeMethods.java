@@ -56,6 +56,9 @@ final class AttributeMethods {
               && !context.isSuperuser(caller)) {
             throw Permissions.createError(caller, "does not belong to group=" + group);
           }
+          if (request.hasUsername()) {
+            context.accessChanges.recordOwnerChange(context.getView(), lookup, owner);
+          }
           InodeAttributes current = inode.getAttributes();
           edit.setAttributes(
               inode,

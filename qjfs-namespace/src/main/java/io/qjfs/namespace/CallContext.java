@@ -85,10 +85,6 @@ public final class CallContext {
     return requireNonNull(view, "reset must precede the call");
   }
 
-  public boolean isWaitingAllowed() {
-    return waitingAllowed;
-  }
-
   public boolean isSuperuser(Caller caller) {
     return caller.user().equals(options.superuser())
         || caller.groups().contains(options.supergroup());

@@ -250,7 +250,7 @@ final class PathLookup {
   Inode beginPermissionChange(CallContext context) throws RemoteError {
     Inode inode = requireInode(findInode(context));
     checkOwner(inode);
-    context.accessChanges.recordPermissionChange(context.getView(), this, inode);
+    context.accessChanges.recordPermissionChange(context.getView(), inode);
     return inode;
   }
 

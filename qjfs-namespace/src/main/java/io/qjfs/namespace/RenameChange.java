@@ -63,8 +63,7 @@ abstract class RenameChange extends PathChange {
     if (replaced != null) {
       edit.remove(replaced, timeMillis);
     }
-    context.accessChanges.recordInsertion(context.getView(), target);
-    context.accessChanges.recordMove(context.getView(), inode);
+    context.accessChanges.recordMove(context.getView(), inode, target);
     edit.move(inode, target.getAncestor(), target.getLastName(), timeMillis);
   }
 

@@ -8,6 +8,7 @@ import io.qjfs.store.Inode;
 import io.qjfs.store.NamespaceView;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,7 +126,8 @@ final class SubtreeAccessCheck {
 
   private boolean runSlice(CallContext context, long newVersion, int workLimit) throws RemoteError {
     if (version == 0
-        || !context.accessChanges.collectEntries(version, newVersion, uncheckedDirectories)
+        || !context.accessChanges.collectEntries(
+            version, newVersion, caller.user(), uncheckedDirectories)
         || uncheckedDirectories.size() + listings.size() > AccessChangeLog.CAPACITY) {
       listings.clear();
       uncheckedDirectories.clear();
@@ -152,17 +154,18 @@ final class SubtreeAccessCheck {
     Inode directory = context.scratchInode;
     view.readDirectory(entry.directory(), directory);
     remainingWork -= DIRECTORY_WORK;
-    // Finding the path of a directory would scan all its ancestors.
-    String path =
+    String name =
         hasRoot(directory)
             ? rootPath.toString()
             : "(inode " + directory.getId() + " below " + rootPath + ")";
+    var start = new VisitedDirectory(null, name, entry.directory());
     if (!isAccessible(directory)) {
-      throw Permissions.createAccessError(caller, access, path, directory.getAttributes(), true);
+      throw Permissions.createAccessError(
+          caller, access, findPath(view, start), directory.getAttributes(), true);
     }
     if ((entry.includesSubtree() || requiresOwnedChildren(directory))
         && needsListing(view, directory)) {
-      listings.add(new Listing(new VisitedDirectory(null, path, entry.directory()), sliceNumber));
+      listings.add(new Listing(start, sliceNumber));
     }
   }
 
@@ -191,7 +194,7 @@ final class SubtreeAccessCheck {
           return isSettled[0] && remainingWork > 0;
         });
     if (!isSettled[0]) {
-      enterOrDenyEntry(listing.directory, entry, requiresOwner);
+      enterOrDenyEntry(view, listing.directory, entry, requiresOwner);
     } else if (remainingWork > 0) {
       listings.removeLast();
     }
@@ -200,18 +203,35 @@ final class SubtreeAccessCheck {
     }
   }
 
-  private void enterOrDenyEntry(VisitedDirectory parent, Inode entry, boolean requiresOwner)
+  private void enterOrDenyEntry(
+      NamespaceView view, VisitedDirectory parent, Inode entry, boolean requiresOwner)
       throws RemoteError {
     String name = new String(entry.getNameBuffer(), 0, entry.getNameLength(), UTF_8);
+    Supplier<String> path = () -> parent.formatPath(start -> findPath(view, start), name);
     if (requiresOwner && !Permissions.isOwner(caller, entry.getAttributes())) {
-      throw Permissions.createStickyBitError(caller, parent.formatPath(name));
+      throw Permissions.createStickyBitError(caller, path.get());
     }
     if (!isAccessible(entry)) {
-      throw Permissions.createAccessError(
-          caller, access, parent.formatPath(name), entry.getAttributes(), true);
+      throw Permissions.createAccessError(caller, access, path.get(), entry.getAttributes(), true);
     }
     listings.add(
         new Listing(new VisitedDirectory(parent, name, entry.getDirectory()), sliceNumber));
+  }
+
+  /** Returns the path for an error message, unless finding it would scan large ancestors. */
+  private String findPath(NamespaceView view, VisitedDirectory start) {
+    if (start.number() == rootDirectory) {
+      return start.name();
+    }
+    long entryCount = 0;
+    for (int ancestor = view.getParent(start.number());
+        ancestor != NamespaceView.NO_DIRECTORY;
+        ancestor = view.getParent(ancestor)) {
+      entryCount += view.getChildCount(ancestor);
+    }
+    return entryCount <= SuspendedWalks.WORK_PER_SLICE
+        ? view.getPath(start.number())
+        : start.name();
   }
 
   /** A freed or removed directory has no parent. A reused number is in the log. */

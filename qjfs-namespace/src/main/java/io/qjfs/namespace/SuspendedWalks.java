@@ -26,7 +26,7 @@ final class SuspendedWalks<K, S> {
     boolean runSlice(S state, int workLimit);
   }
 
-  private record Suspension<S>(S state, long timeMillis) {}
+  private record Suspension<S>(S state, long sliceCount, long timeMillis) {}
 
   private final Map<K, Suspension<S>> suspensions = new ConcurrentHashMap<>();
 
@@ -44,12 +44,13 @@ final class SuspendedWalks<K, S> {
     if (slice.runSlice(state, isAdmitted ? WORK_PER_SLICE : WORK_WITHOUT_ADMISSION)) {
       return state;
     }
-    Suspension<S> next = new Suspension<>(state, context.leaseTimers.getTimeMillis());
-    if (suspension != null) {
-      suspensions.put(key, next);
-    } else if (isAdmitted) {
+    if (isAdmitted) {
+      long sliceCount = suspension == null ? 1 : suspension.sliceCount() + 1;
       // An equal call on another event loop may be further ahead.
-      suspensions.putIfAbsent(key, next);
+      suspensions.merge(
+          key,
+          new Suspension<>(state, sliceCount, context.leaseTimers.getTimeMillis()),
+          (stored, own) -> stored.sliceCount() > own.sliceCount() ? stored : own);
     }
     throw new NotReadyException(isAdmitted);
   }

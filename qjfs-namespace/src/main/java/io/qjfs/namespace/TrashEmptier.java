@@ -124,7 +124,7 @@ final class TrashEmptier {
           && !view.lookup(trash, newName, context.inode)
           && view.lookup(trash, CURRENT_NAME, context.inode)) {
         context.accessChanges.recordDirectory(view, trash);
-        context.accessChanges.recordMove(view, context.inode);
+        context.accessChanges.recordSubtree(view, context.inode);
         edit.move(context.inode, trash, newName, timeMillis);
       }
       return Outcomes.EMPTY;

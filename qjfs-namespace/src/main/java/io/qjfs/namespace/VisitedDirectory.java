@@ -3,6 +3,7 @@ package io.qjfs.namespace;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,10 +13,18 @@ import org.jspecify.annotations.Nullable;
  */
 record VisitedDirectory(@Nullable VisitedDirectory parent, String name, int number) {
   String formatPath(String childName) {
+    return formatPath(VisitedDirectory::name, childName);
+  }
+
+  /** {@code startPathFinder} returns the path of the directory that has no parent. */
+  String formatPath(Function<VisitedDirectory, String> startPathFinder, String childName) {
     Deque<String> names = new ArrayDeque<>(List.of(childName));
-    for (VisitedDirectory directory = this; directory != null; directory = directory.parent) {
-      names.addFirst(directory.name.equals("/") ? "" : directory.name);
+    VisitedDirectory directory = this;
+    for (; directory.parent != null; directory = directory.parent) {
+      names.addFirst(directory.name);
     }
+    String startPath = startPathFinder.apply(directory);
+    names.addFirst(startPath.equals("/") ? "" : startPath);
     return String.join("/", names);
   }
 }

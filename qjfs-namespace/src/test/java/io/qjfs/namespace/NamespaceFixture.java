@@ -49,9 +49,8 @@ final class NamespaceFixture implements AutoCloseable {
   boolean hasCapacity = true;
   final ClientMethods methods;
 
-  private final NamespaceStore store =
-      NamespaceStore.createEmpty(
-          1L << 30, BlockListener.NONE, new InodeAttributes("root", "supergroup", 0777, 0, 0));
+  private final NamespaceStore store = createStore();
+  private final ReplayChecker replayChecker = new ReplayChecker(store, createStore());
   private final NamespaceReader reader = store.newReader();
   private final CallContext context;
   private final EditBuilder edit = new EditBuilder();
@@ -67,6 +66,11 @@ final class NamespaceFixture implements AutoCloseable {
         new ClientMethods(
             options, blocks, () -> hasCapacity, () -> CompletableFuture.completedFuture(true));
     context = methods.newContext();
+  }
+
+  private static NamespaceStore createStore() {
+    return NamespaceStore.createEmpty(
+        1L << 30, BlockListener.NONE, new InodeAttributes("root", "supergroup", 0777, 0, 0));
   }
 
   static NamespaceOptions createOptions(boolean closeWaitsForReport) {
@@ -213,6 +217,7 @@ final class NamespaceFixture implements AutoCloseable {
     store.apply(edit.getPrimitives());
     store.sealVersion(++txid);
     store.publish(txid);
+    replayChecker.addEdit(edit.getPrimitives());
     return outcome;
   }
 
@@ -305,7 +310,9 @@ final class NamespaceFixture implements AutoCloseable {
 
   @Override
   public void close() {
-    reader.close();
-    store.close();
+    try (store;
+        reader) {
+      replayChecker.close();
+    }
   }
 }

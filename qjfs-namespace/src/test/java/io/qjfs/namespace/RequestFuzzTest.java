@@ -139,7 +139,10 @@ class RequestFuzzTest {
     try {
       return HexFormat.of().formatHex(call.call());
     } catch (RemoteError error) {
-      return error.getClassName() + ": " + error.getMessage();
+      // A subtree may have several protected inodes, and its check may name any of them.
+      String message =
+          error.getMessage().replaceAll("(?s).*(access=ALL|sticky bit).*", "protected");
+      return error.getClassName() + ": " + message;
     } catch (Exception e) {
       throw new AssertionError(e);
     }

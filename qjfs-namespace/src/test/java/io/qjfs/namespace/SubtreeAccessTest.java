@@ -83,18 +83,38 @@ class SubtreeAccessTest {
 
   @Test
   void deleteSucceedsWhileSubtreeChanges() throws Exception {
+    Callable<?> createDirectory =
+        () -> {
+          namespace.makeDirectory(
+              ALICE, "/tree/a/" + namespace.getView().getLastInodeId() + "/d", 0777);
+          return true;
+        };
+
+    assertThat(deleteDuringChanges(createDirectory)).isEqualTo(Outcomes.TRUE);
+  }
+
+  @Test
+  void deleteSucceedsWhileCallerAddsFilesToLargeStickyDirectory() throws Exception {
+    Callable<?> createFile =
+        () -> namespace.createFile(BOB, "/tree/a/sticky/" + namespace.getView().getLastInodeId());
+    for (int count = 0; count < 4 * SuspendedWalks.WORK_PER_SLICE; count++) {
+      createFile.call();
+    }
+
+    assertThat(deleteDuringChanges(createFile)).isEqualTo(Outcomes.TRUE);
+  }
+
+  /** Makes one change after each slice of the delete's permission check. */
+  private byte[] deleteDuringChanges(Callable<?> change) throws Exception {
     Callable<Change> prepareAndChange =
         () -> {
           try {
             return prepareDelete();
           } finally {
-            namespace.makeDirectory(
-                ALICE, "/tree/a/" + namespace.getView().getLastInodeId() + "/d", 0777);
+            change.call();
           }
         };
-
-    assertThat(namespace.commitChange("delete", repeatUntilReady(prepareAndChange)))
-        .isEqualTo(Outcomes.TRUE);
+    return namespace.commitChange("delete", repeatUntilReady(prepareAndChange));
   }
 
   @Test
@@ -163,7 +183,8 @@ class SubtreeAccessTest {
     }
 
     assertThat(
-            log.collectEntries(namespace.getView().getVersion(), Long.MAX_VALUE, new ArrayList<>()))
+            log.collectEntries(
+                namespace.getView().getVersion(), Long.MAX_VALUE, "bob", new ArrayList<>()))
         .isFalse();
   }
 
