@@ -32,7 +32,8 @@ effect on latency.
 
 The writer syncs after every MiB, so that the kernel does not write back 200 MB at once next to a journal
 on the same disk. An attempt to compare sync intervals failed: other load on the test disk already gave
-a sync p99 of 5 to 8 ms with no audit writer. The interval is therefore a guess.
+a sync p99 of 5 to 8 ms with no audit writer. The interval was therefore a guess; it is now
+[128 KiB](tail-latency.md#syncs).
 
 ## Metrics
 

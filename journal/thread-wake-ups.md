@@ -9,6 +9,8 @@ client. On virtual machines a sleeping thread's CPU halts, and waking it is slow
 
 ## Polling
 
+[CPU placement](tail-latency.md) has since replaced the variant chosen here.
+
 Single runs on one shared 32-core virtual machine that also ran the driver:
 `bin/qjfs bench steady --scale 0.002 --storage-nodes 40`, 2-5 s each. That machine stopped for 500-900 ms
 about twice a minute, for a reason that we did not find.

@@ -9,12 +9,19 @@ import io.netty.util.IntSupplier;
 import io.qjfs.common.placement.LoopThread;
 import io.qjfs.common.placement.LoopThread.IdleAction;
 import java.util.concurrent.ThreadFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes an event loop poll instead of sleeping while it has a reserved CPU. It yields only to its
  * partner: any other busy thread would keep the CPU for a whole time slice.
  */
 final class PollingStrategy implements SelectStrategy {
+  /**
+   * Time after which queued tasks wait for the sockets. Netty's own limit is 1 s, checked after
+   * every 64 tasks, and the tasks of one pipelining client can keep the queue filled for that long.
+   */
+  private static final long TASK_QUANTUM_NANOS = 500_000;
+
   private final LoopThread thread;
   private boolean hadWork;
   private boolean wasPolling;
@@ -29,11 +36,25 @@ final class PollingStrategy implements SelectStrategy {
     PollingStrategy strategy = new PollingStrategy(thread);
     return new SingleThreadIoEventLoop(
         group, threadFactory, EpollIoHandler.newFactory(0, () -> strategy)) {
+      private long taskDeadlineNanos;
+      private boolean isFirstTask;
+
       @Override
       protected boolean runAllTasks(long timeoutNanos) {
+        isFirstTask = true;
         boolean ranTasks = super.runAllTasks(timeoutNanos);
         strategy.hadWork |= ranTasks;
         return ranTasks;
+      }
+
+      @Override
+      protected @Nullable Runnable pollTask() {
+        long nowNanos = System.nanoTime();
+        if (isFirstTask) {
+          isFirstTask = false;
+          taskDeadlineNanos = nowNanos + TASK_QUANTUM_NANOS;
+        }
+        return nowNanos - taskDeadlineNanos < 0 ? super.pollTask() : null;
       }
     };
   }

@@ -10,11 +10,13 @@ interface CpuSystem {
   /** Cumulative time for which a thread has run, and has waited in a run queue. */
   record ThreadTimes(long runningNanos, long waitingNanos) {}
 
+  /** Cumulative idle time of each online CPU, and steal time of all CPUs together. */
+  record CpuTimes(Map<Integer, Long> idleNanos, long stealNanos) {}
+
   /** Returns the affinity of the main thread, which is never changed. */
   BitSet getAllowedCpus() throws IOException;
 
-  /** Returns the cumulative idle time of each online CPU. */
-  Map<Integer, Long> getIdleNanos() throws IOException;
+  CpuTimes getCpuTimes() throws IOException;
 
   Set<Integer> listThreadIds() throws IOException;
 

@@ -22,6 +22,7 @@ final class LinuxCpuSystem implements CpuSystem {
   private static final Path THREADS_DIRECTORY = Path.of("/proc/self/task");
   private static final long NANOS_PER_TICK = 10_000_000;
   private static final int IDLE_FIELD_INDEX = 4;
+  private static final int STEAL_FIELD_INDEX = 8;
   private static final int O_CLOEXEC = 0x80000;
   private static final int LOCK_SH = 1;
   private static final int LOCK_EX = 2;
@@ -56,17 +57,19 @@ final class LinuxCpuSystem implements CpuSystem {
   }
 
   @Override
-  public Map<Integer, Long> getIdleNanos() throws IOException {
+  public CpuTimes getCpuTimes() throws IOException {
+    long stealNanos = 0;
     Map<Integer, Long> idleNanos = new HashMap<>();
     for (String line : Files.readAllLines(Path.of("/proc/stat"))) {
       if (line.startsWith("cpu") && !line.startsWith("cpu ")) {
-        String[] fields = line.substring("cpu".length()).split(" ", IDLE_FIELD_INDEX + 3);
+        String[] fields = line.substring("cpu".length()).split(" ", -1);
         long idleAndIoWaitTicks =
             Long.parseLong(fields[IDLE_FIELD_INDEX]) + Long.parseLong(fields[IDLE_FIELD_INDEX + 1]);
+        stealNanos += Long.parseLong(fields[STEAL_FIELD_INDEX]) * NANOS_PER_TICK;
         idleNanos.put(Integer.parseInt(fields[0]), idleAndIoWaitTicks * NANOS_PER_TICK);
       }
     }
-    return idleNanos;
+    return new CpuTimes(idleNanos, stealNanos);
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the affinity of this process's threads from the CPU usage of the last period.
@@ -18,7 +19,7 @@ import java.util.Set;
  *   <li>While the machine has idle CPUs, each busy pair of event loops reserves one or two.
  *   <li>The other loops of a group divide the unreserved CPUs among them.
  *   <li>Auxiliary threads use all unreserved CPUs.
- *   <li>When those are saturated, reservations end.
+ *   <li>When those are saturated, or the host of a virtual machine is, reservations end.
  * </ul>
  *
  * <p>Loads and idle times are in CPUs.
@@ -38,18 +39,23 @@ final class PlacementPolicy {
 
   private static final double MAX_RESERVED_SHARE = 0.75;
 
-  /** Idle time, as a share of all CPUs, that a new reservation must leave. */
-  private static final double RESERVATION_SPARE_SHARE = 1.0 / 8;
+  /** Idle time, as a share of all CPUs, that a pair's first reservation must leave. */
+  private static final double RESERVATION_SPARE_SHARE = 0.1;
 
   /**
    * The same share, below which reservations end if it lasts for {@link #CONGESTED_PERIOD_LIMIT}.
    */
-  private static final double CONGESTED_SPARE_SHARE = 3.0 / 32;
+  private static final double CONGESTED_SPARE_SHARE = 0.07;
 
   private static final int CONGESTED_PERIOD_LIMIT = 4;
 
   /** Idle time below which reservations end at once. */
   private static final double SATURATED_SPARE_CPUS = 1;
+
+  /** Share of steal time above which polling takes host CPU time from threads that have work. */
+  private static final double MAX_STEAL_SHARE = 0.12;
+
+  private static final int STEAL_AVERAGE_PERIODS = 8;
 
   /** A frozen process keeps its locks, but leaves its CPUs idle for more than this share. */
   private static final double FROZEN_IDLE_SHARE = 0.3;
@@ -62,7 +68,8 @@ final class PlacementPolicy {
   /** The CPUs that any process has reserved. */
   private final BitSet lockedCpus = new BitSet();
 
-  private Map<Integer, Long> idleNanos = Map.of();
+  private CpuSystem.@Nullable CpuTimes cpuTimes;
+  private double stealShare;
   private BitSet allowedCpus = new BitSet();
 
   /** The CPUs for threads without a reservation. */
@@ -79,12 +86,7 @@ final class PlacementPolicy {
 
   /** Ends a period of {@code periodNanos}. {@code loops} has the running loops by thread ID. */
   void placeThreads(Map<Integer, LoopThread> loops, long periodNanos) throws IOException {
-    Map<Integer, Long> startNanos = idleNanos;
-    idleNanos = system.getIdleNanos();
-    idleNanos.forEach(
-        (cpu, nanos) ->
-            idleShares.put(
-                cpu, (double) (nanos - startNanos.getOrDefault(cpu, nanos)) / periodNanos));
+    measureCpus(periodNanos);
     Set<Integer> threadIds = system.listThreadIds();
     threadIds.forEach(threadId -> threads.computeIfAbsent(threadId, ThreadState::new));
     for (ThreadState thread : threads.values()) {
@@ -104,6 +106,20 @@ final class PlacementPolicy {
       thread.waitingShare = 0;
     }
     assignCpus();
+  }
+
+  private void measureCpus(long periodNanos) throws IOException {
+    CpuSystem.CpuTimes startTimes = cpuTimes;
+    cpuTimes = system.getCpuTimes();
+    if (startTimes == null) {
+      return;
+    }
+    for (Map.Entry<Integer, Long> entry : cpuTimes.idleNanos().entrySet()) {
+      long startNanos = startTimes.idleNanos().getOrDefault(entry.getKey(), entry.getValue());
+      idleShares.put(entry.getKey(), (double) (entry.getValue() - startNanos) / periodNanos);
+    }
+    double stolenCpus = (double) (cpuTimes.stealNanos() - startTimes.stealNanos()) / periodNanos;
+    stealShare += (stolenCpus / idleShares.size() - stealShare) / STEAL_AVERAGE_PERIODS;
   }
 
   private void assignCpus() throws IOException {
@@ -161,7 +177,9 @@ final class PlacementPolicy {
     boolean isCongested = spareCpus < CONGESTED_SPARE_SHARE * allowedCpus.cardinality();
     congestedPeriodCount = isCongested ? congestedPeriodCount + 1 : 0;
     boolean isSaturated =
-        spareCpus < SATURATED_SPARE_CPUS || congestedPeriodCount >= CONGESTED_PERIOD_LIMIT;
+        spareCpus < SATURATED_SPARE_CPUS
+            || stealShare > MAX_STEAL_SHARE
+            || congestedPeriodCount >= CONGESTED_PERIOD_LIMIT;
     int excessCount = isSaturated ? Math.ceilDiv(holders.size(), 3) : 0;
     for (List<ThreadState> pair : holders.reversed()) {
       boolean isContended =
@@ -197,7 +215,7 @@ final class PlacementPolicy {
   private void reserveFirstCpu(List<ThreadState> pair) {
     double load = sumLoads(pair);
     if (!hasReservedCpu(pair) && load >= RESERVATION_LOAD) {
-      tryReserveCpu(pair.getFirst(), load);
+      tryReserveCpu(pair.getFirst(), load, RESERVATION_SPARE_SHARE);
     }
   }
 
@@ -217,17 +235,18 @@ final class PlacementPolicy {
     if (shouldMerge) {
       partner.reservedCpu = cpu;
     } else if (!partner.hasReservedCpu()) {
-      tryReserveCpu(partner, partner.load);
+      tryReserveCpu(partner, partner.load, CONGESTED_SPARE_SHARE);
     }
   }
 
-  private void tryReserveCpu(ThreadState thread, double load) {
+  private void tryReserveCpu(ThreadState thread, double load, double minSpareShare) {
     double remainingCpus = spareCpus - Math.max(0, 1 - load);
     List<Integer> candidates = new ArrayList<>(sharedCpus.stream().boxed().toList());
     candidates.removeIf(lockedCpus::get);
     candidates.sort(Comparator.comparingDouble(this::getIdleShare));
     while (!thread.hasReservedCpu()
-        && remainingCpus >= RESERVATION_SPARE_SHARE * allowedCpus.cardinality()
+        && stealShare < MAX_STEAL_SHARE / 2
+        && remainingCpus >= minSpareShare * allowedCpus.cardinality()
         && candidates.size() > Math.max(1, allowedCpus.cardinality() - maxReservedCount)) {
       int cpu = candidates.removeLast();
       if (system.tryLockCpu(cpu)) {

@@ -49,6 +49,6 @@ class LinuxCpuSystemTest {
 
     assertThat(task.get()).isEqualTo(expectedCpus);
     assertThat(system.isAuxiliaryThread(ThreadScheduling.getCurrentThreadId())).isFalse();
-    assertThat(system.getIdleNanos()).containsKey(cpu);
+    assertThat(system.getCpuTimes().idleNanos()).containsKey(cpu);
   }
 }

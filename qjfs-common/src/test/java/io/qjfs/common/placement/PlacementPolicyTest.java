@@ -98,6 +98,21 @@ class PlacementPolicyTest {
   }
 
   @Test
+  void releasesCpusWhileHostIsSaturated() throws IOException {
+    addLoops(1, true);
+    runPeriods(2, 0.5, 1);
+
+    for (int period = 0; period < 10; period++) {
+      system.stealNanos += CPU_COUNT * PERIOD_NANOS / 4;
+      runPeriods(1, 0.5, 0.5);
+    }
+    assertNoReservation();
+
+    runPeriods(20, 0.5, 1);
+    assertThat(getCpus(0)).hasSize(1);
+  }
+
+  @Test
   void releasesCpuOfTerminatedLoop() throws IOException {
     addLoops(1, true);
     runPeriods(2, 0.5, 1);
@@ -199,6 +214,7 @@ class PlacementPolicyTest {
     final Map<Integer, Long> idleNanos = new HashMap<>();
     final Map<Integer, Long> runningNanos = new HashMap<>();
     long waitingNanos;
+    long stealNanos;
     boolean isForeignProcessFrozen;
 
     @Override
@@ -209,8 +225,8 @@ class PlacementPolicyTest {
     }
 
     @Override
-    public Map<Integer, Long> getIdleNanos() {
-      return Map.copyOf(idleNanos);
+    public CpuTimes getCpuTimes() {
+      return new CpuTimes(Map.copyOf(idleNanos), stealNanos);
     }
 
     @Override
