@@ -26,6 +26,16 @@ final class NodeHeap implements AutoCloseable {
   private static final int EXACT_BIN_COUNT = 128;
   private static final int MAX_CACHED_NODES_PER_SIZE = 1024;
 
+  /**
+   * In a fragmented heap, one free in this many bypasses the stacks. Otherwise the neighbors of a
+   * free extent would be reused in place for ever, and it could never grow. Prime, because the
+   * frees of an edit repeat in a short cycle.
+   */
+  private static final int COALESCING_INTERVAL = 13;
+
+  /** The heap is fragmented if more than one granule in this many is free. */
+  private static final int FRAGMENTATION_DIVISOR = 50;
+
   /** Readers load whole words and prefetch beyond the end of a node. */
   private static final int GUARD_BYTES = 4096;
 
@@ -51,6 +61,7 @@ final class NodeHeap implements AutoCloseable {
   private final BitSet nonEmptyBins = new BitSet(binHeads.length);
   private long topGranule = 1;
   private long usedGranules;
+  private int freeCount;
 
   NodeHeap(long capacityBytes) {
     granuleLimit = Math.min(capacityBytes, MAX_CAPACITY_BYTES) >>> GRANULE_SHIFT;
@@ -98,7 +109,9 @@ final class NodeHeap implements AutoCloseable {
   void freeBytes(int node, int sizeBytes) {
     int granules = toGranules(sizeBytes);
     usedGranules -= granules;
-    if (granules >= EXACT_BIN_COUNT || cachedNodeCounts[granules] == MAX_CACHED_NODES_PER_SIZE) {
+    if (granules >= EXACT_BIN_COUNT
+        || cachedNodeCounts[granules] == MAX_CACHED_NODES_PER_SIZE
+        || (++freeCount % COALESCING_INTERVAL == 0 && isFragmented())) {
       freeExtent(Integer.toUnsignedLong(node), granules);
       return;
     }
@@ -107,6 +120,10 @@ final class NodeHeap implements AutoCloseable {
       cachedNodes[granules] = Arrays.copyOf(cachedNodes[granules], Math.max(4, 2 * index));
     }
     cachedNodes[granules][index] = node;
+  }
+
+  private boolean isFragmented() {
+    return topGranule - usedGranules > topGranule / FRAGMENTATION_DIVISOR;
   }
 
   private int allocateExtent(int granules) {

@@ -15,6 +15,28 @@ import org.junit.jupiter.api.Test;
 
 class NodeHeapTest {
   @Test
+  void reusesFreeExtentsAfterLargeNodesHaveGrown() {
+    Random random = new Random(1);
+    int[] nodes = new int[60_000];
+    int[] sizes = new int[nodes.length];
+    try (NodeHeap heap = new NodeHeap(1 << 28)) {
+      for (int i = 0; i < nodes.length; i++) {
+        sizes[i] = i % 3 == 0 ? 896 : random.nextInt(32, 400);
+        nodes[i] = heap.allocateBytes(sizes[i]);
+      }
+      for (int step = 0; step < 60 * nodes.length; step++) {
+        int i = random.nextInt(nodes.length);
+        int newSize = sizes[i] == 896 && random.nextInt(50) == 0 ? 912 : sizes[i];
+        int copy = heap.allocateBytes(newSize);
+        heap.freeBytes(nodes[i], sizes[i]);
+        nodes[i] = copy;
+        sizes[i] = newSize;
+      }
+      assertThat((double) heap.getResidentBytes()).isLessThan(1.15 * heap.getUsedBytes());
+    }
+  }
+
+  @Test
   void allocationsNeverOverlap() {
     Random random = new Random(1);
     var sizesByNode = new TreeMap<Integer, Integer>();

@@ -33,6 +33,10 @@ public final class MemoryBenchmark {
   private static final int EDITS_PER_VERSION = 32;
   private static final int CREATES_PER_SECOND = 4500;
   private static final long START_TIME_MILLIS = 1_800_000_000_000L;
+
+  /** Gives the ID deltas of a small namespace the length that they have at full size. */
+  private static final long FIRST_REPLACEMENT_ID = 400_000_000;
+
   private static final byte[] EMPTY = new byte[0];
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -141,7 +145,11 @@ public final class MemoryBenchmark {
           long blockIdOffset = inode.getBlockCount() == 0 ? 0 : nextBlockId - inode.getBlockId(0);
           nextBlockId += inode.getBlockCount();
           edit.remove(inode, time);
-          writeFile(directory, view.getLastInodeId() + 1, time, blockIdOffset);
+          writeFile(
+              directory,
+              Math.max(view.getLastInodeId() + 1, FIRST_REPLACEMENT_ID),
+              time,
+              blockIdOffset);
         }
       }
     }
