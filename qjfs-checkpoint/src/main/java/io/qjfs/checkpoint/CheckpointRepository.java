@@ -50,10 +50,6 @@ public final class CheckpointRepository {
     return new CheckpointRepository(directory, clusterId);
   }
 
-  public String getClusterId() {
-    return clusterId;
-  }
-
   public Path getPath(long txid) {
     return directory.resolve(PREFIX + txid);
   }

@@ -186,7 +186,7 @@ final class ServerConnection implements RpcConnection, SocketHandler {
       frameReservationBytes = 0;
       loop.largeFrames.adjustReservation(-length);
     } else if (length > MAX_SMALL_FRAME_BYTES) {
-      // Netty reads to the end of a half-closed socket, which can complete a waiting frame.
+      // A half-closed socket is read to its end, which can complete a waiting frame.
       loop.largeFrames.removeConnection(this, 0);
     }
     return loop.decoder.beginFrame(frames.getArray(), offset, length);

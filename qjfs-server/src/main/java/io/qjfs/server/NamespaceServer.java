@@ -5,7 +5,6 @@ import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.checkpoint.CheckpointWriter;
 import io.qjfs.common.DataDirectory;
 import io.qjfs.common.Failures;
-import io.qjfs.common.Libc;
 import io.qjfs.common.admin.AdminException;
 import io.qjfs.common.admin.AdminServer;
 import io.qjfs.common.config.ClusterConfig;
@@ -25,10 +24,12 @@ import io.qjfs.store.NamespaceStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,30 +41,20 @@ import org.slf4j.LoggerFactory;
 public final class NamespaceServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NamespaceServer.class);
   private static final Duration LOAD_RETRY_DELAY = Duration.ofSeconds(1);
-  private static final Duration GROUP_PREFETCH_INTERVAL = Duration.ofMinutes(5);
+
   private static final long STOP_TIMEOUT_SECONDS = 5;
-
-  /** The warm-up takes seconds of CPU time, which a trial cluster's traffic would not repay. */
-  private static final long MIN_WARM_UP_INODES = 100_000;
-
-  /** A former active that has served this many changes needs no warm-up. */
-  private static final long WARM_CHANGE_COUNT = 50_000;
-
-  /** From this rate on, real calls warm an active up, and a warm-up would delay them. */
-  private static final long BUSY_CALLS_PER_SECOND = 1000;
 
   private final ServerResources resources;
   private final ServerContext context;
   private final CheckpointLoader loader;
   private final Checkpointer checkpointer;
   private final JournalPurger purger;
+  private final TakeoverPreparation preparation;
   private final ScheduledExecutorService backgroundThreads =
       Executors.newScheduledThreadPool(
           5, Thread.ofPlatform().name("background-", 0).daemon().factory());
   private final Thread supervisorThread;
   private volatile @Nullable NamespaceService service;
-  private volatile boolean isWarmedUp;
-  private volatile long nextGroupPrefetchNanos = System.nanoTime();
   private volatile String loadObstacle = "it is loading a checkpoint";
 
   private NamespaceServer(ClusterConfig config, NamespaceServerConfig server) throws IOException {
@@ -73,18 +64,16 @@ public final class NamespaceServer implements AutoCloseable {
     checkpointer =
         new Checkpointer(resources.checkpoints(), ServerSettings.CHECKPOINT_THREAD_COUNT);
     purger = new JournalPurger(resources.checkpoints());
+    preparation = new TakeoverPreparation(context);
     addAdminHandlers(resources.adminServer());
     backgroundThreads.scheduleAtFixedRate(
         () -> FatalErrors.runOrTerminate(context.recorders()::closeInterval),
         1,
         1,
         TimeUnit.SECONDS);
-    backgroundThreads.scheduleWithFixedDelay(
-        () -> FatalErrors.runOrTerminate(this::maintainCheckpoints), 0, 500, TimeUnit.MILLISECONDS);
-    backgroundThreads.scheduleWithFixedDelay(
-        () -> FatalErrors.runOrTerminate(this::warmUpIfNeeded), 0, 100, TimeUnit.MILLISECONDS);
-    backgroundThreads.scheduleWithFixedDelay(
-        () -> FatalErrors.runOrTerminate(this::prefetchGroupsIfDue), 0, 1, TimeUnit.SECONDS);
+    scheduleServiceTask(this::maintainCheckpoints, Duration.ofMillis(500));
+    scheduleServiceTask(preparation::warmUpIfNeeded, Duration.ofMillis(100));
+    scheduleServiceTask(preparation::prefetchGroupsIfDue, Duration.ofSeconds(1));
     supervisorThread = Thread.ofPlatform().name("supervisor").start(this::superviseService);
   }
 
@@ -110,7 +99,10 @@ public final class NamespaceServer implements AutoCloseable {
   public NamespaceServerStatus getStatus() {
     NamespaceService current = service;
     String obstacle = current == null ? loadObstacle : current.findTakeoverObstacle();
-    if (current != null && obstacle == null && !current.isActive() && needsWarmUp(current)) {
+    if (current != null
+        && obstacle == null
+        && !current.isActive()
+        && preparation.needsWarmUp(current)) {
       obstacle = "it is warming up its serving path";
     }
     State state;
@@ -161,6 +153,15 @@ public final class NamespaceServer implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /** Repeats {@code task} while a namespace is loaded. */
+  private void scheduleServiceTask(Consumer<NamespaceService> task, Duration interval) {
+    backgroundThreads.scheduleWithFixedDelay(
+        () -> FatalErrors.runOrTerminate(() -> Optional.ofNullable(service).ifPresent(task)),
+        0,
+        interval.toMillis(),
+        TimeUnit.MILLISECONDS);
   }
 
   private void addAdminHandlers(AdminServer admin) {
@@ -246,9 +247,8 @@ public final class NamespaceServer implements AutoCloseable {
     return checkpointer.requestCheckpoint(current.getSnapshots(), backgroundThreads);
   }
 
-  private void maintainCheckpoints() {
-    NamespaceService current = service;
-    if (current == null || current.hasDigestMismatch()) {
+  private void maintainCheckpoints(NamespaceService current) {
+    if (current.hasDigestMismatch()) {
       return;
     }
     try {
@@ -262,47 +262,5 @@ public final class NamespaceServer implements AutoCloseable {
       LOG.warn(
           "Checkpoint maintenance failed and will be repeated: {}", Failures.describeFailure(e));
     }
-  }
-
-  /** The owners of files are the likely clients, whose first lookups would prolong a takeover. */
-  private void prefetchGroupsIfDue() {
-    NamespaceService current = service;
-    if (current == null || current.isActive() || System.nanoTime() - nextGroupPrefetchNanos < 0) {
-      return;
-    }
-    try {
-      context
-          .security()
-          .getClientAuthentication()
-          .getGroupResolver()
-          .prefetchGroups(current.getKnownOwners());
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-    nextGroupPrefetchNanos = System.nanoTime() + GROUP_PREFETCH_INTERVAL.toNanos();
-  }
-
-  private boolean needsWarmUp(NamespaceService current) {
-    return !isWarmedUp
-        && current.getInodeCount() >= MIN_WARM_UP_INODES
-        && context.recorders().changes().getCalls().count() < WARM_CHANGE_COUNT;
-  }
-
-  private void warmUpIfNeeded() {
-    NamespaceService current = service;
-    if (current != null && needsWarmUp(current) && !isBusy()) {
-      StandbyWarmUp.runWarmUp(context, this::isBusy);
-      if (!isBusy()) {
-        // Returns about 200 MiB that the JIT compiler has freed. It blocks malloc meanwhile.
-        Libc.mallocTrim();
-      }
-      isWarmedUp = true;
-    }
-  }
-
-  private boolean isBusy() {
-    CallRecorders recorders = context.recorders();
-    return recorders.reads().getCalls().perSecond() + recorders.changes().getCalls().perSecond()
-        >= BUSY_CALLS_PER_SECOND;
   }
 }

@@ -31,8 +31,7 @@ final class ChunkNameWriter {
     if (chunkIndexes[index] == 0) {
       chunkIndexes[index] = ++definitionCount;
       definitions.writeByte(ChunkFormat.DEFINE_TEMPLATE);
-      definitions.writeByte(template.length);
-      definitions.writeBytes(template.bytes, 0, template.length);
+      template.writeTo(definitions);
     }
     output.writeVarint(chunkIndexes[index]);
     NameCodec.packDigits(compiledTemplates.apply(index), name, output);

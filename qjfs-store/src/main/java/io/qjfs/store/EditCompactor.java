@@ -8,6 +8,9 @@ import org.agrona.collections.Long2ObjectHashMap;
  * Rewrites consecutive edits so that a file that they create, write and close takes one primitive,
  * at the position of its close. The resulting state and the sequence of block events are unchanged.
  * It reads no version of the namespace, so any thread can run it ahead of the sequencer.
+ *
+ * <p>It requires that no edit closes a file below a removed directory, which holds because {@link
+ * NamespaceView#readOpenFile} does not find such a file.
  */
 final class EditCompactor {
   private static final long ABSENT = -1;
@@ -130,8 +133,7 @@ final class EditCompactor {
     foldedFiles.remove(file.inodeId);
     file.copyClosedTo(inode, operands.readVarint());
     newOperands.writeVarint(inode.parent);
-    newOperands.writeByte(inode.name.length);
-    newOperands.writeBytes(inode.name.bytes, 0, inode.name.length);
+    inode.name.writeTo(newOperands);
     newOperands.writeVarint(inode.attributesIndex);
     codec.baseAttributesIndex = inode.attributesIndex;
     codec.writeValue(inode, inode.attributesIndex, newOperands);

@@ -48,6 +48,11 @@ final class Name {
     setBytes(input.getArray(), input.skipBytes(newLength), newLength);
   }
 
+  void writeTo(ByteWriter output) {
+    output.writeByte(length);
+    output.writeBytes(bytes, 0, length);
+  }
+
   long getWord(int offset) {
     return Bytes.getLong(bytes, offset);
   }

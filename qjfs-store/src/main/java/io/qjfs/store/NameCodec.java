@@ -33,8 +33,7 @@ final class NameCodec {
     }
     output.writeVarint(templateIndex);
     if (templateIndex == Dictionary.ABSENT) {
-      output.writeByte(name.length);
-      output.writeBytes(name.bytes, 0, name.length);
+      name.writeTo(output);
       return;
     }
     packDigits(compiledTemplates.apply(templateIndex), name, output);

@@ -173,8 +173,7 @@ public final class NamespaceChunkWriter {
     int attributesIndex = defineAttributes(file.attributes);
     output.writeByte(ChunkFormat.OPEN_FILE);
     output.writeVarint(file.parent);
-    output.writeByte(file.name.length);
-    output.writeBytes(file.name.bytes, 0, file.name.length);
+    file.name.writeTo(output);
     writeFileValue(file, attributesIndex);
     output.writeByteString(file.holder);
     output.writeByteString(file.clientMachine);

@@ -8,7 +8,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Calls of one event loop that wait for a takeover or for a replica report. */
 final class DelayedCalls {
@@ -63,17 +65,20 @@ final class DelayedCalls {
       scheduleKeepAlive(connection, delays);
     }
     delays.add(delay);
+    // The notifier may keep its callback indefinitely, which must not retain the request.
+    AtomicReference<@Nullable Delay> pending = new AtomicReference<>(delay);
+    Runnable endTask = () -> endDelay(pending.getAndSet(null));
     eventLoop.scheduleTask(
         () -> {
           retainedBytes -= requestBytes;
-          endDelay(delay);
+          endTask.run();
         },
         delayNanos);
-    notifier.accept(() -> eventLoop.execute(() -> endDelay(delay)));
+    notifier.accept(() -> eventLoop.execute(endTask));
   }
 
-  private void endDelay(Delay delay) {
-    if (removeDelay(delay)) {
+  private void endDelay(@Nullable Delay delay) {
+    if (delay != null && removeDelay(delay)) {
       timeoutAction.accept(delay.call);
     }
   }

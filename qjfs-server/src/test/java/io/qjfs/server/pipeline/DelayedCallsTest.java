@@ -4,11 +4,35 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.namespace.ReadMethod;
 import io.qjfs.protocol.FakeCall;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class DelayedCallsTest {
+  @Test
+  void unusedCallbackRetainsNoRequestAfterTheDelay() {
+    try (PipelineFixture eventLoop = new PipelineFixture()) {
+      List<Runnable> callbacks = new ArrayList<>();
+      WeakReference<byte[]> request = addDelayedCall(eventLoop, callbacks);
+
+      eventLoop.runTimers();
+      System.gc();
+
+      assertThat(request.get()).isNull();
+      assertThat(callbacks).hasSize(1);
+    }
+  }
+
+  private static WeakReference<byte[]> addDelayedCall(
+      PipelineFixture eventLoop, List<Runnable> callbacks) {
+    byte[] request = new byte[1];
+    ReadMethod method = (_, _, _, _) -> {};
+    ClientCall call = new ClientCall(new FakeCall("complete", 1, request), method, 0);
+    new DelayedCalls(eventLoop, _ -> {}).addCall(call, 1_000_000, callbacks::add);
+    return new WeakReference<>(request);
+  }
+
   @Test
   void notificationEndsDelayExactlyOnce() {
     try (PipelineFixture eventLoop = new PipelineFixture()) {
