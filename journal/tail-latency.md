@@ -61,7 +61,11 @@ That design (af9d054) against its parent, alternately, at scale 0.02 for 10 s:
 | 5.0 cores, 24 ms, 34 ms | 5.9 cores, 106 ms, 108 ms |
 
 So **placement was two to four times worse on a saturated host**. Reservations now end above 12% steal time.
-Whether that restores the earlier figures there was not measured.
+One later run at 4 cores of steal had 16 and 19 ms.
+
+Reservations also seemed to starve bulk work: a report storm got only 4 cores, and 3.4 cores stayed idle during a
+rebuild, too many to count as saturation. They now end while low-priority threads use 9% of the machine. That rule
+was not measured by itself.
 
 On 8 cores at load 0.15, neither short time slices nor disjoint CPU sets differed from noise (read p99 5.7-10,
 4.4-5.8 and 3.7-9.2 ms without, with slices, and with both). Placement is therefore off below 16 cores.
@@ -71,7 +75,11 @@ On 8 cores at load 0.15, neither short time slices nor disjoint CPU sets differe
 A watchdog thread sampled the stack of every loop whose iteration had lasted 4 ms. During `flood`, a client loop
 stayed in one iteration for 106 ms, and simulator loops for 132 ms, nearly always inside `send`. Netty 4.2 runs
 tasks for up to a second before it polls sockets, and a pipelining client's tasks keep creating further tasks.
-Tasks now end after 0.5 ms.
+Tasks now end after 0.5 ms. In the one run after that, the longest sampled iterations of those loops were 14 and
+20 ms, but it proves little: the watchdog sees only polling loops, and 4 to 7 cores of steal time ended most
+reservations. The other clients' read p99 during `flood` was 684 ms, of which the driver was 598 ms late; before, at
+2.6 cores of steal, it was 40 ms. We suspect the host and did not exclude the change. **`flood` has not been seen
+to meet its target**: the best run had 3.9 ms for reads and 31 ms for changes, with `complete` the slowest call.
 
 ## Syncs
 

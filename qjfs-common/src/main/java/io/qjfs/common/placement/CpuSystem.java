@@ -10,8 +10,10 @@ interface CpuSystem {
   /** Cumulative time for which a thread has run, and has waited in a run queue. */
   record ThreadTimes(long runningNanos, long waitingNanos) {}
 
-  /** Cumulative idle time of each online CPU, and steal time of all CPUs together. */
-  record CpuTimes(Map<Integer, Long> idleNanos, long stealNanos) {}
+  /**
+   * Cumulative idle time of each online CPU, and steal and low-priority time of all CPUs together.
+   */
+  record CpuTimes(Map<Integer, Long> idleNanos, long stealNanos, long niceNanos) {}
 
   /** Returns the affinity of the main thread, which is never changed. */
   BitSet getAllowedCpus() throws IOException;

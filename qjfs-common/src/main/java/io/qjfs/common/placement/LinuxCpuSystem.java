@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 final class LinuxCpuSystem implements CpuSystem {
   private static final Path THREADS_DIRECTORY = Path.of("/proc/self/task");
   private static final long NANOS_PER_TICK = 10_000_000;
+  private static final int NICE_FIELD_INDEX = 2;
   private static final int IDLE_FIELD_INDEX = 4;
   private static final int STEAL_FIELD_INDEX = 8;
   private static final int O_CLOEXEC = 0x80000;
@@ -59,6 +60,7 @@ final class LinuxCpuSystem implements CpuSystem {
   @Override
   public CpuTimes getCpuTimes() throws IOException {
     long stealNanos = 0;
+    long niceNanos = 0;
     Map<Integer, Long> idleNanos = new HashMap<>();
     for (String line : Files.readAllLines(Path.of("/proc/stat"))) {
       if (line.startsWith("cpu") && !line.startsWith("cpu ")) {
@@ -66,10 +68,11 @@ final class LinuxCpuSystem implements CpuSystem {
         long idleAndIoWaitTicks =
             Long.parseLong(fields[IDLE_FIELD_INDEX]) + Long.parseLong(fields[IDLE_FIELD_INDEX + 1]);
         stealNanos += Long.parseLong(fields[STEAL_FIELD_INDEX]) * NANOS_PER_TICK;
+        niceNanos += Long.parseLong(fields[NICE_FIELD_INDEX]) * NANOS_PER_TICK;
         idleNanos.put(Integer.parseInt(fields[0]), idleAndIoWaitTicks * NANOS_PER_TICK);
       }
     }
-    return new CpuTimes(idleNanos, stealNanos);
+    return new CpuTimes(idleNanos, stealNanos, niceNanos);
   }
 
   @Override

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>While the machine has idle CPUs, each busy pair of event loops reserves one or two.
  *   <li>The other loops of a group divide the unreserved CPUs among them.
  *   <li>Auxiliary threads use all unreserved CPUs.
- *   <li>When those are saturated, or the host of a virtual machine is, reservations end.
+ *   <li>Reservations end when those or the host are saturated, and during bulk work.
  * </ul>
  *
  * <p>Loads and idle times are in CPUs.
@@ -57,6 +57,11 @@ final class PlacementPolicy {
 
   private static final int STEAL_AVERAGE_PERIODS = 8;
 
+  /** Share of low-priority time that shows bulk work, which needs the CPU time of polling. */
+  private static final double MAX_BACKGROUND_SHARE = 0.09;
+
+  private static final int BACKGROUND_AVERAGE_PERIODS = 3;
+
   /** A frozen process keeps its locks, but leaves its CPUs idle for more than this share. */
   private static final double FROZEN_IDLE_SHARE = 0.3;
 
@@ -70,6 +75,7 @@ final class PlacementPolicy {
 
   private CpuSystem.@Nullable CpuTimes cpuTimes;
   private double stealShare;
+  private double backgroundShare;
   private BitSet allowedCpus = new BitSet();
 
   /** The CPUs for threads without a reservation. */
@@ -120,6 +126,14 @@ final class PlacementPolicy {
     }
     double stolenCpus = (double) (cpuTimes.stealNanos() - startTimes.stealNanos()) / periodNanos;
     stealShare += (stolenCpus / idleShares.size() - stealShare) / STEAL_AVERAGE_PERIODS;
+    double backgroundCpus = (double) (cpuTimes.niceNanos() - startTimes.niceNanos()) / periodNanos;
+    backgroundShare +=
+        (backgroundCpus / idleShares.size() - backgroundShare) / BACKGROUND_AVERAGE_PERIODS;
+  }
+
+  /** Returns the higher of steal time and low-priority time, each relative to its limit. */
+  private double getPressureRatio() {
+    return Math.max(stealShare / MAX_STEAL_SHARE, backgroundShare / MAX_BACKGROUND_SHARE);
   }
 
   private void assignCpus() throws IOException {
@@ -178,7 +192,7 @@ final class PlacementPolicy {
     congestedPeriodCount = isCongested ? congestedPeriodCount + 1 : 0;
     boolean isSaturated =
         spareCpus < SATURATED_SPARE_CPUS
-            || stealShare > MAX_STEAL_SHARE
+            || getPressureRatio() > 1
             || congestedPeriodCount >= CONGESTED_PERIOD_LIMIT;
     int excessCount = isSaturated ? Math.ceilDiv(holders.size(), 3) : 0;
     for (List<ThreadState> pair : holders.reversed()) {
@@ -245,7 +259,7 @@ final class PlacementPolicy {
     candidates.removeIf(lockedCpus::get);
     candidates.sort(Comparator.comparingDouble(this::getIdleShare));
     while (!thread.hasReservedCpu()
-        && stealShare < MAX_STEAL_SHARE / 2
+        && getPressureRatio() < 0.5
         && remainingCpus >= minSpareShare * allowedCpus.cardinality()
         && candidates.size() > Math.max(1, allowedCpus.cardinality() - maxReservedCount)) {
       int cpu = candidates.removeLast();

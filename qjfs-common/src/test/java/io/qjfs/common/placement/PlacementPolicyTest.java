@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PlacementPolicyTest {
   private static final int CPU_COUNT = 16;
@@ -97,13 +99,15 @@ class PlacementPolicyTest {
     assertNoReservation();
   }
 
-  @Test
-  void releasesCpusWhileHostIsSaturated() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"4, 0", "0, 2"})
+  void releasesCpusDuringStealOrBulkWork(int stolenCpus, int backgroundCpus) throws IOException {
     addLoops(1, true);
     runPeriods(2, 0.5, 1);
 
     for (int period = 0; period < 10; period++) {
-      system.stealNanos += CPU_COUNT * PERIOD_NANOS / 4;
+      system.stealNanos += stolenCpus * PERIOD_NANOS;
+      system.niceNanos += backgroundCpus * PERIOD_NANOS;
       runPeriods(1, 0.5, 0.5);
     }
     assertNoReservation();
@@ -215,6 +219,7 @@ class PlacementPolicyTest {
     final Map<Integer, Long> runningNanos = new HashMap<>();
     long waitingNanos;
     long stealNanos;
+    long niceNanos;
     boolean isForeignProcessFrozen;
 
     @Override
@@ -226,7 +231,7 @@ class PlacementPolicyTest {
 
     @Override
     public CpuTimes getCpuTimes() {
-      return new CpuTimes(Map.copyOf(idleNanos), stealNanos);
+      return new CpuTimes(Map.copyOf(idleNanos), stealNanos, niceNanos);
     }
 
     @Override
