@@ -3,10 +3,13 @@ package io.qjfs.systemtests.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.qjfs.harness.Commands;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.junit.jupiter.api.Test;
@@ -43,6 +46,21 @@ class MemoryLimitTest {
       Polling.waitUntil(
           "a successful create", Duration.ofMinutes(1), () -> fileSystem.createNewFile(file));
     }
+  }
+
+  @Test
+  void smallHeapDoesNotLimitTheRetryTable() {
+    String flags =
+        Commands.runCommand(
+                List.of(LocalCluster.findQjfsScript().toString(), "namespace-server"),
+                Map.of(
+                    "QJFS_SKIP_BUILD",
+                    "1",
+                    "QJFS_NAMESPACE_SERVER_OPTS",
+                    "-Xmx1g -XX:+PrintCommandLineFlags -version"))
+            .getOutputOrThrow();
+
+    assertThat(flags).contains("MaxHeapSize=" + (1L << 30), "MaxDirectMemorySize=" + (6L << 30));
   }
 
   private static void addDirectories(FileSystem fileSystem, int count) throws IOException {
