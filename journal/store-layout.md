@@ -56,12 +56,19 @@ times and block IDs. But those three fields all say the same thing, when the fil
 time and one block ID per 16,384 inode IDs, and two spare flag bits select it as the delta base. Only the inode ID's
 delta still grows, and the time's shrinks.
 
-| 20 million inodes (`MemoryBenchmark 0.05 6`) | Loaded | 1 round | 3 rounds | 6 rounds |
-|---|---|---|---|---|
-| In use | 37.9 | 37.6 | 37.5 | 37.5 |
-| Resident | 38.7 | 38.7 | 38.9 | 39.0 |
+That looked level for 17 rounds. Then the ID deltas needed a fifth byte, as they do from the start at full size,
+every leaf grew by 3%, and resident memory rose to 44.1. This time it was fragmentation. The per-size stacks reuse
+small nodes in place, so the extent that a grown leaf leaves between them never coalesces and stays too small for
+the next one. Now, above 2% of free space, every 13th free bypasses the stacks. In `NodeHeapTest`'s pattern the heap
+is 1.48 times the bytes in use without that, 1.07 with it, and 1.03 with every third free. Its cost on the sequencer
+was not measured. The benchmark now uses full-size ID deltas at any scale.
 
-The price is one more cache line for a reader, so the range's base is used only where the leaf's needs four bytes or
+| 8 million inodes (`MemoryBenchmark 0.02 6`) | Loaded | 1 round | 3 rounds | 6 rounds |
+|---|---|---|---|---|
+| In use | 37.9 | 38.2 | 38.4 | 38.4 |
+| Resident | 38.4 | 39.2 | 39.3 | 39.3 |
+
+A range's base costs a reader one more cache line, so it is used only where the leaf's needs four bytes or
 more. That cost was not measured. The benchmark keeps the gaps between a file's block IDs. The real allocator reuses
 scattered slots, about one in 16, which adds an estimated 1 byte per inode.
 
