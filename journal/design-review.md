@@ -38,23 +38,49 @@ Removed: `JournalClient.suspend` and four unused accessors.
 | `FileModel.applyWrite` expects `FileNotFoundException` for a file that was recovered and renamed | As strict. Each state still has exactly one permitted result, and the call must fail and change nothing. Only the exception class differs from HDFS, as documented. |
 | `WriterRecoveryTest` renews its live writer's lease every second | As strict. With the shipped configuration the stock client renews every 30 s, so the test's hard limit of 12 s rightly expired the lease. No assertion, fault or limit changed, and the dead writer's test still needs expiry. |
 
+## Second review: the speed work after 0.1.0
+
+Another model read the changes since 0.1.0 to all server modules, and most of those to the tools and tests. A create and a
+takeover still read in one direction. It found no lost data and no wrong answer.
+
+| Defect | Fix | Test |
+|---|---|---|
+| The JVM limits direct buffers, which hold the retry table, to `-Xmx`, and the sizing guide recommends lowering that. With `-Xmx96m`, 45,000 long error replies terminated the active and then the standby. | The launcher sets the limit; both servers then survived 148,000 | `MemoryLimitTest` (the option only) |
+| Each file that the caller added to a large sticky directory restarted its listing, so a subtree check never ended | A log entry names the user whom it cannot affect | `SubtreeAccessTest`\* |
+| Equal calls on different event loops overwrote each other's progress in a walk | The walk with more slices stays | `SuspendedWalksTest`\* |
+| A denial that the change log found named an inode ID instead of a path | The path, unless the ancestors have more than 4,096 entries | Seed 10 of `RequestFuzzTest`\*, before the change below |
+| A report callback that never ran retained its request outside the byte limit | The timer clears the reference | `DelayedCallsTest` |
+| A handover without a target chose the lowest ID instead of the most caught-up standby | Ordered by txid | `FailoverControlTest` |
+
+`TakeoverPreparation` now has the warm-up and group prefetch decisions that `NamespaceServer` had. Four copies of a name's
+encoding were merged.
+
+One check changed: `RequestFuzzTest` no longer compares *which* protected inode a denied recursive delete names. With two
+of them, a prepared check may find the other first (seed 11; CI runs seeds 0 to 5). It still requires the same result.
+
+Checks that found nothing:
+
+- Every test on `NamespaceFixture` now replays its edits through `EditCompactor` and compares the digest and the summary.
+  That includes the request fuzzer, which was run with 30 seeds of 20,000 requests.
+- Three namespace servers ran as an unprivileged user with CPU placement forced on, once with an empty
+  `/sys/devices/system/cpu`. 560 stock clients had no failed call through three preconnecting handovers and a fourth whose
+  successor was killed meanwhile. 8,000 reset, truncated or malformed connections left no descriptor open.
+
 ## Not fixed
 
 These come from reading the code; none was reproduced.
 
-- The audit queue is bounded by count (2^18), not by bytes, and an entry retains its request. With a
-  stalled audit disk, large `setXAttr` or `concat` requests could exhaust the heap.
-- `updatePipeline` or `updateBlockForPipeline` with an unknown block scans every open file on an event
-  loop, and any client may send it. Since fixed: [replica-waits.md](replica-waits.md).
-- A violated invariant in a small incremental report, which runs on an event loop, only closes the
-  connection. A block row could stay locked; the progress timeout would then cause a failover.
-- The warm-up's scratch cluster accepts simple authentication on loopback even with Kerberos. It holds
-  no real data, but a violated invariant in it terminates the real standby.
-- `getContentSummary` checks permissions on only 1,000 entries, so totals can include unreadable
-  directories. Since fixed: [subtree-permissions.md](subtree-permissions.md).
-  As in HDFS, `reportBadBlocks` needs no permission, and `getBlockLocations` reveals
-  whether a file exists below a directory without execute access.
-- `NamespaceServer` has several jobs: supervision, administration handlers and periodic work.
-- Three fake `RpcCall` classes remain; sharing them needs a test artifact. The store and the retry
-  table have separate hash functions, and the store and the protocol separate varint codecs. They
+- A violated invariant in the warm-up's scratch cluster terminates the real server, which can now be a lightly loaded active.
+- A violated invariant in a small incremental report, which runs on an event loop, only closes the connection.
+- CPU placement does not see throttling by a cgroup quota. Polling may use three quarters of such a quota.
+- Low-priority report threads hold row locks and the deletion policy's monitor briefly, and a request can wait for them.
+- A standby caches the groups of all file owners. After a takeover, an entry is refreshed only once its user connects, so that
+  user's first seconds can use groups of any age.
+- A subtree check restarts a listing at each rename of a directory and each permission change of a sticky one, so repeating
+  those on a large directory delays it indefinitely. One user can occupy all 32 walks.
+- As in HDFS, `reportBadBlocks` needs no permission, and `getBlockLocations` reveals whether a file exists below a directory
+  without execute access.
+- `LinuxCpuSystem` recognizes auxiliary threads of other modules by name. The harness sets affinities with `taskset`, although
+  `ThreadScheduling` has the system call.
+- The store and the retry table have separate hash functions, and the store and the protocol separate varint codecs. They
   belong to separate formats and are on hot paths.

@@ -68,7 +68,7 @@ public final class ThreadScheduling {
 
   /**
    * Lowers the priority of the current platform thread permanently. Threads and processes that it
-   * starts inherit the priority. It must not hold a lock for which a request waits.
+   * starts inherit the priority. A lock that a request needs may be held only briefly.
    */
   public static void setBackgroundPolicy() {
     try (Arena arena = Arena.ofConfined()) {

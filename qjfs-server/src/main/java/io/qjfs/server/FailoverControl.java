@@ -13,6 +13,8 @@ import io.qjfs.server.status.AdminApi.FailoverRequest;
 import io.qjfs.server.status.NamespaceServerStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -113,17 +115,25 @@ record FailoverControl(ClusterConfig config, String localId, AdminClient adminCl
   private String selectSuccessor(NamespaceService service, @Nullable String targetId)
       throws AdminException {
     StringBuilder obstacles = new StringBuilder();
-    for (JournalServerStatus.Standby standby :
-        service.callJournal(JournalClient::getStatus).standbys()) {
-      if (targetId == null || targetId.equals(standby.id())) {
-        String obstacle = findObstacle(standby.id());
-        if (obstacle == null) {
-          return standby.id();
-        }
-        obstacles.append("; ").append(standby.id()).append(": ").append(obstacle);
+    for (String id :
+        listCandidates(service.callJournal(JournalClient::getStatus).standbys(), targetId)) {
+      String obstacle = findObstacle(id);
+      if (obstacle == null) {
+        return id;
       }
+      obstacles.append("; ").append(id).append(": ").append(obstacle);
     }
     throw new AdminException(AdminException.CONFLICT, describeRefusal(targetId) + obstacles);
+  }
+
+  /** Returns the IDs of the permitted successors, the most caught-up first. */
+  static List<String> listCandidates(
+      List<JournalServerStatus.Standby> standbys, @Nullable String targetId) {
+    return standbys.stream()
+        .sorted(Comparator.comparingLong(JournalServerStatus.Standby::appliedTxid).reversed())
+        .map(JournalServerStatus.Standby::id)
+        .filter(id -> targetId == null || targetId.equals(id))
+        .toList();
   }
 
   private @Nullable String findObstacle(String serverId) {

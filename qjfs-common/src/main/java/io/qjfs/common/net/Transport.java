@@ -28,7 +28,7 @@ import java.util.function.BooleanSupplier;
 /** Creates epoll event loops, and bootstraps with the socket options that every qjfs port uses. */
 public final class Transport {
   /** The kernel lowers this value to net.core.somaxconn. */
-  private static final int ACCEPT_BACKLOG = 65_535;
+  public static final int ACCEPT_BACKLOG = 65_535;
 
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 

@@ -24,9 +24,6 @@ import org.slf4j.LoggerFactory;
 public final class TcpListener implements EpollIoHandle {
   private static final Logger LOG = LoggerFactory.getLogger(TcpListener.class);
 
-  /** The kernel lowers this value to net.core.somaxconn. */
-  private static final int BACKLOG = 65_535;
-
   private static final int MAX_ACCEPTS_PER_EVENT = 64;
   private static final long FAILURE_DELAY_MILLIS = 1000;
 
@@ -53,7 +50,7 @@ public final class TcpListener implements EpollIoHandle {
       socket.setTcpNoDelay(true);
       socket.setSoLinger(0);
       socket.bind(address);
-      socket.listen(BACKLOG);
+      socket.listen(Transport.ACCEPT_BACKLOG);
     } catch (IOException e) {
       socket.close();
       throw e;
