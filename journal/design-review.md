@@ -45,7 +45,7 @@ takeover still read in one direction. It found no lost data and no wrong answer.
 
 | Defect | Fix | Test |
 |---|---|---|
-| The JVM limits direct buffers, which hold the retry table, to `-Xmx`, and the sizing guide recommends lowering that. With `-Xmx96m`, 45,000 long error replies terminated the active and then the standby. | The launcher sets the limit; both servers then survived 148,000 | `MemoryLimitTest` (the option only) |
+| The JVM limits direct buffers, which hold the retry table, to `-Xmx`, and the sizing guide recommends lowering that. With `-Xmx96m`, 45,000 long error replies terminated both namespace servers. | The launcher sets the limit; both servers then survived 148,000 | `MemoryLimitTest` (the option only) |
 | Each file that the caller added to a large sticky directory restarted its listing, so a subtree check never ended | A log entry names the user whom it cannot affect | `SubtreeAccessTest`\* |
 | Equal calls on different event loops overwrote each other's progress in a walk | The walk with more slices stays | `SuspendedWalksTest`\* |
 | A denial that the change log found named an inode ID instead of a path | The path, unless the ancestors have more than 4,096 entries | Seed 10 of `RequestFuzzTest`\*, before the change below |
@@ -61,7 +61,8 @@ of them, a prepared check may find the other first (seed 11; CI runs seeds 0 to 
 Checks that found nothing:
 
 - Every test on `NamespaceFixture` now replays its edits through `EditCompactor` and compares the digest and the summary.
-  That includes the request fuzzer, which was run with 30 seeds of 20,000 requests.
+  That includes the request fuzzer, which was run with 30 seeds of 20,000 requests. It fails if a folded file
+  does not raise its directory's time.
 - Three namespace servers ran as an unprivileged user with CPU placement forced on, once with an empty
   `/sys/devices/system/cpu`. 560 stock clients had no failed call through three preconnecting handovers and a fourth whose
   successor was killed meanwhile. 8,000 reset, truncated or malformed connections left no descriptor open.
