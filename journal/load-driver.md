@@ -88,6 +88,10 @@ That did not close the gap to saturation: on 8 cores, 139,000 operations/s held 
 saturation rate. The closed loop reaches its best rate only with 16,384 operations in flight, at a p99 of 88 ms,
 and at 1,024 it served 152,000. The gap is batching that a 10 ms limit does not allow, not a search error.
 
+On a host that took 2 to 7 of 32 cores, four of nine searches found no rate that held for 60 s. A failing
+attempt ends within 2 s, so one disturbance of 15 s uses up all ten. In one such period the driver
+itself started operations 1.9 s late; we did not find out whether the host or its own backlog caused that.
+
 ## HDFS was still handicapped
 
 The comparison then gave HDFS 4.5 s after a kill and 6.7 s after a freeze, against 1.6 s and 2.9 s with a
