@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -15,18 +16,20 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Maps users to groups without blocking the caller. As in HDFS, a static entry replaces the
- * operating system's answer. An expired cache entry stays in use while it is refreshed, and when
- * the refresh fails. Thread-safe.
+ * operating system's answer. A recently expired cache entry stays in use while it is refreshed, and
+ * any entry when the refresh fails. Thread-safe.
  */
 public final class GroupResolver {
   private static final Logger LOG = LoggerFactory.getLogger(GroupResolver.class);
   private static final Duration CACHE_TIME = Duration.ofMinutes(5);
   private static final int NEGATIVE_CACHE_TIME_DIVISOR = 10;
+  private static final int MAX_STALE_CACHE_TIMES = 2;
   private static final int MAX_CACHED_USERS = 200_000;
   private static final int THREAD_COUNT = 8;
   private static final int REFRESH_DELAY_DIVISOR = 300;
@@ -40,6 +43,7 @@ public final class GroupResolver {
 
   private static final class CacheEntry {
     volatile CompletableFuture<Set<String>> groups = new CompletableFuture<>();
+    volatile @Nullable Set<String> lastGroups;
     volatile long expiryNanos = System.nanoTime();
     final AtomicBoolean refreshing = new AtomicBoolean();
   }
@@ -89,7 +93,7 @@ public final class GroupResolver {
     }
   }
 
-  /** Returns a completed future unless this is the first lookup of {@code user}. */
+  /** Returns a completed future unless {@code user} has had no recent lookup. */
   CompletableFuture<Set<String>> resolveGroups(String user) {
     CompletableFuture<Set<String>> configured = staticGroups.get(user);
     if (configured != null) {
@@ -102,19 +106,31 @@ public final class GroupResolver {
       }
       entry = cache.computeIfAbsent(user, _ -> new CacheEntry());
     }
-    if (System.nanoTime() - entry.expiryNanos >= 0 && entry.refreshing.compareAndSet(false, true)) {
-      scheduleRefresh(user, entry);
+    if (System.nanoTime() - entry.expiryNanos >= 0) {
+      synchronized (entry) {
+        if (entry.refreshing.compareAndSet(false, true)) {
+          scheduleRefresh(user, entry);
+        }
+      }
     }
     return entry.groups;
   }
 
   Set<String> getCachedGroups(String user, Set<String> fallback) {
     CompletableFuture<Set<String>> groups = resolveGroups(user);
-    return groups.state() == Future.State.SUCCESS ? groups.resultNow() : fallback;
+    if (groups.state() == Future.State.SUCCESS) {
+      return groups.resultNow();
+    }
+    CacheEntry entry = cache.get(user);
+    return entry == null ? fallback : Objects.requireNonNullElse(entry.lastGroups, fallback);
   }
 
   /** A first lookup starts at once. Refreshes wait, so that they do not prolong a failover. */
   private void scheduleRefresh(String user, CacheEntry entry) {
+    if (entry.groups.isDone()
+        && System.nanoTime() - entry.expiryNanos > MAX_STALE_CACHE_TIMES * cacheNanos) {
+      entry.groups = new CompletableFuture<>();
+    }
     if (!entry.groups.isDone()) {
       startRefresh(user, entry, lookupWorkers);
       return;
@@ -140,7 +156,9 @@ public final class GroupResolver {
         .whenComplete(
             (found, failure) -> {
               CompletableFuture<Set<String>> previous = entry.groups;
-              Set<String> groups = failure == null ? found : previous.getNow(Set.of());
+              Set<String> groups =
+                  failure == null ? found : Objects.requireNonNullElse(entry.lastGroups, Set.of());
+              entry.lastGroups = groups;
               if (failure != null) {
                 LOG.warn("Group lookup failed for user={}: {}", user, failure.toString());
               }

@@ -40,6 +40,17 @@ class GroupResolverTest {
   }
 
   @Test
+  void longExpiredGroupsAreNotUsedForANewConnection() throws InterruptedException {
+    var groups = new AtomicReference<>(Set.of("revoked"));
+    GroupResolver resolver = new GroupResolver(Map.of(), _ -> groups.get(), Duration.ofMillis(1));
+    resolver.prefetchGroups(List.of("bob"));
+    groups.set(Set.of("staff"));
+    Thread.sleep(10);
+
+    assertThat(resolver.resolveGroups("bob").join()).containsExactly("staff");
+  }
+
+  @Test
   void failedRefreshKeepsTheCachedGroups() {
     AtomicInteger lookupCount = new AtomicInteger();
     GroupResolver.GroupSource source =
