@@ -25,7 +25,7 @@ in the page cache, and two servers on one machine each read a hard-linked file f
 
 Four concurrent reads were a wrong guess: 0.9–1.0 GB/s with a sync *median* of 12–13 ms, against
 1.2 GB/s and 2.5 ms with two (the machine was less busy in that run). A process now has two
-transfers in flight for a [restart](restart-time.md), and one small one for
+transfers in flight for a [restart](restart-time.md), and smaller ones for
 [the checkpoints of a running cluster](heavy-operations.md).
 
 ## Deleting

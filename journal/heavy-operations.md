@@ -23,8 +23,10 @@ These changes follow from reading the code and from [checkpoint-io.md](checkpoin
 measured; a comparison on 32 cores ended before the scenario did.
 
 - The scan runs at low priority.
-- Writing, copying and verifying keep one 256 KiB transfer in flight instead of two of 1 MiB, because a journal
-  sync on the same disk waits for them.
+- Writing, copying and verifying kept one 256 KiB transfer in flight instead of two of 1 MiB, because a journal
+  sync on the same disk waits for them. **This was reverted.** With it, the scenario had not ended after 150 to 185 s
+  in any of six runs at scale 1. The disk writes 0.3 GB/s in such transfers and 1.0 GB/s in those of 1 MiB, so they
+  are the probable cause; the scenario was not run again.
 - A snapshot's row images use small pages. The sequencer touches them at random, and the first touch of a huge
   page takes up to 9 ms on the test machines. A background thread unmaps them.
 - The retry table is released once it is written. Before, it grew until the whole checkpoint ended.

@@ -25,7 +25,7 @@ public enum DiskPriority {
   FOREGROUND(2, 2 << 20),
 
   /** For the checkpoints of a running cluster. */
-  BACKGROUND(1, 256 << 10);
+  BACKGROUND(2, 1 << 20);
 
   /** One read or write through an aligned buffer. Returns the number of bytes. */
   interface Transfer {
