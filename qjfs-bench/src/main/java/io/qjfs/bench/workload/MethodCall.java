@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MethodCall {
   private static final String PATH_MARKER = "@";
+  private static final int MAX_ALWAYS_DECODED_BYTES = 256;
 
   /** A path, and the block that replies have assigned to it. One call at a time uses it. */
   public static final class Entry {
@@ -172,7 +173,8 @@ public final class MethodCall {
 
     @Override
     public long processReply(ProtoReader reply) {
-      if (expectedReply.getSerializedSize() == 0) {
+      if (expectedReply.getSerializedSize() == 0
+          && reply.getLimit() - reply.getPosition() > MAX_ALWAYS_DECODED_BYTES) {
         // Decoding a page of a listing would cost the driver more than encoding it costs a server.
         return FINISHED;
       }
