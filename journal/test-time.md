@@ -1,0 +1,20 @@
+# The duration of CI
+
+One `mvn verify` took 955 s on 8 cores. The work is CPU-bound: linters, unit tests and contract suites take
+about 730 CPU-seconds, and the system tests several thousand. All figures are single runs on shared 8-core
+virtual machines.
+
+| Start of one cluster | User CPU time | Decision |
+|---|---|---|
+| Production options | 30 s | Kept for the servers of the fault tests, where the optimizing compiler exposes races |
+| Class data sharing | 22 s | Rejected: it needs a training run after each build. |
+| No optimizing compiler | 15 s | Used for all other processes of the system tests |
+
+Compilation thresholds 20 times higher, with four test classes at once, did not help.
+
+`.ci/run` now runs the system tests beside everything else. That took 872 s at first, because the second run
+starved: Linux divides CPU time by session, and every server has its own. With its own session and two
+threads, and no other load on the machine, the whole took 665 s.
+
+ZGC commits the initial heaps, 3.25 GiB per cluster, which contributed to an out-of-memory kill. Test clusters
+now start with 64 MiB.
