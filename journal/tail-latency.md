@@ -102,3 +102,11 @@ At saturation (8 cores, scale 0.01, profiler attached) a pipelined read took 9 Â
 resolution took about half of that time, block locations 14% and `send` 5%. The journal thread used 2% as much as
 the client loops, so confirm rounds need no shortcut. Reducing allocation was not tried: its largest parts are the
 copy of the request (19%), the copy of the path (18%) and path hints (15%).
+
+## At full size
+
+Alternating runs at scale 1 showed a cost that the prototypes had not: with placement, a handover stalled calls for
+129 to 251 ms instead of 62 to 73 (204 on a busy host), a kill for 177 and 253 ms instead of 100 and 167, and `flood`
+was about three times worse for changes. Read p99 fell from 3.7 ms or more to 0.6 to 2.1. Placement stays on, because it
+helps every call and the kill still meets its target. Not tried: ending all reservations, the driver's too, for a
+second at the first sign of a burst.
