@@ -105,3 +105,14 @@ A fault test once saw 14 such blocks. Reading found two causes. A server stopped
 registered for 9 s, even with no node at all; `BlockReportTest.awaitsNodesThatStartAfterServer` covers that.
 And a read that had waited 10 s was answered with whatever was known, although first reports take longer at
 full size. Such a read now gets `RetriableException`, as in HDFS's safe mode.
+
+## An unexplained missing location
+
+At cba3b27, on a busy machine, `LongFailureTest.standby800000EditsBehindTakesOverWhile4000NodesReport` once read a block of a
+closed file without a location. Seven other runs passed. Reading the code did not find the cause:
+
+- A read that races with a delete is repeated, unless it has already waited for 10 s.
+- A simulated node sends no incremental report during its full report, although that has its own connection.
+- The nodes have too few replicas for the checksum comparison.
+
+The workload only counts such blocks. It should record the block ID, the time and the server.
