@@ -17,6 +17,7 @@ final class BlockMaintenance {
   private final EditApplier editApplier;
   private final ReportProcessor reportProcessor;
   private final IndexScanner scanner;
+  private final ReportProgress reportProgress = new ReportProgress();
   private long nextNodeCheckMillis;
   private long membershipVersion;
   private boolean hasOmittedReplicas;
@@ -57,6 +58,10 @@ final class BlockMaintenance {
   boolean isWarmForCurrentBlocks() {
     return evaluatedReplicaCount >= WARM_REPLICA_FRACTION * editApplier.getRequiredReplicaCount()
         && isWarm;
+  }
+
+  String describeReportProgress() {
+    return reportProgress.describeProgress();
   }
 
   IndexScanner.Result getScanResult() {
@@ -137,5 +142,12 @@ final class BlockMaintenance {
     }
     isWarm = isSettled || hasMostLocations;
     evaluatedReplicaCount = requiredCount;
+    if (!isWarm) {
+      reportProgress.addSample(
+          context.clock.getTimeMillis(),
+          replicaCount,
+          requiredCount,
+          reportProcessor.getFullReportCount() > 0);
+    }
   }
 }

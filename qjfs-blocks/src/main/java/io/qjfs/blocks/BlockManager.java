@@ -116,6 +116,11 @@ public final class BlockManager implements BlockService, AutoCloseable {
     return context.index.getUsedBytes();
   }
 
+  /** Returns the reported replicas and the estimated time left, while {@link #isWarm} is false. */
+  public String describeReportProgress() {
+    return maintenance.describeReportProgress();
+  }
+
   /** Returns the number of full reports for which checksums sufficed. */
   long getComparedReportCount() {
     return reportProcessor.getComparedReportCount();

@@ -262,6 +262,21 @@ class BlockReportTest {
   }
 
   @Test
+  void estimatesRemainingTimeOfInitialReports() {
+    try (TestServer restarted = new TestServer()) {
+      restarted.addCompleteBlock(BLOCK, 3);
+      restarted.manager.finishLoad(BLOCK);
+      restarted.advanceSeconds(5);
+      assertThat(restarted.manager.describeReportProgress()).isEqualTo("0 of 3 replicas");
+
+      restarted.joinNodes(List.of(node));
+      restarted.sendIncrementalReport(node, StoredReplica.createFinalized(BLOCK));
+      restarted.advanceSeconds(2);
+      assertThat(restarted.manager.describeReportProgress()).isEqualTo("1 of 3 replicas, 4 s left");
+    }
+  }
+
+  @Test
   void awaitsNodesThatStartAfterServer() {
     try (TestServer restarted = new TestServer()) {
       restarted.addCompleteBlock(BLOCK, 1);

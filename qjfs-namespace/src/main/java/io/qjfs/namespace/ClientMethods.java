@@ -17,20 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The method table of a namespace server, and the soft state that the methods share. */
 public final class ClientMethods {
-  // Inodes and blocks that one background edit frees. They bound the delay of client changes and
-  // the rate of replica deletions (journal/heavy-operations.md).
-  private static final int MIN_FREE_WORK = 400;
-  private static final int MAX_FREE_WORK = 2000;
-
-  /** An edit usually adds at most one inode or block, so freeing outpaces creation. */
-  private static final int FREE_WORK_PER_EDIT = 2;
-
   private final NamespaceOptions options;
   private final BlockService blocks;
   private final BooleanSupplier hasCapacity;
   private final LeaseTimers leaseTimers = new LeaseTimers();
   private final LeaseMonitor leaseMonitor = new LeaseMonitor();
   private final TrashEmptier trashEmptier = new TrashEmptier();
+  private final FreeRate freeRate = new FreeRate();
   private final ReplicaWaits replicaWaits = new ReplicaWaits();
   private final AccessChangeLog accessChanges = new AccessChangeLog();
   private final SuspendedWalks<SubtreeAccessCheck.Subject, SubtreeAccessCheck> suspendedChecks =
@@ -185,10 +178,9 @@ public final class ClientMethods {
     suspendedChecks.removeIdleWalks(leaseTimers.getTimeMillis());
     List<Change> changes = new ArrayList<>(leaseMonitor.collectRecoveries(context));
     changes.addAll(trashEmptier.collectChanges(context));
+    int freeWorkLimit = freeRate.computeWorkLimit(elapsedMillis, editCount);
     if (context.getView().hasDetachedDirectories()) {
-      changes.add(
-          new FreeDetachedChange(
-              Math.clamp(FREE_WORK_PER_EDIT * editCount, MIN_FREE_WORK, MAX_FREE_WORK)));
+      changes.add(new FreeDetachedChange(freeWorkLimit));
     }
     for (BackgroundTask task : backgroundTasks) {
       changes.addAll(task.collectChanges(context, elapsedMillis));

@@ -10,9 +10,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 class FreeRateTest {
   @AutoClose private final NamespaceFixture namespace = new NamespaceFixture();
 
-  @ParameterizedTest(name = "editCount={0}")
-  @CsvSource({"0, 8", "500, 3", "1000000, 2"})
-  void sliceSizeFollowsEditRate(long editCount, int expectedSliceCount) throws Exception {
+  @ParameterizedTest(name = "elapsedMillis={0}, editCount={1}")
+  @CsvSource({"5, 0, 8", "5, 500, 3", "5, 1000000, 2", "200, 1, 3", "200, 2, 8"})
+  void sliceSizeFollowsEditRate(long elapsedMillis, long editCount, int expectedSliceCount)
+      throws Exception {
     for (int index = 0; index < 30; index++) {
       namespace.makeDirectory(ALICE, "/tree/" + index + "/d".repeat(99), 0777);
     }
@@ -20,7 +21,7 @@ class FreeRateTest {
 
     int sliceCount = 0;
     for (; namespace.getView().hasDetachedDirectories(); sliceCount++) {
-      namespace.runBackgroundChanges(5, editCount);
+      namespace.runBackgroundChanges(elapsedMillis, editCount);
     }
     assertThat(sliceCount).isEqualTo(expectedSliceCount);
   }

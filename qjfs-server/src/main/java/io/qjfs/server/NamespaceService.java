@@ -187,7 +187,9 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
     } else if (lagEdits > MAX_READY_LAG_EDITS) {
       return "it is %,d edits behind".formatted(lagEdits);
     }
-    return blocks.isWarm() ? null : "it is waiting for block reports";
+    return blocks.isWarm()
+        ? null
+        : "it is waiting for block reports (" + blocks.describeReportProgress() + ")";
   }
 
   NamespaceServerStatus.Namespace getStatus() {

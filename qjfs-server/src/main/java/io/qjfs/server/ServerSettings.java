@@ -23,7 +23,7 @@ final class ServerSettings {
   private static final int MIN_LIMIT_DIVISOR = 8;
 
   static final int STORAGE_THREAD_COUNT = Math.clamp(CORE_COUNT / 8, 1, 8);
-  static final int CHECKPOINT_THREAD_COUNT = Math.max(2, CORE_COUNT / 8);
+  static final int CHECKPOINT_THREAD_COUNT = Math.clamp(CORE_COUNT / 4, 2, 16);
   static final int LOAD_THREAD_COUNT = Math.clamp(CORE_COUNT, 2, 32);
 
   private static final int ROOT_PERMISSION = 0755;
