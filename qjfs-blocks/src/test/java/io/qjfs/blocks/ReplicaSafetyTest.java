@@ -360,7 +360,6 @@ class ReplicaSafetyTest {
     /** Every accepted deletion may take effect now, so one replica must have none. */
     void checkReplicaRemains(long blockId) {
       if (replicationByBlock.containsKey(blockId)) {
-        liveDeletionCount++;
         assertThat(nodes)
             .as("nodes that keep live blockId=%d", blockId)
             .anyMatch(
@@ -376,6 +375,7 @@ class ReplicaSafetyTest {
         StoredReplica replica = node.storage.replicas.remove(blockId);
         if (replica != null) {
           node.recordChange(replica.withState(ReplicaState.DELETED));
+          liveDeletionCount += replicationByBlock.containsKey(blockId) ? 1 : 0;
         }
       }
     }

@@ -16,6 +16,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import org.apache.hadoop.thirdparty.protobuf.DynamicMessage;
 import org.junit.jupiter.api.Test;
 
@@ -116,10 +117,11 @@ class RequestFuzzTest {
           String description = "seed=%d, step=%d, method=%s".formatted(seed, step, method);
           pendingCommits.add(
               () -> {
-                assertThat(formatResult(() -> prepared.commitChange(method, change)))
+                assertThat(formatResult(change, () -> prepared.commitChange(method, change)))
                     .as(description)
                     .isEqualTo(
                         formatResult(
+                            change,
                             () ->
                                 reference.commitChange(
                                     method,
@@ -135,16 +137,24 @@ class RequestFuzzTest {
     }
   }
 
-  private static String formatResult(Callable<byte[]> call) {
+  private static String formatResult(Change change, Callable<byte[]> call) {
     try {
       return HexFormat.of().formatHex(call.call());
     } catch (RemoteError error) {
-      // A subtree may have several protected inodes, and its check may name any of them.
-      String message =
-          error.getMessage().replaceAll("(?s).*(access=ALL|sticky bit).*", "protected");
+      String message = maskDeniedDescendant(error.getMessage(), change.getDescription().source());
       return error.getClassName() + ": " + message;
     } catch (Exception e) {
       throw new AssertionError(e);
     }
+  }
+
+  /** A subtree may have several protected inodes, and its check may name any of them. */
+  private static String maskDeniedDescendant(String message, String sourcePath) {
+    String prefix = sourcePath.endsWith("/") ? sourcePath : sourcePath + "/";
+    return message.replaceAll(
+        "(?s).*(user=\\w+)(, access=ALL, inode| owns neither path)=\""
+            + Pattern.quote(prefix)
+            + "[^\"].*",
+        "$1 cannot remove a descendant");
   }
 }

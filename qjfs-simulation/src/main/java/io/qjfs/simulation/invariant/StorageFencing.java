@@ -17,7 +17,7 @@ public final class StorageFencing {
     liveBlockIds.remove(blockId);
   }
 
-  /** Checks a deletion that {@code nodeId} has executed. */
+  /** Checks a deletion that {@code nodeId} has accepted, and that can take effect at any time. */
   public void checkDeletion(String nodeId, long blockId, long remainingReplicaCount) {
     if (remainingReplicaCount == 0 && liveBlockIds.contains(blockId)) {
       throw new AssertionError(

@@ -142,6 +142,11 @@ public final class NamespaceWorkload implements Workload {
     return block;
   }
 
+  /** Excludes the replicas whose deletion a node has accepted. */
+  long countRetainedReplicas(long blockId) {
+    return storageNodes.values().stream().filter(node -> node.retainsReplica(blockId)).count();
+  }
+
   long countReplicas(long blockId) {
     return storageNodes.values().stream()
         .filter(node -> node.getReplicas().containsKey(blockId))

@@ -21,6 +21,10 @@ final class SimulatedStorageNode {
   private final World world;
   private final String id;
   private final Map<Long, BlockProto> replicas = new TreeMap<>();
+
+  /** The block ID of each deletion that waits for the disk. */
+  private final List<Long> acceptedDeletions = new ArrayList<>();
+
   private final List<StorageSession> sessions = new ArrayList<>();
   private @Nullable StorageSession activeSession;
   private long activeTxid = -1;
@@ -50,6 +54,10 @@ final class SimulatedStorageNode {
 
   Map<Long, BlockProto> getReplicas() {
     return replicas;
+  }
+
+  boolean retainsReplica(long blockId) {
+    return replicas.containsKey(blockId) && !acceptedDeletions.contains(blockId);
   }
 
   void storeReplica(BlockProto block) {
@@ -90,6 +98,12 @@ final class SimulatedStorageNode {
 
   /** Reports list the replica until the disk has deleted it, whichever server is active then. */
   private void acceptDeletion(BlockProto block) {
+    long blockId = block.getBlockId();
+    acceptedDeletions.add(blockId);
+    workload
+        .invariants
+        .storageFencing()
+        .checkDeletion(id, blockId, workload.countRetainedReplicas(blockId));
     if (world.drawBoolean(SLOW_DISK_PROBABILITY)) {
       world.schedule(world.getRandom().nextLong(8 * World.SECOND), () -> deleteReplica(block));
     } else {
@@ -99,15 +113,12 @@ final class SimulatedStorageNode {
 
   private void deleteReplica(BlockProto block) {
     long blockId = block.getBlockId();
+    acceptedDeletions.remove(Long.valueOf(blockId));
     if (replicas.remove(blockId) == null) {
       return;
     }
     world.countPath("storage.replica_deleted");
     reportReplica(block, ReceivedDeletedBlockInfoProto.BlockStatus.DELETED);
-    workload
-        .invariants
-        .storageFencing()
-        .checkDeletion(id, blockId, workload.countReplicas(blockId));
   }
 
   private void reportReplica(BlockProto block, ReceivedDeletedBlockInfoProto.BlockStatus status) {
