@@ -12,28 +12,33 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Maps users to groups without blocking the caller. As in HDFS, a static entry replaces the
- * operating system's answer. A recently expired cache entry stays in use while it is refreshed, and
- * any entry when the refresh fails. Thread-safe.
+ * operating system's answer. An entry that is in use is refreshed before it expires, and a new
+ * connection never gets an expired one. Thread-safe.
  */
 public final class GroupResolver {
   private static final Logger LOG = LoggerFactory.getLogger(GroupResolver.class);
   private static final Duration CACHE_TIME = Duration.ofMinutes(5);
   private static final int NEGATIVE_CACHE_TIME_DIVISOR = 10;
-  private static final int MAX_STALE_CACHE_TIMES = 2;
+  private static final int MAX_FALLBACK_CACHE_TIMES = 2;
+  private static final double MIN_REFRESH_FRACTION = 0.5;
+  private static final double MAX_REFRESH_FRACTION = 0.75;
   private static final int MAX_CACHED_USERS = 200_000;
   private static final int THREAD_COUNT = 8;
   private static final int REFRESH_DELAY_DIVISOR = 300;
   private static final int REFRESH_THREAD_COUNT = 2;
+
+  /** Calling {@link #prefetchGroups} at this interval refreshes each entry before it expires. */
+  public static final Duration PREFETCH_INTERVAL = CACHE_TIME.dividedBy(5);
 
   /** A source of group memberships, which may block. An unknown user has no groups. */
   @FunctionalInterface
@@ -41,11 +46,22 @@ public final class GroupResolver {
     Set<String> lookUpGroups(String user) throws IOException;
   }
 
+  /**
+   * The outcome of a lookup.
+   *
+   * @param groups a completed future
+   * @param sourceNanos when the source returned the groups, which precedes {@code timeNanos} if the
+   *     lookup has failed
+   */
+  private record LookupResult(
+      CompletableFuture<Set<String>> groups, long sourceNanos, long timeNanos, long refreshNanos) {}
+
+  private record PendingLookup(CompletableFuture<Set<String>> groups, long startNanos) {}
+
+  /** Writers hold its monitor. */
   private static final class CacheEntry {
-    volatile CompletableFuture<Set<String>> groups = new CompletableFuture<>();
-    volatile @Nullable Set<String> lastGroups;
-    volatile long expiryNanos = System.nanoTime();
-    final AtomicBoolean refreshing = new AtomicBoolean();
+    volatile @Nullable LookupResult result;
+    volatile @Nullable PendingLookup pending;
   }
 
   private final Map<String, CompletableFuture<Set<String>>> staticGroups = new HashMap<>();
@@ -59,6 +75,7 @@ public final class GroupResolver {
   private final WorkerPool refreshWorkers = new WorkerPool("group-refresh", REFRESH_THREAD_COUNT);
   private final GroupSource source;
   private final long cacheNanos;
+  private final LongSupplier nanoClock;
 
   /** Uses {@code staticGroups}, keyed by user, and the operating system for all other users. */
   public GroupResolver(Map<String, ? extends Collection<String>> staticGroups) {
@@ -66,7 +83,7 @@ public final class GroupResolver {
   }
 
   public GroupResolver(Map<String, ? extends Collection<String>> staticGroups, Duration cacheTime) {
-    this(staticGroups, SystemGroups::lookUpGroups, cacheTime);
+    this(staticGroups, SystemGroups::lookUpGroups, cacheTime, System::nanoTime);
     // Links the native functions and loads the name service modules before the first client.
     resolveGroups("root");
   }
@@ -74,11 +91,13 @@ public final class GroupResolver {
   GroupResolver(
       Map<String, ? extends Collection<String>> staticGroups,
       GroupSource source,
-      Duration cacheTime) {
+      Duration cacheTime,
+      LongSupplier nanoClock) {
     staticGroups.forEach(
         (user, groups) ->
             this.staticGroups.put(user, CompletableFuture.completedFuture(Set.copyOf(groups))));
     this.source = source;
+    this.nanoClock = nanoClock;
     cacheNanos = cacheTime.toNanos();
   }
 
@@ -106,36 +125,52 @@ public final class GroupResolver {
       }
       entry = cache.computeIfAbsent(user, _ -> new CacheEntry());
     }
-    if (System.nanoTime() - entry.expiryNanos >= 0) {
-      synchronized (entry) {
-        if (entry.refreshing.compareAndSet(false, true)) {
-          scheduleRefresh(user, entry);
-        }
-      }
-    }
-    return entry.groups;
+    long nowNanos = nanoClock.getAsLong();
+    LookupResult result = entry.result;
+    return result != null && nowNanos - result.refreshNanos() < 0
+        ? result.groups()
+        : refreshEntry(user, entry, nowNanos);
   }
 
-  Set<String> getCachedGroups(String user, Set<String> fallback) {
+  /**
+   * Returns the groups for an open connection, which cannot wait. It keeps {@code currentGroups}
+   * during a lookup, but has none once that has taken longer than the cache time.
+   */
+  Set<String> getCachedGroups(String user, Set<String> currentGroups) {
     CompletableFuture<Set<String>> groups = resolveGroups(user);
-    if (groups.state() == Future.State.SUCCESS) {
+    if (groups.isDone()) {
       return groups.resultNow();
     }
     CacheEntry entry = cache.get(user);
-    return entry == null ? fallback : Objects.requireNonNullElse(entry.lastGroups, fallback);
+    PendingLookup pending = entry == null ? null : entry.pending;
+    return pending != null && nanoClock.getAsLong() - pending.startNanos() > cacheNanos
+        ? Set.of()
+        : currentGroups;
   }
 
-  /** A first lookup starts at once. Refreshes wait, so that they do not prolong a failover. */
+  private CompletableFuture<Set<String>> refreshEntry(
+      String user, CacheEntry entry, long nowNanos) {
+    synchronized (entry) {
+      LookupResult result = entry.result;
+      CompletableFuture<Set<String>> unexpired =
+          result != null && nowNanos - result.timeNanos() < cacheNanos ? result.groups() : null;
+      PendingLookup pending = entry.pending;
+      if (pending == null) {
+        pending = new PendingLookup(new CompletableFuture<>(), nowNanos);
+        entry.pending = pending;
+        if (unexpired == null) {
+          startLookup(user, entry, lookupWorkers);
+        } else {
+          scheduleRefresh(user, entry);
+        }
+      }
+      return unexpired == null ? pending.groups() : unexpired;
+    }
+  }
+
+  /** Delays a lookup for which nobody waits, so that it does not prolong a failover. */
   private void scheduleRefresh(String user, CacheEntry entry) {
-    if (entry.groups.isDone()
-        && System.nanoTime() - entry.expiryNanos > MAX_STALE_CACHE_TIMES * cacheNanos) {
-      entry.groups = new CompletableFuture<>();
-    }
-    if (!entry.groups.isDone()) {
-      startRefresh(user, entry, lookupWorkers);
-      return;
-    }
-    dueRefreshes.add(() -> startRefresh(user, entry, refreshWorkers));
+    dueRefreshes.add(() -> startLookup(user, entry, refreshWorkers));
     if (refreshScheduled.compareAndSet(false, true)) {
       CompletableFuture.delayedExecutor(
               cacheNanos / REFRESH_DELAY_DIVISOR, TimeUnit.NANOSECONDS, Runnable::run)
@@ -150,26 +185,39 @@ public final class GroupResolver {
     }
   }
 
-  private void startRefresh(String user, CacheEntry entry, WorkerPool workers) {
+  private void startLookup(String user, CacheEntry entry, WorkerPool workers) {
     workers
         .submitTask(0, () -> Set.copyOf(source.lookUpGroups(user)))
         .whenComplete(
             (found, failure) -> {
-              CompletableFuture<Set<String>> previous = entry.groups;
-              Set<String> groups =
-                  failure == null ? found : Objects.requireNonNullElse(entry.lastGroups, Set.of());
-              entry.lastGroups = groups;
               if (failure != null) {
                 LOG.warn("Group lookup failed for user={}: {}", user, failure.toString());
               }
-              boolean negative = failure != null || groups.isEmpty();
-              long lifetimeNanos = negative ? cacheNanos / NEGATIVE_CACHE_TIME_DIVISOR : cacheNanos;
-              // Jitter spreads the refreshes of users who all connected at one failover.
-              lifetimeNanos -= ThreadLocalRandom.current().nextLong(lifetimeNanos / 2 + 1);
-              entry.groups = CompletableFuture.completedFuture(groups);
-              entry.expiryNanos = System.nanoTime() + lifetimeNanos;
-              entry.refreshing.set(false);
-              previous.complete(groups);
+              LookupResult result = createResult(found, entry.result);
+              PendingLookup pending = Objects.requireNonNull(entry.pending);
+              synchronized (entry) {
+                entry.result = result;
+                entry.pending = null;
+              }
+              pending.groups().complete(result.groups().resultNow());
             });
+  }
+
+  /** {@code found} is null after a failure, which keeps the previous groups if they are recent. */
+  private LookupResult createResult(@Nullable Set<String> found, @Nullable LookupResult previous) {
+    long nowNanos = nanoClock.getAsLong();
+    Set<String> groups = Objects.requireNonNullElse(found, Set.of());
+    long lifetimeNanos = groups.isEmpty() ? cacheNanos / NEGATIVE_CACHE_TIME_DIVISOR : cacheNanos;
+    // Jitter spreads the refreshes of users who all connected at one failover.
+    double fraction =
+        ThreadLocalRandom.current().nextDouble(MIN_REFRESH_FRACTION, MAX_REFRESH_FRACTION);
+    long refreshNanos = nowNanos + (long) (fraction * lifetimeNanos);
+    if (found == null
+        && previous != null
+        && nowNanos - previous.sourceNanos() < MAX_FALLBACK_CACHE_TIMES * cacheNanos) {
+      return new LookupResult(previous.groups(), previous.sourceNanos(), nowNanos, refreshNanos);
+    }
+    return new LookupResult(
+        CompletableFuture.completedFuture(groups), nowNanos, nowNanos, refreshNanos);
   }
 }

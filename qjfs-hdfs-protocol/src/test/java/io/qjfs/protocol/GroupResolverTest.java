@@ -8,13 +8,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
 class GroupResolverTest {
+  private static final Duration CACHE_TIME = Duration.ofSeconds(3);
+
+  private final AtomicLong timeNanos = new AtomicLong();
+
+  private GroupResolver createResolver(GroupResolver.GroupSource source) {
+    return new GroupResolver(Map.of(), source, CACHE_TIME, timeNanos::get);
+  }
+
+  private void advanceCacheTimes(double count) {
+    timeNanos.addAndGet((long) (count * CACHE_TIME.toNanos()));
+  }
+
   @Test
   void systemGroupsMatchTheIdCommand() throws IOException {
     String expected = new ProcessBuilder("id", "-Gn", "root").start().inputReader().readLine();
@@ -31,47 +45,74 @@ class GroupResolverTest {
   @Test
   void prefetchedUsersNeedNoLookupWhenTheyConnect() throws InterruptedException {
     AtomicInteger lookupCount = new AtomicInteger();
-    GroupResolver resolver =
-        new GroupResolver(
-            Map.of(), _ -> Set.of("group" + lookupCount.incrementAndGet()), Duration.ofHours(1));
+    GroupResolver resolver = createResolver(_ -> Set.of("group" + lookupCount.incrementAndGet()));
     resolver.prefetchGroups(List.of("alice", "bob"));
     assertThat(resolver.resolveGroups("bob")).isCompletedWithValue(Set.of("group2"));
     assertThat(lookupCount).hasValue(2);
   }
 
   @Test
-  void longExpiredGroupsAreNotUsedForANewConnection() throws InterruptedException {
+  void expiredGroupsAreNotUsedForANewConnection() throws InterruptedException {
     var groups = new AtomicReference<>(Set.of("revoked"));
-    GroupResolver resolver = new GroupResolver(Map.of(), _ -> groups.get(), Duration.ofMillis(1));
+    GroupResolver resolver = createResolver(_ -> groups.get());
     resolver.prefetchGroups(List.of("bob"));
     groups.set(Set.of("staff"));
-    Thread.sleep(10);
-
+    advanceCacheTimes(1);
     assertThat(resolver.resolveGroups("bob").join()).containsExactly("staff");
   }
 
   @Test
-  void failedRefreshKeepsTheCachedGroups() {
-    AtomicInteger lookupCount = new AtomicInteger();
-    GroupResolver.GroupSource source =
-        _ -> {
-          if (lookupCount.incrementAndGet() > 1) {
-            throw new IOException("name service failure");
-          }
-          return Set.of("staff");
-        };
-    GroupResolver resolver = new GroupResolver(Map.of(), source, Duration.ZERO);
-    while (lookupCount.get() < 4) {
-      assertThat(resolver.resolveGroups("bob").join()).containsExactly("staff");
-    }
+  void prefetchRefreshesAnEntryBeforeItExpires() throws InterruptedException {
+    Semaphore lookups = new Semaphore(0);
+    GroupResolver resolver =
+        createResolver(
+            _ -> {
+              lookups.release();
+              return Set.of("staff");
+            });
+    resolver.prefetchGroups(List.of("bob"));
+    advanceCacheTimes(0.75);
+    resolver.prefetchGroups(List.of("bob"));
+    lookups.acquire(2);
+    assertThat(resolver.resolveGroups("bob")).isCompletedWithValue(Set.of("staff"));
+  }
+
+  @Test
+  void failedLookupsKeepTheCachedGroupsForALimitedTime() {
+    GroupResolver resolver =
+        createResolver(
+            _ -> {
+              if (timeNanos.get() > 0) {
+                throw new IOException("name service failure");
+              }
+              return Set.of("staff");
+            });
+    assertThat(resolver.resolveGroups("bob").join()).containsExactly("staff");
+    advanceCacheTimes(1);
+    assertThat(resolver.resolveGroups("bob").join()).containsExactly("staff");
+    advanceCacheTimes(1);
+    assertThat(resolver.resolveGroups("bob").join()).isEmpty();
+  }
+
+  @Test
+  void openConnectionKeepsItsGroupsForALimitedTimeWhileALookupBlocks() {
+    var blockedLookup = new CompletableFuture<Set<String>>();
+    GroupResolver resolver =
+        createResolver(_ -> timeNanos.get() == 0 ? Set.of("staff") : blockedLookup.join());
+    Set<String> groups = resolver.resolveGroups("bob").join();
+    advanceCacheTimes(1);
+    assertThat(resolver.getCachedGroups("bob", groups)).containsExactly("staff");
+    advanceCacheTimes(1.1);
+    assertThat(resolver.getCachedGroups("bob", groups)).isEmpty();
+    assertThat(resolver.resolveGroups("bob")).isNotDone();
+    blockedLookup.complete(groups);
   }
 
   @Test
   void slowLookupDelaysOnlyItsUserAndOpenConnectionsSeeChanges() throws Exception {
     var groups = new AtomicReference<>(new CompletableFuture<Set<String>>());
     GroupResolver resolver =
-        new GroupResolver(
-            Map.of(), user -> user.equals("bob") ? groups.get().join() : Set.of(), Duration.ZERO);
+        createResolver(user -> user.equals("bob") ? groups.get().join() : Set.of());
     try (TestServer server =
         new TestServer(RpcLimits.DEFAULT, Authentication.createSimple(resolver))) {
       TestClient client = server.connectAs("bob").sendCalls(1, "hold");
@@ -80,6 +121,7 @@ class GroupResolverTest {
       RpcCall call = server.takeHeldCall();
       assertThat(call.getCaller().groups()).containsExactly("old");
       groups.set(CompletableFuture.completedFuture(Set.of("new")));
+      advanceCacheTimes(1);
       resolver.resolveGroups("bob");
       while (!call.getCaller().groups().equals(Set.of("new"))) {
         server.completeCall(call);

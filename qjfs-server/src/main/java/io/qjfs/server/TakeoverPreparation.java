@@ -1,11 +1,10 @@
 package io.qjfs.server;
 
 import io.qjfs.common.Libc;
-import java.time.Duration;
+import io.qjfs.protocol.GroupResolver;
 
 /** Decides when a server warms up its code and its group cache. Thread-safe. */
 final class TakeoverPreparation {
-  private static final Duration GROUP_PREFETCH_INTERVAL = Duration.ofMinutes(5);
 
   /** The warm-up takes seconds of CPU time, which a trial cluster's traffic would not repay. */
   private static final long MIN_WARM_UP_INODES = 100_000;
@@ -56,7 +55,7 @@ final class TakeoverPreparation {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    nextGroupPrefetchNanos = System.nanoTime() + GROUP_PREFETCH_INTERVAL.toNanos();
+    nextGroupPrefetchNanos = System.nanoTime() + GroupResolver.PREFETCH_INTERVAL.toNanos();
   }
 
   private boolean isBusy() {
