@@ -11,7 +11,8 @@ import javax.security.auth.x500.X500Principal;
  * @param directory holds {@code ca.crt}, and {@code NAME.crt} and {@code NAME.key} for each server
  *     ID and for {@code admin}
  * @param subjects by NAME, the distinguished names of certificates from another authority
- * @param allowedSubjects without {@code subjects}, distinguished names that have every role
+ * @param allowedSubjects without {@code subjects}, distinguished names of members, whose CN
+ *     determines their role
  */
 public record TlsConfig(
     @Default("tls") Path directory, Map<String, String> subjects, List<String> allowedSubjects) {

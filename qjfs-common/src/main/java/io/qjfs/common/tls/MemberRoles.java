@@ -2,10 +2,13 @@ package io.qjfs.common.tls;
 
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
+import io.qjfs.common.config.ServerConfig;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
@@ -45,20 +48,37 @@ final class MemberRoles {
 
   /** Returns no role if {@code subject} is not a member. */
   Set<MemberRole> findRoles(X500Principal subject) {
-    return isUnrestricted(subject)
-        ? EnumSet.allOf(MemberRole.class)
-        : rolesBySubject.getOrDefault(subject, Set.of());
+    Set<MemberRole> listedRoles = rolesBySubject.get(subject);
+    if (listedRoles != null) {
+      return listedRoles;
+    }
+    return isUnlistedMember(subject) ? findRolesByCommonName(subject) : Set.of();
   }
 
-  /** Without {@code tls.subjects}, the role of a member from another authority is unknown. */
-  boolean isUnrestricted(X500Principal subject) {
+  /** Without {@code tls.subjects}, a certificate from another authority can also be a member. */
+  private boolean isUnlistedMember(X500Principal subject) {
     return config.tls().subjects().isEmpty()
-        && !rolesBySubject.containsKey(subject)
         && (config.tls().allowedSubjects().stream()
                 .map(X500Principal::new)
                 .anyMatch(subject::equals)
             || (hasAttribute(subject, "OU", config.clusterId())
                 && !hasAttribute(subject, "O", CertificateAuthority.ORGANIZATION)));
+  }
+
+  /** The CN is an identity name, or else the host of one or more servers. */
+  private Set<MemberRole> findRolesByCommonName(X500Principal subject) {
+    List<String> names =
+        config.getIdentityNames().stream()
+            .filter(name -> hasAttribute(subject, "CN", name))
+            .toList();
+    if (names.isEmpty()) {
+      names =
+          config.getServers().stream()
+              .filter(server -> hasAttribute(subject, "CN", server.host()))
+              .map(ServerConfig::id)
+              .toList();
+    }
+    return names.stream().map(this::getRole).collect(Collectors.toSet());
   }
 
   private static boolean hasAttribute(X500Principal subject, String type, String value) {

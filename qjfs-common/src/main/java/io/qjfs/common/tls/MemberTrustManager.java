@@ -43,7 +43,7 @@ final class MemberTrustManager extends X509ExtendedTrustManager {
     X500Principal subject = certificate.getSubjectX500Principal();
     if (!isPermitted.test(subject)) {
       throw new CertificateException(
-          "Subject \"%s\" lacks the required role; check cluster-id, tls.subjects and tls.allowed-subjects"
+          "Subject \"%s\" lacks the required role; check its CN, cluster-id, tls.subjects and tls.allowed-subjects"
               .formatted(subject.getName()));
     }
   }

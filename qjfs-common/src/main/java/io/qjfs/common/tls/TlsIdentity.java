@@ -27,7 +27,6 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManager;
 import javax.security.auth.x500.X500Principal;
-import org.slf4j.LoggerFactory;
 
 /**
  * One member's key and certificate, and the peers that it trusts. Every context requires TLS 1.3
@@ -78,10 +77,6 @@ public final class TlsIdentity {
       trustManager.checkClientTrusted(identity.chain, "UNKNOWN");
       if (!name.equals(ClusterConfig.ADMIN_NAME)) {
         trustManager.checkServerTrusted(identity.chain, "UNKNOWN");
-      }
-      if (roles.isUnrestricted(identity.getSubject())) {
-        LoggerFactory.getLogger(TlsIdentity.class)
-            .warn("The certificate of {} has every role; set tls.subjects to restrict it", name);
       }
       return identity;
     } catch (NoSuchFileException e) {

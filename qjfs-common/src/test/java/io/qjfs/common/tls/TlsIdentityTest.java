@@ -14,6 +14,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import javax.security.auth.x500.X500Principal;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -105,10 +107,27 @@ class TlsIdentityTest {
   }
 
   @Test
+  void commonNameDeterminesRolesOfUnlistedCertificateOfAnotherAuthority() {
+    var roles = new MemberRoles(createConfig("test", "allowed-subjects: [CN=ns1, CN=web]"));
+    Map<String, Set<MemberRole>> expectedRoles =
+        Map.of(
+            "CN=admin,OU=test,O=Site", Set.of(MemberRole.ADMINISTRATOR),
+            "CN=jn1,OU=test,O=Site", Set.of(MemberRole.JOURNAL_SERVER),
+            "CN=h,OU=test,O=Site", Set.of(MemberRole.NAMESPACE_SERVER, MemberRole.JOURNAL_SERVER),
+            "CN=web,OU=test,O=Site", Set.of(),
+            "CN=admin,OU=other,O=Site", Set.of(),
+            "CN=ns1", Set.of(MemberRole.NAMESPACE_SERVER),
+            "CN=web", Set.of());
+    expectedRoles.forEach(
+        (subject, expected) ->
+            assertThat(roles.findRoles(new X500Principal(subject)))
+                .as(subject)
+                .isEqualTo(expected));
+  }
+
+  @Test
   void subjectsRestrictCertificatesOfAnotherAuthority() {
     var host = new X500Principal("CN=host,OU=test,O=Site");
-    assertThat(new MemberRoles(createConfig("test", "")).findRoles(host))
-        .containsExactly(MemberRole.values());
 
     var roles =
         new MemberRoles(createConfig("test", "subjects: {jn1: 'CN=host, OU=test, O=Site'}"));
