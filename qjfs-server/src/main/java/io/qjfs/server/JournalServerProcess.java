@@ -33,7 +33,7 @@ public final class JournalServerProcess implements AutoCloseable {
               config.journal().markDirectory(),
               resources.identity().newNettyServerContext(),
               JournalOptions.fromConfig(config.journal()),
-              FatalErrors::terminateProcess);
+              FatalErrors::handleFailure);
     } catch (IOException e) {
       resources.close();
       throw e;

@@ -315,7 +315,7 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
         context.identity().newNettyClientContext(),
         JournalOptions.fromConfig(config.journal()),
         pipeline,
-        FatalErrors::terminateProcess);
+        FatalErrors::handleFailure);
   }
 
   private void recordRoleChange(ServerRole newRole, long timeMillis) {

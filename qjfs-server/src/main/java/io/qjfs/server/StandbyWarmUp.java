@@ -55,10 +55,15 @@ final class StandbyWarmUp {
 
   private StandbyWarmUp() {}
 
-  /** A failure costs only speed, so it is logged and not thrown. */
+  /** A failure, also of a scratch server, costs only speed, so it is logged and not thrown. */
   static void runWarmUp(ServerContext realContext, BooleanSupplier isCancelled) {
-    ScopedValue.where(CpuPlacement.BACKGROUND_SCOPE, true)
-        .run(() -> runAndLogWarmUp(realContext, isCancelled));
+    Runnable task = () -> runAndLogWarmUp(realContext, isCancelled);
+    try {
+      FailureDomain.runIsolated(
+          "warm-up", () -> ScopedValue.where(CpuPlacement.BACKGROUND_SCOPE, true).run(task));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private static void runAndLogWarmUp(ServerContext realContext, BooleanSupplier isCancelled) {
@@ -114,20 +119,8 @@ final class StandbyWarmUp {
         new ClientSecurity(
             Authentication.createPrivate(
                 new GroupResolver(Map.of(), GROUP_CACHE_TIME), secretRealm));
-    try (ServerContext context =
-            ServerContext.open(
-                config,
-                config.namespaceServers().getFirst(),
-                realContext.identity(),
-                security,
-                NOPLogger.NOP_LOGGER);
-        ServerContext otherContext =
-            ServerContext.open(
-                config,
-                config.namespaceServers().getLast(),
-                realContext.identity(),
-                security,
-                NOPLogger.NOP_LOGGER);
+    try (ServerContext context = openScratchContext(realContext, config, 0, security);
+        ServerContext otherContext = openScratchContext(realContext, config, 1, security);
         JournalServerRuntime _ =
             JournalServerRuntime.start(
                 config.clusterId(),
@@ -137,7 +130,7 @@ final class StandbyWarmUp {
                 directory,
                 context.identity().newNettyServerContext(),
                 JournalOptions.fromConfig(config.journal()),
-                failure -> LOG.warn("The warm-up journal failed", failure));
+                FatalErrors::handleFailure);
         NamespaceService first = startEmptyService(context);
         NamespaceService second = startEmptyService(otherContext);
         WarmUpLoad load =
@@ -156,6 +149,14 @@ final class StandbyWarmUp {
       }
       jobs.get();
     }
+  }
+
+  private static ServerContext openScratchContext(
+      ServerContext realContext, ClusterConfig config, int serverIndex, ClientSecurity security)
+      throws IOException {
+    NamespaceServerConfig server = config.namespaceServers().get(serverIndex);
+    return ServerContext.open(
+        config, server, realContext.identity(), security, NOPLogger.NOP_LOGGER);
   }
 
   private static NamespaceService startEmptyService(ServerContext context) throws IOException {
