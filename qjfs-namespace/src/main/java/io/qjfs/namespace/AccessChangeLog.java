@@ -4,7 +4,6 @@ import io.qjfs.store.Inode;
 import io.qjfs.store.NamespaceView;
 import java.util.Collection;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -16,19 +15,26 @@ import org.jspecify.annotations.Nullable;
 final class AccessChangeLog {
   static final int CAPACITY = 1 << 16;
 
-  /** A directory to check again, and whether its descendants are new to its ancestors. */
-  record Entry(int directory, boolean includesSubtree) {}
+  /** What needs another check, besides the access to an entry's directory. */
+  enum Scope {
+    DIRECTORY_ONLY,
+    /** The owner of one child, which matters in a sticky directory. */
+    ONE_CHILD,
+    /** The owners of all children. */
+    ALL_CHILDREN,
+    /** All descendants, which may be new to the directory's ancestors. */
+    SUBTREE
+  }
 
   /**
-   * Two elements per entry: the last version without the edit, and the directory, negated for a
-   * subtree.
+   * The effect of one edit on one directory.
+   *
+   * @param version the last version without the edit
+   * @param childName null unless the scope is {@link Scope#ONE_CHILD}
    */
-  private final AtomicLongArray entries = new AtomicLongArray(2 * CAPACITY);
+  record Entry(long version, int directory, Scope scope, byte @Nullable [] childName) {}
 
-  /** For each entry, the user whose access the edit has not revoked, if one is known. */
-  private final AtomicReferenceArray<@Nullable String> unaffectedUsers =
-      new AtomicReferenceArray<>(CAPACITY);
-
+  private final AtomicReferenceArray<Entry> entries = new AtomicReferenceArray<>(CAPACITY);
   private final AtomicLong tailPosition = new AtomicLong();
 
   /** Replayed edits are not logged, so the log is complete only after this version. */
@@ -45,84 +51,80 @@ final class AccessChangeLog {
   /** Records a change to the mode, ownership or ACL of {@code inode}. */
   void recordPermissionChange(NamespaceView view, Inode inode) {
     if (inode.isDirectory()) {
+      // Only insertions into a directory that was already sticky have been logged.
+      boolean isSticky = (inode.getAttributes().getPermission() & Permissions.STICKY_BIT) != 0;
+      appendEntry(
+          view, inode.getDirectory(), isSticky ? Scope.DIRECTORY_ONLY : Scope.ALL_CHILDREN, null);
+    }
+  }
+
+  /** Records that {@code inode}, which {@code lookup} has resolved, gets another owner. */
+  void recordOwnerChange(NamespaceView view, PathLookup lookup, Inode inode) {
+    if (inode.isDirectory()) {
+      // The sticky bit did not restrict the previous owner.
       recordDirectory(view, inode.getDirectory());
     }
-  }
-
-  /** Records that the inode of {@code lookup} gets another owner, which a sticky parent checks. */
-  void recordOwnerChange(NamespaceView view, PathLookup lookup, String owner) {
-    if (lookup.hasParent() && lookup.isAncestorSticky()) {
-      appendEntry(view, lookup.getAncestor(), owner);
+    if (lookup.hasParent()) {
+      recordInsertion(view, lookup);
     }
-  }
-
-  /** Records that the caller creates an inode in the ancestor. */
-  void recordCreation(NamespaceView view, PathLookup lookup) {
-    recordInsertion(view, lookup, null);
   }
 
   /** Records that {@code inode} moves to the ancestor of {@code target}. */
   void recordMove(NamespaceView view, Inode inode, PathLookup target) {
-    recordInsertion(view, target, inode);
+    recordInsertion(view, target);
     recordSubtree(view, inode);
   }
 
-  private void recordInsertion(NamespaceView view, PathLookup lookup, @Nullable Inode moved) {
-    if (view.getChildCount(lookup.getAncestor()) == 0) {
+  /** Records that the ancestor of {@code lookup} gets a child with the next name of the path. */
+  void recordInsertion(NamespaceView view, PathLookup lookup) {
+    if (lookup.isAncestorSticky()) {
+      byte[] childName = lookup.getPath().getName(lookup.getAncestorDepth() + 1);
+      appendEntry(view, lookup.getAncestor(), Scope.ONE_CHILD, childName);
+    } else if (view.getChildCount(lookup.getAncestor()) == 0) {
       // Removing an empty directory needs no access to it.
-      recordDirectory(view, lookup.getAncestor());
-    } else if (lookup.isAncestorSticky()) {
-      String owner = moved == null ? lookup.getCaller().user() : moved.getAttributes().getOwner();
-      appendEntry(view, lookup.getAncestor(), owner);
+      appendEntry(view, lookup.getAncestor(), Scope.DIRECTORY_ONLY, null);
     }
   }
 
   void recordSubtree(NamespaceView view, Inode root) {
     if (root.isDirectory()) {
-      appendEntry(view, -root.getDirectory(), null);
+      appendEntry(view, root.getDirectory(), Scope.SUBTREE, null);
     }
   }
 
   void recordDirectory(NamespaceView view, int directory) {
-    appendEntry(view, directory, null);
+    appendEntry(view, directory, Scope.ALL_CHILDREN, null);
   }
 
-  private void appendEntry(NamespaceView view, int value, @Nullable String unaffectedUser) {
+  private void appendEntry(
+      NamespaceView view, int directory, Scope scope, byte @Nullable [] childName) {
     long position = tailPosition.getPlain();
-    entries.setRelease(getIndex(position), view.getVersion());
-    entries.setRelease(getIndex(position) + 1, value);
-    unaffectedUsers.setRelease(getSlot(position), unaffectedUser);
+    entries.setRelease(
+        getSlot(position), new Entry(view.getVersion(), directory, scope, childName));
     tailPosition.setRelease(position + 1);
   }
 
   /**
-   * Adds the entries of the edits that {@code newVersion} has and {@code oldVersion} lacks, and
-   * that may affect {@code user}, to {@code result}. Returns false if some are no longer in the
-   * log.
+   * Adds the entries of the edits that {@code newVersion} has and {@code oldVersion} lacks to
+   * {@code result}. Returns false if some are no longer in the log.
    */
-  boolean collectEntries(long oldVersion, long newVersion, String user, Collection<Entry> result) {
+  boolean collectEntries(long oldVersion, long newVersion, Collection<Entry> result) {
     if (oldVersion < firstVersion) {
       return false;
     }
     for (long position = tailPosition.get() - 1; position >= 0; position--) {
-      long version = entries.get(getIndex(position));
-      int value = (int) entries.get(getIndex(position) + 1);
-      String unaffectedUser = unaffectedUsers.get(getSlot(position));
+      Entry entry = entries.get(getSlot(position));
       if (tailPosition.get() - position >= CAPACITY) {
         return false;
       }
-      if (version < oldVersion) {
+      if (entry.version() < oldVersion) {
         break;
       }
-      if (version < newVersion && !user.equals(unaffectedUser)) {
-        result.add(new Entry(Math.abs(value), value < 0));
+      if (entry.version() < newVersion) {
+        result.add(entry);
       }
     }
     return true;
-  }
-
-  private static int getIndex(long position) {
-    return 2 * getSlot(position);
   }
 
   private static int getSlot(long position) {

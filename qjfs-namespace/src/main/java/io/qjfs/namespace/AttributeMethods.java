@@ -56,10 +56,10 @@ final class AttributeMethods {
               && !context.isSuperuser(caller)) {
             throw Permissions.createError(caller, "does not belong to group=" + group);
           }
-          if (request.hasUsername()) {
-            context.accessChanges.recordOwnerChange(context.getView(), lookup, owner);
-          }
           InodeAttributes current = inode.getAttributes();
+          if (request.hasUsername() && !owner.equals(current.getOwner())) {
+            context.accessChanges.recordOwnerChange(context.getView(), lookup, inode);
+          }
           edit.setAttributes(
               inode,
               current.withOwnership(

@@ -59,6 +59,7 @@ final class CorruptFileListing {
       listing =
           context.suspendedListings.finishWalk(
               context,
+              caller.user(),
               request,
               listing,
               (state, workLimit) -> state.scanEntries(context, directory, workLimit));

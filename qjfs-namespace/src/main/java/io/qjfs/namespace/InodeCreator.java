@@ -112,7 +112,7 @@ final class InodeCreator {
       RequestedMode mode,
       long timeMillis,
       EditBuilder edit) {
-    context.accessChanges.recordCreation(context.getView(), lookup);
+    context.accessChanges.recordInsertion(context.getView(), lookup);
     int parent = lookup.getAncestor();
     for (int depth = lookup.getAncestorDepth() + 1; depth < lookup.getDepth(); depth++) {
       parent = addDirectory(context, lookup, parent, depth, mode, timeMillis, edit);

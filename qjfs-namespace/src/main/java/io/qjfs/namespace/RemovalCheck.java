@@ -1,7 +1,6 @@
 package io.qjfs.namespace;
 
 import io.qjfs.namespace.SubtreeAccessCheck.Purpose;
-import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.Inode;
 import io.qjfs.store.NamespaceView;
@@ -48,11 +47,6 @@ final class RemovalCheck {
             .checkLatestView(context, SEQUENCER_WORK_LIMIT)) {
       return;
     }
-    throw new RemoteError(
-        ErrorType.IO,
-        "The permission check of "
-            + lookup.getPath()
-            + " did not finish, because too many directories changed during the call. Nothing was"
-            + " removed. Retry.");
+    throw SubtreeAccessCheck.createUnfinishedError(lookup.getPath());
   }
 }

@@ -2,13 +2,16 @@ package io.qjfs.namespace;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.qjfs.namespace.AccessChangeLog.Scope;
 import io.qjfs.protocol.Caller;
+import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.Inode;
 import io.qjfs.store.NamespaceView;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.function.Supplier;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,16 +34,24 @@ final class SubtreeAccessCheck {
   /** The work of checking a directory, whose row and root node miss the cache. A file counts 1. */
   private static final int DIRECTORY_WORK = 4;
 
+  /** Concurrent changes can add work without end, so a check fails after this many traversals. */
+  private static final int MAX_TRAVERSAL_COUNT = 16;
+
   /** A directory whose entries after {@code startAfter} are not yet checked. */
   private static final class Listing {
     final VisitedDirectory directory;
+
+    /** False if only the owners of the entries need a check. */
+    final boolean includesSubtree;
+
     byte[] startAfter = {};
 
     /** The last slice that found the directory in the subtree. */
     int sliceNumber;
 
-    Listing(VisitedDirectory directory, int sliceNumber) {
+    Listing(VisitedDirectory directory, boolean includesSubtree, int sliceNumber) {
       this.directory = directory;
+      this.includesSubtree = includesSubtree;
       this.sliceNumber = sliceNumber;
     }
   }
@@ -53,6 +64,15 @@ final class SubtreeAccessCheck {
   private final long rootInodeId;
   private final Deque<Listing> listings = new ArrayDeque<>();
   private final Deque<AccessChangeLog.Entry> uncheckedDirectories = new ArrayDeque<>();
+
+  /**
+   * The root and the moved directories whose descendants are all checked or queued. Moving one
+   * again needs no further listing.
+   */
+  private final Set<Integer> coveredDirectories = new HashSet<>();
+
+  /** The number of directory entries and log entries that the check may still examine. */
+  private long remainingEntryCount;
 
   /** The version of the previous slice, or 0. */
   private long version;
@@ -83,6 +103,7 @@ final class SubtreeAccessCheck {
       throws NotReadyException {
     return context.suspendedChecks.finishWalk(
         context,
+        lookup.getCaller().user(),
         new Subject(lookup.getCaller(), root.getId(), purpose),
         new SubtreeAccessCheck(lookup, root, purpose),
         (check, workLimit) -> check.checkCommittedView(context, workLimit));
@@ -96,7 +117,7 @@ final class SubtreeAccessCheck {
    * Runs a slice in a committed view that contains the root. Returns whether the check has
    * finished. After a denial, a further slice examines the same directory again.
    */
-  private boolean checkCommittedView(CallContext context, int workLimit) {
+  boolean checkCommittedView(CallContext context, int workLimit) {
     long viewVersion = context.getView().getVersion();
     try {
       // Another thread may have run the previous slice, in a newer version.
@@ -125,13 +146,21 @@ final class SubtreeAccessCheck {
   }
 
   private boolean runSlice(CallContext context, long newVersion, int workLimit) throws RemoteError {
+    if (sliceNumber == 0) {
+      long nameCount = Quotas.countNames(context.getView().getSummary(rootDirectory));
+      remainingEntryCount = MAX_TRAVERSAL_COUNT * nameCount + 2L * AccessChangeLog.CAPACITY;
+    } else if (remainingEntryCount < 0) {
+      throw createUnfinishedError(rootPath);
+    }
     if (version == 0
-        || !context.accessChanges.collectEntries(
-            version, newVersion, caller.user(), uncheckedDirectories)
+        || !context.accessChanges.collectEntries(version, newVersion, uncheckedDirectories)
         || uncheckedDirectories.size() + listings.size() > AccessChangeLog.CAPACITY) {
       listings.clear();
       uncheckedDirectories.clear();
-      uncheckedDirectories.add(new AccessChangeLog.Entry(rootDirectory, true));
+      coveredDirectories.clear();
+      uncheckedDirectories.add(new AccessChangeLog.Entry(0, rootDirectory, Scope.SUBTREE, null));
+    } else if (coveredDirectories.size() > AccessChangeLog.CAPACITY) {
+      coveredDirectories.clear();
     }
     version = newVersion == Long.MAX_VALUE ? 0 : newVersion;
     sliceNumber++;
@@ -146,9 +175,20 @@ final class SubtreeAccessCheck {
     return uncheckedDirectories.isEmpty() && listings.isEmpty();
   }
 
+  static RemoteError createUnfinishedError(PathName path) {
+    return new RemoteError(
+        ErrorType.IO,
+        "The permission check of "
+            + path
+            + " did not finish, because too many directories changed during the call. The call had"
+            + " no effect. Retry.");
+  }
+
   private void checkLogEntry(CallContext context, AccessChangeLog.Entry entry) throws RemoteError {
     NamespaceView view = context.getView();
+    remainingEntryCount--;
     if (!isInSubtree(view, entry.directory())) {
+      uncoverAncestors(view, entry.directory());
       return;
     }
     Inode directory = context.scratchInode;
@@ -163,9 +203,26 @@ final class SubtreeAccessCheck {
       throw Permissions.createAccessError(
           caller, access, findPath(view, start), directory.getAttributes(), true);
     }
-    if ((entry.includesSubtree() || requiresOwnedChildren(directory))
-        && needsListing(view, directory)) {
-      listings.add(new Listing(start, sliceNumber));
+    byte[] childName = entry.childName();
+    if (entry.scope() == Scope.SUBTREE) {
+      if (needsListing(view, directory) && coveredDirectories.add(entry.directory())) {
+        listings.add(new Listing(start, true, sliceNumber));
+      }
+    } else if (entry.scope() == Scope.ALL_CHILDREN && requiresOwnedChildren(directory)) {
+      listings.add(new Listing(start, false, sliceNumber));
+    } else if (childName != null
+        && requiresOwnedChildren(directory)
+        && view.lookup(entry.directory(), childName, context.scratchInode)) {
+      checkOwner(view, start, context.scratchInode);
+    }
+  }
+
+  /** Records that work for {@code directory}, which is outside the subtree, was discarded. */
+  private void uncoverAncestors(NamespaceView view, int directory) {
+    for (int ancestor = directory;
+        ancestor != NamespaceView.NO_DIRECTORY;
+        ancestor = view.getParent(ancestor)) {
+      coveredDirectories.remove(ancestor);
     }
   }
 
@@ -173,6 +230,7 @@ final class SubtreeAccessCheck {
   private void continueListing(CallContext context, Listing listing) throws RemoteError {
     NamespaceView view = context.getView();
     if (listing.sliceNumber != sliceNumber && !isInSubtree(view, listing.directory.number())) {
+      uncoverAncestors(view, listing.directory.number());
       listings.removeLast();
       return;
     }
@@ -181,6 +239,10 @@ final class SubtreeAccessCheck {
     view.readDirectory(listing.directory.number(), entry);
     remainingWork -= DIRECTORY_WORK;
     boolean requiresOwner = requiresOwnedChildren(entry);
+    if (!requiresOwner && !listing.includesSubtree) {
+      listings.removeLast();
+      return;
+    }
     boolean[] isSettled = {true};
     view.list(
         listing.directory.number(),
@@ -188,9 +250,12 @@ final class SubtreeAccessCheck {
         entry,
         _ -> {
           remainingWork -= entry.isDirectory() ? DIRECTORY_WORK : 1;
+          remainingEntryCount--;
           isSettled[0] =
               (!requiresOwner || Permissions.isOwner(caller, entry.getAttributes()))
-                  && (!entry.isDirectory() || (isAccessible(entry) && !needsListing(view, entry)));
+                  && (!listing.includesSubtree
+                      || !entry.isDirectory()
+                      || (isAccessible(entry) && !needsListing(view, entry)));
           return isSettled[0] && remainingWork > 0;
         });
     if (!isSettled[0]) {
@@ -206,16 +271,30 @@ final class SubtreeAccessCheck {
   private void enterOrDenyEntry(
       NamespaceView view, VisitedDirectory parent, Inode entry, boolean requiresOwner)
       throws RemoteError {
-    String name = new String(entry.getNameBuffer(), 0, entry.getNameLength(), UTF_8);
-    Supplier<String> path = () -> parent.formatPath(start -> findPath(view, start), name);
-    if (requiresOwner && !Permissions.isOwner(caller, entry.getAttributes())) {
-      throw Permissions.createStickyBitError(caller, path.get());
+    if (requiresOwner) {
+      checkOwner(view, parent, entry);
     }
     if (!isAccessible(entry)) {
-      throw Permissions.createAccessError(caller, access, path.get(), entry.getAttributes(), true);
+      throw Permissions.createAccessError(
+          caller, access, formatPath(view, parent, entry), entry.getAttributes(), true);
     }
-    listings.add(
-        new Listing(new VisitedDirectory(parent, name, entry.getDirectory()), sliceNumber));
+    var directory = new VisitedDirectory(parent, decodeName(entry), entry.getDirectory());
+    listings.add(new Listing(directory, true, sliceNumber));
+  }
+
+  private void checkOwner(NamespaceView view, VisitedDirectory parent, Inode entry)
+      throws RemoteError {
+    if (!Permissions.isOwner(caller, entry.getAttributes())) {
+      throw Permissions.createStickyBitError(caller, formatPath(view, parent, entry));
+    }
+  }
+
+  private String formatPath(NamespaceView view, VisitedDirectory parent, Inode entry) {
+    return parent.formatPath(start -> findPath(view, start), decodeName(entry));
+  }
+
+  private static String decodeName(Inode entry) {
+    return new String(entry.getNameBuffer(), 0, entry.getNameLength(), UTF_8);
   }
 
   /** Returns the path for an error message, unless finding it would scan large ancestors. */

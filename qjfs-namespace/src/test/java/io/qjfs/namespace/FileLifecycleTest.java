@@ -29,9 +29,7 @@ class FileLifecycleTest {
 
   @Test
   void refusesReadWithoutLocationsWhileReportsAreOutstanding() throws Exception {
-    namespace.createFile(ALICE, "/file");
-    namespace.blocks.unreportedBlockIds.add(
-        namespace.addBlock(ALICE, "/file", null, 10).getBlockId());
+    writeUnreportedBlock();
     byte[] request =
         NamespaceFixture.encodeRequest("getBlockLocations", "src: '/file' offset: 0 length: 1");
     assertThat(namespace.callMethod(ALICE, "getBlockLocations", request, false)).isNotEmpty();
@@ -43,12 +41,7 @@ class FileLifecycleTest {
 
   @Test
   void completeWaitsForReplicaReport() throws Exception {
-    namespace.createFile(ALICE, "/file");
-    ExtendedBlockProto block = namespace.addBlock(ALICE, "/file", null, 10);
-    byte[] request =
-        NamespaceFixture.encodeRequest(
-            "complete", "src: '/file' clientName: 'alice' last {%s}", block);
-    namespace.blocks.unreportedBlockIds.add(block.getBlockId());
+    byte[] request = encodeComplete(writeUnreportedBlock());
 
     assertThatThrownBy(() -> namespace.callMethod(ALICE, "complete", request, true))
         .isInstanceOf(NotReadyException.class);
@@ -62,12 +55,7 @@ class FileLifecycleTest {
 
   @Test
   void completeIsNotifiedOfReportBeforeOrAfterRegistration() throws Exception {
-    namespace.createFile(ALICE, "/file");
-    ExtendedBlockProto block = namespace.addBlock(ALICE, "/file", null, 10);
-    byte[] request =
-        NamespaceFixture.encodeRequest(
-            "complete", "src: '/file' clientName: 'alice' last {%s}", block);
-    namespace.blocks.unreportedBlockIds.add(block.getBlockId());
+    byte[] request = encodeComplete(writeUnreportedBlock());
     NotReadyException reason =
         catchThrowableOfType(
             NotReadyException.class, () -> namespace.callMethod(ALICE, "complete", request, true));
@@ -146,12 +134,7 @@ class FileLifecycleTest {
 
   @Test
   void appendAndTruncateWaitForReportOfReopenedBlock() throws Exception {
-    namespace.createFile(ALICE, "/file");
-    ExtendedBlockProto block = namespace.addBlock(ALICE, "/file", null, 10);
-    byte[] complete =
-        NamespaceFixture.encodeRequest(
-            "complete", "src: '/file' clientName: 'alice' last {%s}", block);
-    namespace.callMethod(ALICE, "complete", complete, true);
+    ExtendedBlockProto block = namespace.writeFile(ALICE, "/file", 10);
     namespace.blocks.unreportedBlockIds.add(block.getBlockId());
     byte[] append = NamespaceFixture.encodeRequest("append", "src: '/file' clientName: 'alice'");
     byte[] truncate =
@@ -312,6 +295,18 @@ class FileLifecycleTest {
     }
 
     assertThat(paths).isEqualTo(expected);
+  }
+
+  private ExtendedBlockProto writeUnreportedBlock() throws Exception {
+    namespace.createFile(ALICE, "/file");
+    ExtendedBlockProto block = namespace.addBlock(ALICE, "/file", null, 10);
+    namespace.blocks.unreportedBlockIds.add(block.getBlockId());
+    return block;
+  }
+
+  private static byte[] encodeComplete(ExtendedBlockProto lastBlock) {
+    return NamespaceFixture.encodeRequest(
+        "complete", "src: '/file' clientName: 'alice' last {%s}", lastBlock);
   }
 
   private CorruptFileBlocksProto listCorruptFiles(String cookie) throws Exception {

@@ -10,6 +10,7 @@ import io.qjfs.protocol.ErrorType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.HdfsFileStatusProto;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -93,15 +94,69 @@ class SubtreeAccessTest {
     assertThat(deleteDuringChanges(createDirectory)).isEqualTo(Outcomes.TRUE);
   }
 
+  static List<List<String>> listHarmlessCallSequences() {
+    return List.of(
+        List.of(
+            "rename src: '/tree/large' dst: '/tree/a/large'",
+            "rename src: '/tree/a/large' dst: '/tree/large'"),
+        List.of("rename src: '/tree' dst: '/other'", "rename src: '/other' dst: '/tree'"),
+        List.of("setPermission src: '/tree/a/sticky' permission { perm: 01777 }"),
+        List.of("setOwner src: '/tree/a/sticky' username: 'alice'"),
+        List.of(
+            "rename src: '/file' dst: '/tree/a/sticky/z'",
+            "rename src: '/tree/a/sticky/z' dst: '/file'"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listHarmlessCallSequences")
+  void deleteSucceedsDuringRepeatedRenamesAndPermissionChanges(List<String> calls)
+      throws Exception {
+    addStickyFiles(SuspendedWalks.WORK_PER_SLICE);
+    Callable<?> change =
+        () -> {
+          for (String call : calls) {
+            runCall(call);
+          }
+          return true;
+        };
+    assertThat(deleteDuringChanges(change)).isEqualTo(Outcomes.TRUE);
+  }
+
   @Test
   void deleteSucceedsWhileCallerAddsFilesToLargeStickyDirectory() throws Exception {
-    Callable<?> createFile =
-        () -> namespace.createFile(BOB, "/tree/a/sticky/" + namespace.getView().getLastInodeId());
-    for (int count = 0; count < 4 * SuspendedWalks.WORK_PER_SLICE; count++) {
-      createFile.call();
-    }
+    addStickyFiles(4 * SuspendedWalks.WORK_PER_SLICE);
+    assertThat(deleteDuringChanges(this::addStickyFile)).isEqualTo(Outcomes.TRUE);
+  }
 
-    assertThat(deleteDuringChanges(createFile)).isEqualTo(Outcomes.TRUE);
+  private HdfsFileStatusProto addStickyFile() throws Exception {
+    return namespace.createFile(BOB, "/tree/a/sticky/" + namespace.getView().getLastInodeId());
+  }
+
+  private void addStickyFiles(int fileCount) throws Exception {
+    for (int count = 0; count < fileCount; count++) {
+      addStickyFile();
+    }
+  }
+
+  @Test
+  void checkFailsIfChangesAddWorkWithoutEnd() throws Exception {
+    addStickyFiles(SuspendedWalks.WORK_PER_SLICE);
+    Callable<byte[]> changeAndSummarize =
+        () -> {
+          setMode("/tree/a/sticky", 0777);
+          setMode("/tree/a/sticky", 01777);
+          byte[] request =
+              NamespaceFixture.encodeRequest("getQuotaUsage", "path: '/tree/a/sticky'");
+          return namespace.callMethod(BOB, "getQuotaUsage", request, true);
+        };
+    assertThatThrownBy(() -> repeatUntilReady(changeAndSummarize))
+        .hasMessageContaining("did not finish");
+  }
+
+  /** {@code call} is a method name followed by its request. */
+  private void runCall(String call) throws Exception {
+    int separator = call.indexOf(' ');
+    namespace.callMethod(ROOT, call.substring(0, separator), "%s", call.substring(separator));
   }
 
   /** Makes one change after each slice of the delete's permission check. */
@@ -154,9 +209,7 @@ class SubtreeAccessTest {
   void changeDuringOrAfterCheckDeniesDelete(String call) throws Exception {
     Change checkedBefore = repeatUntilReady(this::prepareDelete);
     assertThatThrownBy(this::prepareDelete).isInstanceOf(NotReadyException.class);
-
-    int separator = call.indexOf(' ');
-    namespace.callMethod(ROOT, call.substring(0, separator), "%s", call.substring(separator));
+    runCall(call);
 
     for (Change delete : List.of(checkedBefore, repeatUntilReady(this::prepareDelete))) {
       NamespaceFixture.assertError(
@@ -183,8 +236,7 @@ class SubtreeAccessTest {
     }
 
     assertThat(
-            log.collectEntries(
-                namespace.getView().getVersion(), Long.MAX_VALUE, "bob", new ArrayList<>()))
+            log.collectEntries(namespace.getView().getVersion(), Long.MAX_VALUE, new ArrayList<>()))
         .isFalse();
   }
 

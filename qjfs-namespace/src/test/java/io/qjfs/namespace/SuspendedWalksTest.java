@@ -1,7 +1,7 @@
 package io.qjfs.namespace;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -13,26 +13,37 @@ class SuspendedWalksTest {
 
   /** A nested slice stands for one that runs on another event loop at the same time. */
   @Test
-  void equalCallDoesNotOverwriteWalkWithMoreSlices() throws NotReadyException {
-    runUnfinishedSlice("slow", () -> {});
+  void equalCallDoesNotReplaceRunningWalk() throws NotReadyException {
+    runUnfinishedSlice("alice", "key", "first", () -> {});
     runUnfinishedSlice(
-        "unused",
-        () -> {
-          for (int count = 0; count < 5; count++) {
-            runUnfinishedSlice("fast", () -> {});
-          }
-        });
+        "alice", "key", "second", () -> runUnfinishedSlice("alice", "key", "third", () -> {}));
 
-    assertThat(walks.finishWalk(context, "key", "unused", (_, _) -> true)).isEqualTo("fast");
+    assertThat(walks.finishWalk(context, "alice", "key", "fourth", (_, _) -> true))
+        .isEqualTo("first");
   }
 
-  private void runUnfinishedSlice(String initialState, Runnable action) {
+  @Test
+  void oneUserCannotOccupyAllWalks() throws NotReadyException {
+    for (int index = 0; index < 100; index++) {
+      assertThat(runUnfinishedSlice("alice", "key" + index, "", () -> {})).isEqualTo(index < 4);
+    }
+    assertThat(runUnfinishedSlice("bob", "other", "", () -> {})).isTrue();
+
+    walks.finishWalk(context, "alice", "key0", "", (_, _) -> true);
+    assertThat(runUnfinishedSlice("alice", "key4", "", () -> {})).isTrue();
+  }
+
+  /** Returns whether the walk is admitted. */
+  private boolean runUnfinishedSlice(
+      String user, String key, String initialState, Runnable action) {
     SuspendedWalks.Slice<String> slice =
         (_, _) -> {
           action.run();
           return false;
         };
-    assertThatThrownBy(() -> walks.finishWalk(context, "key", initialState, slice))
-        .isInstanceOf(NotReadyException.class);
+    return catchThrowableOfType(
+            NotReadyException.class,
+            () -> walks.finishWalk(context, user, key, initialState, slice))
+        .hasProgress();
   }
 }
