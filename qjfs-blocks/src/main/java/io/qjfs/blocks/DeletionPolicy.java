@@ -2,15 +2,17 @@ package io.qjfs.blocks;
 
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Decides whether a replica of a live block may be deleted. Thread-safe.
  *
  * <p>A node may execute a deletion at any later time, and lists the replica in its reports until
  * then. Safety therefore cannot depend on knowing which commands are pending. Instead, every server
- * ranks a block's holders in the same order, and deletes an intact replica only in favor of one
- * with a higher rank. No server ever sends a deletion for the highest-ranked intact replica.
+ * ranks a block's holders in the same order, and deletes an intact replica only if those with a
+ * higher rank make it redundant. No server ever sends a deletion for the {@code replication}
+ * highest-ranked intact replicas that span two racks.
  *
  * <p>The other conditions preserve the full replication, and protect blocks whose replicas are lost
  * or damaged. See journal/replica-deletion.md.
@@ -24,8 +26,13 @@ final class DeletionPolicy {
 
   private final BlockContext context;
 
-  /** The deadlines of the unacknowledged commands of any epoch, in ascending order. */
-  private final LinkedHashMap<ReplicaId, Long> outstanding = new LinkedHashMap<>();
+  /**
+   * The deadlines of the unacknowledged commands of any epoch. Report threads have a low priority,
+   * so they remove entries without the monitor, which heartbeats need.
+   */
+  private final Map<ReplicaId, Long> outstanding = new ConcurrentHashMap<>();
+
+  private long nextExpiryMillis;
 
   /**
    * The expiry times of all recent commands, in ascending order. If a reported deletion had another
@@ -45,7 +52,7 @@ final class DeletionPolicy {
     return (hash ^ (hash >>> 32)) * 0xBF58_476D_1CE4_E5B9L;
   }
 
-  synchronized boolean hasOutstandingDeletion(BlockRecord block, StorageNode node) {
+  private boolean hasOutstandingDeletion(BlockRecord block, StorageNode node) {
     return outstanding.containsKey(new ReplicaId(node, block.blockId));
   }
 
@@ -67,12 +74,19 @@ final class DeletionPolicy {
 
   private boolean isExcessReplicaDeletable(
       BlockRecord block, StorageNode holder, List<StorageNode> survivors) {
-    return survivors.size() >= block.replication
-        && survivors.stream()
-            .anyMatch(node -> hasHigherRank(block, node, holder) && !hasRecentDeletion(block, node))
-        && (block.replication == 1
-            || ReplicaPlacement.spansRacks(survivors)
-            || survivors.getFirst().getRack().equals(holder.getRack()));
+    List<StorageNode> higherRanked =
+        survivors.stream().filter(node -> hasHigherRank(block, node, holder)).toList();
+    if (survivors.size() < block.replication
+        || higherRanked.stream().allMatch(node -> hasRecentDeletion(block, node))) {
+      return false;
+    }
+    long sameRackCount =
+        higherRanked.stream().filter(node -> node.getRack().equals(holder.getRack())).count();
+    // Unless all holders are in one rack, each rack keeps at most replication - 1 replicas.
+    int maxCountPerRack = block.replication - (ReplicaPlacement.spansRacks(survivors) ? 1 : 0);
+    return block.replication == 1
+        || sameRackCount >= maxCountPerRack
+        || (higherRanked.size() >= block.replication && ReplicaPlacement.spansRacks(higherRanked));
   }
 
   private static boolean hasHigherRank(BlockRecord block, StorageNode node, StorageNode other) {
@@ -142,20 +156,23 @@ final class DeletionPolicy {
   }
 
   /** Acknowledges a command, after the replica has been removed from the index. */
-  synchronized void finishDeletion(StorageNode node, long blockId) {
+  void finishDeletion(StorageNode node, long blockId) {
     outstanding.remove(new ReplicaId(node, blockId));
   }
 
-  /** Allows overdue commands to be sent again. */
-  synchronized void expireDeletions() {
-    removeExpiredEntries(outstanding);
-    removeExpiredEntries(history);
+  /** Allows overdue commands to be sent again. Maintenance thread only. */
+  void expireDeletions() {
+    long nowMillis = context.clock.getTimeMillis();
+    if (nowMillis >= nextExpiryMillis) {
+      nextExpiryMillis = getDeadlineMillis(1);
+      outstanding.values().removeIf(deadlineMillis -> deadlineMillis < nowMillis);
+    }
+    expireHistory(nowMillis);
   }
 
-  private void removeExpiredEntries(SequencedMap<ReplicaId, Long> deadlines) {
-    while (!deadlines.isEmpty()
-        && deadlines.firstEntry().getValue() < context.clock.getTimeMillis()) {
-      deadlines.pollFirstEntry();
+  private synchronized void expireHistory(long nowMillis) {
+    while (!history.isEmpty() && history.firstEntry().getValue() < nowMillis) {
+      history.pollFirstEntry();
     }
   }
 }

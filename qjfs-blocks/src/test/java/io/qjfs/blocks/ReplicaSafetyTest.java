@@ -25,7 +25,7 @@ import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatRes
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.NNHAStatusHeartbeatProto;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Runs three block managers through random failovers, replay lag, restarts, and delayed or lost
@@ -37,14 +37,15 @@ class ReplicaSafetyTest {
   private record Result(int liveDeletionCount, long traceHash) {}
 
   @ParameterizedTest
-  @ValueSource(longs = {Long.MAX_VALUE, 0})
-  void neverDeletesLastReplicaAndConverges(long minChecksumReplicas) {
+  @CsvSource({Long.MAX_VALUE + ", 1", "0, 1", "0, 2", "0, 3"})
+  void neverDeletesRequiredReplicaAndConverges(long minChecksumReplicas, int minReplication) {
     int firstSeed = Integer.getInteger("qjfs.firstSeed", 0);
     int seedCount = Integer.getInteger("qjfs.seedCount", 150);
     long liveDeletionCount =
         IntStream.range(firstSeed, firstSeed + seedCount)
             .parallel()
-            .mapToLong(seed -> runScenario(seed, minChecksumReplicas).liveDeletionCount())
+            .mapToLong(
+                seed -> runScenario(seed, minChecksumReplicas, minReplication).liveDeletionCount())
             .sum();
     assertThat(liveDeletionCount).isGreaterThan(10L * seedCount);
   }
@@ -52,12 +53,12 @@ class ReplicaSafetyTest {
   @Test
   void seedDeterminesEveryReply() {
     for (int seed = 0; seed < 10; seed++) {
-      assertThat(runScenario(seed, 0)).as("seed=%d", seed).isEqualTo(runScenario(seed, 0));
+      assertThat(runScenario(seed, 0, 1)).as("seed=%d", seed).isEqualTo(runScenario(seed, 0, 1));
     }
   }
 
-  private static Result runScenario(int seed, long minChecksumReplicas) {
-    try (Scenario scenario = new Scenario(seed, minChecksumReplicas)) {
+  private static Result runScenario(int seed, long minChecksumReplicas, int minReplication) {
+    try (Scenario scenario = new Scenario(seed, minChecksumReplicas, minReplication)) {
       scenario.runFaults();
       scenario.checkConvergence();
       return new Result(
@@ -191,16 +192,21 @@ class ReplicaSafetyTest {
     final Random random;
     final int diskStallTenths;
     final List<Server> servers;
-    final List<Node> nodes = TestNode.createNodes(4, 2).stream().map(Node::new).toList();
+    final List<Node> nodes;
+    final int minReplication;
     final List<Session> sessions = new ArrayList<>();
     final List<Consumer<TestServer>> committedEdits = new ArrayList<>();
     final Map<Long, Integer> replicationByBlock = new TreeMap<>();
+    final Map<Long, Integer> lowestReplicationByBlock = new TreeMap<>();
     Server active;
     long epoch;
     long nextBlockId = BlockIds.FIRST_ID;
     int liveDeletionCount;
 
-    Scenario(long seed, long minChecksumReplicas) {
+    Scenario(long seed, long minChecksumReplicas, int minReplication) {
+      this.minReplication = minReplication;
+      int rackCount = minReplication == 1 ? 2 : 1 + Math.floorMod(seed, 3);
+      nodes = TestNode.createNodes(minReplication + 3, rackCount).stream().map(Node::new).toList();
       servers = Stream.generate(() -> new Server(minChecksumReplicas)).limit(3).toList();
       random = new Random(seed);
       diskStallTenths = random.nextInt(11);
@@ -300,7 +306,7 @@ class ReplicaSafetyTest {
     }
 
     void changeNamespace() {
-      int replication = 1 + random.nextInt(3);
+      int replication = minReplication + random.nextInt(3);
       if (replicationByBlock.size() < 8) {
         long blockId = nextBlockId++;
         List<Node> targets =
@@ -315,7 +321,7 @@ class ReplicaSafetyTest {
                 server.addOpenBlock(blockId, targets.stream().map(node -> node.storage).toList()));
         committedEdits.add(server -> server.completeBlock(blockId, replication));
         targets.forEach(node -> node.recordChange(node.storage.storeReplica(blockId)));
-        replicationByBlock.put(blockId, replication);
+        setReplication(blockId, replication);
       } else {
         long blockId = chooseElement(List.copyOf(replicationByBlock.keySet()));
         if (random.nextInt(10) == 0) {
@@ -324,10 +330,15 @@ class ReplicaSafetyTest {
           replicationByBlock.remove(blockId);
         } else {
           committedEdits.add(server -> server.completeBlock(blockId, replication));
-          replicationByBlock.put(blockId, replication);
+          setReplication(blockId, replication);
         }
       }
       applyEdits(active, committedEdits.size());
+    }
+
+    void setReplication(long blockId, int replication) {
+      replicationByBlock.put(blockId, replication);
+      lowestReplicationByBlock.merge(blockId, replication, Math::min);
     }
 
     void executeCommand(Session session) {
@@ -352,20 +363,21 @@ class ReplicaSafetyTest {
               .forEach(target -> copyReplica(blockId, target.getId().getDatanodeUuid()));
         } else {
           node.acceptedDeletions.add(blockId);
-          checkReplicaRemains(blockId);
+          checkReplicasRemain(blockId);
         }
       }
     }
 
-    /** Every accepted deletion may take effect now, so one replica must have none. */
-    void checkReplicaRemains(long blockId) {
+    /** Every accepted deletion may take effect now, so the required replicas must have none. */
+    void checkReplicasRemain(long blockId) {
       if (replicationByBlock.containsKey(blockId)) {
         assertThat(nodes)
             .as("nodes that keep live blockId=%d", blockId)
-            .anyMatch(
+            .filteredOn(
                 node ->
                     node.storage.replicas.containsKey(blockId)
-                        && !node.acceptedDeletions.contains(blockId));
+                        && !node.acceptedDeletions.contains(blockId))
+            .hasSizeGreaterThanOrEqualTo(lowestReplicationByBlock.get(blockId));
       }
     }
 
