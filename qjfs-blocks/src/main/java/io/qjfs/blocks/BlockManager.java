@@ -22,6 +22,7 @@ import java.util.random.RandomGenerator;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DatanodeStorageReportProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageReportProto;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Block locations and storage node management for one namespace store.
@@ -87,19 +88,21 @@ public final class BlockManager implements BlockService, AutoCloseable {
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name(threadName).daemon().factory());
     ownedExecutors.add(timer);
-    timer.scheduleWithFixedDelay(
-        () -> {
-          try {
-            context.runIfOpen(task);
-          } catch (RuntimeException | Error e) {
-            // A scheduled executor would store the failure in a future that nobody reads.
-            Thread thread = Thread.currentThread();
-            thread.getUncaughtExceptionHandler().uncaughtException(thread, e);
-          }
-        },
-        0,
-        intervalMillis,
-        TimeUnit.MILLISECONDS);
+    timer.scheduleWithFixedDelay(() -> runGuarded(task), 0, intervalMillis, TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Like {@link BlockContext#runIfOpen}, but a failure also goes to the uncaught exception handler.
+   * It may leave the index inconsistent, and a timer or an event loop would continue after it.
+   */
+  private boolean runGuarded(Runnable task) {
+    try {
+      return context.runIfOpen(task);
+    } catch (RuntimeException | Error e) {
+      Thread thread = Thread.currentThread();
+      thread.getUncaughtExceptionHandler().uncaughtException(thread, e);
+      throw e;
+    }
   }
 
   /** Runs one bounded step of background work. Call every 20 to 500 ms, from one thread. */
@@ -153,7 +156,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
    * @param eventLoop the calling thread, on which the call completes
    */
   public void handleCall(RpcCall call, Executor eventLoop) {
-    if (!context.runIfOpen(() -> datanodeService.handleCall(call, eventLoop))) {
+    if (!runGuarded(() -> datanodeService.handleCall(call, eventLoop))) {
       call.closeConnection();
     }
   }
@@ -239,16 +242,30 @@ public final class BlockManager implements BlockService, AutoCloseable {
       long generationStamp,
       long length,
       long offset,
-      long[] nodeKeys) {
+      long[] nodeKeys,
+      StoredAddresses storedAddresses) {
     LocatedBlockEncoder encoder = ThreadBuffers.getBuffers().encoder();
     List<byte[]> locations = encoder.resetLocations();
-    for (StorageNode node : findRegisteredNodes(nodeKeys)) {
-      locations.add(node.getLocation().encodedInfo());
+    for (long nodeKey : nodeKeys) {
+      StorageNode node = context.registry.findNode(nodeKey);
+      byte[] address =
+          node != null && (node.isLive() || node.isDead())
+              ? node.getLocation().encodedInfo()
+              : storedAddresses.findAddress(nodeKey);
+      if (address != null) {
+        locations.add(address);
+      }
     }
     encoder.encodeBlock(
         context.encodedBlockPoolId, blockId, generationStamp, length, offset, false);
     encoder.writeField(output, fieldNumber);
     return locations.size() == nodeKeys.length || !maintenance.isAwaitingRegistrations();
+  }
+
+  @Override
+  public byte @Nullable [] findUnstoredAddress(long nodeKey, StoredAddresses committedAddresses) {
+    StorageNode node = context.registry.findNode(nodeKey);
+    return node == null ? null : node.findUnstoredAddress(committedAddresses);
   }
 
   @Override
@@ -288,7 +305,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
 
   @Override
   public void reportBadReplica(long blockId, long generationStamp, long nodeKey) {
-    updater.markCorrupt(blockId, generationStamp, nodeKey);
+    runGuarded(() -> updater.markCorrupt(blockId, generationStamp, nodeKey));
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.qjfs.protocol.RemoteError;
 import java.net.InetAddress;
 import java.util.List;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DatanodeStorageReportProto;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Block operations that client methods use. Thread-safe unless noted. Storage nodes are identified
@@ -50,8 +51,9 @@ public interface BlockService {
       InetAddress clientAddress);
 
   /**
-   * Appends a {@code LocatedBlockProto} field with the registered nodes among {@code nodeKeys}, and
-   * returns false if it omits one that may still register because this server has just started.
+   * Appends a {@code LocatedBlockProto} field with those of {@code nodeKeys} that have registered
+   * or are in {@code storedAddresses}. Returns false if it omits one that may still register
+   * because this server has just started.
    */
   boolean writeLocatedBlock(
       ByteBuf output,
@@ -60,7 +62,14 @@ public interface BlockService {
       long generationStamp,
       long length,
       long offset,
-      long[] nodeKeys);
+      long[] nodeKeys,
+      StoredAddresses storedAddresses);
+
+  /**
+   * Returns the address with which a node has registered, or null if this or an earlier call has
+   * found it in {@code committedAddresses}.
+   */
+  byte @Nullable [] findUnstoredAddress(long nodeKey, StoredAddresses committedAddresses);
 
   /** Returns whether a live node has reported a finalized replica with this stamp and length. */
   boolean hasFinalizedReplica(long blockId, long generationStamp, long length);

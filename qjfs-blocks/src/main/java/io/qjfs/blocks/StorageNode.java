@@ -1,5 +1,6 @@
 package io.qjfs.blocks;
 
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ final class StorageNode {
   private volatile int omittedMark = NO_MARK;
   private volatile Liveness liveness = Liveness.UNREGISTERED;
   private volatile @Nullable NodeLocation location;
+  private volatile @Nullable NodeLocation storedLocation;
   private volatile NodeUsage usage = NodeUsage.UNKNOWN;
   private volatile long lastContactMillis;
 
@@ -115,6 +117,19 @@ final class StorageNode {
   void setLocation(NodeLocation location) {
     this.location = location;
     publishState();
+  }
+
+  /** Implements {@link BlockService#findUnstoredAddress}. */
+  byte @Nullable [] findUnstoredAddress(StoredAddresses committedAddresses) {
+    NodeLocation current = location;
+    if (current == null || Objects.equals(current, storedLocation)) {
+      return null;
+    }
+    if (!Arrays.equals(current.encodedInfo(), committedAddresses.findAddress(key))) {
+      return current.encodedInfo();
+    }
+    storedLocation = current;
+    return null;
   }
 
   String getRack() {

@@ -284,7 +284,14 @@ class BlockReportTest {
       BooleanSupplier omitsTarget =
           () ->
               restarted.manager.writeLocatedBlock(
-                  Unpooled.buffer(), 1, BLOCK, 1001, 0, 0, new long[] {node.key});
+                  Unpooled.buffer(),
+                  1,
+                  BLOCK,
+                  1001,
+                  0,
+                  0,
+                  new long[] {node.key},
+                  StoredAddresses.NONE);
       restarted.advanceSeconds(25);
       assertThat(omitsTarget.getAsBoolean()).isFalse();
       assertThat(restarted.isReadyToLocate(BLOCK)).isFalse();

@@ -1,6 +1,7 @@
 package io.qjfs.blocks;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.qjfs.blocks.TestNode.StoredReplica;
 import io.qjfs.protocol.FakeCall;
@@ -9,14 +10,18 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockCommandProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeCommandProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ReportBadBlocksRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.BlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.NNHAStatusHeartbeatProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.RecoveringBlockProto;
@@ -217,6 +222,89 @@ class NodeCommandTest {
       successor.advanceSeconds(15);
       assertThat(successor.sendHeartbeat(holders.getLast(), false).getCmdsList()).isEmpty();
       assertThat(successor.sendHeartbeat(holders.getFirst(), false).getCmdsList()).hasSize(1);
+    }
+  }
+
+  @Test
+  void successiveActivesDeleteOnlyTheExcessWhileDisksAreStalled() {
+    nodes.forEach(holder -> holder.storeReplica(BLOCK));
+    Set<TestNode> commandedNodes = new HashSet<>();
+    for (TestNode fullestNode : nodes) {
+      nodes.forEach(holder -> holder.remainingBytes = holder.equals(fullestNode) ? 1 : 1L << 40);
+      try (TestServer successor = new TestServer().finishEmptyLoad()) {
+        successor.addCompleteBlock(BLOCK, 3);
+        successor.becomeActive(2 + nodes.indexOf(fullestNode));
+        successor.joinNodes(nodes);
+        successor.advanceSeconds(15);
+        nodes.stream()
+            .filter(holder -> successor.sendHeartbeat(holder, false).getCmdsCount() > 0)
+            .forEach(commandedNodes::add);
+      }
+    }
+    assertThat(commandedNodes).hasSize(1);
+  }
+
+  @Test
+  void reportThreadDoesNotUseTheMonitorOfHeartbeats() throws Exception {
+    var context =
+        new BlockContext(
+            BlockOptions.newBuilder(TestNode.CLUSTER_ID).build(), () -> 0, () -> new Random(1));
+    try {
+      StorageNode holder = context.registry.findOrAddNode(node.key);
+      synchronized (context.deletionPolicy) {
+        CompletableFuture.runAsync(
+                () -> context.deletionPolicy.finishDeletion(holder, BLOCK),
+                Thread::startVirtualThread)
+            .get(1, TimeUnit.MINUTES);
+      }
+    } finally {
+      context.closeIndex();
+    }
+  }
+
+  @Test
+  void violatedInvariantInAnInlineCallReachesTheUncaughtExceptionHandler() {
+    // The index has no such block, so applying the queued change fails.
+    server.completeBlock(BLOCK, 1);
+    List<Runnable> calls =
+        List.of(
+            () -> server.sendIncrementalReport(node, node.storeReplica(BLOCK)),
+            () -> server.sendHeartbeat(node, false),
+            () -> server.manager.reportBadReplica(BLOCK, 1001, node.key));
+    List<Throwable> failures = new ArrayList<>();
+    Thread.currentThread().setUncaughtExceptionHandler((_, failure) -> failures.add(failure));
+    try {
+      calls.forEach(call -> assertThatThrownBy(call::run).hasMessageContaining("not in the index"));
+    } finally {
+      Thread.currentThread().setUncaughtExceptionHandler(null);
+    }
+    assertThat(failures).hasSameSizeAs(calls);
+  }
+
+  /** An exception would terminate the server, so invalid input must cause none. */
+  @Test
+  void answersMutatedRequestsWithoutAnException() {
+    addBlock(BLOCK, 2, 0, 1);
+    var requests =
+        List.of(
+            Map.entry("sendHeartbeat", node.buildHeartbeat(true)),
+            Map.entry("blockReport", node.buildFullReport(0)),
+            Map.entry(
+                "blockReceivedAndDeleted", node.buildIncrementalReport(node.replicas.values())),
+            Map.entry(
+                "reportBadBlocks",
+                ReportBadBlocksRequestProto.newBuilder()
+                    .addBlocks(server.locateBlock(BLOCK))
+                    .build()),
+            Map.entry("registerDatanode", node.buildRegistration()));
+    Random random = new Random(1);
+    for (var request : requests) {
+      for (int count = 0; count < 3000; count++) {
+        byte[] bytes = request.getValue().toByteArray();
+        bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+        assertThat(server.sendCall(request.getKey(), bytes).isAnswered()).isTrue();
+      }
+      server.advanceSeconds(2);
     }
   }
 

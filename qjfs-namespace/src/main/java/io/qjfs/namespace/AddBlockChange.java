@@ -14,6 +14,7 @@ import io.qjfs.store.EditBuilder;
 import io.qjfs.store.Inode;
 import io.qjfs.store.InodeAttributes;
 import io.qjfs.store.NamespacePrefetcher;
+import io.qjfs.store.NamespaceReader;
 import io.qjfs.store.NamespaceView;
 import java.nio.ByteBuffer;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AddBlockRequestProto;
@@ -28,6 +29,7 @@ final class AddBlockChange extends BlockCommitChange {
 
   private final long[] excludedKeys;
   private long[] targetKeys = NO_NODES;
+  private boolean areAddressesCommitted;
 
   private AddBlockChange(Caller caller, byte[] bytes, MessageFields request, long[] excludedKeys)
       throws RemoteError {
@@ -55,6 +57,7 @@ final class AddBlockChange extends BlockCommitChange {
         return;
       }
       targetKeys = chooseTargets(context, file);
+      areAddressesCommitted = NodeAddresses.areCommitted(context, targetKeys);
       hasAllTargets = targetKeys.length >= file.getAttributes().getReplication();
     } catch (RemoteError _) {
       hasAllTargets = false;
@@ -110,6 +113,9 @@ final class AddBlockChange extends BlockCommitChange {
     long generationStamp = NamespaceView.INITIAL_GENERATION_STAMP;
     edit.appendBlock(
         file.getId(), blockId, generationStamp, 0, BlockConstruction.ofTargets(targetKeys));
+    if (!areAddressesCommitted) {
+      NodeAddresses.storeAddresses(context, targetKeys, edit);
+    }
     return encodeOutcome(blockId, generationStamp, offset, targetKeys);
   }
 
@@ -156,7 +162,9 @@ final class AddBlockChange extends BlockCommitChange {
     return outcome;
   }
 
-  static boolean writeReply(BlockService blocks, byte[] outcome, ByteBuf reply) throws RemoteError {
+  static boolean writeReply(
+      BlockService blocks, byte[] outcome, NamespaceReader namespace, ByteBuf reply)
+      throws RemoteError {
     ProtoReader reader = Outcomes.openOutcome(outcome, Outcomes.ADD_BLOCK_FORMAT);
     long blockId = reader.readVarint();
     long generationStamp = reader.readVarint();
@@ -173,6 +181,7 @@ final class AddBlockChange extends BlockCommitChange {
         generationStamp,
         0,
         offset,
-        nodeKeys);
+        nodeKeys,
+        nodeKey -> NodeAddresses.readAddress(namespace, nodeKey));
   }
 }

@@ -5,6 +5,7 @@ import static io.qjfs.protocol.ProtoMessages.parseMessage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.qjfs.blocks.StoredAddresses;
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
@@ -126,6 +127,7 @@ final class AppendChange extends PathChange {
         generationStamp,
         length,
         file.getLength() - length,
-        nodeKeys);
+        nodeKeys,
+        StoredAddresses.NONE);
   }
 }

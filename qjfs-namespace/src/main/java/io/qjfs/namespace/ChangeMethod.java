@@ -3,6 +3,7 @@ package io.qjfs.namespace;
 import io.netty.buffer.ByteBuf;
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.RemoteError;
+import io.qjfs.store.NamespaceReader;
 
 /** A method whose outcome is journaled and kept in the retry table. */
 public record ChangeMethod(RequestParser requestParser, ReplyWriter replyWriter)
@@ -16,12 +17,12 @@ public record ChangeMethod(RequestParser requestParser, ReplyWriter replyWriter)
   /** Expands an outcome to a response message. */
   @FunctionalInterface
   public interface ReplyWriter {
-    boolean writeReply(byte[] outcome, ByteBuf reply) throws RemoteError;
+    boolean writeReply(byte[] outcome, NamespaceReader reader, ByteBuf reply) throws RemoteError;
   }
 
   /** Creates a method whose outcome is the response message itself. */
   public ChangeMethod(RequestParser requestParser) {
-    this(requestParser, Outcomes::copyResponse);
+    this(requestParser, (outcome, _, reply) -> Outcomes.copyResponse(outcome, reply));
   }
 
   /** Runs on an event loop. An error depends only on the arguments, so it needs no journaling. */
@@ -32,11 +33,14 @@ public record ChangeMethod(RequestParser requestParser, ReplyWriter replyWriter)
   /**
    * Appends the response message for a result of {@link Change#plan}, on any thread of any server.
    *
-   * @return false if the response omits a storage node that has not yet registered with this server
+   * @param reader the calling thread's reader, outside a read
+   * @return false if the response omits a storage node that has not yet registered with this
+   *     server, which requires an outcome of a release that stored no {@link NodeAddresses}
    * @throws RemoteError if the outcome is an error that accompanies an edit, as when an append
    *     starts a lease recovery
    */
-  public boolean writeReply(byte[] outcome, ByteBuf reply) throws RemoteError {
-    return replyWriter.writeReply(outcome, reply);
+  public boolean writeReply(byte[] outcome, NamespaceReader reader, ByteBuf reply)
+      throws RemoteError {
+    return replyWriter.writeReply(outcome, reader, reply);
   }
 }

@@ -70,13 +70,14 @@ public final class ClientMethods {
     register(
         Protocols.CLIENT,
         "create",
-        new ChangeMethod(CreateChange::parse, CreateChange::writeReply));
+        new ChangeMethod(
+            CreateChange::parse, (outcome, _, reply) -> CreateChange.writeReply(outcome, reply)));
     register(
         Protocols.CLIENT,
         "addBlock",
         new ChangeMethod(
             AddBlockChange::parse,
-            (outcome, reply) -> AddBlockChange.writeReply(blocks, outcome, reply)));
+            (outcome, reader, reply) -> AddBlockChange.writeReply(blocks, outcome, reader, reply)));
     registerChange("complete", CompleteChange::parse);
     registerChange("append", AppendChange::parse);
     registerChange("truncate", TruncateChange::parse);

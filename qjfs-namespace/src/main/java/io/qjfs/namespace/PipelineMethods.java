@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.qjfs.blocks.NodeKeys;
+import io.qjfs.blocks.StoredAddresses;
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.BlockConstruction;
@@ -131,7 +132,8 @@ final class PipelineMethods {
         block.generationStamp(),
         block.length(),
         -1,
-        nodeKeys);
+        nodeKeys,
+        StoredAddresses.NONE);
   }
 
   private static Change parseUpdateBlockForPipeline(byte[] bytes) throws RemoteError {
@@ -151,7 +153,8 @@ final class PipelineMethods {
             generationStamp,
             block.length(),
             -1,
-            new long[0]);
+            new long[0],
+            StoredAddresses.NONE);
         return ByteBufUtil.getBytes(response);
       }
     };

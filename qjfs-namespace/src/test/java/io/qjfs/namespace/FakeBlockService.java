@@ -5,6 +5,7 @@ import static io.qjfs.protocol.ProtoWriter.writeBytesField;
 import io.netty.buffer.ByteBuf;
 import io.qjfs.blocks.BlockService;
 import io.qjfs.blocks.BlockStatistics;
+import io.qjfs.blocks.StoredAddresses;
 import java.net.InetAddress;
 import java.util.HashSet;
 import java.util.List;
@@ -55,7 +56,14 @@ final class FakeBlockService implements BlockService {
       long offset,
       InetAddress clientAddress) {
     writeLocatedBlock(
-        output, fieldNumber, blockId, generationStamp, length, offset, getReplicaNodeKeys(blockId));
+        output,
+        fieldNumber,
+        blockId,
+        generationStamp,
+        length,
+        offset,
+        getReplicaNodeKeys(blockId),
+        StoredAddresses.NONE);
     return !unreportedBlockIds.contains(blockId);
   }
 
@@ -67,7 +75,8 @@ final class FakeBlockService implements BlockService {
       long generationStamp,
       long length,
       long offset,
-      long[] nodeKeys) {
+      long[] nodeKeys,
+      StoredAddresses storedAddresses) {
     var block =
         LocatedBlockProto.newBuilder()
             .setB(
@@ -97,6 +106,11 @@ final class FakeBlockService implements BlockService {
     }
     writeBytesField(output, fieldNumber, block.build().toByteArray());
     return true;
+  }
+
+  @Override
+  public byte[] findUnstoredAddress(long nodeKey, StoredAddresses committedAddresses) {
+    return committedAddresses.findAddress(nodeKey) == null ? new byte[] {1} : null;
   }
 
   @Override

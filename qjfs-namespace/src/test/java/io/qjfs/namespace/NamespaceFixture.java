@@ -204,7 +204,7 @@ final class NamespaceFixture implements AutoCloseable {
 
   byte[] commitChange(String method, Change change) throws RemoteError {
     ByteBuf reply = Unpooled.buffer();
-    ((ChangeMethod) findMethod(method)).writeReply(applyChange(change), reply);
+    ((ChangeMethod) findMethod(method)).writeReply(applyChange(change), reader, reply);
     return ByteBufUtil.getBytes(reply);
   }
 

@@ -104,7 +104,7 @@ final class CallExecutor {
     ClientCall call = planned.request().call();
     try {
       byte[] result = Outcomes.decodeResult(call.rpc().getMethod(), planned.outcome());
-      if (((ChangeMethod) call.method()).writeReply(result, call.rpc().beginReply())) {
+      if (((ChangeMethod) call.method()).writeReply(result, reader, call.rpc().beginReply())) {
         sendReply(call, planned.request().change());
       } else {
         // A retry has reached a restarted server before the nodes that its original reply names.

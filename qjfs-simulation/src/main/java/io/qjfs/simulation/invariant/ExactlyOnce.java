@@ -1,10 +1,7 @@
 package io.qjfs.simulation.invariant;
 
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 
 /**
  * P4: every attempt of a change gets the reply of its first execution. "Outcome unknown" is allowed
@@ -14,10 +11,7 @@ public final class ExactlyOnce {
   /** The start of the error message for a call that is older than the retry table. */
   public static final String OUTCOME_UNKNOWN = "Outcome unknown";
 
-  private record Targets(List<String> nodeIds, Predicate<String> mayOmitNode) {}
-
   private final Map<Integer, String> firstReplies = new HashMap<>();
-  private final Map<Integer, List<Targets>> targetsByChange = new HashMap<>();
 
   /**
    * Checks a final reply.
@@ -37,23 +31,6 @@ public final class ExactlyOnce {
     if (!reply.equals(expected)) {
       throw new AssertionError("P4: a retry got reply=%s, expected=%s".formatted(reply, expected));
     }
-  }
-
-  /**
-   * Checks the targets of a new block. Addresses are not replicated, so a retry may omit a node
-   * that never registered with the answering server, but only after that server has waited for it.
-   */
-  public void checkTargets(int changeIndex, List<String> nodeIds, Predicate<String> mayOmitNode) {
-    List<Targets> earlierReplies =
-        targetsByChange.computeIfAbsent(changeIndex, _ -> new ArrayList<>());
-    for (Targets earlier : earlierReplies) {
-      List<String> expected = earlier.nodeIds().stream().filter(mayOmitNode.negate()).toList();
-      if (!nodeIds.stream().filter(earlier.mayOmitNode().negate()).toList().equals(expected)) {
-        throw new AssertionError(
-            "P4: a retry got targets=%s, expected=%s".formatted(nodeIds, expected));
-      }
-    }
-    earlierReplies.add(new Targets(nodeIds, mayOmitNode));
   }
 
   /** Checks a change that succeeds if it and all earlier ones were each applied once. */

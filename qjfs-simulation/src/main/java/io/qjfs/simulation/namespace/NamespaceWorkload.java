@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AddBlockResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.BlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
@@ -103,20 +102,13 @@ public final class NamespaceWorkload implements Workload {
     return startedChangeCount++;
   }
 
-  void checkReply(int changeIndex, String method, Reply reply) {
-    String outcome = reply.toString();
-    if (method.equals("addBlock") && reply.error() == null) {
-      LocatedBlockProto located = reply.parseResponse(AddBlockResponseProto.parser()).getBlock();
-      List<String> nodeIds =
-          located.getLocsList().stream().map(node -> node.getId().getDatanodeUuid()).toList();
-      invariants.exactlyOnce().checkTargets(changeIndex, nodeIds, reply.mayOmitNode());
-      outcome = located.getB() + "offset: " + located.getOffset();
-    }
+  void checkReply(int changeIndex, Reply reply) {
     // Each other client may have had one earlier change in flight.
     int laterChangeCount = startedChangeCount - changeIndex + DIRECTORY_COUNT + FILE_WRITER_COUNT;
     invariants
         .exactlyOnce()
-        .checkReply(changeIndex, outcome, laterChangeCount > retryLimits.maxOutcomeCount());
+        .checkReply(
+            changeIndex, reply.toString(), laterChangeCount > retryLimits.maxOutcomeCount());
     world.countPath(reply.isOutcomeUnknown() ? "client.outcome_evicted" : "client.change_checked");
     acknowledgedCount++;
   }

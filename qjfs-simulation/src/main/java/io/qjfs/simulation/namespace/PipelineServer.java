@@ -27,8 +27,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * Wires the production namespace server to simulated threads, as NamespaceService does to Netty.
@@ -70,7 +68,6 @@ final class PipelineServer implements PipelineListener {
   private final World world;
   private final NamespaceNode node;
   private final SimulatedProcess process;
-  private final long startNanos;
   private final SimulatedThread sequencer;
   private final SimulatedThread maintenance;
   private final BlockManager blocks;
@@ -86,7 +83,6 @@ final class PipelineServer implements PipelineListener {
     this.world = workload.world;
     this.node = node;
     this.process = process;
-    startNanos = process.getClockNanos();
     sequencer = createThread();
     maintenance = createThread();
     blocks =
@@ -157,19 +153,6 @@ final class PipelineServer implements PipelineListener {
           blocks.close();
           state.close();
         });
-  }
-
-  /** Matches the UUIDs of nodes that have not registered, once the server has waited for them. */
-  Predicate<String> findOmissibleNodes() {
-    if (process.getClockNanos() - startNanos < STALE_TIMEOUT.toNanos()) {
-      return _ -> false;
-    }
-    List<String> registeredIds =
-        Stream.of(true, false)
-            .flatMap(isLive -> blocks.getNodeReports(isLive).stream())
-            .map(report -> report.getDatanodeInfo().getId().getDatanodeUuid())
-            .toList();
-    return nodeId -> !registeredIds.contains(nodeId);
   }
 
   void receiveCall(String sourceHost, SimulatedCall call) {

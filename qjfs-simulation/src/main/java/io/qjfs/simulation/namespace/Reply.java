@@ -4,18 +4,13 @@ import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.simulation.invariant.ExactlyOnce;
 import java.util.HexFormat;
-import java.util.function.Predicate;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.apache.hadoop.thirdparty.protobuf.InvalidProtocolBufferException;
 import org.apache.hadoop.thirdparty.protobuf.Parser;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The response message or the error of a call.
- *
- * @param mayOmitNode by node UUID, whether an addBlock reply may lack that target
- */
-record Reply(ByteString response, @Nullable RemoteError error, Predicate<String> mayOmitNode) {
+/** The response message or the error of a call. */
+record Reply(ByteString response, @Nullable RemoteError error) {
   boolean isRetriable() {
     return error != null
         && (error.hasType(ErrorType.STANDBY) || error.hasType(ErrorType.RETRIABLE));

@@ -42,16 +42,14 @@ final class RetryingClient {
         request,
         0,
         reply -> {
-          workload.checkReply(changeIndex, method, reply);
+          workload.checkReply(changeIndex, reply);
           if (world.drawBoolean(DUPLICATE_PROBABILITY)) {
             world.countPath("client.duplicate_change");
             world.schedule(
                 world.drawLogUniform(10 * World.MILLISECOND, 5 * World.SECOND),
                 () ->
                     sendAttempt(
-                        request,
-                        1,
-                        duplicate -> workload.checkReply(changeIndex, method, duplicate)));
+                        request, 1, duplicate -> workload.checkReply(changeIndex, duplicate)));
           }
           handler.accept(reply);
         });

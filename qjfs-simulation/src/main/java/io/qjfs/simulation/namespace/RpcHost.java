@@ -60,10 +60,7 @@ final class RpcHost {
     server.receiveCall(
         name,
         new SimulatedCall(
-            server,
-            request,
-            retryCount,
-            reply -> replyPipe.execute(() -> finishOnce.accept(reply))));
+            request, retryCount, reply -> replyPipe.execute(() -> finishOnce.accept(reply))));
     thread.schedule(timeoutNanos, () -> finishOnce.accept(Optional.empty()));
   }
 

@@ -17,7 +17,6 @@ import org.apache.hadoop.thirdparty.protobuf.ByteString;
 final class SimulatedCall implements RpcCall, RpcConnection {
   static final Caller CALLER = Caller.createLocal("root");
 
-  private final PipelineServer server;
   private final Request request;
   private final int retryCount;
   private final Consumer<Optional<Reply>> replyHandler;
@@ -26,12 +25,7 @@ final class SimulatedCall implements RpcCall, RpcConnection {
   private boolean completed;
 
   /** The handler receives an empty reply if the server closes the connection. */
-  SimulatedCall(
-      PipelineServer server,
-      Request request,
-      int retryCount,
-      Consumer<Optional<Reply>> replyHandler) {
-    this.server = server;
+  SimulatedCall(Request request, int retryCount, Consumer<Optional<Reply>> replyHandler) {
     this.request = request;
     this.retryCount = retryCount;
     this.replyHandler = replyHandler;
@@ -44,16 +38,12 @@ final class SimulatedCall implements RpcCall, RpcConnection {
 
   @Override
   public void sendReply() {
-    completeCall(
-        new Reply(
-            ByteString.copyFrom(response.nioBuffer()),
-            null,
-            request.method().equals("addBlock") ? server.findOmissibleNodes() : _ -> false));
+    completeCall(new Reply(ByteString.copyFrom(response.nioBuffer()), null));
   }
 
   @Override
   public void sendError(RemoteError error) {
-    completeCall(new Reply(ByteString.EMPTY, error, _ -> false));
+    completeCall(new Reply(ByteString.EMPTY, error));
   }
 
   private void completeCall(Reply reply) {

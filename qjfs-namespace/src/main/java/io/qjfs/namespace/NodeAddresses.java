@@ -1,0 +1,58 @@
+package io.qjfs.namespace;
+
+import io.qjfs.blocks.StoredAddresses;
+import io.qjfs.store.EditBuilder;
+import io.qjfs.store.NamespaceReader;
+import io.qjfs.store.NamespaceView;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The store records with the addresses of block targets. They let a server repeat an {@code
+ * addBlock} reply whose targets have not registered with it. The key is the node key, and the value
+ * an encoded {@code DatanodeInfoProto}.
+ */
+final class NodeAddresses {
+  private static final int RECORD_TYPE = 2;
+
+  private NodeAddresses() {}
+
+  /** Returns whether no target needs a new record. Requires a committed view. */
+  static boolean areCommitted(CallContext context, long[] nodeKeys) {
+    StoredAddresses committed = nodeKey -> findAddress(context.getView(), nodeKey);
+    for (long nodeKey : nodeKeys) {
+      if (context.blocks.findUnstoredAddress(nodeKey, committed) != null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Adds the records that are missing or outdated to {@code edit}. */
+  static void storeAddresses(CallContext context, long[] nodeKeys, EditBuilder edit) {
+    for (long nodeKey : nodeKeys) {
+      byte[] address = context.blocks.findUnstoredAddress(nodeKey, StoredAddresses.NONE);
+      if (address != null && !Arrays.equals(address, findAddress(context.getView(), nodeKey))) {
+        edit.putRecord(RECORD_TYPE, encodeKey(nodeKey), address);
+      }
+    }
+  }
+
+  static byte @Nullable [] readAddress(NamespaceReader reader, long nodeKey) {
+    NamespaceView view = reader.begin();
+    try {
+      return findAddress(view, nodeKey);
+    } finally {
+      reader.end();
+    }
+  }
+
+  private static byte @Nullable [] findAddress(NamespaceView view, long nodeKey) {
+    return view.getRecord(RECORD_TYPE, encodeKey(nodeKey));
+  }
+
+  private static byte[] encodeKey(long nodeKey) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(nodeKey).array();
+  }
+}
