@@ -67,6 +67,19 @@ Checks that found nothing:
   `/sys/devices/system/cpu`. 560 stock clients had no failed call through three preconnecting handovers and a fourth whose
   successor was killed meanwhile. 8,000 reset, truncated or malformed connections left no descriptor open.
 
+## Third review
+
+A third model compared each check that had been replaced since 0.1.0 with its predecessor.
+
+| Check | Verdict |
+|---|---|
+| Rank tests replace those of `CommandBarrier` | Stricter. The removed cases tested only the removed mechanism. `ReplicaSafetyTest` now fails when a node accepts a deletion of the last replica, and commands outlast their sender. Its minimum of deletions had begun to count repeated commands; it counts removed replicas again. |
+| System tests run without the optimizing compiler | Weaker for races, with unchanged assertions. `FailoverTest`, which tests three promises and the preconnecting handover, has the compiler again, like the fault tests. `-Dtest.jvmOptions=` restores it for all. |
+| `RequestFuzzTest` ignores the text of some denials | Too weak: it ignored the user and path of every sticky bit denial, also for a single file or a rename's destination. It now ignores only which inode *below the removed path* is named. 40 seeds pass. |
+| `ExactlyOnce` excuses an omitted target after 3 s instead of 0.6 s | Stricter: the bound is the age from which a server may omit a target. |
+| A fifth of the simulated deletions take up to 8 s | A harder fault with a weaker check: it ran only at the removal, when the block could have been deleted or copied. It now runs at the acceptance, and no replica with an accepted deletion counts. |
+| Half of the simulated servers compare reports by checksum | As strict. No invariant depends on the option, and the other half runs the former path. |
+
 ## Not fixed
 
 These come from reading the code; none was reproduced.

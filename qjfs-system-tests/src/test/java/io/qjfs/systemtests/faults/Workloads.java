@@ -12,12 +12,12 @@ import java.time.Duration;
 import java.util.Map;
 
 /** Starts and checks the recorded workload of the named fault tests. */
-final class Workloads {
+public final class Workloads {
   /** Two groups of four, each with one stock client. */
   static final int CLIENT_COUNT = 8;
 
   /** Restores the optimizing compiler, which pom.xml disables: its reorderings expose races. */
-  static final Map<String, String> PRODUCTION_ENVIRONMENT = Map.of("QJFS_OPTS", "-Xms64m");
+  public static final Map<String, String> PRODUCTION_ENVIRONMENT = Map.of("QJFS_OPTS", "-Xms64m");
 
   private Workloads() {}
 

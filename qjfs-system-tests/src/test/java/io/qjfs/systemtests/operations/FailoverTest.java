@@ -8,6 +8,7 @@ import io.qjfs.harness.ClusterStatus;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
 import io.qjfs.harness.StockClients;
+import io.qjfs.systemtests.faults.Workloads;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
@@ -51,12 +52,11 @@ class FailoverTest {
 
   @BeforeAll
   static void startCluster() {
+    LocalCluster.Builder builder = LocalCluster.newBuilder(directory);
+    Workloads.PRODUCTION_ENVIRONMENT.forEach(builder::setEnvironment);
     // The long lease prevents unplanned failovers on an overloaded test machine.
     cluster =
-        LocalCluster.newBuilder(directory)
-            .setConfig("journal.lease-timeout", "2s")
-            .addArguments("--storage-nodes=0")
-            .start();
+        builder.setConfig("journal.lease-timeout", "2s").addArguments("--storage-nodes=0").start();
   }
 
   @AfterAll
