@@ -106,13 +106,19 @@ registered for 9 s, even with no node at all; `BlockReportTest.awaitsNodesThatSt
 And a read that had waited 10 s was answered with whatever was known, although first reports take longer at
 full size. Such a read now gets `RetriableException`, as in HDFS's safe mode.
 
-## An unexplained missing location
+## A recovered block without locations
 
-At cba3b27, on a busy machine, `LongFailureTest.standby800000EditsBehindTakesOverWhile4000NodesReport` once read a block of a
-closed file without a location. Seven other runs passed. Reading the code did not find the cause:
+`LongFailureTest.standby800000EditsBehindTakesOverWhile4000NodesReport` read a block of a closed file without a location in two of
+about ten runs. We first searched for a race in the index, and found none. That was the wrong place: all three replicas were
+missing, so the cause had to belong to the block.
 
-- A read that races with a delete is repeated, unless it has already waited for 10 s.
-- A simulated node sends no incremental report during its full report, although that has its own connection.
-- The nodes have too few replicas for the checksum comparison.
+The audit log of a failed run had the answer. A lease recovery had ended while the standby was frozen, and the final read of
+that directory came 0.75 s after the takeover. The recovery's edit raised the generation stamp, which invalidated every known
+replica, but it did not name the recovered ones. Their incremental reports were still queued on the nodes, which discarded
+them when they registered again. The workload completes only about two block recoveries per run.
 
-The workload only counts such blocks. It should record the block ID, the time and the server.
+| Defect of that kind | Fix | Test |
+|---|---|---|
+| `commitBlockSynchronization` ignored its targets | The edit names them. The format is unchanged: it updates the last block twice. | `DelayedReportTest` |
+| A journaled target expired after 30 s, although a report storm at full size takes 40 s | It does not expire while its node is stale or due to send a full report | `BlockReportTest.keepsTargetsThatAwaitReportLeaseOrAreStale` |
+| Only reports name the target of a re-replication, and a new active answered without them at once | It holds a read that has no location until the nodes have had time to report | `holdsReadsWithoutLocationAfterTakeoverUntilNodesHaveReported` |

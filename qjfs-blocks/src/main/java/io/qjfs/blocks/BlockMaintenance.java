@@ -25,6 +25,9 @@ final class BlockMaintenance {
   private volatile long loadEndMillis;
   private volatile boolean isWarm;
 
+  /** The last epoch of this server in which the nodes have had time to send delayed reports. */
+  private volatile long caughtUpEpoch = StorageNode.NO_EPOCH;
+
   /** The required replica count from which {@code isWarm} was last computed. */
   private volatile long evaluatedReplicaCount;
 
@@ -42,8 +45,10 @@ final class BlockMaintenance {
 
   /** Returns whether a block without a location is more likely unreported than lost. */
   boolean isAwaitingReports() {
+    RepairScheduler scheduler = context.scheduler;
     // Nodes that start late are not dead sooner than nodes that fall silent.
     return !isWarmForCurrentBlocks()
+        || (scheduler != null && scheduler.getEpoch() != caughtUpEpoch)
         || isAwaitingRegistrations()
         || (!hasMostLocations
             && context.clock.getTimeMillis() - loadEndMillis
@@ -87,6 +92,11 @@ final class BlockMaintenance {
       nextNodeCheckMillis = context.clock.getTimeMillis() + NODE_CHECK_INTERVAL_MILLIS;
       checkNodes();
       updateWarmState();
+      if (scheduler != null
+          && scheduler.getEpoch() != caughtUpEpoch
+          && hasDelayedReports(scheduler.getStartMillis())) {
+        caughtUpEpoch = scheduler.getEpoch();
+      }
     }
     if (scheduler != null) {
       scheduler.setEnabled(isWarm);
@@ -111,6 +121,26 @@ final class BlockMaintenance {
     }
   }
 
+  /**
+   * Returns whether the reports that only the previous active had received have arrived, or have
+   * timed out. A node that registers again replaces those that it had queued with a full report.
+   */
+  private boolean hasDelayedReports(long takeoverMillis) {
+    boolean hasUnreportedNode =
+        context.registry.getNodes().stream().anyMatch(StorageNode::mayHaveUnreportedReplicas);
+    return isReportTimeoutExpired(
+        hasUnreportedNode
+            ? Math.max(takeoverMillis, reportProcessor.getLastInitialReportMillis())
+            : takeoverMillis,
+        hasUnreportedNode);
+  }
+
+  private boolean isReportTimeoutExpired(long lastProgressMillis, boolean hasUnreportedNode) {
+    return context.clock.getTimeMillis() - lastProgressMillis
+        > context.options.heartbeatIntervalMillis()
+            * (hasUnreportedNode ? REPORT_TIMEOUT_HEARTBEATS : JOIN_TIMEOUT_HEARTBEATS);
+  }
+
   /** The set of nodes is not persistent, so completeness is judged by the number of replicas. */
   private void updateWarmState() {
     long requiredCount = editApplier.getRequiredReplicaCount();
@@ -128,13 +158,10 @@ final class BlockMaintenance {
             Math.max(
                 context.registry.getLastJoinMillis(),
                 reportProcessor.getLastInitialReportMillis()));
-    long timeoutMillis =
-        context.options.heartbeatIntervalMillis()
-            * (hasUnreportedNode ? REPORT_TIMEOUT_HEARTBEATS : JOIN_TIMEOUT_HEARTBEATS);
     boolean isSettled =
         (replicaCount >= requiredCount && !hasUnreportedNode)
             || requiredCount == 0
-            || context.clock.getTimeMillis() - lastProgressMillis > timeoutMillis;
+            || isReportTimeoutExpired(lastProgressMillis, hasUnreportedNode);
     hasMostLocations =
         (hasMostLocations || isSettled) && replicaCount >= WARM_REPLICA_FRACTION * requiredCount;
     if (!isWarm && isSettled) {

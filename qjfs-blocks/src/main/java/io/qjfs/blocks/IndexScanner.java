@@ -166,7 +166,10 @@ final class IndexScanner {
 
   private void expireExpectedReplicas() {
     Predicate<Replica> isExpected =
-        replica -> replica.state == ReplicaState.EXPECTED && block.isValid(replica);
+        replica ->
+            replica.state == ReplicaState.EXPECTED
+                && block.isValid(replica)
+                && !replica.node.mayHaveUnreportedReplicas();
     if (block.countReplicas(isExpected) == 0) {
       return;
     }

@@ -32,6 +32,7 @@ final class RepairScheduler {
 
   private final BlockContext context;
   private final long epoch;
+  private final long startMillis;
   private final EpochConfirmer confirmer;
   private final DeletionPolicy deletionPolicy;
   private final PendingRecoveries recoveries;
@@ -46,6 +47,7 @@ final class RepairScheduler {
   RepairScheduler(BlockContext context, long epoch, EpochConfirmer confirmer) {
     this.context = context;
     this.epoch = epoch;
+    startMillis = context.clock.getTimeMillis();
     this.confirmer = confirmer;
     deletionPolicy = context.deletionPolicy;
     recoveries = new PendingRecoveries(context);
@@ -53,6 +55,10 @@ final class RepairScheduler {
 
   long getEpoch() {
     return epoch;
+  }
+
+  long getStartMillis() {
+    return startMillis;
   }
 
   EpochConfirmer getConfirmer() {

@@ -102,6 +102,11 @@ final class StorageNode {
     return liveness == Liveness.LIVE;
   }
 
+  /** Returns whether the node is live, but stale or due to send a full report. */
+  boolean mayHaveUnreportedReplicas() {
+    return isLive() && (!isResponsive() || !reports.hasReported() || reports.isReportRequired());
+  }
+
   boolean isDead() {
     return liveness == Liveness.DEAD;
   }

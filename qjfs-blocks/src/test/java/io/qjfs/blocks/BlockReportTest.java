@@ -233,6 +233,43 @@ class BlockReportTest {
   }
 
   @Test
+  void keepsTargetsThatAwaitReportLeaseOrAreStale() {
+    server.addOpenBlock(BLOCK, nodes);
+    server.completeBlock(BLOCK, 3);
+    server.registerNode(node);
+
+    for (int i = 0; i < 10; i++) {
+      // Each takeover starts a scan.
+      server.becomeActive(i);
+      server.advanceSeconds(10);
+      nodes.subList(0, 2).forEach(each -> server.sendHeartbeat(each, false));
+    }
+
+    assertThat(server.getLocations(BLOCK)).containsExactly(node.uuid, nodes.get(2).uuid);
+  }
+
+  @Test
+  void holdsReadsWithoutLocationAfterTakeoverUntilNodesHaveReported() {
+    addReportedBlocks(20);
+    long unreportedId = BLOCK + 20;
+    server.addCompleteBlock(unreportedId, 1);
+    server.advanceSeconds(40);
+    nodes.forEach(each -> server.sendHeartbeat(each, false));
+    assertThat(server.isReadyToLocate(unreportedId)).isTrue();
+
+    server.becomeActive(1);
+    assertThat(server.isReadyToLocate(unreportedId)).isFalse();
+    server.registerNode(nodes.get(1));
+    server.advanceSeconds(20);
+    assertThat(server.isReadyToLocate(unreportedId)).isFalse();
+    assertThat(server.isReadyToLocate(BLOCK)).isTrue();
+
+    server.sendFullReport(nodes.get(1));
+    server.advanceSeconds(1);
+    assertThat(server.isReadyToLocate(unreportedId)).isTrue();
+  }
+
+  @Test
   void holdsReadsOfBlocksReplayedAfterEmptyCheckpoint() {
     try (TestServer restarted = new TestServer().finishEmptyLoad()) {
       restarted.advanceSeconds(1);

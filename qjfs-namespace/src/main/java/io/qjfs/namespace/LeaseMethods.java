@@ -7,6 +7,7 @@ import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.Protocols;
 import io.qjfs.protocol.RemoteError;
+import io.qjfs.store.BlockConstruction;
 import io.qjfs.store.EditBuilder;
 import io.qjfs.store.Inode;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.RecoverLeaseRequestProto;
@@ -58,6 +59,9 @@ final class LeaseMethods {
       throw FeatureQueries.createUnsupportedError(
           "commitBlockSynchronization with closeFile=false");
     }
+    BlockConstruction holders =
+        BlockConstruction.ofTargets(
+            PipelineMethods.computeTargetKeys(request.getNewTaragetsList()));
     return new LastBlockChange(request.getBlock()) {
       @Override
       byte[] planBlockEdit(CallContext context, Inode file, long timeMillis, EditBuilder edit)
@@ -73,6 +77,9 @@ final class LeaseMethods {
           edit.truncateBlocks(file.getId(), file.getBlockCount() - 1);
         } else {
           LeasedFile.checkLastBlockLength(file, request.getNewLength());
+          // The new stamp invalidates every known replica, and a server may get the reports of the
+          // recovered ones late. So the journal names their nodes, as for a pipeline.
+          edit.updateLastBlock(file.getId(), recoveryId, request.getNewLength(), holders);
           edit.updateLastBlock(file.getId(), recoveryId, request.getNewLength(), null);
         }
         edit.closeFile(file.getId(), timeMillis);

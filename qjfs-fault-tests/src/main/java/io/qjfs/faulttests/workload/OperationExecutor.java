@@ -24,9 +24,12 @@ import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.ipc.RetriableException;
 import org.apache.hadoop.ipc.StandbyException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Converts one lease holder's operations to ClientProtocol calls, and their replies to results. */
 final class OperationExecutor {
+  private static final Logger LOG = LoggerFactory.getLogger(OperationExecutor.class);
   private static final short REPLICATION = 3;
 
   private final WorkloadContext context;
@@ -92,7 +95,7 @@ final class OperationExecutor {
             Math.max(0, summary.getQuota()));
       }
       case Operation.GetBlockLocations _ ->
-          convertBlocks(server.getBlockLocations(path, 0, Integer.MAX_VALUE));
+          convertBlocks(path, server.getBlockLocations(path, 0, Integer.MAX_VALUE));
       case Operation.Mkdirs(_, int permission, boolean createParent) ->
           new Result.Returned(server.mkdirs(path, new FsPermission(permission), createParent));
       case Operation.Create create -> createFile(server, path, create);
@@ -189,11 +192,13 @@ final class OperationExecutor {
             .toList());
   }
 
-  private Result convertBlocks(LocatedBlocks file) {
+  private Result convertBlocks(String path, LocatedBlocks file) {
     List<LocatedBlock> blocks = file.getLocatedBlocks();
-    if (!file.isUnderConstruction()) {
-      context.statistics.missingLocations.add(
-          blocks.stream().filter(block -> block.getLocations().length == 0).count());
+    for (LocatedBlock block : blocks) {
+      if (!file.isUnderConstruction() && block.getLocations().length == 0) {
+        context.statistics.missingLocations.increment();
+        LOG.warn("Block has no location: path={}, block={}", path, block.getBlock());
+      }
     }
     return new Result.Blocks(
         blocks.stream().map(block -> block.getBlock().getBlockId()).toList(),
