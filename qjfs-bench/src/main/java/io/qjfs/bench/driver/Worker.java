@@ -22,8 +22,11 @@ final class Worker {
   /** Bounds the time for which the event loop reads no replies. */
   private static final int MAXIMUM_STARTS_PER_TICK = 512;
 
-  /** The number of consecutive operations that a pipelining worker gives to one client. */
-  private static final int PIPELINE_BATCH_SIZE = 128;
+  /**
+   * The number of consecutive operations that a pipelining worker gives to one client. One server
+   * thread executes them all, so larger batches queue behind each other while other threads idle.
+   */
+  private static final int PIPELINE_BATCH_SIZE = 32;
 
   /**
    * A pipelining worker sleeps until this long after its last batch, outside epoll. Replies then

@@ -1,61 +1,69 @@
 package io.qjfs.bench.scenario;
 
-import static io.qjfs.bench.scenario.ThroughputScenarios.printSample;
-import static io.qjfs.bench.scenario.ThroughputScenarios.startRate;
-
-import io.qjfs.bench.driver.Measurement;
-import io.qjfs.bench.workload.LoadSample;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.DoubleSummaryStatistics;
-import java.util.List;
-import java.util.Optional;
-import java.util.function.DoubleConsumer;
 import java.util.function.DoublePredicate;
 import java.util.stream.IntStream;
 
-/** Finds the highest open-loop rate that holds within the limits of latency and standby lag. */
+/** Chooses the rates to try, so that the highest one that holds is found in bounded time. */
 final class RateSearch {
-  private static final double MAXIMUM_P99_MILLIS = 10;
-  private static final double MAXIMUM_LAG_MILLIS = 100;
-  private static final double PROBE_SECONDS = 0.7;
-  private static final double RECOVERY_SECONDS = 15;
-
-  /** The open loop sends larger batches than the closed loop, so it can exceed its rate. */
-  private static final double FIRST_PROBE_FACTOR = 1.1;
+  /** Attempts start for this multiple of the hold duration. */
+  private static final double START_PERIOD_FACTOR = 1.5;
 
   private static final double PROBE_STEP = 0.85;
   private static final int MAXIMUM_PROBE_STEPS = 10;
   private static final int BISECTION_STEP_COUNT = 2;
 
-  /** The rates of successive hold attempts, relative to the highest probe that passed. */
-  private static final List<Double> HOLD_FACTORS =
-      List.of(0.95, 0.89, 0.82, 0.74, 0.65, 0.55, 0.45, 0.35, 0.25, 0.15);
+  /** An attempt's rate, relative to the highest probe or to an attempt that failed at once. */
+  private static final double ATTEMPT_STEP = 0.92;
+
+  /** The step while even half the rate fails, which shows a disturbance instead of a limit. */
+  private static final double DISTURBED_ATTEMPT_STEP = 0.99;
+
+  private static final double MINIMUM_GAIN = 1.03;
+
+  /** The system under test. Rates are in operations per second. */
+  interface Trials {
+    /** Returns whether {@code rate} meets the latency limit for about a second. */
+    boolean probeRate(double rate);
+
+    /**
+     * Returns whether {@code rate} meets all limits for the hold duration. Until {@link
+     * #getTimeSeconds} reaches {@code abortDeadlineSeconds}, it may also fail because that has
+     * become unlikely.
+     */
+    boolean holdRate(double rate, double abortDeadlineSeconds) throws IOException;
+
+    double getTimeSeconds();
+  }
 
   private RateSearch() {}
 
-  /** Estimates the limit with short probes, then lowers the rate until it holds. */
-  static LoadSample findHighestRate(ScenarioRun run) throws IOException {
-    double saturationRate = ThroughputScenarios.findSaturation(run).operationsPerSecond();
-    if (saturationRate == 0) {
-      throw new IllegalStateException("No operation succeeded in the closed loop");
-    }
-    var servedRates = new DoubleSummaryStatistics();
-    servedRates.accept(saturationRate);
-    double probedRate =
-        estimateLimit(
-            FIRST_PROBE_FACTOR * saturationRate, rate -> probeRate(run, rate, servedRates));
-    run.getResult().putFigure("saturationOperationsPerSecond", servedRates.getMax());
-    run.getResult().putFigure("probedOperationsPerSecond", probedRate);
-    for (double factor : HOLD_FACTORS) {
-      Optional<LoadSample> sample = holdRate(run, factor * probedRate);
-      if (sample.isPresent()) {
-        return sample.get();
+  /**
+   * Returns the highest rate that held, or 0. It takes at most 2.5 times {@code holdSeconds}, plus
+   * one more attempt if no rate has held by then.
+   */
+  static double findHighestRate(Trials trials, double probedRate, double holdSeconds)
+      throws IOException {
+    double deadlineSeconds = trials.getTimeSeconds() + START_PERIOD_FACTOR * holdSeconds;
+    double heldRate = 0;
+    double rate = ATTEMPT_STEP * probedRate;
+    while (trials.getTimeSeconds() < deadlineSeconds && rate > MINIMUM_GAIN * heldRate) {
+      double startSeconds = trials.getTimeSeconds();
+      if (trials.holdRate(rate, deadlineSeconds)) {
+        heldRate = rate;
+        if (trials.getTimeSeconds() < deadlineSeconds) {
+          // The first probes may have been disturbed, or have run on code that was not compiled.
+          rate = ATTEMPT_STEP * estimateLimit(rate / PROBE_STEP, trials::probeRate);
+        }
+      } else {
+        // A late failure leaves time for fewer attempts, so it lowers the rate by up to half more.
+        double durationFactor =
+            Math.pow(0.5, Math.min(1, (trials.getTimeSeconds() - startSeconds) / holdSeconds));
+        double step = trials.probeRate(rate / 2) ? ATTEMPT_STEP : DISTURBED_ATTEMPT_STEP;
+        rate *= durationFactor * step;
       }
     }
-    run.printEvent("No rate held");
-    return new LoadSample(
-        run.getSeconds(), new Measurement(), new Measurement(), new Measurement());
+    return heldRate == 0 && trials.holdRate(rate / 2, deadlineSeconds) ? rate / 2 : heldRate;
   }
 
   /**
@@ -81,72 +89,5 @@ final class RateSearch {
       }
     }
     return lowRate;
-  }
-
-  private static boolean probeRate(ScenarioRun run, double rate, DoubleConsumer servedRates) {
-    startRate(run, rate);
-    LoadSample sample = run.measureLoad(Math.min(PROBE_SECONDS, run.getSeconds()));
-    printSample(run, "%,.0f operations/s offered".formatted(rate), sample);
-    servedRates.accept(sample.getOperationsPerSecond());
-    return sample.site().getP99Millis() <= MAXIMUM_P99_MILLIS
-        && sample.getOperationsPerSecond() > rate / 2;
-  }
-
-  /**
-   * Returns the sample if {@code rate} holds for the scenario's duration. Latency counts from when
-   * a call was due, so a growing queue fails the latency limit.
-   */
-  private static Optional<LoadSample> holdRate(ScenarioRun run, double rate) throws IOException {
-    boolean measuresLag = run.getCluster().hasAdmin();
-    run.getLoad().stopLoad();
-    String activeId = measuresLag ? run.findActive() : "";
-    String standbyId = measuresLag ? run.findStandby() : "";
-    if (measuresLag) {
-      // The lag that an earlier, higher rate has left must not count against this one.
-      run.getAdmin().measureLagMillis(activeId, standbyId);
-    }
-    startRate(run, rate);
-    var meter = new ResourceMeter(run);
-    LoadSample sample = run.measureLoad(0);
-    List<Long> p99MillisBySecond = new ArrayList<>();
-    double lagMillis = 0;
-    while (sample.seconds() < run.getSeconds()
-        && lagMillis < MAXIMUM_LAG_MILLIS
-        && canMeetP99(sample, run.getSeconds())) {
-      ScenarioRun.sleepSeconds(Math.min(1, run.getSeconds() - sample.seconds()));
-      if (measuresLag) {
-        lagMillis = Math.max(lagMillis, run.getAdmin().measureLagMillis(activeId, standbyId));
-      }
-      LoadSample period = run.getLoad().takeSample();
-      p99MillisBySecond.add(Math.round(period.site().getP99Millis()));
-      sample = sample.appendSample(period);
-    }
-    boolean finished = sample.seconds() >= run.getSeconds();
-    sample = sample.appendSample(run.finishLoad());
-    run.printEvent("p99 of each second, ms: " + p99MillisBySecond);
-    printSample(
-        run,
-        "%,.0f operations/s for %.0f s, standby lag %.0f ms"
-            .formatted(rate, sample.seconds(), lagMillis),
-        sample);
-    if (!finished
-        || lagMillis >= MAXIMUM_LAG_MILLIS
-        || sample.site().getP99Millis() > MAXIMUM_P99_MILLIS) {
-      return Optional.empty();
-    }
-    meter.putFigures(sample, run.getResult());
-    if (measuresLag) {
-      run.getResult().putFigure("maximumStandbyLagMs", lagMillis);
-    }
-    return Optional.of(sample);
-  }
-
-  /** Returns false once the slow calls exceed 1% even if none follows for RECOVERY_SECONDS. */
-  private static boolean canMeetP99(LoadSample sample, double totalSeconds) {
-    double percentile =
-        100 - Math.min(totalSeconds, sample.seconds() + RECOVERY_SECONDS) / sample.seconds();
-    return percentile <= 0
-        || sample.site().getLatencies(_ -> true).getValueAtPercentile(percentile)
-            <= MAXIMUM_P99_MILLIS * 1e3;
   }
 }

@@ -69,10 +69,13 @@ final class ResourceMeter {
   }
 
   /** Adds the mean cores of each role, unless a meter of a shorter period has added them. */
-  void putCores(ScenarioResult result) throws IOException {
-    if (result.getValue("driverCores") != null) {
-      return;
+  void putCoresIfAbsent(ScenarioResult result) throws IOException {
+    if (result.getValue("driverCores") == null) {
+      putCores(result);
     }
+  }
+
+  private void putCores(ScenarioResult result) throws IOException {
     long[] threadCpuNanos = run.getLoad().getThreadCpuNanos();
     double seconds = ScenarioRun.getSecondsSince(startNanos);
     getCpuSecondsByRole()

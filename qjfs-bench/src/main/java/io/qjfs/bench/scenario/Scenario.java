@@ -12,7 +12,7 @@ public enum Scenario {
   TENFOLD(ThroughputScenarios::runTenfold, 20, 0, Requirement.NONE),
   SATURATION(ThroughputScenarios::runSaturation, 10, 0, Requirement.NONE),
   THROUGHPUT(ThroughputScenarios::runPipelined, 60, 0, Requirement.NONE),
-  THROUGHPUT_UNPIPELINED(RateSearch::findHighestRate, 60, 0, Requirement.NONE),
+  THROUGHPUT_UNPIPELINED(RateTrials::runSearch, 60, 0, Requirement.NONE),
   OVERLOAD(ThroughputScenarios::runOverload, 10, 0, Requirement.NONE),
   FLOOD(LoadScenarios::runFlood, 10, 0, Requirement.NONE),
   METHODS(MethodScenario::runMethods, 0, 0, Requirement.NONE),

@@ -93,6 +93,7 @@ public final class ScenarioRunner {
   /** Passes each result to {@code output}. A failure becomes the result's field {@code error}. */
   public void runScenario(Scenario scenario, Consumer<ScenarioResult> output) {
     for (Mix mix : scenario.usesMix() ? settings.mixes() : List.of(Mix.SITE)) {
+      long startNanos = System.nanoTime();
       var result = new ScenarioResult(scenario.toString());
       result.putValue("scale", load.getNamespace().getModel().getParameters().scale());
       if (scenario.usesMix()) {
@@ -111,6 +112,7 @@ public final class ScenarioRunner {
       if (cluster.isLocal()) {
         result.putValue("peakRssBytes", cluster.updatePeakRssBytes());
       }
+      result.putFigure("elapsedSeconds", ScenarioRun.getSecondsSince(startNanos));
       result.putValue("wrongAnswers", errors.getWrongAnswerCount());
       result.putValue("failedCalls", errors.getFailedCallCount());
       output.accept(result);
@@ -142,7 +144,7 @@ public final class ScenarioRunner {
     load.takeSample();
     LoadSample sample = scenario.getBody().runScenario(run);
     load.stopLoad();
-    meter.putCores(result);
+    meter.putCoresIfAbsent(result);
     putLatencies(sample, run.getFaultNanos(), result);
     // Clients miss a server that takes over from itself, and a restarted server forgets its own.
     int failoverCount =

@@ -23,7 +23,7 @@ final class ThroughputScenarios {
   private ThroughputScenarios() {}
 
   static LoadSample runPipelined(ScenarioRun run) throws IOException {
-    return runWithPipelining(run, RateSearch::findHighestRate);
+    return runWithPipelining(run, RateTrials::runSearch);
   }
 
   /** The load of {@code throughput} at the rate of its target, without a search. */
