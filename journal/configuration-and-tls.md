@@ -23,8 +23,10 @@ was misread.
 
 In release 0.1.0 any member's key gave full control. A role in the certificate would have required new
 certificates everywhere. Generated subjects already contain the server ID, so the role now comes from the
-configuration instead. The subjects of another authority say nothing about roles; they keep every role
-until `tls.subjects` names them, because refusing them would stop an upgraded cluster.
+configuration instead. The subjects of another authority at first kept every role until `tls.subjects` named
+them, so by default a journal server's key could force a claim. Requiring that key would stop every such cluster
+at the upgrade. The role now comes from the CN if it is `admin`, a server ID or a configured host. Only other
+subjects need the key, and `qjfs certificates check` finds them before a restart.
 
 ## `format` must not be used for a replacement
 

@@ -101,3 +101,25 @@ determines every heartbeat reply.
 The rank cannot apply to damaged replicas: on three nodes, a third of them could never be replaced. Their
 deletion, like a failed disk, can remove the replica on which pending deletions relied. Reports of the
 current epoch and the one-hour command history limit that case; they do not exclude it.
+
+## One protected replica was too few
+
+The rank rule protected one replica, and free space chose among the rest. With four replicas, replication 3 and
+stalled disks, each new active could choose another one, so three actives could leave deletions pending for
+all but the top replica. One failed disk then lost the block.
+
+The option that was rejected above, keeping exactly the highest-ranked replicas, can respect racks after all.
+Take holders by descending rank, up to r in all and r - 1 per rack. These limits form a matroid, so a holder
+that the greedy choice rejects among *some* holders is also rejected among *all* holders that ever reported
+the block. A server that sees only one rack deletes a holder with r higher ones in that rack, which is
+rejected as well. The r replicas chosen among all holders thus never receive a deletion, from any view. If
+servers disagree about racks, each deletion still needs r - 1 higher-ranked survivors, and at least one.
+
+The cost: free space no longer affects which excess replica goes. It cannot, because it differs between views.
+Placement still avoids full nodes.
+
+`ReplicaSafetyTest` now requires as many replicas without an accepted deletion as the block's lowest
+replication so far, and also runs with replication 2 to 4 and 3 to 5 on one to three racks.
+
+What remains follows from the protocol. A deletion that was right for replication 1 cannot be cancelled when the
+replication rises, and reports do not show it.

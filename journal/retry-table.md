@@ -30,3 +30,18 @@ in less than 1 GiB, with rollback and with checkpoints that do not stop the sequ
   table also evicts above 64 bytes per outcome on average. Short-lived clients are limited to 2^21.
 - **The user is part of the key.** A stock JVM shares one client ID between users, and anybody can
   send any client ID.
+
+## The targets of a repeated `addBlock`
+
+The outcome holds 8-byte node keys. A server with which a target had not registered waited for up to 30 s after its start
+and then omitted that target, so the retry's reply differed from the first.
+
+| Option | Assessment |
+|---|---|
+| Wait without a limit | The target may be dead. |
+| Addresses in each outcome | An address contains a UUID and a host name, so three would take several times the budget of 64 bytes. |
+| One generic record per node, written by the first `addBlock` that chooses it at that address | Chosen. It needs no new format, and older code keeps the records without reading them. |
+
+A node object remembers that its address was found in a committed version, so later calls need no lookup. Records are not
+removed; there is one per node UUID that was ever a target. The wait remains for outcomes of earlier releases.
+The simulation now compares all replies byte for byte.

@@ -70,3 +70,17 @@ runs on 8 cores at load 0.035:
 
 The scratch servers first trusted every local process. Their clients now state `user@SECRET`. The scratch
 journal server requires a certificate of the real cluster.
+
+## Failures of the scratch cluster
+
+A violated invariant in a scratch server used to terminate the real one. A handler parameter would have missed every
+pool that relies on the default handler, so the warm-up runs in a thread group, `FailureDomain`, which new threads inherit.
+After the first failure its queued tasks are dropped, because they would use unchecked native memory in an inconsistent
+state. A crash of the JVM itself is not confined.
+
+## The age of prefetched groups
+
+A new connection accepted an entry for ten minutes after its expiry, and forever if refreshes failed or blocked. It now
+accepts no expired entry. So that a takeover still needs no lookup, entries are due for a refresh at 50 to 75% of their
+lifetime, and the standby prefetches every minute instead of every five. Refusing connections while the name service
+fails was rejected: storage nodes and the superuser use the same handshake.

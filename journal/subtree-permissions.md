@@ -51,3 +51,19 @@ as when a large foreign tree is renamed into the subtree, the delete fails witho
 - A content summary used to check 1,000 entries and then answer, which disclosed totals that HDFS refuses.
 - `listCorruptFileBlocks` scanned up to 100,000 inodes in one piece. The `methods` scenario sent 1,000 such calls for 60,000
   inodes, and the cluster went through three takeovers. It now runs in the same slices, with a path as its cookie.
+
+## Changes that never let a check end
+
+Each rename of a directory queued a new listing of its subtree, and each `chmod` of a sticky directory, or foreign insertion
+into it, a new listing of its entries. One such call per slice kept a check running forever.
+
+| Cause | Change |
+|---|---|
+| Renames within the subtree | The check remembers the moved directories that it has listed. It forgets one, and its ancestors, when it discards work for a directory outside the subtree. |
+| `chmod` or ACL change of a directory that is already sticky | Only the directory is checked. |
+| Insertion into a sticky directory | The log has the name, and only that child is checked. |
+| Changes that do need a new listing, such as clearing and setting the sticky bit between any two slices | The call fails without effect after 16 times the subtree's entries plus 131,072. |
+
+One user gets 4 of the 32 walks. A walk stays in the table during its slice; otherwise each event loop could admit one more.
+
+`SubtreeAccessModelTest` compares checks that run in tiny slices between random changes with uninterrupted ones.
