@@ -122,8 +122,9 @@ final class ReplicaUpdater {
               case UNFINALIZED, DELETED -> false;
             };
     // A target adopts a new stamp before that stamp is journaled, so a lower one is outdated.
+    // An incremental report with it may still arrive after the block is complete.
     boolean predatesPipeline =
-        !block.isComplete()
+        !(isFullReport && block.isComplete())
             && replica.state == ReplicaState.EXPECTED
             && generationStamp < replica.generationStamp;
     if (!isRetained && !predatesPipeline) {

@@ -99,12 +99,16 @@ class BlockReportTest {
         } else {
           server.sendIncrementalReport(node, reports.next());
         }
+        if (!edits.hasNext()) {
+          assertThat(server.manager.isMissing(blockId))
+              .as("order=%d, step=%d", order, step)
+              .isFalse();
+        }
       }
       server.manager.runMaintenance();
       assertThat(server.manager.hasFinalizedReplica(blockId, 1002, 20))
           .as("order=%d", order)
           .isTrue();
-      assertThat(server.manager.isMissing(blockId)).isFalse();
     }
     assertThat(server.manager.getStatistics().pendingDeletionCount()).isZero();
     assertThat(server.manager.getStatistics().deferredReplicaCount()).isZero();
