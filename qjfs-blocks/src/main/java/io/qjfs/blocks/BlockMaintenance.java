@@ -94,7 +94,7 @@ final class BlockMaintenance {
       updateWarmState();
       if (scheduler != null
           && scheduler.getEpoch() != caughtUpEpoch
-          && hasDelayedReports(scheduler.getStartMillis())) {
+          && areDelayedReportsSettled(scheduler.getStartMillis())) {
         caughtUpEpoch = scheduler.getEpoch();
       }
     }
@@ -125,7 +125,7 @@ final class BlockMaintenance {
    * Returns whether the reports that only the previous active had received have arrived, or have
    * timed out. A node that registers again replaces those that it had queued with a full report.
    */
-  private boolean hasDelayedReports(long takeoverMillis) {
+  private boolean areDelayedReportsSettled(long takeoverMillis) {
     boolean hasUnreportedNode =
         context.registry.getNodes().stream().anyMatch(StorageNode::mayHaveUnreportedReplicas);
     return isReportTimeoutExpired(
