@@ -44,6 +44,17 @@ final class ReplicaChecksums implements AutoCloseable {
     return getRangeNumber(blockId) & (RANGE_COUNT - 1);
   }
 
+  /** Returns the end of the run of blocks that are in the range of {@code blockIds[startIndex]}. */
+  static int findRangeEnd(long[] blockIds, int startIndex, int endIndex) {
+    int rangeNumber = getRangeNumber(blockIds[startIndex]);
+    for (int i = startIndex + 1; i < endIndex; i++) {
+      if (getRangeNumber(blockIds[i]) != rangeNumber) {
+        return i;
+      }
+    }
+    return endIndex;
+  }
+
   /** Hashes a finalized replica with the initial generation stamp. */
   static long hashStandardReplica(long blockId, long length) {
     return mixBits(blockId * ID_KEY + length * LENGTH_KEY);

@@ -175,21 +175,21 @@ final class StandardRows {
     int[] oldCodes = batch.oldCodes;
     int addedCount = 0;
     int remarkedCount = 0;
-    for (int i = startIndex; i < endIndex; ) {
-      int rangeIndex = ReplicaChecksums.getRangeIndex(blockIds[i]);
+    for (int runStart = startIndex; runStart < endIndex; ) {
+      int runEnd = ReplicaChecksums.findRangeEnd(blockIds, runStart, endIndex);
       long addedSum = 0;
-      do {
+      for (int i = runStart; i < runEnd; i++) {
         int oldCode = oldCodes[i];
-        if (oldCode == 0) {
-          addedCount++;
-        } else {
-          remarkedCount += RowFormat.getMark(oldCode ^ code);
-        }
-        if ((oldCode & RowFormat.FINALIZED_FLAG) == 0) {
-          addedSum += hashes[i];
-        }
-      } while (++i < endIndex && ReplicaChecksums.getRangeIndex(blockIds[i]) == rangeIndex);
-      index.getChecksums().addToChecksum(node.getIndex(), rangeIndex, addedSum);
+        int addedBit = (oldCode - 1) >>> (Integer.SIZE - 1);
+        addedCount += addedBit;
+        remarkedCount += RowFormat.getMark(oldCode ^ code) & ~addedBit;
+        addedSum += hashes[i] & ((oldCode & RowFormat.FINALIZED_FLAG) - 1L);
+      }
+      index
+          .getChecksums()
+          .addToChecksum(
+              node.getIndex(), ReplicaChecksums.getRangeIndex(blockIds[runStart]), addedSum);
+      runStart = runEnd;
     }
     int mark = RowFormat.getMark(code);
     if (addedCount + remarkedCount > 0) {

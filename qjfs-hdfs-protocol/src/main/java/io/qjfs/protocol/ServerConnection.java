@@ -81,8 +81,8 @@ final class ServerConnection implements RpcConnection, SocketHandler {
   }
 
   @Override
-  public boolean expectsBulkInput() {
-    return frameReservationBytes > 0;
+  public int getExpectedBulkBytes() {
+    return Math.max(0, frameReservationBytes - getInputBytes());
   }
 
   private void processInput() {

@@ -27,7 +27,7 @@ final class NodeReplicas {
 
   private final int nodeIndex;
   private final @Nullable SiteModel site;
-  private final BitSet removedGenerated = new BitSet(0);
+  private final SparseBitSet removedGenerated = new SparseBitSet();
   private final long meanGeneratedLength;
   private ReplicaList written = new ReplicaList();
   private int tombstoneCount;
@@ -85,8 +85,7 @@ final class NodeReplicas {
   void removeReplica(long blockId) {
     int position = findGeneratedPosition(blockId);
     if (position >= 0) {
-      removedGenerated.set(position);
-      generatedCount--;
+      removeGeneratedReplica(position);
       return;
     }
     int index = written.findLowerBound(blockId);
@@ -102,16 +101,19 @@ final class NodeReplicas {
 
   /** Removes the generated replicas at {@code positions}, as saved from a {@link Snapshot}. */
   void removeGeneratedReplicas(BitSet positions) {
-    generatedCount += removedGenerated.cardinality();
-    removedGenerated.or(positions);
-    generatedCount -= removedGenerated.cardinality();
+    positions.stream().forEach(this::removeGeneratedReplica);
+  }
+
+  private void removeGeneratedReplica(int position) {
+    generatedCount -= removedGenerated.getBit(position) ? 0 : 1;
+    removedGenerated.setBit(position);
   }
 
   Snapshot createSnapshot() {
     return new Snapshot(
         getReplicaCount(),
         site == null ? null : site.newReplicaCursor(nodeIndex),
-        (BitSet) removedGenerated.clone(),
+        removedGenerated.toBitSet(),
         written.copyWithoutTag(TOMBSTONE));
   }
 
@@ -122,6 +124,6 @@ final class NodeReplicas {
   private int findGeneratedPosition(long blockId) {
     int position =
         site == null ? -1 : Math.toIntExact(site.findReplicaPosition(nodeIndex, blockId));
-    return position < 0 || removedGenerated.get(position) ? -1 : position;
+    return position < 0 || removedGenerated.getBit(position) ? -1 : position;
   }
 }

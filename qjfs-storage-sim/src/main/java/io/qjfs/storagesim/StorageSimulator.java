@@ -51,7 +51,8 @@ public final class StorageSimulator implements AutoCloseable {
   }
 
   private InetSocketAddress startComponents(SimulatorOptions options) throws IOException {
-    int threadLimit = Math.min(MAXIMUM_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
+    int processorCount = Runtime.getRuntime().availableProcessors();
+    int threadLimit = Math.min(MAXIMUM_THREAD_COUNT, processorCount);
     int threadCount =
         Integer.highestOneBit(
             Math.clamp(options.nodes().hostedCount() / NODES_PER_THREAD, 1, threadLimit));
@@ -60,7 +61,8 @@ public final class StorageSimulator implements AutoCloseable {
     resources.push(() -> Transport.shutdownGroup(eventLoops));
 
     int dataPort = bindDataPort(options.addresses(), eventLoops);
-    var context = new SimulatorContext(options, dataPort, threadLimit);
+    var context =
+        new SimulatorContext(options, dataPort, Math.max(threadLimit, processorCount / 2));
     resources.addLast(context);
     var peers = new CompletableFuture<PeerOperations>();
     List<NodeShard> shards = new ArrayList<>();

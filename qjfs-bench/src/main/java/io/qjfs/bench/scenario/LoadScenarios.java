@@ -69,18 +69,29 @@ final class LoadScenarios {
     return run.finishLoad();
   }
 
+  private static void printTableSizes(ScenarioRun run) throws IOException {
+    if (run.getCluster().hasAdmin()) {
+      var namespace = run.getAdmin().getNamespace(run.findActive());
+      run.printEvent(
+          "The store uses %,d bytes and the block index %,d bytes"
+              .formatted(namespace.storeBytes(), namespace.blocks().indexBytes()));
+    }
+  }
+
   /** Overwrites every file several times, then runs the site load on the result. */
-  static LoadSample runChurn(ScenarioRun run) {
+  static LoadSample runChurn(ScenarioRun run) throws IOException {
     SiteLoad load = run.getLoad();
     load.stopLoad();
     List<Long> rssBytes = new ArrayList<>(List.of(run.getCluster().getRssBytes()));
     run.getResult().putValue("rssBytesByRound", rssBytes);
+    printTableSizes(run);
     long fileCount = 0;
     for (int round = 1; round <= CHURN_ROUND_COUNT; round++) {
       fileCount += load.writeFiles().getOperationCount();
       rssBytes.add(run.getCluster().getRssBytes());
       run.printEvent(
           "Replaced every file: round %d, %,d resident bytes".formatted(round, rssBytes.getLast()));
+      printTableSizes(run);
     }
     run.getResult()
         .putFigure(

@@ -247,10 +247,15 @@ public final class ScenarioRunner {
     if (!cluster.hasAdmin()) {
       return;
     }
-    BlockStatistics blocks =
-        cluster.getAdmin().getNamespace(cluster.getAdmin().getServerIds().getFirst()).blocks();
+    NamespaceServerStatus.Namespace namespace =
+        cluster.getAdmin().getNamespace(cluster.getAdmin().getServerIds().getFirst());
+    BlockStatistics blocks = namespace.blocks();
+    result.putValue("inodes", namespace.fileCount() + namespace.directoryCount());
     result.putValue("blocks", blocks.blockCount());
     result.putValue("replicas", blocks.replicaCount());
+    result.putValue("storageNodes", blocks.liveNodeCount());
+    result.putValue("storeBytes", namespace.storeBytes());
+    result.putValue("blockIndexBytes", blocks.indexBytes());
     List<Long> digests = cluster.getAdmin().getDigestsAtEqualTxid();
     log.printEvent(
         "Digests of the namespace servers: " + digests.stream().map(Long::toHexString).toList());

@@ -9,9 +9,9 @@ public interface SocketHandler {
   /** The first {@code length} bytes of {@code array} are valid until this method returns. */
   void handleInput(byte[] array, int length);
 
-  /** Returns whether the handler awaits the rest of a large message. */
-  default boolean expectsBulkInput() {
-    return false;
+  /** Returns the missing bytes of a large message for which the handler has memory, or 0. */
+  default int getExpectedBulkBytes() {
+    return 0;
   }
 
   /** The kernel has accepted output that had to wait. */

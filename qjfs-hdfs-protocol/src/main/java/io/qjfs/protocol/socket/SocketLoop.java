@@ -12,9 +12,12 @@ public final class SocketLoop {
   /** The most bytes that one socket delivers per event loop iteration. */
   public static final int READ_BYTES = 32 << 10;
 
-  final ByteBuffer transferBuffer = ByteBuffer.allocateDirect(READ_BYTES);
+  /** The largest read within a large message. Each read can cost a TCP window update. */
+  static final int BULK_READ_BYTES = 256 << 10;
+
+  final ByteBuffer transferBuffer = ByteBuffer.allocateDirect(BULK_READ_BYTES);
   final long transferAddress = Buffer.memoryAddress(transferBuffer);
-  final byte[] readArray = new byte[READ_BYTES];
+  final byte[] readArray = new byte[BULK_READ_BYTES];
   private final IoEventLoop eventLoop;
 
   public SocketLoop(EventLoop eventLoop) {

@@ -27,7 +27,7 @@ public final class TcpSocket {
   private static final int IP_BIND_ADDRESS_NO_PORT = 24;
 
   /** With one read per iteration, a loop that is busy with small calls starves block reports. */
-  private static final int MAX_BULK_READS_PER_EVENT = 8;
+  private static final int MAX_BULK_READS_PER_EVENT = 2;
 
   private final SocketLoop loop;
   private final NativeSocket socket;
@@ -192,9 +192,12 @@ public final class TcpSocket {
 
   /** Returns whether the input filled the buffer. */
   private boolean readInput() {
+    int readBytes =
+        Math.clamp(
+            handler.getExpectedBulkBytes(), SocketLoop.READ_BYTES, SocketLoop.BULK_READ_BYTES);
     int length;
     try {
-      length = socket.recvAddress(loop.transferAddress, 0, SocketLoop.READ_BYTES);
+      length = socket.recvAddress(loop.transferAddress, 0, readBytes);
     } catch (IOException | NotYetConnectedException e) {
       reportFailure(e);
       return false;
@@ -205,7 +208,7 @@ public final class TcpSocket {
     } else if (length < 0) {
       reportFailure(new EndOfStreamException());
     }
-    return length == SocketLoop.READ_BYTES;
+    return length == readBytes;
   }
 
   private void updateEvents() {
@@ -273,7 +276,7 @@ public final class TcpSocket {
       for (int count = 0;
           shouldRead && count < MAX_BULK_READS_PER_EVENT && socket.isOpen() && !failed;
           count++) {
-        shouldRead = readInput() && handler.expectsBulkInput();
+        shouldRead = readInput() && handler.getExpectedBulkBytes() > 0;
       }
     }
 
