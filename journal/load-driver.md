@@ -92,6 +92,39 @@ On a host that took 2 to 7 of 32 cores, four of nine searches found no rate that
 attempt ends within 2 s, so one disturbance of 15 s uses up all ten. In one such period the driver
 itself started operations 1.9 s late; we did not find out whether the host or its own backlog caused that.
 
+### A search with a deadline
+
+Attempts now start for 1.5 hold durations, however many that is. After a failure, a probe at half the rate
+tells a disturbance, which costs 1% of the rate, from a limit, which costs 8%. Late failures lower the rate
+more, because p99 can be almost flat: in one run on 8 cores, five attempts from 52,000 down to 36,000
+operations/s each failed after 12 to 19 of 20 s, at 10.3 to 11.3 ms. On a simulated clock, a disturbance of
+15 s at any time no longer prevents a result (`RateSearchTest`).
+
+We rejected lowering the rate during a hold and reporting its minimum. That needs only one hold, but no constant
+rate would have been held.
+
+### Why held rates are far below saturation
+
+On 8 cores, variants alternated within one cluster, three times 1.5 s each. The figures are medians of p99 in ms.
+
+| Load, as a share of saturation | No affinity | Disjoint CPU sets | Also reserved CPUs |
+|---|---|---|---|
+| Mix with empty files, 25% | 5.7 | 7.8 | 37 |
+| The same, 45% | 35 | 36 | 167 |
+| Reads, 25% | 3.3 | 2.9 | 9.4 |
+| Reads, 45% | 9.2 | 9.7 | 122 |
+
+- **Reservations of [CPU placement](tail-latency.md#placement)**, forced on at commit 6b04c21, were the worst variant in
+  all twelve rounds. They left one core idle instead of two to five, and the driver's threads started operations late.
+  Placement is normally off on 8 cores, and we did not repeat this on 32.
+- **Without them**, p99 passes 10 ms while a third of the cores is idle, which points at the kernel's packing of woken threads.
+- **Incremental reports.** With 1,000 storage nodes instead of 40, a 10 ms interval batches almost nothing. With 4,096
+  operations in flight, the mix then reached 101,000 to 115,000 operations/s instead of 159,000.
+- **The driver's batches** were our first guess. A queueing model of 10 driver and 12 server threads, at 25 µs per operation and 60%
+  utilization, has a p99 of 12.5 ms with 128 consecutive operations on a connection, and 3.1 ms with 32. On 8 cores, with
+  three server threads, neither size was consistently better; 32 cost the driver up to 20% more CPU time, and 8 up to 45%.
+  The size is now 32 on the strength of the model alone.
+
 ## HDFS was still handicapped
 
 The comparison then gave HDFS 4.5 s after a kill and 6.7 s after a freeze, against 1.6 s and 2.9 s with a
