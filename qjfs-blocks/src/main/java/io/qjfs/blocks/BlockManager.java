@@ -124,6 +124,10 @@ public final class BlockManager implements BlockService, AutoCloseable {
     return maintenance.describeReportProgress();
   }
 
+  BlockContext getContext() {
+    return context;
+  }
+
   /** Returns the number of full reports for which checksums sufficed. */
   long getComparedReportCount() {
     return reportProcessor.getComparedReportCount();
@@ -271,7 +275,10 @@ public final class BlockManager implements BlockService, AutoCloseable {
   @Override
   public boolean hasFinalizedReplica(long blockId, long generationStamp, long length) {
     BlockRecord block = ThreadBuffers.getBuffers().block();
-    return context.index.snapshotBlock(blockId, block)
+    // No lock, which a report thread may hold. A row's length is stored before the word that marks
+    // a
+    // replica as finalized.
+    return context.index.readBlock(blockId, block)
         && block.countReplicas(
                 replica ->
                     replica.state == ReplicaState.FINALIZED

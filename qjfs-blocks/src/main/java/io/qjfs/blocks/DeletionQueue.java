@@ -16,8 +16,11 @@ final class DeletionQueue {
   /** A block ID with the initial stamp, or a negated block ID followed by the stamp. */
   private @Nullable LongArrayQueue values;
 
+  private int entryCount;
+
   /** Both arguments must be positive. */
   synchronized void addDeletion(long blockId, long generationStamp) {
+    entryCount++;
     if (values == null) {
       values = new LongArrayQueue();
     }
@@ -40,6 +43,15 @@ final class DeletionQueue {
         values = null;
       }
     }
+    entryCount -= count;
+    return count;
+  }
+
+  /** Removes all entries and returns their number. Takes constant time: report threads call it. */
+  synchronized int discardDeletions() {
+    int count = entryCount;
+    entryCount = 0;
+    values = null;
     return count;
   }
 }

@@ -36,6 +36,10 @@ final class OrphanedReplicas {
     drainReplicas(node, count, (_, _) -> {});
   }
 
+  void discardAllReplicas(StorageNode node) {
+    queuedCount.addAndGet(-node.getDeletions().discardDeletions());
+  }
+
   long getReplicaCount() {
     return queuedCount.get();
   }

@@ -161,7 +161,7 @@ final class ReplicaUpdater {
     DeferredReplicas deferred = node.getReports().deferredReplicas;
     deferredCount.addAndGet(-deferred.getReplicaCount());
     deferred.clear();
-    context.orphans.discardReplicas(node, Integer.MAX_VALUE);
+    context.orphans.discardAllReplicas(node);
   }
 
   /** Needs no exclusive right, because it changes neither marks nor counters. */

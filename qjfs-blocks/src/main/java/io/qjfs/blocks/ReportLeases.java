@@ -1,7 +1,7 @@
 package io.qjfs.blocks;
 
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -15,7 +15,7 @@ final class ReportLeases {
   private final BlockOptions options;
   private final ServiceClock clock;
   private final Supplier<RandomGenerator> randomSource;
-  private final Map<StorageNode, Lease> leases = new HashMap<>();
+  private final Map<StorageNode, Lease> leases = new ConcurrentHashMap<>();
   private long requestIntervalEndMillis;
   private int requestCount;
 
@@ -46,10 +46,11 @@ final class ReportLeases {
     return leaseId;
   }
 
-  synchronized void releaseLease(StorageNode node, long leaseId) {
+  /** Runs on a low-priority report thread, so it avoids the monitor, which heartbeats need. */
+  void releaseLease(StorageNode node, long leaseId) {
     Lease lease = leases.get(node);
     if (lease != null && lease.leaseId() == leaseId) {
-      leases.remove(node);
+      leases.remove(node, lease);
     }
   }
 

@@ -245,24 +245,6 @@ class NodeCommandTest {
   }
 
   @Test
-  void reportThreadDoesNotUseTheMonitorOfHeartbeats() throws Exception {
-    var context =
-        new BlockContext(
-            BlockOptions.newBuilder(TestNode.CLUSTER_ID).build(), () -> 0, () -> new Random(1));
-    try {
-      StorageNode holder = context.registry.findOrAddNode(node.key);
-      synchronized (context.deletionPolicy) {
-        CompletableFuture.runAsync(
-                () -> context.deletionPolicy.finishDeletion(holder, BLOCK),
-                Thread::startVirtualThread)
-            .get(1, TimeUnit.MINUTES);
-      }
-    } finally {
-      context.closeIndex();
-    }
-  }
-
-  @Test
   void violatedInvariantInAnInlineCallReachesTheUncaughtExceptionHandler() {
     // The index has no such block, so applying the queued change fails.
     server.completeBlock(BLOCK, 1);

@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,12 +57,12 @@ public final class GroupResolver {
   private record LookupResult(
       CompletableFuture<Set<String>> groups, long sourceNanos, long timeNanos, long refreshNanos) {}
 
-  private record PendingLookup(CompletableFuture<Set<String>> groups, long startNanos) {}
+  private record PendingLookup(
+      CompletableFuture<Set<String>> groups, long startNanos, boolean isAwaited) {}
 
-  /** Writers hold its monitor. */
   private static final class CacheEntry {
     volatile @Nullable LookupResult result;
-    volatile @Nullable PendingLookup pending;
+    final AtomicReference<@Nullable PendingLookup> pending = new AtomicReference<>();
   }
 
   private final Map<String, CompletableFuture<Set<String>>> staticGroups = new HashMap<>();
@@ -142,7 +143,7 @@ public final class GroupResolver {
       return groups.resultNow();
     }
     CacheEntry entry = cache.get(user);
-    PendingLookup pending = entry == null ? null : entry.pending;
+    PendingLookup pending = entry == null ? null : entry.pending.get();
     return pending != null && nanoClock.getAsLong() - pending.startNanos() > cacheNanos
         ? Set.of()
         : currentGroups;
@@ -150,27 +151,31 @@ public final class GroupResolver {
 
   private CompletableFuture<Set<String>> refreshEntry(
       String user, CacheEntry entry, long nowNanos) {
-    synchronized (entry) {
-      LookupResult result = entry.result;
-      CompletableFuture<Set<String>> unexpired =
-          result != null && nowNanos - result.timeNanos() < cacheNanos ? result.groups() : null;
-      PendingLookup pending = entry.pending;
-      if (pending == null) {
-        pending = new PendingLookup(new CompletableFuture<>(), nowNanos);
-        entry.pending = pending;
-        if (unexpired == null) {
-          startLookup(user, entry, lookupWorkers);
-        } else {
-          scheduleRefresh(user, entry);
-        }
+    LookupResult result = entry.result;
+    CompletableFuture<Set<String>> unexpired =
+        result != null && nowNanos - result.timeNanos() < cacheNanos ? result.groups() : null;
+    boolean isAwaited = unexpired == null;
+    PendingLookup lookup = entry.pending.get();
+    // A connection must not wait for the queue of refreshes.
+    if (lookup == null || (isAwaited && !lookup.isAwaited())) {
+      PendingLookup replaced = lookup;
+      long startNanos = replaced == null ? nowNanos : replaced.startNanos();
+      lookup = new PendingLookup(new CompletableFuture<>(), startNanos, isAwaited);
+      if (!entry.pending.compareAndSet(replaced, lookup)) {
+        return resolveGroups(user);
       }
-      return unexpired == null ? pending.groups() : unexpired;
+      if (isAwaited) {
+        startLookup(user, entry, lookup);
+      } else {
+        scheduleRefresh(user, entry, lookup);
+      }
     }
+    return unexpired == null ? lookup.groups() : unexpired;
   }
 
   /** Delays a lookup for which nobody waits, so that it does not prolong a failover. */
-  private void scheduleRefresh(String user, CacheEntry entry) {
-    dueRefreshes.add(() -> startLookup(user, entry, refreshWorkers));
+  private void scheduleRefresh(String user, CacheEntry entry, PendingLookup lookup) {
+    dueRefreshes.add(() -> startLookup(user, entry, lookup));
     if (refreshScheduled.compareAndSet(false, true)) {
       CompletableFuture.delayedExecutor(
               cacheNanos / REFRESH_DELAY_DIVISOR, TimeUnit.NANOSECONDS, Runnable::run)
@@ -185,8 +190,8 @@ public final class GroupResolver {
     }
   }
 
-  private void startLookup(String user, CacheEntry entry, WorkerPool workers) {
-    workers
+  private void startLookup(String user, CacheEntry entry, PendingLookup lookup) {
+    (lookup.isAwaited() ? lookupWorkers : refreshWorkers)
         .submitTask(0, () -> Set.copyOf(source.lookUpGroups(user)))
         .whenComplete(
             (found, failure) -> {
@@ -194,12 +199,11 @@ public final class GroupResolver {
                 LOG.warn("Group lookup failed for user={}: {}", user, failure.toString());
               }
               LookupResult result = createResult(found, entry.result);
-              PendingLookup pending = Objects.requireNonNull(entry.pending);
-              synchronized (entry) {
+              if (lookup.equals(entry.pending.get())) {
                 entry.result = result;
-                entry.pending = null;
+                entry.pending.compareAndSet(lookup, null);
               }
-              pending.groups().complete(result.groups().resultNow());
+              lookup.groups().complete(result.groups().resultNow());
             });
   }
 

@@ -139,6 +139,21 @@ class SubtreeAccessTest {
   }
 
   @Test
+  void changeWhileDirectoryIsOutsideTheSubtreeDeniesDelete() throws Exception {
+    assertThatThrownBy(this::prepareDelete).isInstanceOf(NotReadyException.class);
+    runCall("rename src: '/tree/a' dst: '/tree/b'");
+    assertThatThrownBy(this::prepareDelete).isInstanceOf(NotReadyException.class);
+    runCall("rename src: '/tree/b' dst: '/away'");
+    setMode("/away/b", 0755);
+    assertThatThrownBy(this::prepareDelete).isInstanceOf(NotReadyException.class);
+    runCall("rename src: '/away' dst: '/tree/a'");
+
+    Change delete = repeatUntilReady(this::prepareDelete);
+    NamespaceFixture.assertError(
+        ErrorType.ACCESS_CONTROL, () -> namespace.commitChange("delete", delete));
+  }
+
+  @Test
   void checkFailsIfChangesAddWorkWithoutEnd() throws Exception {
     addStickyFiles(SuspendedWalks.WORK_PER_SLICE);
     Callable<byte[]> changeAndSummarize =

@@ -2,6 +2,7 @@ package io.qjfs.namespace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.assertj.core.api.Assertions.fail;
 
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -16,7 +17,10 @@ class SuspendedWalksTest {
   void equalCallDoesNotReplaceRunningWalk() throws NotReadyException {
     runUnfinishedSlice("alice", "key", "first", () -> {});
     runUnfinishedSlice(
-        "alice", "key", "second", () -> runUnfinishedSlice("alice", "key", "third", () -> {}));
+        "alice",
+        "key",
+        "second",
+        () -> runUnfinishedSlice("alice", "key", "third", () -> fail("Concurrent slice")));
 
     assertThat(walks.finishWalk(context, "alice", "key", "fourth", (_, _) -> true))
         .isEqualTo("first");
