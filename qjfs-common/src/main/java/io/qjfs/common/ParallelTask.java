@@ -18,6 +18,22 @@ public final class ParallelTask<T> {
     this.computation = computation;
   }
 
+  /** Offers poolAction to the pool and runs localAction. Waits for both, even if one fails. */
+  public static void runBoth(Runnable poolAction, Runnable localAction) {
+    ParallelTask<Boolean> task =
+        new ParallelTask<>(
+            () -> {
+              poolAction.run();
+              return true;
+            });
+    task.submitToPool();
+    try {
+      localAction.run();
+    } finally {
+      boolean _ = task.getResult();
+    }
+  }
+
   public void submitToPool() {
     ForkJoinPool.commonPool().execute(this::runOnce);
   }

@@ -2,15 +2,19 @@ package io.qjfs.store;
 
 import org.jspecify.annotations.Nullable;
 
-/** Holds block changes from the time they are applied until they are committed. Sequencer only. */
+/** Holds block changes from the time they are applied until they are committed. Not thread-safe. */
 final class BlockEventQueue {
   static final int ADDED = 0;
   static final int CHANGED = 1;
   static final int REMOVED = 2;
 
+  /** One word that stands for the events of {@link CompactedEdits} before a position. */
+  private static final int FOLDED = 3;
+
   // An event is a word of flags, the block ID, the generation stamp and the length. That of an
   // incomplete block continues with the recovery ID, the excess bytes and the target keys.
   private static final int TYPE_MASK = 3;
+  private static final int POSITION_SHIFT = 2;
   private static final int STATE_SHIFT = 2;
   private static final int STATE_MASK = 0xf;
   private static final int REPLICATION_SHIFT = 16;
@@ -52,14 +56,38 @@ final class BlockEventQueue {
     }
   }
 
-  /** Moves the events before {@code endPosition} from {@code source} to this queue. */
-  void transferEvents(BlockEventQueue source, long endPosition) {
-    events.transferFrom(source.events, endPosition);
+  /** Adds a reference to the next folded events, which end at {@code endPosition}. */
+  void addFoldedEvents(long endPosition) {
+    events.addLast((endPosition << POSITION_SHIFT) | FOLDED);
+  }
+
+  /** Moves all events to an empty queue, which another thread may then deliver. */
+  void moveEventsTo(BlockEventQueue target) {
+    events.moveAllTo(target.events);
+  }
+
+  BlockEventQueue newQueueWithSameListener() {
+    return new BlockEventQueue(listener);
+  }
+
+  /** Delivers all events, and those of {@code foldedEvents} that they refer to. */
+  void deliverEventsWith(BlockEventQueue foldedEvents) {
+    while (!events.isEmpty()) {
+      if ((events.getElement(events.getHeadPosition()) & TYPE_MASK) == FOLDED) {
+        long endPosition = events.removeFirst() >>> POSITION_SHIFT;
+        while (foldedEvents.events.getHeadPosition() < endPosition) {
+          foldedEvents.deliverFirstEvent(listener);
+        }
+      } else {
+        deliverFirstEvent(listener);
+      }
+    }
+    events.discardBefore(events.getTailPosition());
   }
 
   void deliverEventsBefore(long endPosition) {
     while (events.getHeadPosition() < endPosition) {
-      deliverFirstEvent();
+      deliverFirstEvent(listener);
     }
     events.discardBefore(endPosition);
   }
@@ -93,7 +121,7 @@ final class BlockEventQueue {
     }
   }
 
-  private void deliverFirstEvent() {
+  private void deliverFirstEvent(BlockListener target) {
     long flags = events.removeFirst();
     long blockId = events.removeFirst();
     long generationStamp = events.removeFirst();
@@ -102,10 +130,10 @@ final class BlockEventQueue {
     BlockConstruction construction = removeConstruction(flags);
     switch ((int) flags & TYPE_MASK) {
       case ADDED ->
-          listener.onBlockAdded(blockId, generationStamp, length, replication, construction);
+          target.onBlockAdded(blockId, generationStamp, length, replication, construction);
       case CHANGED ->
-          listener.onBlockChanged(blockId, generationStamp, length, replication, construction);
-      default -> listener.onBlockRemoved(blockId, generationStamp);
+          target.onBlockChanged(blockId, generationStamp, length, replication, construction);
+      default -> target.onBlockRemoved(blockId, generationStamp);
     }
   }
 

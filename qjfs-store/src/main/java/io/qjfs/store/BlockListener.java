@@ -3,10 +3,10 @@ package io.qjfs.store;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Receives committed block changes, in edit order, on the sequencer inside {@link
- * NamespaceStore#publish} and before readers see the version. While a checkpoint loads, {@link
- * #onBlockAdded} and {@link #onBlocksLoaded} are called from many threads instead. A null {@code
- * construction} means that the block is complete.
+ * Receives committed block changes in edit order, on one thread at a time, inside {@link
+ * NamespaceStore#publish} or {@link NamespaceStore#replayEdits} and before readers see the version.
+ * While a checkpoint loads, {@link #onBlockAdded} and {@link #onBlocksLoaded} are called from many
+ * threads instead. A null {@code construction} means that the block is complete.
  *
  * <p>Deleted subtrees are freed by edits, so every server reports the same sequence of changes.
  */

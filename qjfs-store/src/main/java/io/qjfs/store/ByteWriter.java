@@ -16,6 +16,10 @@ final class ByteWriter {
     return size;
   }
 
+  byte[] toArray() {
+    return Arrays.copyOf(bytes, size);
+  }
+
   void clear() {
     size = 0;
   }

@@ -9,7 +9,9 @@ public final class CompactedEdits {
   /** The block events of the folded primitives. */
   final BlockEventQueue blockEvents = new BlockEventQueue(BlockListener.NONE);
 
-  /** The highest block ID and generation stamp in the folded primitives. */
+  final StagedFiles stagedFiles = new StagedFiles();
+
+  /** The highest IDs and generation stamp, and the number of blocks, of the folded files. */
   final Counters counters = new Counters();
 
   CompactedEdits() {}

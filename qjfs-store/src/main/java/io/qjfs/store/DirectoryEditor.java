@@ -4,6 +4,8 @@ import static io.qjfs.store.DirectoryRow.IDENTITY;
 import static io.qjfs.store.DirectoryRow.MODIFICATION_TIME;
 import static io.qjfs.store.NamespaceView.NO_DIRECTORY;
 
+import java.util.function.IntConsumer;
+
 /** Changes directories in the latest version, and frees removed subtrees. */
 final class DirectoryEditor {
   /** Inodes and blocks that a removal frees by itself. Part of the edit format. */
@@ -16,12 +18,16 @@ final class DirectoryEditor {
   private final EntryEditor entries;
   private final FileEditor files;
 
+  private final IntConsumer freeListener;
   private final Inode scratch = new Inode();
 
   /** Inodes and blocks that the current primitive may still free. */
   private int remainingWork;
 
-  DirectoryEditor(LatestVersion latest, EntryEditor entries, FileEditor files) {
+  /** {@code freeListener} receives a detached directory before its entries are freed. */
+  DirectoryEditor(
+      LatestVersion latest, EntryEditor entries, FileEditor files, IntConsumer freeListener) {
+    this.freeListener = freeListener;
     this.latest = latest;
     this.entries = entries;
     this.files = files;
@@ -127,6 +133,7 @@ final class DirectoryEditor {
     int directory = root;
     while (remainingWork > 0 && directory != NO_DIRECTORY) {
 
+      freeListener.accept(directory);
       if (!entries.findLastEntry(directory, scratch) || scratch.name.length == 0) {
         directory = freeEmptyDirectory(directory);
         remainingWork--;

@@ -1,16 +1,13 @@
 package io.qjfs.store;
 
-import org.jspecify.annotations.Nullable;
-
 /**
  * Decodes the primitives that {@link EditBuilder} encodes and applies them to the latest version.
- * This is the only code that changes a loaded namespace, on the active and on a standby alike.
+ * The active and a standby share this code; a standby leaves closed files to {@link FileStager}.
  */
 final class EditApplier {
   private final EntryEditor entries;
   private final BlockEventQueue blockEvents;
-  private final Dictionary.Reader<InodeAttributes> attributes;
-  private final ValueCodec codec = new ValueCodec();
+  private final FileStager stager;
 
   private final Tables tables;
   private final Counters counters;
@@ -21,26 +18,24 @@ final class EditApplier {
   private final Inode inode = new Inode();
   private final Inode operandInode = new Inode();
 
-  EditApplier(LatestVersion latest) {
+  EditApplier(LatestVersion latest, FileStager stager) {
+    this.stager = stager;
     tables = latest.tables;
     counters = latest.counters;
     blockEvents = latest.blockEvents;
-    attributes = tables.attributes.newReader();
-    entries = new EntryEditor(latest);
+    entries = new EntryEditor(tables, counters, latest.allocator);
     files = new FileEditor(latest, entries);
-    directories = new DirectoryEditor(latest, entries, files);
+    directories = new DirectoryEditor(latest, entries, files, this::insertStagedFiles);
   }
 
-  /** Applies a range of bytes. It may hold local opcodes only if there are {@code foldedEvents}. */
-  void applyPrimitives(byte[] bytes, int start, int end, @Nullable BlockEventQueue foldedEvents) {
+  /** Applies a range of bytes. It may hold local opcodes only if {@code isCompacted}. */
+  void applyPrimitives(byte[] bytes, int start, int end, boolean isCompacted) {
     primitives.wrapArray(bytes, start, end);
     while (primitives.getRemainingBytes() > 0) {
       int opcode = primitives.readByte();
       primitives.readSlice(operands);
-      if (foldedEvents != null && opcode == Opcode.ADD_CLOSED_FILE) {
-        addClosedFile();
-      } else if (foldedEvents != null && opcode == Opcode.ADD_BLOCK_EVENTS) {
-        blockEvents.transferEvents(foldedEvents, operands.readVarint());
+      if (isCompacted) {
+        applyCompactedPrimitive(opcode);
       } else {
         applyPrimitive(opcode);
       }
@@ -50,6 +45,37 @@ final class EditApplier {
                 .formatted(opcode, operands.getRemainingBytes()));
       }
     }
+  }
+
+  private void applyCompactedPrimitive(int opcode) {
+    switch (opcode) {
+      case Opcode.MOVE_STAGED -> {
+        if (stager.isStaged((int) operands.readVarint())) {
+          readSourceAndTarget();
+        } else {
+          moveInode();
+        }
+      }
+      case Opcode.REMOVE_STAGED -> {
+        int fileIndex = (int) operands.readVarint();
+        if (stager.isStaged(fileIndex)) {
+          readRemovedLocation();
+          stager.readFile(fileIndex, inode);
+          files.freeFile(inode);
+        } else {
+          removeInode();
+        }
+      }
+      case Opcode.INSERT_STAGED_FILES -> insertStagedFiles(readExistingDirectory());
+      case Opcode.RAISE_DIRECTORY_TIME ->
+          directories.raiseModificationTime(readExistingDirectory(), operands.readVarint());
+      case Opcode.ADD_BLOCK_EVENTS -> blockEvents.addFoldedEvents(operands.readVarint());
+      default -> applyPrimitive(opcode);
+    }
+  }
+
+  private void insertStagedFiles(int directory) {
+    stager.insertFilesBefore(directory, primitives.getPosition());
   }
 
   private void applyPrimitive(int opcode) {
@@ -91,16 +117,6 @@ final class EditApplier {
     readNewInode();
     NewInodeOperands.readFileFields(operands, inode);
     files.addFile(inode);
-  }
-
-  private void addClosedFile() {
-    readLocation(inode);
-    codec.baseAttributesIndex = (int) operands.readVarint();
-    codec.readValue(operands.readByte(), operands, attributes, inode);
-    counters.raiseLastValues(inode.id, 0, 0);
-    // The access time of a new file is its creation time.
-    directories.raiseModificationTime(inode.parent, inode.accessTime);
-    files.addClosedFile(inode);
   }
 
   private void updateInode(int opcode) {
@@ -149,8 +165,7 @@ final class EditApplier {
   }
 
   private void removeInode() {
-    readLocation(inode);
-    directories.raiseModificationTime(inode.parent, operands.readVarint());
+    readRemovedLocation();
     files.loadEntry(inode);
     if (inode.isDirectory()) {
       directories.removeDirectory(inode.directory);
@@ -190,6 +205,12 @@ final class EditApplier {
     directories.raiseModificationTime(inode.parent, time);
     directories.raiseModificationTime(operandInode.parent, time);
     return time;
+  }
+
+  /** Reads a location and a time, and updates the time of the parent. */
+  private void readRemovedLocation() {
+    readLocation(inode);
+    directories.raiseModificationTime(inode.parent, operands.readVarint());
   }
 
   private void readLocation(Inode target) {

@@ -1,16 +1,19 @@
 package io.qjfs.store;
 
+import io.qjfs.store.StagedFiles.Location;
 import java.util.BitSet;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
- * Rewrites consecutive edits so that a file that they create, write and close takes one primitive,
- * at the position of its close. The resulting state and the sequence of block events are unchanged.
- * It reads no version of the namespace, so any thread can run it ahead of the sequencer.
+ * Rewrites consecutive edits so that little of their work remains for the sequencer. The primitives
+ * of a file that they create, write and close are folded into one value. That file, and those that
+ * they move or remove, become {@link StagedFiles}. The resulting state and the sequence of block
+ * events are unchanged. It reads no version of the namespace, so any thread can run it ahead of the
+ * sequencer.
  *
- * <p>It requires that no edit closes a file below a removed directory, which holds because {@link
- * NamespaceView#readOpenFile} does not find such a file.
+ * <p>It requires that no edit closes or names a file below a removed directory, which holds because
+ * no path leads to it and {@link NamespaceView#readOpenFile} does not find it.
  */
 final class EditCompactor {
   private static final long ABSENT = -1;
@@ -42,6 +45,7 @@ final class EditCompactor {
     compactor.findFoldableFiles();
     compactor.primitives.wrapArray(bytes, start, end);
     compactor.rewritePrimitives();
+    compactor.result.stagedFiles.finishPlan();
     return compactor.result;
   }
 
@@ -91,9 +95,9 @@ final class EditCompactor {
 
   private void rewritePrimitives() {
     for (int index = 0; primitives.getRemainingBytes() > 0; index++) {
-      int start = primitives.getPosition();
       int opcode = primitives.readByte();
       primitives.readSlice(operands);
+      int operandsStart = operands.getPosition();
       if (foldableCreations.get(index)) {
         readLocation();
         NewInodeOperands.readCommonFields(operands, tables, inode);
@@ -101,11 +105,54 @@ final class EditCompactor {
         foldedFiles.put(inode.id, new OpenFile(inode, 0));
       } else if (!foldPrimitive(opcode)) {
         writeBlockEvents();
-        result.primitives.writeBytes(
-            primitives.getArray(), start, primitives.getPosition() - start);
+        copyPrimitive(opcode, operandsStart);
       }
     }
     writeBlockEvents();
+  }
+
+  private void copyPrimitive(int opcode, int operandsStart) {
+    int fileIndex = trackLocations(opcode);
+    int newOpcode = opcode;
+    if (fileIndex != StagedFiles.NO_FILE) {
+      newOperands.writeVarint(fileIndex);
+      newOpcode = opcode == Opcode.MOVE ? Opcode.MOVE_STAGED : Opcode.REMOVE_STAGED;
+    }
+    newOperands.writeBytes(
+        primitives.getArray(), operandsStart, primitives.getPosition() - operandsStart);
+    endPrimitive(newOpcode);
+  }
+
+  /** Returns the file index of the entry that the primitive moves or removes, if there is one. */
+  private int trackLocations(int opcode) {
+    int fileIndex = StagedFiles.NO_FILE;
+    switch (opcode) {
+      case Opcode.ADD_DIRECTORY, Opcode.ADD_FILE -> occupyLocation(copyLocation(), fileIndex);
+      case Opcode.MOVE -> {
+        fileIndex = result.stagedFiles.vacateLocation(copyLocation());
+        occupyLocation(copyLocation(), fileIndex);
+      }
+      case Opcode.REMOVE -> fileIndex = result.stagedFiles.vacateLocation(copyLocation());
+      case Opcode.SET_ATTRIBUTES, Opcode.SET_TIMES, Opcode.SET_EXTENSION, Opcode.OPEN_FILE ->
+          unstageLocation(copyLocation());
+      case Opcode.CONCAT -> {
+        unstageLocation(copyLocation());
+        unstageLocation(copyLocation());
+      }
+      default -> {}
+    }
+    return fileIndex;
+  }
+
+  private void occupyLocation(Location location, int fileIndex) {
+    result.stagedFiles.occupyLocation(location, fileIndex, result.primitives.getSize());
+  }
+
+  private void unstageLocation(Location location) {
+    if (result.stagedFiles.unstageLocation(location)) {
+      newOperands.writeVarint(location.directory);
+      endPrimitive(Opcode.INSERT_STAGED_FILES);
+    }
   }
 
   /** Returns whether the primitive belongs to a folded file. */
@@ -132,12 +179,16 @@ final class EditCompactor {
   private void writeClosedFile(OpenFile file) {
     foldedFiles.remove(file.inodeId);
     file.copyClosedTo(inode, operands.readVarint());
-    newOperands.writeVarint(inode.parent);
-    inode.name.writeTo(newOperands);
-    newOperands.writeVarint(inode.attributesIndex);
-    codec.baseAttributesIndex = inode.attributesIndex;
+    result.counters.raiseLastValues(inode.id, 0, 0);
+    result.counters.blockCount += inode.getBlockCount();
     codec.writeValue(inode, inode.attributesIndex, newOperands);
-    endPrimitive(Opcode.ADD_CLOSED_FILE);
+    int fileIndex = result.stagedFiles.addValue(newOperands.toArray());
+    newOperands.clear();
+    occupyLocation(new Location(inode.parent, file.header.name()), fileIndex);
+    newOperands.writeVarint(inode.parent);
+    // The access time of a new file is its creation time.
+    newOperands.writeVarint(inode.accessTime);
+    endPrimitive(Opcode.RAISE_DIRECTORY_TIME);
   }
 
   private void writeBlockEvents() {
@@ -157,6 +208,11 @@ final class EditCompactor {
   private long readLocationHash() {
     readLocation();
     return Hashing.mixBytes(inode.parent, inode.name.bytes, 0, inode.name.length);
+  }
+
+  private Location copyLocation() {
+    readLocation();
+    return new Location(inode.parent, inode.name.toArray());
   }
 
   private void readLocation() {

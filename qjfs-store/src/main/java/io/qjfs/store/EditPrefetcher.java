@@ -24,10 +24,6 @@ final class EditPrefetcher {
         case Opcode.ADD_DIRECTORY, Opcode.ADD_FILE -> readNewInode();
         case Opcode.APPEND_BLOCK, Opcode.CLOSE_FILE ->
             prefetcher.addOpenFile(operands.readVarint(), opcode == Opcode.CLOSE_FILE);
-        case Opcode.ADD_CLOSED_FILE -> {
-          readLocation();
-          prefetcher.addAttributesIndex((int) operands.readVarint());
-        }
         case Opcode.MOVE -> {
           readLocation();
           readLocation();

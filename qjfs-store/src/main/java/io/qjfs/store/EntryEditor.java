@@ -3,7 +3,7 @@ package io.qjfs.store;
 /**
  * Changes single tree entries of the latest version, and their terms of the digest. {@link
  * #replaceEntry}, {@link #moveEntry} and {@link #removeEntry} act at the position of the preceding
- * search. Sequencer only.
+ * search. Not thread-safe.
  */
 final class EntryEditor {
   private final DirectoryTable directories;
@@ -13,11 +13,11 @@ final class EntryEditor {
   private int currentDirectory;
   private long currentEntryHash;
 
-  EntryEditor(LatestVersion latest) {
-    directories = latest.tables.directories;
-    counters = latest.counters;
-    cursor = new TreeCursor(latest.tables);
-    writer = new TreeWriter(latest.tables, latest.allocator, cursor);
+  EntryEditor(Tables tables, Counters counters, TreeAllocator allocator) {
+    directories = tables.directories;
+    this.counters = counters;
+    cursor = new TreeCursor(tables);
+    writer = new TreeWriter(tables, allocator, cursor);
   }
 
   /** Searches for the parent and name of {@code entry}, without reading the value. */

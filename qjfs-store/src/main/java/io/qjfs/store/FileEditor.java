@@ -60,12 +60,6 @@ final class FileEditor {
     summaries.addDelta(file.parent, DirectoryRow.ONE_FILE, 0, 0, 0);
   }
 
-  void addClosedFile(Inode file) {
-    entries.addEntry(file);
-    addToSummary(file, 1);
-    counters.blockCount += file.getBlockCount();
-  }
-
   void openFile(Inode file, byte[] holder, byte[] clientMachine) {
     beginUpdate(file);
     file.holder = holder;

@@ -32,23 +32,14 @@ final class LongQueue {
     elements[(int) tailPosition++ & (elements.length - 1)] = value;
   }
 
-  /** Moves the elements before {@code endPosition} from {@code source} to the end of this queue. */
-  void transferFrom(LongQueue source, long endPosition) {
-    while (tailPosition - headPosition + endPosition - source.headPosition > elements.length) {
-      resizeArray(2 * elements.length);
-    }
-    while (source.headPosition < endPosition) {
-      int sourceIndex = (int) source.headPosition & (source.elements.length - 1);
-      int index = (int) tailPosition & (elements.length - 1);
-      int count =
-          Math.clamp(
-              endPosition - source.headPosition,
-              0,
-              Math.min(source.elements.length - sourceIndex, elements.length - index));
-      System.arraycopy(source.elements, sourceIndex, elements, index, count);
-      source.headPosition += count;
-      tailPosition += count;
-    }
+  /** Moves all elements to an empty queue, at the same positions, without copying them. */
+  void moveAllTo(LongQueue target) {
+    long[] unusedArray = target.elements;
+    target.elements = elements;
+    target.headPosition = headPosition;
+    target.tailPosition = tailPosition;
+    elements = unusedArray;
+    headPosition = tailPosition;
   }
 
   long removeFirst() {

@@ -19,7 +19,7 @@ final class MultiVersionStore implements NamespaceStore {
   private final LatestVersion latest;
   private final EditApplier applier;
   private final NamespacePrefetcher prefetcher;
-  private final EditPrefetcher editPrefetcher;
+  private final EditReplayer replayer;
   private final ReaderRegistry registry;
   private final SnapshotRetention retention;
 
@@ -31,9 +31,10 @@ final class MultiVersionStore implements NamespaceStore {
   MultiVersionStore(LatestVersion latest, long txid) {
     this.latest = latest;
     tables = latest.tables;
-    applier = new EditApplier(latest);
+    FileStager stager = new FileStager(latest);
+    applier = new EditApplier(latest, stager);
     prefetcher = new NamespacePrefetcher(tables);
-    editPrefetcher = new EditPrefetcher(prefetcher, tables.directories.getMaxDirectory());
+    replayer = new EditReplayer(latest, applier, stager, prefetcher);
     registry = new ReaderRegistry(tables, latest.sealVersion(txid));
     retention = new SnapshotRetention(tables, latest.allocator);
   }
@@ -54,7 +55,7 @@ final class MultiVersionStore implements NamespaceStore {
   public void apply(ByteBuffer primitives) {
     registry.checkOpen();
     int start = primitives.arrayOffset() + primitives.position();
-    applier.applyPrimitives(primitives.array(), start, start + primitives.remaining(), null);
+    applier.applyPrimitives(primitives.array(), start, start + primitives.remaining(), false);
   }
 
   @Override
@@ -67,14 +68,11 @@ final class MultiVersionStore implements NamespaceStore {
   @Override
   public void replayEdits(CompactedEdits edits) {
     registry.checkOpen();
-    byte[] bytes = edits.primitives.getArray();
-    for (int start = 0; start < edits.primitives.getSize(); ) {
-      int end = editPrefetcher.prefetchGroup(bytes, start, edits.primitives.getSize());
-      applier.applyPrimitives(bytes, start, end, edits.blockEvents);
-      start = end;
+    if (!unpublishedVersions.isEmpty()) {
+      throw new IllegalStateException(
+          "Replay after an unpublished version: txid=" + unpublishedVersions.getLast().txid());
     }
-    latest.counters.raiseLastValues(
-        0, edits.counters.lastBlockId, edits.counters.lastGenerationStamp);
+    replayer.replayEdits(edits);
   }
 
   @Override

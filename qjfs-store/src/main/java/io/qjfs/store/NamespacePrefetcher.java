@@ -15,10 +15,8 @@ public final class NamespacePrefetcher {
   private final boolean[] closingFlags = new boolean[GROUP_SIZE];
   private final long[] attributesHashes = new long[GROUP_SIZE];
 
-  private final int[] attributesIndexes = new int[GROUP_SIZE];
   private int openFileCount;
   private int attributesCount;
-  private int attributesIndexCount;
 
   /** Written so that the compiler keeps the loads. */
   long loadedSum;
@@ -62,13 +60,6 @@ public final class NamespacePrefetcher {
   void addAttributesHash(long hash) {
     attributesHashes[attributesCount++] = hash;
     if (attributesCount == GROUP_SIZE) {
-      prefetchAttributes();
-    }
-  }
-
-  void addAttributesIndex(int index) {
-    attributesIndexes[attributesIndexCount++] = index;
-    if (attributesIndexCount == GROUP_SIZE) {
       prefetchAttributes();
     }
   }
@@ -121,14 +112,7 @@ public final class NamespacePrefetcher {
         sum += tables.attributes.getKeyLength(index) + tables.attributes.getValue(index).hash;
       }
     }
-    for (int i = 0; i < attributesIndexCount; i++) {
-      if (attributesIndexes[i] != Dictionary.ABSENT) {
-        InodeAttributes attributes = tables.attributes.getValue(attributesIndexes[i]);
-        sum += attributes.hash + attributes.getReplication();
-      }
-    }
     loadedSum += sum;
     attributesCount = 0;
-    attributesIndexCount = 0;
   }
 }

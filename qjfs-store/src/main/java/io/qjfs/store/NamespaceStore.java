@@ -48,7 +48,10 @@ public interface NamespaceStore extends AutoCloseable {
    */
   CompactedEdits compactEdits(ByteBuffer primitives);
 
-  /** Has the effect of {@link #apply} for each of the edits, in less time. */
+  /**
+   * Has the effect of {@link #apply} for each of the edits, in less time. They must be committed,
+   * because this call reports their block changes. Every sealed version must be published.
+   */
   void replayEdits(CompactedEdits edits);
 
   /** Ends the latest version at {@code lastTxid} and returns its digest. */

@@ -25,7 +25,10 @@ final class Opcode {
   static final int RAISE_COUNTERS = 35;
 
   // Local: only EditCompactor writes these, and they are never journaled.
-  static final int ADD_CLOSED_FILE = 254;
+  static final int MOVE_STAGED = 251;
+  static final int REMOVE_STAGED = 252;
+  static final int INSERT_STAGED_FILES = 253;
+  static final int RAISE_DIRECTORY_TIME = 254;
   static final int ADD_BLOCK_EVENTS = 255;
 
   private Opcode() {}

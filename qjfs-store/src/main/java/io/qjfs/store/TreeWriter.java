@@ -5,7 +5,7 @@ import java.util.List;
 
 /**
  * Copy-on-write changes to a B+tree at the position of a cursor. Each returns the new root and
- * invalidates the cursor. Sequencer only.
+ * invalidates the cursor. Not thread-safe.
  *
  * <p>Nodes take only the bytes they use, so a sparse interior node wastes almost nothing: those are
  * removed when empty and never merged.
@@ -15,14 +15,14 @@ final class TreeWriter {
   private static final int MAX_MERGED_BYTES = LeafNode.MAX_SIZE_BYTES * 3 / 4;
 
   private final NodeHeap heap;
-  private final VersionedAllocator allocator;
+  private final TreeAllocator allocator;
   private final TreeCursor cursor;
   private final EntryEncoder encoder;
   private final LeafBuilder builder;
   private final LeafBase base = new LeafBase();
   private final Inode movedEntry = new Inode();
 
-  TreeWriter(Tables tables, VersionedAllocator allocator, TreeCursor cursor) {
+  TreeWriter(Tables tables, TreeAllocator allocator, TreeCursor cursor) {
     heap = tables.heap;
     this.allocator = allocator;
     this.cursor = cursor;

@@ -7,9 +7,9 @@ import java.util.function.IntConsumer;
 /**
  * Tracks the lifetime of nodes across versions. A node born in the latest version is invisible to
  * readers, so it may be modified or freed at once; any other is retired, and freed when no reader
- * can see it. Sequencer only.
+ * can see it. Sequencer only, except through a {@link WorkerAllocator}.
  */
-final class VersionedAllocator implements NodeAllocator {
+final class VersionedAllocator implements TreeAllocator {
   private final NodeHeap heap;
 
   /** Allocations and immediate frees in unpublished versions. For one node, the two alternate. */
@@ -31,18 +31,29 @@ final class VersionedAllocator implements NodeAllocator {
 
   @Override
   public int allocateNode(int sizeBytes, int slotCount, boolean isInterior) {
-    int node = heap.allocateBytes(sizeBytes);
+    int node = allocateBytes(sizeBytes);
     NodeHeader.writeHeader(heap.getAddress(node), sizeBytes, slotCount, isInterior, latestVersion);
+    return node;
+  }
+
+  /** Allocates a node whose header the caller writes. */
+  int allocateBytes(int sizeBytes) {
+    int node = heap.allocateBytes(sizeBytes);
     allocationLog.addLast(node);
     return node;
   }
 
-  boolean isMutable(int node) {
+  long getLatestVersion() {
+    return latestVersion;
+  }
+
+  @Override
+  public boolean isMutable(int node) {
     return NodeHeader.getBirthVersion(heap.getAddress(node)) == latestVersion;
   }
 
-  /** Releases a node that the latest version no longer refers to. */
-  void releaseNode(int node) {
+  @Override
+  public void releaseNode(int node) {
     if (isMutable(node)) {
       allocationLog.addLast(node);
       freeNode(node);

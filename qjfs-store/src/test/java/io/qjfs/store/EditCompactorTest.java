@@ -10,12 +10,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compacted edits give the same state and the same sequence of block events as the originals. */
@@ -45,6 +49,38 @@ class EditCompactorTest {
     model.assertMatches(replica.getLatestView());
   }
 
+  /** The large groups take several slices, and several threads stage their files. */
+  @ParameterizedTest(name = "seed={0}, fileNameCount={1}, maxGroupSize={2}")
+  @CsvSource({"1, 2, 50", "2, 5, 2000", "3, 100, 20000", "4, 400, 30000", "5, 2000, 30000"})
+  void editsOnReusedNamesReplayIdentically(long seed, int fileNameCount, int maxGroupSize)
+      throws IOException {
+    Random random = new Random(seed);
+    var generator = new DenseEditGenerator(random, writer.getLatestView(), fileNameCount);
+    long emptyBytes = replica.getUsedBytes();
+    for (int editCount = 0; editCount < 60_000; ) {
+      for (int count = random.nextInt(maxGroupSize); count > 0; count--, editCount++) {
+        applyEdit(generator::generateEdit);
+      }
+      try (NamespaceSnapshot previousVersion = replica.pinSnapshot()) {
+        replayAndCompare();
+        if (maxGroupSize > 1000) {
+          // Compares the recomputed digest, so it fails if the replay changed a visible node.
+          StoreFixtures.saveChunks(previousVersion, 1 << 16);
+        }
+      }
+    }
+    for (byte[] name : listNames(ROOT_DIRECTORY)) {
+      applyEdit(
+          edit -> edit.remove(findInode(writer, ROOT_DIRECTORY, StoreFixtures.toText(name)), 0));
+    }
+    applyEdit(edit -> edit.freeDetached(Integer.MAX_VALUE));
+    // Each publication frees a bounded number of the nodes that snapshots retained.
+    for (int i = 0; i < 20; i++) {
+      replayAndCompare();
+    }
+    assertThat(replica.getUsedBytes()).isEqualTo(emptyBytes);
+  }
+
   @Test
   void writtenFileBecomesOnePrimitive() {
     createFile();
@@ -53,7 +89,7 @@ class EditCompactorTest {
     applyEdit(edit -> edit.closeFile(FILE_ID, 20));
 
     assertThat(replayAndCompare().primitives.getArray()[0])
-        .isEqualTo((byte) Opcode.ADD_CLOSED_FILE);
+        .isEqualTo((byte) Opcode.RAISE_DIRECTORY_TIME);
   }
 
   @ParameterizedTest
@@ -92,7 +128,14 @@ class EditCompactorTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {Opcode.ADD_CLOSED_FILE, Opcode.ADD_BLOCK_EVENTS})
+  @ValueSource(
+      ints = {
+        Opcode.MOVE_STAGED,
+        Opcode.REMOVE_STAGED,
+        Opcode.INSERT_STAGED_FILES,
+        Opcode.RAISE_DIRECTORY_TIME,
+        Opcode.ADD_BLOCK_EVENTS
+      })
   void localOpcodeInEditIsRejected(int opcode) {
     ByteBuffer edit = ByteBuffer.wrap(new byte[] {(byte) opcode, 1, 0});
 
@@ -106,11 +149,31 @@ class EditCompactorTest {
     replica.replayEdits(compacted);
     assertThat(commitVersion(replica)).isEqualTo(commitVersion(writer));
     assertThat(replicaListener.events.toArray()).isEqualTo(writerListener.events.toArray());
-    assertThat(replica.getLatestView().getSummary(ROOT_DIRECTORY))
-        .isEqualTo(writer.getLatestView().getSummary(ROOT_DIRECTORY));
+    writerListener.events.clear();
+    replicaListener.events.clear();
+    assertEqualSummaries(ROOT_DIRECTORY);
     assertThat(replica.getLatestView().getBlockCount())
         .isEqualTo(writer.getLatestView().getBlockCount());
     return compacted;
+  }
+
+  private void assertEqualSummaries(int directory) {
+    assertThat(replica.getLatestView().getSummary(directory))
+        .isEqualTo(writer.getLatestView().getSummary(directory));
+    Inode child = new Inode();
+    for (byte[] name : listNames(directory)) {
+      if (writer.getLatestView().lookup(directory, name, child) && child.isDirectory()) {
+        assertEqualSummaries(child.getDirectory());
+      }
+    }
+  }
+
+  private List<byte[]> listNames(int directory) {
+    List<byte[]> names = new ArrayList<>();
+    writer
+        .getLatestView()
+        .list(directory, Bytes.EMPTY, new Inode(), child -> names.add(child.getName()));
+    return names;
   }
 
   private void createFile() {

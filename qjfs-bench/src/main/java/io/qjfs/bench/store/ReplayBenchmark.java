@@ -35,9 +35,9 @@ public final class ReplayBenchmark {
       try (ReplicatedState state = loadState(Path.of(arguments[0]))) {
         long firstTxid = state.getCommittedVersion().txid();
         batches.removeIf(batch -> batch.getLastTxid() <= firstTxid);
-        List<List<Batch>> messages = splitIntoMessages(batches);
+        List<List<Batch>> batchGroups = splitIntoGroups(batches);
         long startNanos = System.nanoTime();
-        replayBatches(state, messages);
+        replayBatches(state, batchGroups);
         long editCount = state.getCommittedVersion().txid() - firstTxid;
         System.out.printf(
             "%,d edits in %,d batches: %d ns per edit%n",
@@ -56,12 +56,13 @@ public final class ReplayBenchmark {
     }
   }
 
-  /** Prepares as many messages in advance as a standby's flow control permits. */
-  private static void replayBatches(ReplicatedState state, List<List<Batch>> messages) {
+  /** Prepares as many groups in advance as a standby's flow control permits. */
+  private static void replayBatches(ReplicatedState state, List<List<Batch>> batchGroups) {
     ArrayDeque<ReplayGroup> groups = new ArrayDeque<>();
-    Iterator<List<Batch>> remaining = messages.iterator();
+    Iterator<List<Batch>> remaining = batchGroups.iterator();
     do {
-      while (remaining.hasNext() && groups.size() < OPTIONS.windowBytes() / OPTIONS.readBytes()) {
+      while (remaining.hasNext()
+          && groups.size() < OPTIONS.windowBytes() / ReplayGroup.FULL_SIZE_BYTES) {
         groups.add(state.prepareReplay(remaining.next()));
       }
       state.replayBatches(groups.remove());
@@ -71,16 +72,17 @@ public final class ReplayBenchmark {
     } while (!groups.isEmpty());
   }
 
-  private static List<List<Batch>> splitIntoMessages(List<Batch> batches) {
-    List<List<Batch>> messages = new ArrayList<>();
+  private static List<List<Batch>> splitIntoGroups(List<Batch> batches) {
+    List<List<Batch>> batchGroups = new ArrayList<>();
     long sizeBytes = 0;
     for (Batch batch : batches) {
-      if (sizeBytes / OPTIONS.readBytes() >= messages.size()) {
-        messages.add(new ArrayList<>());
+      if (batchGroups.isEmpty() || sizeBytes >= ReplayGroup.FULL_SIZE_BYTES) {
+        batchGroups.add(new ArrayList<>());
+        sizeBytes = 0;
       }
-      messages.getLast().add(batch);
+      batchGroups.getLast().add(batch);
       sizeBytes += batch.getSizeBytes();
     }
-    return messages;
+    return batchGroups;
   }
 }

@@ -17,6 +17,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Connects the event loops, the sequencer and the journal client. It has no threads of its own.
@@ -36,6 +37,9 @@ public final class RequestPipeline implements JournalListener {
   private final List<TaskScheduler> eventLoops = new CopyOnWriteArrayList<>();
   private final AtomicInteger pendingProbeCount = new AtomicInteger();
   private final Sequencer sequencer;
+
+  /** Confined to the journal executor. */
+  private @Nullable ReplayGroup lastReplayGroup;
 
   /** The clock supplies the timestamps in edits; no timeout depends on it. */
   public RequestPipeline(
@@ -115,12 +119,17 @@ public final class RequestPipeline implements JournalListener {
 
   @Override
   public void onEdits(List<Batch> batches) {
-    ReplayGroup group = state.prepareReplay(batches);
-    sequencerThread.execute(() -> sequencer.replayBatches(group));
+    if (lastReplayGroup == null || !lastReplayGroup.tryAddBatches(batches)) {
+      ReplayGroup group = state.prepareReplay(batches);
+      lastReplayGroup = group;
+      sequencerThread.execute(() -> sequencer.replayBatches(group));
+    }
   }
 
   @Override
   public void onActive(long epoch, long lastTxid) {
+    // Edits of a later epoch must not overtake the role changes.
+    lastReplayGroup = null;
     journal.beginEpoch(epoch);
     sequencerThread.execute(() -> sequencer.becomeActive(epoch, lastTxid));
   }

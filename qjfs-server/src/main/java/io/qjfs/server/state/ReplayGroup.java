@@ -6,27 +6,54 @@ import io.qjfs.server.retry.RetryTable;
 import io.qjfs.store.CompactedEdits;
 import io.qjfs.store.NamespaceStore;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 
 /**
- * Consecutive committed batches on their way to the sequencer. For a large group, pool threads
- * compact the primitives in advance, and fill the retry table while the sequencer changes the
- * store.
+ * Consecutive committed batches on their way to the sequencer. A group grows until it is full or
+ * the sequencer takes it, so the further a standby is behind, the more edits are compacted
+ * together. Pool threads compact a full group in advance, and fill the retry table while the
+ * sequencer changes the store.
  */
 public final class ReplayGroup {
+  /**
+   * Below a quarter of the journal's window, so that receiving, compacting and applying overlap.
+   */
+  public static final int FULL_SIZE_BYTES = 3 << 20;
+
   private static final int MIN_PARALLEL_EDITS = 1024;
 
-  private final List<Batch> batches;
+  private final List<Batch> batches = new ArrayList<>();
   private final NamespaceStore store;
-  private final boolean isParallel;
   private final ParallelTask<CompactedEdits> compaction;
+  private long sizeBytes;
+  private boolean isSealed;
 
-  ReplayGroup(List<Batch> batches, NamespaceStore store) {
-    this.batches = batches;
+  ReplayGroup(List<Batch> firstBatches, NamespaceStore store) {
     this.store = store;
-    isParallel = getLastTxid() - getFirstTxid() >= MIN_PARALLEL_EDITS;
-    compaction = startTask(() -> store.compactEdits(extractPrimitives(batches)));
+    compaction = new ParallelTask<>(() -> store.compactEdits(extractPrimitives(batches)));
+    tryAddBatches(firstBatches);
+  }
+
+  /** Adds the batches that follow, unless the group is sealed. Any thread. */
+  public synchronized boolean tryAddBatches(List<Batch> nextBatches) {
+    if (isSealed) {
+      return false;
+    }
+    for (Batch batch : nextBatches) {
+      batches.add(batch);
+      sizeBytes += batch.getSizeBytes();
+    }
+    if (sizeBytes >= FULL_SIZE_BYTES) {
+      isSealed = true;
+      compaction.submitToPool();
+    }
+    return true;
+  }
+
+  /** Ends the group. The sequencer calls this before any of the methods below. */
+  synchronized void sealGroup() {
+    isSealed = true;
   }
 
   long getFirstTxid() {
@@ -48,17 +75,13 @@ public final class ReplayGroup {
   }
 
   void applyEdits(RetryTable retryTable) {
-    ParallelTask<RetryTable> outcomes = startTask(() -> replayOutcomes(retryTable));
-    store.replayEdits(compaction.getResult());
-    RetryTable _ = outcomes.getResult();
-  }
-
-  private <T> ParallelTask<T> startTask(Supplier<T> computation) {
-    ParallelTask<T> task = new ParallelTask<>(computation);
-    if (isParallel) {
-      task.submitToPool();
+    Runnable storeUpdate = () -> store.replayEdits(compaction.getResult());
+    if (getLastTxid() - getFirstTxid() >= MIN_PARALLEL_EDITS) {
+      ParallelTask.runBoth(() -> replayOutcomes(retryTable), storeUpdate);
+    } else {
+      storeUpdate.run();
+      replayOutcomes(retryTable);
     }
-    return task;
   }
 
   private static ByteBuffer extractPrimitives(List<Batch> batches) {
@@ -79,14 +102,13 @@ public final class ReplayGroup {
     return primitives.flip();
   }
 
-  private RetryTable replayOutcomes(RetryTable retryTable) {
+  private void replayOutcomes(RetryTable retryTable) {
     for (Batch batch : batches) {
       ByteBuffer payload = batch.getPayload();
       if (payload.hasRemaining()) {
         replayOutcomes(payload, retryTable);
       }
     }
-    return retryTable;
   }
 
   private static void replayOutcomes(ByteBuffer payload, RetryTable retryTable) {

@@ -49,6 +49,7 @@ public final class ReplicatedState implements AutoCloseable {
 
   /** Applies committed batches. Readers see them after {@link #publishReplayedBatches}. */
   public void replayBatches(ReplayGroup group) {
+    group.sealGroup();
     if (group.getFirstTxid() != journaledVersion.txid() + 1 || !uncommittedVersions.isEmpty()) {
       throw new IllegalStateException(
           "Non-contiguous journal batch: firstTxid=%d, replayedTxid=%d, uncommittedVersions=%s"

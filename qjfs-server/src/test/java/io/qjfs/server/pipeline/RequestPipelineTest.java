@@ -3,6 +3,7 @@ package io.qjfs.server.pipeline;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.qjfs.journal.protocol.Batch;
 import io.qjfs.namespace.CallContext;
 import io.qjfs.namespace.Change;
 import io.qjfs.namespace.ChangeDescription;
@@ -14,6 +15,8 @@ import io.qjfs.server.state.BatchWriter;
 import io.qjfs.server.state.StateVersion;
 import io.qjfs.store.EditBuilder;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
 import org.apache.hadoop.hdfs.protocol.proto.AclProtos.FsPermissionProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DeleteRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DeleteResponseProto;
@@ -113,6 +116,17 @@ class RequestPipelineTest {
     active.runTasks();
     assertThat(retry.reply).isNotNull();
     assertThat(active.appendedBatches).hasSize(1);
+  }
+
+  @Test
+  void editsOfALaterEpochDoNotJoinAGroupThatPrecedesThePromotion() {
+    standby.pipeline.onEdits(List.of(Batch.encode(1, 1, 1, ByteBuffer.allocate(0))));
+    standby.pipeline.onActive(1, 1);
+    standby.pipeline.onStepDown(1, 1, 1);
+    standby.pipeline.onEdits(List.of(Batch.encode(2, 2, 1, ByteBuffer.allocate(0))));
+    standby.runTasks();
+
+    assertThat(standby.state.getCommittedVersion().txid()).isEqualTo(2);
   }
 
   @Test

@@ -1,0 +1,62 @@
+package io.qjfs.store;
+
+import io.qjfs.common.ParallelTask;
+
+/**
+ * Applies {@link CompactedEdits} in slices. A pool thread reports the block changes of one slice
+ * while the sequencer applies the next. Sequencer only.
+ */
+final class EditReplayer {
+  /** About 1 ms of work, which is long enough to be worth waking a thread. */
+  private static final int SLICE_BYTES = 64 << 10;
+
+  private final LatestVersion latest;
+  private final EditApplier applier;
+  private final FileStager stager;
+  private final EditPrefetcher prefetcher;
+  private final BlockEventQueue previousSliceEvents;
+
+  /** The start of the next slice. */
+  private int position;
+
+  EditReplayer(
+      LatestVersion latest,
+      EditApplier applier,
+      FileStager stager,
+      NamespacePrefetcher prefetcher) {
+    this.stager = stager;
+    this.latest = latest;
+    this.applier = applier;
+    this.prefetcher = new EditPrefetcher(prefetcher, latest.tables.directories.getMaxDirectory());
+    previousSliceEvents = latest.blockEvents.newQueueWithSameListener();
+  }
+
+  void replayEdits(CompactedEdits edits) {
+    stager.runWithStagedFiles(edits.stagedFiles, () -> applySlices(edits));
+    Counters folded = edits.counters;
+    latest.counters.raiseLastValues(
+        folded.lastInodeId, folded.lastBlockId, folded.lastGenerationStamp);
+    latest.counters.blockCount += folded.blockCount;
+  }
+
+  private void applySlices(CompactedEdits edits) {
+    position = 0;
+    applySlice(edits.primitives);
+    while (position < edits.primitives.getSize()) {
+      latest.blockEvents.moveEventsTo(previousSliceEvents);
+      ParallelTask.runBoth(
+          () -> previousSliceEvents.deliverEventsWith(edits.blockEvents),
+          () -> applySlice(edits.primitives));
+    }
+    latest.blockEvents.deliverEventsWith(edits.blockEvents);
+  }
+
+  private void applySlice(ByteWriter primitives) {
+    int limit = Math.min(primitives.getSize(), position + SLICE_BYTES);
+    while (position < limit) {
+      int end = prefetcher.prefetchGroup(primitives.getArray(), position, primitives.getSize());
+      applier.applyPrimitives(primitives.getArray(), position, end, true);
+      position = end;
+    }
+  }
+}
