@@ -294,6 +294,14 @@ public final class BlockManager implements BlockService, AutoCloseable {
   }
 
   @Override
+  public void prioritizeReports(long blockId) {
+    for (StorageNode node : findRegisteredNodes(getReplicaNodeKeys(blockId))) {
+      context.leases.prioritizeNode(node);
+      reportProcessor.processBacklog(node, context.index.getLastBlockId());
+    }
+  }
+
+  @Override
   public long[] getReplicaNodeKeys(long blockId) {
     context.edits.applyChanges();
     BlockRecord block = ThreadBuffers.getBuffers().block();

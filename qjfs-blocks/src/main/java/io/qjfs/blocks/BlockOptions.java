@@ -63,7 +63,7 @@ public record BlockOptions(
     private int reportThreadCount = 1;
     private int maxReportLeases = 32;
     private long maxQueuedReportBytes = 512L << 20;
-    private long maxDeferredReplicas = 1 << 22;
+    private long maxDeferredReplicas = 1 << 23;
     private long maxQueuedDeletions = 1 << 24;
     private long minReusableSlots = 1 << 22;
     private long minChecksumReplicas = 1 << 14;

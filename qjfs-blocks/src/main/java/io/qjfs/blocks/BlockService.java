@@ -82,6 +82,13 @@ public interface BlockService {
   void notifyOnReport(long blockId, Runnable callback);
 
   /**
+   * Call it repeatedly while a report of the block is overdue. It applies the deferred reports of
+   * the block's nodes, and gives their full reports precedence, because a node that registers again
+   * may discard its incremental reports.
+   */
+  void prioritizeReports(long blockId);
+
+  /**
    * Returns the live holders of a complete block. For a block under construction, returns every
    * node that may hold it, including dead nodes.
    */

@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class EditQueue implements BlockListener, AutoCloseable {
   private static final int CHANGE_CAPACITY_WORDS = 1 << 19;
-  private static final int REMOVAL_CAPACITY_WORDS = 1 << 20;
+
+  /** Two million removals, so that a standby that catches up need not wait for them. */
+  private static final int REMOVAL_CAPACITY_WORDS = 1 << 22;
+
   private static final int CHANGE_HEADER_WORDS = 3;
   private static final int REMOVAL_WORDS = 2;
 

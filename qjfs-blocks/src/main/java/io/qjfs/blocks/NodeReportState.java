@@ -14,6 +14,9 @@ final class NodeReportState {
 
   final DeferredReplicas deferredReplicas = new DeferredReplicas();
 
+  /** Until this service time, a client call waits for a report of this node. */
+  volatile long priorityDeadlineMillis;
+
   private final Queue<Runnable> queuedTasks = new ArrayDeque<>(1);
   private boolean isRunning;
   private @Nullable PartialReport partialReport;

@@ -10,6 +10,12 @@ final class ReportLeases {
   private static final int LEASE_TIMEOUT_HEARTBEATS = 5;
   private static final int REQUESTS_PER_HEARTBEAT_INTERVAL = 16;
 
+  /** Longer than the interval at which a waiting call is attempted. */
+  private static final long PRIORITY_MILLIS = 200;
+
+  /** Prioritized nodes may exceed the number of leases by this fraction. */
+  private static final int PRIORITY_LEASE_DIVISOR = 4;
+
   private record Lease(long leaseId, long deadlineMillis) {}
 
   private final BlockOptions options;
@@ -34,7 +40,11 @@ final class ReportLeases {
     long nowMillis = clock.getTimeMillis();
     leases.remove(node);
     leases.values().removeIf(lease -> lease.deadlineMillis() < nowMillis);
-    if (leases.size() >= options.maxReportLeases()) {
+    int leaseLimit = options.maxReportLeases();
+    if (nowMillis < node.getReports().priorityDeadlineMillis) {
+      leaseLimit += Math.ceilDiv(leaseLimit, PRIORITY_LEASE_DIVISOR);
+    }
+    if (leases.size() >= leaseLimit) {
       return 0;
     }
     long leaseId = randomSource.get().nextLong(1, Long.MAX_VALUE);
@@ -44,6 +54,11 @@ final class ReportLeases {
             leaseId, nowMillis + LEASE_TIMEOUT_HEARTBEATS * options.heartbeatIntervalMillis()));
     node.getReports().recordLease(leaseId, epoch);
     return leaseId;
+  }
+
+  /** Lets the node overtake the others that request a lease, for a short time. */
+  void prioritizeNode(StorageNode node) {
+    node.getReports().priorityDeadlineMillis = clock.getTimeMillis() + PRIORITY_MILLIS;
   }
 
   /** Runs on a low-priority report thread, so it avoids the monitor, which heartbeats need. */

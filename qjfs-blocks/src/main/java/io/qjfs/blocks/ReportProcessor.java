@@ -197,11 +197,16 @@ final class ReportProcessor {
       return;
     }
     long lastBlockId = context.index.getLastBlockId();
-    BlockRecord block = ThreadBuffers.getBuffers().block();
     for (StorageNode node : context.registry.getNodes()) {
-      if (node.getReports().deferredReplicas.getMinBlockId() <= lastBlockId) {
-        runIfIdle(node, () -> updater.applyDeferredReplicas(node, lastBlockId, block));
-      }
+      processBacklog(node, lastBlockId);
+    }
+  }
+
+  /** Applies one node's deferred replicas through {@code lastBlockId}, unless the node is busy. */
+  void processBacklog(StorageNode node, long lastBlockId) {
+    if (node.getReports().deferredReplicas.getMinBlockId() <= lastBlockId) {
+      BlockRecord block = ThreadBuffers.getBuffers().block();
+      runIfIdle(node, () -> updater.applyDeferredReplicas(node, lastBlockId, block));
     }
   }
 

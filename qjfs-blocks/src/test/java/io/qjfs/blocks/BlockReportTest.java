@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.qjfs.blocks.TestNode.StoredReplica;
 import io.qjfs.protocol.FakeCall;
 import io.qjfs.store.BlockConstruction;
+import io.qjfs.store.NamespaceView;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -50,6 +51,39 @@ class BlockReportTest {
       node.storeReplica(BLOCK + i);
     }
     server.sendFullReport(node);
+  }
+
+  @Test
+  void grantsAnAdditionalLeaseToANodeThatAClientWaitsFor() {
+    server.addOpenBlock(BLOCK, List.of(node));
+    nodes.forEach(server::registerNode);
+    nodes.subList(1, 3).forEach(other -> assertThat(server.requestLease(other)).isNotZero());
+    server.manager.prioritizeReports(BLOCK);
+    server.advanceSeconds(1);
+    assertThat(server.requestLease(node)).as("after the call has ended").isZero();
+
+    server.manager.prioritizeReports(BLOCK);
+    assertThat(server.requestLease(node)).isNotZero();
+  }
+
+  @Test
+  void appliesDeferredReplicasWithAnyStampAndLengthForAWaitingClient() {
+    long stamp = NamespaceView.INITIAL_GENERATION_STAMP;
+    StoredReplica[] replicas = {
+      new StoredReplica(BLOCK + 3, stamp, Long.MAX_VALUE, ReplicaState.FINALIZED),
+      new StoredReplica(BLOCK + 2, stamp, 5, ReplicaState.FINALIZED),
+      new StoredReplica(BLOCK + 1, stamp + 1, 6, ReplicaState.FINALIZED),
+      new StoredReplica(BLOCK, stamp, 7, ReplicaState.FINALIZED)
+    };
+    server.sendIncrementalReport(node, replicas);
+    for (StoredReplica replica : List.of(replicas).reversed()) {
+      server.addOpenBlock(replica.blockId(), List.of(node));
+      server.manager.prioritizeReports(replica.blockId());
+      assertThat(
+              server.manager.hasFinalizedReplica(
+                  replica.blockId(), replica.generationStamp(), replica.length()))
+          .isTrue();
+    }
   }
 
   @Test

@@ -28,7 +28,7 @@ class EditQueueTest {
 
   @Test
   void appliesChangesOnCallerWhenQueuesAreFull() {
-    int blockCount = 600_000;
+    int blockCount = 2_200_000;
     BlockConstruction construction = BlockConstruction.ofTargets();
     for (int i = 0; i < blockCount; i++) {
       server.listener.onBlockAdded(BlockIds.FIRST_ID + i, 1001, 0, 3, construction);

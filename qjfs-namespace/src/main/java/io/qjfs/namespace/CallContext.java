@@ -114,10 +114,12 @@ public final class CallContext {
 
   /** Returns false once the timeout of {@link #waitForReplica} has expired. */
   boolean mayWaitForReplica(long blockId) {
+    if (waitedNanos < ReplicaWaits.UNTRACKED_NANOS) {
+      return waitingAllowed;
+    }
+    blocks.prioritizeReports(blockId);
     boolean isTimedOut =
-        waitedNanos >= ReplicaWaits.UNTRACKED_NANOS
-            && blocks.isWarm()
-            && replicaWaits.pollTimeout(blockId, leaseTimers.getTimeMillis());
+        blocks.isWarm() && replicaWaits.pollTimeout(blockId, leaseTimers.getTimeMillis());
     return !isTimedOut && waitingAllowed;
   }
 

@@ -119,6 +119,9 @@ final class FakeBlockService implements BlockService {
   }
 
   @Override
+  public void prioritizeReports(long blockId) {}
+
+  @Override
   public void notifyOnReport(long blockId, Runnable callback) {
     reportCallback = callback;
   }

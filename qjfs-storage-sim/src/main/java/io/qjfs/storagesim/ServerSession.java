@@ -226,6 +226,10 @@ final class ServerSession implements ReplyHandler {
     NamespaceInfoProto namespace =
         parseReply(VersionResponseProto.parser(), versionReply).getInfo();
     node.handleHandshake(this, namespace.getState());
+    // As in a stock DataNode, changes made during the registration call are kept.
+    if (!node.isActiveSession(this)) {
+      pendingChanges.removePrefix(pendingChanges.getSize());
+    }
     ProtoMessages.writeMessage(
         beginCall(REGISTER), NodeMessages.createRegistration(node.getNodeId(), namespace));
     sendCall(
@@ -235,9 +239,6 @@ final class ServerSession implements ReplyHandler {
           leaseId = 0;
           fullReportDue = true;
           heartbeatDue = true;
-          if (!node.isActiveSession(this)) {
-            pendingChanges.removePrefix(pendingChanges.getSize());
-          }
         });
   }
 
