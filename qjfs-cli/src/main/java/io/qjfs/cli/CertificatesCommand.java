@@ -13,7 +13,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The {@code qjfs certificates} commands. */
 @Command(
@@ -22,6 +24,8 @@ import picocli.CommandLine.Option;
     footer = "%nExample:%n  qjfs certificates generate")
 final class CertificatesCommand {
   private record CheckResult(String name, @Nullable Instant expiryTime, @Nullable String problem) {}
+
+  @Spec private CommandSpec command = CommandSpec.create();
 
   @Command(
       name = "generate",
@@ -52,6 +56,9 @@ final class CertificatesCommand {
             ? "Every certificate exists; --renew replaces them."
             : "Wrote certificates for %s to %s.%nCopy ca.crt, ID.crt and ID.key to each server. Servers do not need ca.key."
                 .formatted(String.join(", ", names), config.tls().directory()));
+    if (!names.isEmpty()) {
+      OwnershipCheck.warnIfWrittenByRoot(config.tls().directory(), command);
+    }
     return ExitCodes.SUCCESS;
   }
 

@@ -1,6 +1,7 @@
 package io.qjfs.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -68,6 +69,20 @@ class QjfsCommandTest {
     assertThat(runCommand("certificates", "check", config)).isEqualTo(ExitCodes.CHECK_FAILED);
     assertThat(runCommand("certificates", "generate", config, "--renew")).isZero();
     assertThat(runCommand("certificates", "check", config, "--json")).isZero();
+  }
+
+  @Test
+  void warnsWhenRootWritesIntoDirectoryOfAnotherUser() throws IOException {
+    assumeTrue(System.getProperty("user.name").equals("root"), "only root can change an owner");
+    String config = writeConfig("127.0.0.1");
+    assertThat(runCommand("certificates", "generate", config)).isZero();
+    assertThat(errorOutput.toString()).isEmpty();
+
+    Files.setOwner(
+        directory,
+        directory.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("nobody"));
+    assertThat(runCommand("certificates", "generate", config, "--renew")).isZero();
+    assertThat(errorOutput.toString()).contains("chown -R nobody " + directory.resolve("tls"));
   }
 
   @Test

@@ -35,7 +35,7 @@ class FatalErrorsTest {
           ClusterConfig.parse(
               """
               cluster-id: test
-              namespace-servers: [{id: ns1, host: 127.0.0.1}]
+              namespace-servers: [{id: ns1, host: 127.0.0.1, data-directory: ns1}]
               journal-servers: [{id: jn1, host: 127.0.0.1}]
               journal: {mark-directory: .}
               """,

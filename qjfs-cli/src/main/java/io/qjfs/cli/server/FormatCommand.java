@@ -1,6 +1,7 @@
 package io.qjfs.cli.server;
 
 import io.qjfs.cli.ExitCodes;
+import io.qjfs.cli.OwnershipCheck;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.JournalServerConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
@@ -11,6 +12,8 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
 
 /** The {@code qjfs format} command. */
 @Command(
@@ -22,6 +25,7 @@ import picocli.CommandLine.Mixin;
     },
     footer = "%nExample:%n  qjfs format --id jn1")
 public final class FormatCommand implements Callable<Integer> {
+  @Spec private CommandSpec command = CommandSpec.create();
   @Mixin private NewServerOptions options = new NewServerOptions();
 
   /** Formats one server without asking whether its cluster is already in use. */
@@ -40,6 +44,7 @@ public final class FormatCommand implements Callable<Integer> {
       System.out.printf(
           "Formatted %s for server %s of cluster %s%n",
           server.dataDirectory(), server.id(), config.clusterId());
+      OwnershipCheck.warnIfWrittenByRoot(server.dataDirectory(), command);
     }
     return ExitCodes.SUCCESS;
   }

@@ -5,6 +5,7 @@ import io.qjfs.checkpoint.CheckpointRepository;
 import io.qjfs.checkpoint.CheckpointWriter;
 import io.qjfs.cli.ConfigOptions;
 import io.qjfs.cli.ExitCodes;
+import io.qjfs.cli.OwnershipCheck;
 import io.qjfs.cli.ProgressReporter;
 import io.qjfs.cli.Units;
 import io.qjfs.common.DataDirectory;
@@ -19,7 +20,9 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The {@code qjfs generate-namespace} command. */
 @Command(
@@ -30,6 +33,7 @@ import picocli.CommandLine.Option;
     },
     footer = "%nExample:%n  qjfs generate-namespace --id ns1 --scale 0.01 --nodes 40")
 public final class GenerateNamespaceCommand implements Callable<Integer> {
+  @Spec private CommandSpec command = CommandSpec.create();
   @Mixin private ConfigOptions configOptions = new ConfigOptions();
 
   @Option(
@@ -76,6 +80,7 @@ public final class GenerateNamespaceCommand implements Callable<Integer> {
         } else {
           repository.linkCheckpoint(generated, 0);
         }
+        OwnershipCheck.warnIfWrittenByRoot(directory.getPath(), command);
       }
     }
     return ExitCodes.SUCCESS;

@@ -4,6 +4,7 @@ import io.qjfs.checkpoint.CheckpointReader;
 import io.qjfs.checkpoint.CheckpointWriter;
 import io.qjfs.checkpoint.ProgressListener;
 import io.qjfs.cli.ExitCodes;
+import io.qjfs.cli.OwnershipCheck;
 import io.qjfs.cli.ProgressReporter;
 import io.qjfs.common.DataDirectory;
 import io.qjfs.common.config.ClusterConfig;
@@ -18,7 +19,9 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** The {@code qjfs restore} command. */
 @Command(
@@ -31,6 +34,7 @@ import picocli.CommandLine.Parameters;
 public final class RestoreCommand implements Callable<Integer> {
   private static final int THREAD_COUNT = 4;
 
+  @Spec private CommandSpec command = CommandSpec.create();
   @Mixin private NewServerOptions options = new NewServerOptions();
 
   @Parameters(paramLabel = "FILE", description = "A checkpoint file.")
@@ -54,6 +58,7 @@ public final class RestoreCommand implements Callable<Integer> {
         }
         System.out.printf(
             "Restored server %s of cluster %s at txid %d%n", server.id(), config.clusterId(), txid);
+        OwnershipCheck.warnIfWrittenByRoot(server.dataDirectory(), command);
       }
     }
     return ExitCodes.SUCCESS;
