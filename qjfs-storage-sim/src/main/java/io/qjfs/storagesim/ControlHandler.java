@@ -140,6 +140,7 @@ final class ControlHandler implements RpcHandler {
     var runningNodeCount = new LongAdder();
     var unreportedSessionCount = new LongAdder();
     var pendingChangeCount = new LongAdder();
+    var pendingWriteSessionCount = new LongAdder();
     var replicaCount = new LongAdder();
     return visitNodes(
             node -> {
@@ -149,6 +150,7 @@ final class ControlHandler implements RpcHandler {
                 session.collectReply();
                 unreportedSessionCount.add(session.isReported() ? 0 : 1);
                 pendingChangeCount.add(session.getPendingChangeCount());
+                pendingWriteSessionCount.add(session.hasPendingWrite() ? 1 : 0);
               }
             })
         .thenApply(
@@ -158,6 +160,7 @@ final class ControlHandler implements RpcHandler {
                     runningNodeCount.sum() * context.options.addresses().namespaceServers().size(),
                     unreportedSessionCount.sum(),
                     pendingChangeCount.sum(),
+                    pendingWriteSessionCount.sum(),
                     replicaCount.sum(),
                     context.fullReportCount.sum(),
                     context.reportedReplicaCount.sum(),

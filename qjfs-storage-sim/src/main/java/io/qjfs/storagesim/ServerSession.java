@@ -129,6 +129,16 @@ final class ServerSession implements ReplyHandler {
     return pendingChanges.getSize();
   }
 
+  /** Returns whether a change other than a deletion is unacknowledged. */
+  boolean hasPendingWrite() {
+    for (int index = 0; index < pendingChanges.getSize(); index++) {
+      if (pendingChanges.getTag(index) != BlockStatus.DELETED.getNumber()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Makes the next call a registration, which a full report follows. */
   void resetRegistration() {
     messages = null;

@@ -9,6 +9,7 @@ package io.qjfs.storagesim;
  * @param unreportedSessionCount sessions that are not registered, whose last heartbeat failed, or
  *     whose server has not acknowledged a full report since the last registration
  * @param pendingIncrementalCount replica changes that a server has not acknowledged
+ * @param pendingWriteSessionCount sessions with such a change that is not a deletion
  * @param replicaCount replicas on all nodes, running or not
  * @param fullReportCount acknowledged full reports
  * @param reportedReplicaCount replicas in acknowledged full reports
@@ -23,6 +24,7 @@ public record SimulatorStatistics(
     long sessionCount,
     long unreportedSessionCount,
     long pendingIncrementalCount,
+    long pendingWriteSessionCount,
     long replicaCount,
     long fullReportCount,
     long reportedReplicaCount,
@@ -38,6 +40,7 @@ public record SimulatorStatistics(
         sessionCount + other.sessionCount,
         unreportedSessionCount + other.unreportedSessionCount,
         pendingIncrementalCount + other.pendingIncrementalCount,
+        pendingWriteSessionCount + other.pendingWriteSessionCount,
         replicaCount + other.replicaCount,
         fullReportCount + other.fullReportCount,
         reportedReplicaCount + other.reportedReplicaCount,

@@ -100,7 +100,8 @@ class StorageSimulatorTest {
     startSimulator();
     standby.remainingDroppedReports.set(3);
     control.storeReplicas(NEW_BLOCK_ID, 1001, 77, FINALIZED, 1);
-    waitUntil(() -> control.getStatistics().pendingIncrementalCount() == 0);
+    waitUntil(() -> control.getStatistics().pendingWriteSessionCount() == 0);
+    assertThat(control.getStatistics().pendingIncrementalCount()).isZero();
     assertThat(standby.getReplicas(1).get(NEW_BLOCK_ID))
         .isEqualTo(new Replica(NEW_BLOCK_ID, 1001, 77, FINALIZED));
   }

@@ -68,6 +68,7 @@ public final class ScenarioRunner {
   public void prepareCluster() throws IOException {
     if (!cluster.isLocal()) {
       cluster.checkAccess();
+      log.printEvent("Waiting for every namespace server and its full block reports");
       // A launcher returns only after the block reports; a running cluster may still lack some.
       cluster.waitUntilHealthy();
     }
@@ -75,14 +76,20 @@ public final class ScenarioRunner {
       log.printEvent(
           "Writing %,d inodes through client calls"
               .formatted(load.getNamespace().getModel().getInodeCount()));
-      load.writeDirectories();
-      load.writeFiles();
+      checkWrites(load.writeDirectories());
+      checkWrites(load.writeFiles());
       cluster.waitForIncrementalReports();
     }
     log.printEvent("The cluster serves; connecting the clients");
     load.prepareClients();
     log.printEvent("Waiting for a warm standby");
     cluster.waitUntilHealthy();
+  }
+
+  private static void checkWrites(Measurement writes) throws IOException {
+    if (!writes.getErrorSamples().isEmpty()) {
+      throw new IOException("Cannot write the namespace. " + writes.getErrorSamples().getFirst());
+    }
   }
 
   /** Returns whether a scenario had a wrong answer or a failed call, or could not finish. */

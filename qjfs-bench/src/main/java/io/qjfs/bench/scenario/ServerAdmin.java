@@ -107,7 +107,7 @@ final class ServerAdmin implements ServerProbe {
     List<NamespaceServerStatus.Namespace> namespaces =
         Polling.waitForValue(
             "equal txids on all namespace servers",
-            Duration.ofMinutes(2),
+            TargetCluster.TIMEOUT,
             () -> getStatuses().stream().map(status -> requireNonNull(status.namespace())).toList(),
             list ->
                 list.stream()

@@ -223,14 +223,14 @@ public final class TargetCluster implements AutoCloseable {
         .toList();
   }
 
-  /** Waits until the servers have acknowledged every incremental report. */
+  /** Waits until the servers have acknowledged the report of every written replica. */
   void waitForIncrementalReports() {
     if (simulator != null) {
       Polling.waitForValue(
           "incremental block reports",
           TIMEOUT,
           simulator::getStatistics,
-          statistics -> statistics.pendingIncrementalCount() == 0);
+          statistics -> statistics.pendingWriteSessionCount() == 0);
     }
   }
 

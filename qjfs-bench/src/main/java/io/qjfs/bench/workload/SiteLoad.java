@@ -341,7 +341,7 @@ public final class SiteLoad implements AutoCloseable {
 
   /**
    * Reads back every file that the acknowledged changes have left, and checks that no other exists.
-   * The load must be stopped and all incremental reports acknowledged.
+   * The load must be stopped and all written replicas reported.
    *
    * @return the number of files
    */
