@@ -121,5 +121,5 @@ them when they registered again. The workload completes only about two block rec
 |---|---|---|
 | `commitBlockSynchronization` ignored its targets | The edit names them. The format is unchanged: it updates the last block twice. | `DelayedReportTest` |
 | A delayed incremental report with the old stamp replaced such a target, because the block was already complete | Only a full report replaces it | The orders of edits and reports in `BlockReportTest` |
-| A journaled target expired after 30 s, although a report storm at full size takes 40 s | It does not expire while its node is stale or due to send a full report | `BlockReportTest.keepsTargetsThatAwaitReportLeaseOrAreStale` |
+| A journaled target expired after 30 s, although a report storm at full size takes 40 s | It does not expire while its node is stale or due to send a full report. Two early scans follow; without them, a false location outlasted seed 51 of `ReplicaSafetyTest`. | `BlockReportTest.keepsTargetsThatAwaitReportLeaseOrAreStale` |
 | Only reports name the target of a re-replication, and a new active answered without them at once | It holds a read that has no location until the nodes have had time to report | `holdsReadsWithoutLocationAfterTakeoverUntilNodesHaveReported` |

@@ -276,8 +276,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
   public boolean hasFinalizedReplica(long blockId, long generationStamp, long length) {
     BlockRecord block = ThreadBuffers.getBuffers().block();
     // No lock, which a report thread may hold. A row's length is stored before the word that marks
-    // a
-    // replica as finalized.
+    // a replica as finalized.
     return context.index.readBlock(blockId, block)
         && block.countReplicas(
                 replica ->

@@ -36,6 +36,10 @@ final class IndexScanner {
 
   private Map<Long, Long> previousExpectedSinceMillis = new HashMap<>();
   private long nextPassMillis;
+
+  /** The number of following passes that start after the stale timeout instead of the period. */
+  private int earlyPassCount;
+
   private boolean isScanning;
   private boolean isCounting;
   private long nextSlot;
@@ -66,14 +70,21 @@ final class IndexScanner {
     }
     if (nextSlot >= table.getSlotLimit()) {
       isScanning = false;
-      nextPassMillis =
-          context.clock.getTimeMillis()
-              + PERIODIC_SCAN_HEARTBEATS * context.options.heartbeatIntervalMillis();
+      scheduleNextPass();
       if (isCounting) {
         result = new Result(missingCount, underReplicatedCount, corruptCount);
         context.mayCountUnhealthyBlocks = underReplicatedCount + corruptCount > 0;
       }
     }
+  }
+
+  private void scheduleNextPass() {
+    long delayMillis = PERIODIC_SCAN_HEARTBEATS * context.options.heartbeatIntervalMillis();
+    if (earlyPassCount > 0) {
+      earlyPassCount--;
+      delayMillis = Math.min(delayMillis, context.options.staleTimeoutMillis() + 1);
+    }
+    nextPassMillis = context.clock.getTimeMillis() + delayMillis;
   }
 
   private boolean tryBeginPass(boolean hasOmittedReplicas) {
@@ -166,17 +177,21 @@ final class IndexScanner {
 
   private void expireExpectedReplicas() {
     Predicate<Replica> isExpected =
-        replica ->
-            replica.state == ReplicaState.EXPECTED
-                && block.isValid(replica)
-                && !replica.node.mayHaveUnreportedReplicas();
-    if (block.countReplicas(isExpected) == 0) {
+        replica -> replica.state == ReplicaState.EXPECTED && block.isValid(replica);
+    Predicate<Replica> canExpire =
+        isExpected.and(replica -> !replica.node.mayHaveUnreportedReplicas());
+    int expiringCount = block.countReplicas(canExpire);
+    if (expiringCount < block.countReplicas(isExpected)) {
+      // Once the node has reported, one pass starts the timeout and the next ends it.
+      earlyPassCount = 2;
+    }
+    if (expiringCount == 0) {
       return;
     }
     long nowMillis = context.clock.getTimeMillis();
     long sinceMillis = previousExpectedSinceMillis.getOrDefault(block.blockId, nowMillis);
     if (nowMillis - sinceMillis > context.options.staleTimeoutMillis()) {
-      block.removeReplicas(isExpected);
+      block.removeReplicas(canExpire);
     } else if (expectedSinceMillis.size() < MAX_TRACKED_EXPECTED_BLOCKS) {
       expectedSinceMillis.put(block.blockId, sinceMillis);
     }
