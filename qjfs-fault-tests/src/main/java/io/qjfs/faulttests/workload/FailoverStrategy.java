@@ -98,9 +98,7 @@ final class FailoverStrategy implements CallStrategy {
     Result result = sendAttempts(change.operation(), change.callId(), RetryRule.SAME_CALL_ID);
     if (result.equals(change.result())) {
       context.statistics.repeatedChanges.increment();
-    } else if (result.equals(Result.UNKNOWN)) {
-      context.statistics.expiredRepeats.increment();
-    } else {
+    } else if (!result.equals(Result.UNKNOWN)) {
       context.statistics.addViolation(
           "A repeated change did not get its original result: original=%s, repeatedResult=%s"
               .formatted(change, result));

@@ -4,10 +4,13 @@ import static io.qjfs.faulttests.history.NamespaceModel.BLOCK_LENGTH;
 
 import io.qjfs.faulttests.history.Operation;
 import io.qjfs.faulttests.history.Result;
+import io.qjfs.storagesim.site.NodeTopology;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import org.apache.hadoop.crypto.CryptoProtocolVersion;
 import org.apache.hadoop.fs.ContentSummary;
 import org.apache.hadoop.fs.CreateFlag;
@@ -31,9 +34,11 @@ import org.slf4j.LoggerFactory;
 final class OperationExecutor {
   private static final Logger LOG = LoggerFactory.getLogger(OperationExecutor.class);
   private static final short REPLICATION = 3;
+  private static final int RECENT_BLOCK_COUNT = 128;
 
   private final WorkloadContext context;
   private final String leaseHolder;
+  private final SequencedMap<Long, int[]> targetsByRecentBlock = new LinkedHashMap<>();
   private @Nullable ExtendedBlock lastBlock;
 
   OperationExecutor(WorkloadContext context, String clientName) {
@@ -61,11 +66,12 @@ final class OperationExecutor {
     }
   }
 
-  private static Result convertException(Operation operation, RemoteException exception) {
+  private Result convertException(Operation operation, RemoteException exception) {
     String className = exception.getClassName();
     String name = className.substring(className.lastIndexOf('.') + 1);
     String message = String.valueOf(exception.getMessage());
     if (message.startsWith("Outcome unknown")) {
+      context.statistics.expiredRepeats.increment();
       return Result.UNKNOWN;
     }
     boolean lacksStorageNodes =
@@ -103,7 +109,9 @@ final class OperationExecutor {
         LocatedBlock block =
             server.addBlock(path, leaseHolder, getBlock(previousBlockId), null, fileId, null, null);
         lastBlock = block.getBlock();
-        context.storeReplicas(block);
+        int[] targets = parseNodeIndexes(block);
+        checkTargets(lastBlock.getBlockId(), targets);
+        context.storeReplicas(lastBlock, targets);
         yield new Result.Allocated(block.getBlock().getBlockId());
       }
       case Operation.Complete(_, long fileId, long lastBlockId) ->
@@ -164,6 +172,25 @@ final class OperationExecutor {
             null,
             null);
     return new Result.Allocated(status.getFileId());
+  }
+
+  /** A repeated addBlock must return the original targets, in their original order. */
+  private void checkTargets(long blockId, int[] targets) {
+    int[] originalTargets = targetsByRecentBlock.putIfAbsent(blockId, targets);
+    if (originalTargets != null && !Arrays.equals(originalTargets, targets)) {
+      context.statistics.addViolation(
+          "A repeated addBlock returned other targets: blockId=%d, originalTargets=%s, targets=%s"
+              .formatted(blockId, Arrays.toString(originalTargets), Arrays.toString(targets)));
+    }
+    if (targetsByRecentBlock.size() > RECENT_BLOCK_COUNT) {
+      targetsByRecentBlock.pollFirstEntry();
+    }
+  }
+
+  private static int[] parseNodeIndexes(LocatedBlock block) {
+    return Arrays.stream(block.getLocations())
+        .mapToInt(node -> NodeTopology.parseNodeIndex(node.getDatanodeUuid()))
+        .toArray();
   }
 
   /** Returns a block as written. A repeated call gets the stamp of this client's latest block. */

@@ -9,13 +9,11 @@ import io.qjfs.protocol.client.RpcClient;
 import io.qjfs.protocol.client.RpcTimeouts;
 import io.qjfs.storagesim.ReplicaState;
 import io.qjfs.storagesim.ReplicaWriter;
-import io.qjfs.storagesim.site.NodeTopology;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 
 /** What all clients of one workload share. Thread-safe. */
 final class WorkloadContext implements AutoCloseable {
@@ -61,17 +59,13 @@ final class WorkloadContext implements AutoCloseable {
         .toList();
   }
 
-  /** Tells the simulator that {@code block} was written to all of its targets. */
-  void storeReplicas(LocatedBlock block) {
-    int[] nodeIndexes =
-        Arrays.stream(block.getLocations())
-            .mapToInt(node -> NodeTopology.parseNodeIndex(node.getDatanodeUuid()))
-            .toArray();
+  /** Tells the simulator that {@code block} was written to the nodes in {@code nodeIndexes}. */
+  void storeReplicas(ExtendedBlock block, int[] nodeIndexes) {
     replicaWriterLoop.execute(
         () ->
             replicaWriter.storeReplicas(
-                block.getBlock().getBlockId(),
-                block.getBlock().getGenerationStamp(),
+                block.getBlockId(),
+                block.getGenerationStamp(),
                 NamespaceModel.BLOCK_LENGTH,
                 ReplicaState.FINALIZED,
                 nodeIndexes,

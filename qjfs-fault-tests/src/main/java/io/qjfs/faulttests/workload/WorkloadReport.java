@@ -11,7 +11,7 @@ import java.util.List;
  * @param unknownOutcomes changes that deliberately were not retried after a connection failure
  * @param failedCalls calls that exhausted their retries
  * @param repeatedChanges answered changes that were sent again and got their original result
- * @param expiredRepeats such changes whose outcome had left the retry table
+ * @param expiredRepeats repeated or retried changes whose outcome had left the retry table
  * @param missingLocations complete blocks that a read returned without a location
  * @param failovers times that answers began to come from another server
  * @param longestCallMillis the longest call of a client that fails over
