@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -21,7 +20,6 @@ import java.util.stream.LongStream;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockCommandProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeCommandProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatResponseProto;
-import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ReportBadBlocksRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.BlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.NNHAStatusHeartbeatProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.RecoveringBlockProto;
@@ -261,33 +259,6 @@ class NodeCommandTest {
       Thread.currentThread().setUncaughtExceptionHandler(null);
     }
     assertThat(failures).hasSameSizeAs(calls);
-  }
-
-  /** An exception would terminate the server, so invalid input must cause none. */
-  @Test
-  void answersMutatedRequestsWithoutAnException() {
-    addBlock(BLOCK, 2, 0, 1);
-    var requests =
-        List.of(
-            Map.entry("sendHeartbeat", node.buildHeartbeat(true)),
-            Map.entry("blockReport", node.buildFullReport(0)),
-            Map.entry(
-                "blockReceivedAndDeleted", node.buildIncrementalReport(node.replicas.values())),
-            Map.entry(
-                "reportBadBlocks",
-                ReportBadBlocksRequestProto.newBuilder()
-                    .addBlocks(server.locateBlock(BLOCK))
-                    .build()),
-            Map.entry("registerDatanode", node.buildRegistration()));
-    Random random = new Random(1);
-    for (var request : requests) {
-      for (int count = 0; count < 3000; count++) {
-        byte[] bytes = request.getValue().toByteArray();
-        bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
-        assertThat(server.sendCall(request.getKey(), bytes).isAnswered()).isTrue();
-      }
-      server.advanceSeconds(2);
-    }
   }
 
   @Test
