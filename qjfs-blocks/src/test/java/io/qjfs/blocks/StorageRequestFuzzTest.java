@@ -57,7 +57,7 @@ class StorageRequestFuzzTest {
   @Test
   void answersEveryRequestWithoutAnException() {
     Set<String> succeededMethods = new HashSet<>();
-    for (int seed = 0; seed < Integer.getInteger("qjfs.fuzz.seeds", 8); seed++) {
+    for (int seed = 0; seed < Integer.getInteger("qjfs.fuzz.seeds", 20); seed++) {
       long minChecksumReplicas = seed % 2 == 0 ? 0 : Long.MAX_VALUE;
       try (TestServer server =
           new TestServer(options -> options.setMinChecksumReplicas(minChecksumReplicas))) {
