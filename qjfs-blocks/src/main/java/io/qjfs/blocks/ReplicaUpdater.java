@@ -41,10 +41,12 @@ final class ReplicaUpdater {
       BlockRecord block) {
     batch.computeHashes();
     index.prefetchBlocks(batch.blockIds, batch.count, batch.rowAddresses);
+    // The shared counter changes once per batch, so each thread may exceed the limit by one batch.
+    int newDeferredCount = 0;
     for (int i = 0; i < batch.count; i++) {
       i = standardRows.markFinalizedReplicas(node, batch, i, lastBlockId);
       if (i == batch.count) {
-        return;
+        break;
       }
       batch.hashes[i] = 0;
       if (batch.blockIds[i] < BlockIds.FIRST_ID) {
@@ -52,7 +54,12 @@ final class ReplicaUpdater {
         continue;
       }
       if (batch.blockIds[i] > lastBlockId) {
-        deferReplica(node, batch, i);
+        if (deferredCount.get() + newDeferredCount < context.options.maxDeferredReplicas()) {
+          node.getReports().deferredReplicas.addReplica(batch, i);
+          newDeferredCount++;
+        } else {
+          node.getReports().requireReport();
+        }
         continue;
       }
       try {
@@ -60,6 +67,9 @@ final class ReplicaUpdater {
       } finally {
         index.unlockBlock(block);
       }
+    }
+    if (newDeferredCount > 0) {
+      deferredCount.addAndGet(newDeferredCount);
     }
   }
 
@@ -130,16 +140,6 @@ final class ReplicaUpdater {
     if (!isRetained && !predatesPipeline) {
       replica.setContent(state, generationStamp, length);
     }
-  }
-
-  private void deferReplica(StorageNode node, ReplicaBatch batch, int entryIndex) {
-    NodeReportState reports = node.getReports();
-    if (deferredCount.get() >= context.options.maxDeferredReplicas()) {
-      reports.requireReport();
-      return;
-    }
-    deferredCount.incrementAndGet();
-    reports.deferredReplicas.addReplica(batch, entryIndex);
   }
 
   /** Applies the deferred replicas with IDs up to {@code lastBlockId}. */

@@ -112,6 +112,11 @@ final class StandardRows {
    */
   int markFinalizedReplicas(
       StorageNode node, ReplicaBatch batch, int startIndex, long lastBlockId) {
+    // A standby that is behind gets whole batches of such entries, which would take quadratic time.
+    if (batch.blockIds[startIndex] > lastBlockId
+        || BlockTable.getWord(batch.rowAddresses[startIndex]) == 0) {
+      return startIndex;
+    }
     int code = RowFormat.encodeReplica(node.getIndex(), node.getCurrentMark(), true);
     int endIndex =
         storeWords(batch, startIndex, computeWords(batch, startIndex, code, lastBlockId));

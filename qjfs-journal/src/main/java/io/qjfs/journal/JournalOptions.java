@@ -18,7 +18,7 @@ import java.util.function.UnaryOperator;
  * @param scrubInterval delay between two checksum passes over a journal server's final segments
  * @param segmentBytes preallocated size of a segment file
  * @param cacheBytes committed batches that a journal server keeps in memory
- * @param windowBytes limit of unsynced bytes per stream and of unapplied bytes on a standby
+ * @param windowBytes limit of unsynced bytes per stream
  * @param readBytes size at which a message with tailed or fetched batches is cut
  */
 public record JournalOptions(
@@ -72,6 +72,11 @@ public record JournalOptions(
         DEFAULTS.cacheBytes,
         DEFAULTS.windowBytes,
         DEFAULTS.readBytes);
+  }
+
+  /** Returns the unapplied bytes at which a standby stops requesting edits: 64 MiB by default. */
+  public long getMaxUnappliedBytes() {
+    return 4L * windowBytes;
   }
 
   /** Returns the period at which timeouts are checked: 10 ms by default. */

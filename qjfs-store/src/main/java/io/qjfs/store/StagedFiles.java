@@ -24,7 +24,7 @@ final class StagedFiles {
   static final int NO_FILE = -1;
 
   /** A name that an entry has from a position in the compacted primitives on. */
-  static final class Location {
+  static final class Location implements Comparable<Location> {
     final int directory;
     final byte[] name;
     int fileIndex = NO_FILE;
@@ -33,6 +33,14 @@ final class StagedFiles {
     Location(int directory, byte[] name) {
       this.directory = directory;
       this.name = name;
+    }
+
+    /** Keeps a {@link HashMap} logarithmic if a user chooses names with equal hashes. */
+    @Override
+    public int compareTo(Location other) {
+      return directory == other.directory
+          ? Arrays.compare(name, other.name)
+          : Integer.compare(directory, other.directory);
     }
 
     @Override

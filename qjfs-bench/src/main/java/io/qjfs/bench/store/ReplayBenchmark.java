@@ -62,7 +62,7 @@ public final class ReplayBenchmark {
     Iterator<List<Batch>> remaining = batchGroups.iterator();
     do {
       while (remaining.hasNext()
-          && groups.size() < OPTIONS.windowBytes() / ReplayGroup.FULL_SIZE_BYTES) {
+          && groups.size() < OPTIONS.getMaxUnappliedBytes() / ReplayGroup.FULL_SIZE_BYTES) {
         groups.add(state.prepareReplay(remaining.next()));
       }
       state.replayBatches(groups.remove());

@@ -157,7 +157,9 @@ final class Tailer {
 
   /** Sends a request if none is pending for the next batch, or if its source has stalled. */
   void requestEdits() {
-    if (!running || (pacing && !urgent) || unappliedBytes >= environment.options().windowBytes()) {
+    if (!running
+        || (pacing && !urgent)
+        || unappliedBytes >= environment.options().getMaxUnappliedBytes()) {
       return;
     }
     boolean requested = false;

@@ -17,9 +17,10 @@ import java.util.List;
  */
 public final class ReplayGroup {
   /**
-   * Below a quarter of the journal's window, so that receiving, compacting and applying overlap.
+   * An eighth of what a standby may receive ahead, so that receiving, compacting and applying
+   * overlap.
    */
-  public static final int FULL_SIZE_BYTES = 3 << 20;
+  public static final int FULL_SIZE_BYTES = 8 << 20;
 
   private static final int MIN_PARALLEL_EDITS = 1024;
 
