@@ -82,7 +82,7 @@ class EditCompactorTest {
   }
 
   @Test
-  void writtenFileBecomesOnePrimitive() {
+  void writtenFileIsFolded() {
     createFile();
     appendBlock();
     appendBlock();

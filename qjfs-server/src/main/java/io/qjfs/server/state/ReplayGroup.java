@@ -30,10 +30,9 @@ public final class ReplayGroup {
   private long sizeBytes;
   private boolean isSealed;
 
-  ReplayGroup(List<Batch> firstBatches, NamespaceStore store) {
+  ReplayGroup(NamespaceStore store) {
     this.store = store;
     compaction = new ParallelTask<>(() -> store.compactEdits(extractPrimitives(batches)));
-    tryAddBatches(firstBatches);
   }
 
   /** Adds the batches that follow, unless the group is sealed. Any thread. */

@@ -44,7 +44,9 @@ public final class ReplicatedState implements AutoCloseable {
 
   /** Starts to prepare consecutive committed batches for {@link #replayBatches}. Any thread. */
   public ReplayGroup prepareReplay(List<Batch> batches) {
-    return new ReplayGroup(batches, store);
+    ReplayGroup group = new ReplayGroup(store);
+    group.tryAddBatches(batches);
+    return group;
   }
 
   /** Applies committed batches. Readers see them after {@link #publishReplayedBatches}. */
