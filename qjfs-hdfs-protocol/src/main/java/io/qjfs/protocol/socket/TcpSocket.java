@@ -16,6 +16,7 @@ import java.net.UnknownHostException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.NotYetConnectedException;
 import java.util.ArrayDeque;
+import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,11 +79,12 @@ public final class TcpSocket {
         socket.bind(localAddress);
       }
       socket.connect(resolved);
-    } catch (IOException e) {
+      return new TcpSocket(loop, socket, handler);
+    } catch (IOException | RejectedExecutionException e) {
       socket.close();
-      throw e;
+      // Another thread can begin the event loop's shutdown at any time.
+      throw e instanceof IOException failure ? failure : new IOException(e);
     }
-    return new TcpSocket(loop, socket, handler);
   }
 
   /** An outgoing connection counts as established once the kernel has accepted output for it. */
