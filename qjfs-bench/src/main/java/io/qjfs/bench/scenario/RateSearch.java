@@ -51,10 +51,9 @@ final class RateSearch {
       double startSeconds = trials.getTimeSeconds();
       if (trials.holdRate(rate, deadlineSeconds)) {
         heldRate = rate;
-        if (trials.getTimeSeconds() < deadlineSeconds) {
-          // The first probes may have been disturbed, or have run on code that was not compiled.
-          rate = ATTEMPT_STEP * estimateLimit(rate / PROBE_STEP, trials::probeRate);
-        }
+        rate =
+            findHigherRate(
+                trials, rate, Math.min(deadlineSeconds, trials.getTimeSeconds() + holdSeconds / 4));
       } else {
         // A late failure leaves time for fewer attempts, so it lowers the rate by up to half more.
         double durationFactor =
@@ -64,6 +63,20 @@ final class RateSearch {
       }
     }
     return heldRate == 0 && trials.holdRate(rate / 2, deadlineSeconds) ? rate / 2 : heldRate;
+  }
+
+  /**
+   * Returns the rate of the next attempt, or 0 if no probe above {@code heldRate} passes in time.
+   * The first probes may have been disturbed, or have run on code that was not compiled.
+   */
+  private static double findHigherRate(Trials trials, double heldRate, double deadlineSeconds) {
+    double rate = heldRate / PROBE_STEP;
+    while (trials.getTimeSeconds() < deadlineSeconds) {
+      if (trials.probeRate(rate)) {
+        return ATTEMPT_STEP * estimateLimit(rate, next -> next <= rate || trials.probeRate(next));
+      }
+    }
+    return 0;
   }
 
   /**
