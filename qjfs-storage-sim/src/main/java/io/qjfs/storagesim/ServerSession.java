@@ -86,6 +86,7 @@ final class ServerSession implements ReplyHandler {
   private @Nullable NodeMessages messages;
 
   private boolean heartbeatDue;
+  private boolean registrationDue;
   private boolean incrementalReportDue;
   private boolean incrementalTimerRunning;
   private long lastIncrementalReportNanos = System.nanoTime();
@@ -122,7 +123,11 @@ final class ServerSession implements ReplyHandler {
   }
 
   boolean isReported() {
-    return messages != null && !fullReportDue && !changesOverflowed && !lastCallFailed;
+    return messages != null
+        && !registrationDue
+        && !fullReportDue
+        && !changesOverflowed
+        && !lastCallFailed;
   }
 
   int getPendingChangeCount() {
@@ -142,6 +147,15 @@ final class ServerSession implements ReplyHandler {
   /** Makes the next call a registration, which a full report follows. */
   void resetRegistration() {
     messages = null;
+  }
+
+  /**
+   * Acts as if the reply to an immediate heartbeat had a registration command. Only that makes a
+   * stock DataNode register again, so it always knows by then whether the server is the active.
+   */
+  void registerAfterHeartbeat() {
+    registrationDue = true;
+    heartbeatDue = true;
   }
 
   /** Queues a replica change for {@link #sendNextCall}. A deletion waits for another report. */
@@ -247,6 +261,7 @@ final class ServerSession implements ReplyHandler {
           var response = parseReply(RegisterDatanodeResponseProto.parser(), reply);
           messages = new NodeMessages(node.getIndex(), response.getRegistration(), namespace);
           leaseId = 0;
+          registrationDue = false;
           fullReportDue = true;
           heartbeatDue = true;
         });
@@ -254,10 +269,11 @@ final class ServerSession implements ReplyHandler {
 
   private void sendHeartbeat(NodeMessages registered) {
     heartbeatDue = false;
+    boolean precedesRegistration = registrationDue;
     registered.writeHeartbeat(
         beginCall(HEARTBEAT),
         node.getReplicas().estimateUsedBytes(),
-        fullReportDue && leaseId == 0);
+        fullReportDue && leaseId == 0 && !precedesRegistration);
     sendCall(
         reply -> {
           HeartbeatResponseProto response = parseReply(HeartbeatResponseProto.parser(), reply);
@@ -265,6 +281,9 @@ final class ServerSession implements ReplyHandler {
             leaseId = response.getFullBlockReportLeaseId();
           }
           node.handleHaStatus(this, response.getHaStatus());
+          if (precedesRegistration) {
+            resetRegistration();
+          }
           response.getCmdsList().forEach(command -> node.executeCommand(this, command));
           incrementalReportDue = pendingChanges.getSize() > 0;
           requestReportBuffer();

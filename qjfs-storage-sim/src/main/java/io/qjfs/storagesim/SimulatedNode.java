@@ -108,7 +108,7 @@ final class SimulatedNode {
   }
 
   void reregisterNode() {
-    sessions.forEach(ServerSession::resetRegistration);
+    sessions.forEach(ServerSession::registerAfterHeartbeat);
     sendDueCalls();
   }
 
