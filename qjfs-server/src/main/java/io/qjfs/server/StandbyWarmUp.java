@@ -88,6 +88,7 @@ final class StandbyWarmUp {
         ClassPreloader.loadModule(member);
       }
       PrivateFiles.deleteTree(directory);
+      LOG.info("Warming up; journal server messages concern the scratch journal in {}", directory);
       try {
         runScratchCluster(
             realContext,
