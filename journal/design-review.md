@@ -34,7 +34,7 @@ Removed: `JournalClient.suspend` and four unused accessors.
 | Check | Verdict |
 |---|---|
 | `Fencing` accepts an older epoch from a server that lost its promise | As strict as P2. It requires that the simulator damaged that disk and that the server does not vote, which equals a restart. The checks for one winner per epoch and for commits of a deposed writer are unchanged. |
-| `ExactlyOnce` compared only the number of targets of a retried `addBlock` | Too weak: it ignored their identity, their order and the offset, and accepted any omission from a server older than three heartbeats. It now compares all three, and excuses only a node that has not registered with the answering server. Seed 1 catches reversed targets. The omission is a real limit of P4, now in docs/promises.md. |
+| `ExactlyOnce` compared only the number of targets of a retried `addBlock` | Too weak: it ignored their identity, their order and the offset, and accepted any omission from a server older than three heartbeats. It now compares all three, and excuses only a node that has not registered with the answering server. Seed 1 catches reversed targets. The omission was a real limit of P4 in 0.1.0. |
 | `FileModel.applyWrite` expects `FileNotFoundException` for a file that was recovered and renamed | As strict. Each state still has exactly one permitted result, and the call must fail and change nothing. Only the exception class differs from HDFS, as documented. |
 | `WriterRecoveryTest` renews its live writer's lease every second | As strict. With the shipped configuration the stock client renews every 30 s, so the test's hard limit of 12 s rightly expired the lease. No assertion, fault or limit changed, and the dead writer's test still needs expiry. |
 
@@ -80,18 +80,30 @@ A third model compared each check that had been replaced since 0.1.0 with its pr
 | A fifth of the simulated deletions take up to 8 s | A harder fault with a weaker check: it ran only at the removal, when the block could have been deleted or copied. It now runs at the acceptance, and no replica with an accepted deletion counts. |
 | Half of the simulated servers compare reports by checksum | As strict. No invariant depends on the option, and the other half runs the former path. |
 
+It then read each later change as it landed. It found no defect in the parallel replay.
+
+| Defect | Found by | Fix |
+|---|---|---|
+| A late incremental report with the old stamp removed the journaled locations of a recovered block | Reading; `DelayedReportTest` then failed under CPU contention | Only a full report replaces them |
+| A target that never reports stayed a location for two periodic scans after its node's full report | Seed 51 of `ReplicaSafetyTest` | Two early scans |
+| A new connection could wait for the whole queue of group refreshes | Reading | It starts its own lookup |
+| `SuspendedWalksTest` passed without the lock that it tested | Reading | A concurrent slice fails it |
+
+| Later change of a check | Verdict |
+|---|---|
+| `ExactlyOnce` compares the bytes of every reply | Stricter: no omitted target is excused any more. |
+| `ReplicaSafetyTest` requires the block's lowest replication instead of one replica | Stricter |
+| `StorageRequestFuzzTest` replaces byte mutations of five fixed requests | Stricter: it adds boundary values in every field. 1.2 million requests caused no exception; without the check of `curRpc`, seed 0 fails. |
+| The rate search has a deadline | The limits of an attempt are unchanged. Its smaller batches change the workload. |
+| A scenario's verification does not wait for reports of deletions | As strict: it reads only live files, and still compares digests at one txid. |
+| Simulated nodes send a heartbeat before they register again | An easier workload, but that of a stock DataNode: a node keeps its pending reports for a new active. `DelayedReportTest` covers lost reports. |
+
 ## Not fixed
 
 These come from reading the code; none was reproduced.
 
-- A violated invariant in the warm-up's scratch cluster terminates the real server, which can now be a lightly loaded active.
-- A violated invariant in a small incremental report, which runs on an event loop, only closes the connection.
 - CPU placement does not see throttling by a cgroup quota. Polling may use three quarters of such a quota.
-- Low-priority report threads hold row locks and the deletion policy's monitor briefly, and a request can wait for them.
-- A standby caches the groups of all file owners. After a takeover, an entry is refreshed only once its user connects, so that
-  user's first seconds can use groups of any age.
-- A subtree check restarts a listing at each rename of a directory and each permission change of a sticky one, so repeating
-  those on a large directory delays it indefinitely. One user can occupy all 32 walks.
+- An edit, or a read of a block with an unreadable replica, can wait for a low-priority report thread that holds its row.
 - As in HDFS, `reportBadBlocks` needs no permission, and `getBlockLocations` reveals whether a file exists below a directory
   without execute access.
 - `LinuxCpuSystem` recognizes auxiliary threads of other modules by name. The harness sets affinities with `taskset`, although
