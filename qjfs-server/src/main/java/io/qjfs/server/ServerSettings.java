@@ -22,7 +22,7 @@ final class ServerSettings {
   /** The default limit is at least this fraction of a machine too small for the maximum heap. */
   private static final int MIN_LIMIT_DIVISOR = 8;
 
-  static final int STORAGE_THREAD_COUNT = Math.clamp(CORE_COUNT / 8, 1, 8);
+  static final int STORAGE_THREAD_COUNT = Math.clamp(CORE_COUNT / 4, 1, 8);
   static final int CHECKPOINT_THREAD_COUNT = Math.clamp(CORE_COUNT / 4, 2, 16);
   static final int LOAD_THREAD_COUNT = Math.clamp(CORE_COUNT, 2, 32);
 
