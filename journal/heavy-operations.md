@@ -11,7 +11,7 @@ the site's normal rate, and every one is reported back to each server. A node se
 reports of new replicas queued behind them, and the slowest call was `complete`.
 
 A slice is now twice the number of edits since the previous one, from 400 to 2,000. Freeing therefore still outpaces
-creation. The cost: the scenario's 10 million inodes take about 8 minutes to free instead of 1.5 (calculated).
+creation. The cost: under load, the scenario's 10 million inodes take about 8 minutes to free instead of 1.5 (calculated).
 
 On 8 cores the slowest call took 5.8 s before (scale 0.1, 400 nodes, load 0.15) and 242 ms after (scale 0.05, 1,000
 nodes, load 0.1). The runs differ in size, so they show the direction only. In the second, first touches of memory
@@ -25,8 +25,31 @@ measured; a comparison on 32 cores ended before the scenario did.
 - The scan runs at low priority.
 - Writing, copying and verifying kept one 256 KiB transfer in flight instead of two of 1 MiB, because a journal
   sync on the same disk waits for them. **This was reverted.** With it, the scenario had not ended after 150 to 185 s
-  in any of six runs at scale 1. The disk writes 0.3 GB/s in such transfers and 1.0 GB/s in those of 1 MiB, so they
-  are the probable cause; the scenario was not run again.
+  in any of six runs at scale 1. The disk writes 0.3 GB/s in such transfers and 1.0 GB/s in those of 1 MiB, so we
+  blamed them. [That was wrong](#why-the-scenario-did-not-end).
 - A snapshot's row images use small pages. The sequencer touches them at random, and the first touch of a huge
   page takes up to 9 ms on the test machines. A background thread unmaps them.
 - The retry table is released once it is written. Before, it grew until the whole checkpoint ended.
+
+The scan costs 0.6 µs per inode, or 240 core-seconds at scale 1. Its profile is flat: attribute indexes 13%, name
+templates 21%, decoding 31%, the digest 8%. It now has a quarter of the cores instead of an eighth.
+
+## Why the scenario did not end
+
+The verification waits for equal txids and for no pending incremental report, so it waits until the subtree is freed:
+8 minutes at scale 1. Verifying earlier would have weakened the check. Instead, after 500 ms without a client change
+there is no `complete` to delay, and a slice is 8,000. Twice that would overflow the simulated nodes' 4,194 pending
+changes per heartbeat (calculated).
+
+`bin/qjfs bench heavy-operations --scale 0.25 --load 0.05 --seconds 3` on 8 cores, one run each, the first with a profiler:
+
+| Slice while idle | Checkpoint, s | Verification, s | Slowest call, ms | Read / change p99, ms |
+|---|---|---|---|---|
+| 400 | 39 | 83 | 107 | 12 / 19 |
+| 8,000 | 42 | 12 | 135 | 12 / 19 |
+
+The delete call took 3 and 7 ms, and the listing 0.7 and 1.3 s. Without any heavy operation, that machine's p99 is
+already 8 to 10 ms.
+
+The slowest call was again `complete`. 11% of the samples in the simulator's loops were the collector committing heap
+memory: each node allocated a dense bitmap of removed replicas, up to 100 KB. The bitmaps are now sparse.

@@ -89,3 +89,25 @@ change. Its log is memory-mapped, which removed a system call that had taken 4% 
 run: no wrong answer, failed call or dead node. The stall was 633 ms, of which the takeover was 28 ms. The former
 active was a warm standby after 49 s. The storm took 23.5 s, and its slowest call, a `complete` during the
 20,000 registrations, 2.1 s. A second kill, at scale 0.05, stalled for 775 ms, and the rejoin took 81 s.
+
+## The storage loops were the limit
+
+In a storm on 8 cores, 1.7 cores stayed idle, while the one storage loop was running or runnable 99% of the time and
+the reports' receive queues were full. Each read of 32 KiB could send a window update.
+
+`report-storm --scale 0.15 --load 0.1 --namespace-servers 1`, alternately. The first build also lacks unrelated
+changes, and the host withheld CPU time in the third runs.
+
+| Read size | Storage loops | Seconds | Read p99, ms |
+|---|---|---|---|
+| 32 KiB | 1 | 13.3; 12.1; 18.1 | 23; 59; 516 |
+| 256 KiB within a large frame | 1 | 9.1; 6.3; 15.5 | 18; 7; 48 |
+| The same (chosen) | 2: a quarter of the cores | 6.7; 7.6; 8.5 | 35; 40; 41 |
+| The same, with 64 leases and simulator buffers | 1 | 10.8 | 55 |
+
+More reports in flight were a wrong guess: they only lengthen each iteration of the loop. Reading large frames on
+background threads would take them off the loops entirely; it was not built.
+
+On 32 cores, one server absorbed 8.27 billion replicas of 10,000 nodes under site load in 44.6 s, or 185 million per
+second, with a read p99 of 18 ms and a change p99 of 22 ms. Two other runs reached their time limit during the storm,
+on a host that withheld 10 cores.

@@ -51,3 +51,25 @@ a quarter to half of the CPU time, loaded in 18 and 34 s and did not finish in t
 A server loads 19 million inodes/s, and two together use three quarters of the disk's rate. First reports now
 dominate a rebuild. The site's traffic, driver and simulator take about 21 cores, the standby averages 7, and the
 clients' p99 is 25 to 54 ms meanwhile. That phase was not profiled under load.
+
+## Profile of a restart
+
+`cold-start --scale 0.25 --load 0.05` on 8 cores, with the core-seconds extrapolated to one server at scale 1:
+
+| Work | Cost | Core-seconds | Largest items |
+|---|---|---|---|
+| Load | 0.60 µs per inode | 240 | Building leaves 22%, block rows 21%, decoding values 19% and names 12% |
+| Applying first reports | 36 ns per replica | 120 | Cache misses 22%, locking and storing 21%, decoding 19%, comparing 18% |
+| Simulator's reports | 16 ns per replica | 53 | Generating 41%, encoding 18%, the rest copies and the kernel |
+| Storage loops | 9 ns per replica | 30 | `recv` 48%, of which window updates are more than half |
+| Compilers | | 23, at any size | |
+
+No item dominates, so a cold start of two servers needs about 30 s on 32 cores, plus the start of the JVMs. Under
+load, [the storage loops](report-checksums.md#the-storage-loops-were-the-limit) limited the reports.
+
+Two guesses did not hold. The JVM options that suppress uncommon traps do not slow first reports: 43 ns per replica
+with them and 54 without, in single runs of `BlockManagerBenchmark 60000000 4000 6`. That noise is as large as the
+apparent gain of a branch-free loop for the node counters (55 to 43 ns), whose share of the profile was only 10%.
+
+A starting server showed progress only while it loaded. It now also estimates the time until all replicas are
+reported. At 8.3 billion replicas, the estimates after 5 s were 71, 68 and 51 s, when about 62, 60 and 47 s remained.
