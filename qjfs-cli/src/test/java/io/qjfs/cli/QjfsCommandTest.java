@@ -3,11 +3,16 @@ package io.qjfs.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.qjfs.harness.PortRange;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -99,6 +104,19 @@ class QjfsCommandTest {
     assertThat(directory.resolve("ns1")).doesNotExist();
   }
 
+  @Test
+  void doesNotFormatClusterOnPortsOfAnotherOne() throws IOException {
+    try (PortRange ports = PortRange.reserveFreeRange();
+        var _ = new ServerSocket(ports.getBasePort() + 30, 1, InetAddress.getLoopbackAddress())) {
+      assertThat(
+              runCommand(
+                  "cluster", "start", "--dir=" + directory, "--base-port=" + ports.getBasePort()))
+          .isEqualTo(ExitCodes.FAILURE);
+    }
+    assertThat(errorOutput.toString()).contains("--base-port");
+    assertThat(directory.resolve("qjfs.yaml")).doesNotExist();
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -108,8 +126,14 @@ class QjfsCommandTest {
         "--set=journal.unknown=1"
       })
   void rejectsInvalidClusterOptionBeforeFormatting(String option) {
-    assertThat(runCommand("cluster", "start", "--dir=" + directory, option))
-        .isEqualTo(ExitCodes.USAGE);
+    try (PortRange ports = PortRange.reserveFreeRange()) {
+      List<String> arguments =
+          new ArrayList<>(List.of("cluster", "start", "--dir=" + directory, option));
+      if (!option.startsWith("--base-port")) {
+        arguments.add("--base-port=" + ports.getBasePort());
+      }
+      assertThat(runCommand(arguments.toArray(String[]::new))).isEqualTo(ExitCodes.USAGE);
+    }
     assertThat(directory.resolve("qjfs.yaml")).doesNotExist();
   }
 }

@@ -5,6 +5,9 @@ import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.ServerConfig;
 import io.qjfs.common.tls.CertificateAuthority;
 import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -23,6 +26,7 @@ final class ClusterFormatter {
           "%s exists, but is not part of a completely formatted local cluster; use a new directory"
               .formatted(directory.getConfigFile()));
     }
+    checkPortIsFree(new LocalPorts(options.basePort).getNamespaceServerPort(0));
     ClusterConfig config = directory.writeConfig(createYaml(options), options.topology.overrides);
     CertificateAuthority.issueClusterIdentities(config, Duration.ofDays(3650), false);
     for (ServerConfig server :
@@ -33,6 +37,18 @@ final class ClusterFormatter {
       generateNamespace(directory, config, settings);
     }
     settings.writeFile(directory.getSettingsFile());
+  }
+
+  /** Storage nodes would register with another cluster that uses the same ports. */
+  private static void checkPortIsFree(int port) throws IOException {
+    try {
+      new ServerSocket(port, 1, InetAddress.ofLiteral(LocalTopology.HOST)).close();
+    } catch (BindException e) {
+      throw new IOException(
+          "Cannot listen on port %d (%s); stop the other cluster, or choose another --base-port"
+              .formatted(port, e.getMessage()),
+          e);
+    }
   }
 
   /** Uses a child process, because this JVM is tuned for start-up time, not for throughput. */
