@@ -22,3 +22,20 @@ The server assigns the IDs, so it can choose IDs that need no hash table.
 
 The file record is self-contained, so the block table is derived state. It needs no versions, no
 digest and no checkpoint format, and it can share a row with the replica locations.
+
+## After a restore or a forced claim
+
+"IDs never repeat" held only while the namespace never went back. With three Apache DataNodes: back up, write a
+file, restore, write another of the same length. It got the same IDs, and every new block has the stamp 1001, so the
+old replicas counted as valid. A true replica was deleted as excess, and three of three reads returned bytes that
+differed from the file, with valid checksums. The tests had restored only clusters without storage nodes. A forced
+claim that loses edits sets the counter back in the same way.
+
+| Option | Result |
+|---|---|
+| Raise the counter when a node reports a higher ID | Misses nodes that are offline or have not yet reported. |
+| Derive the lap from the clock | `restore` runs once per machine, and the results must be equal. |
+| Skip a fixed number of laps (chosen) | 4,096 in the restored header, and 32 in the first edit after a forced claim. The old replicas become replicas of deleted blocks. A restore costs one byte per block (calculated). |
+
+Two gaps remain. A second restore of one backup gives the same IDs as the first, so the operator must count with
+`--attempt`. And only the forced server knows that it must skip; closing that gap needs a flag in the epoch-start record.

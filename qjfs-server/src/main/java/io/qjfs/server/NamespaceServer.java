@@ -9,7 +9,6 @@ import io.qjfs.common.admin.AdminException;
 import io.qjfs.common.admin.AdminServer;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
-import io.qjfs.journal.JournalClient;
 import io.qjfs.server.checkpoint.CheckpointLoader;
 import io.qjfs.server.checkpoint.Checkpointer;
 import io.qjfs.server.checkpoint.JournalPurger;
@@ -184,8 +183,7 @@ public final class NamespaceServer implements AutoCloseable {
         AdminApi.FORCE_CLAIM_PATH,
         () ->
             new AdminApi.OverrideReply(
-                getService().ignoreDigestMismatch(),
-                getService().callJournal(JournalClient::forceClaim)));
+                getService().ignoreDigestMismatch(), getService().forceClaim()));
   }
 
   private NamespaceService getService() throws AdminException {

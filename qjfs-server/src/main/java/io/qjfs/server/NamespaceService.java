@@ -169,6 +169,19 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
     return true;
   }
 
+  /** Operator override of the claim quorum. Returns whether it was needed. */
+  boolean forceClaim() {
+    return callJournal(
+        client -> {
+          boolean isForced = client.forceClaim();
+          if (isForced) {
+            // On the journal client's thread, so this reaches the sequencer before the promotion.
+            pipeline.skipBlockIdsAtPromotion();
+          }
+          return isForced;
+        });
+  }
+
   /** Returns the journal client's status, at most STATUS_PERIOD_MILLIS old. */
   JournalStatus getJournalStatus() {
     return journalStatus;

@@ -69,13 +69,7 @@ final class ChunkDecoder {
       chunkCopy.writeBytes(chunk, chunk.position(), chunk.remaining());
       input.wrapArray(chunkCopy.getArray(), 0, chunkCopy.getSize());
     }
-    int version = input.readByte();
-    if (version != ChunkFormat.VERSION && version != ChunkFormat.VERSION_WITHOUT_TEMPLATES) {
-      throw new StoreFormatException(
-          "Unsupported chunk format: version=%d, supportedVersion=%d"
-              .formatted(version, ChunkFormat.VERSION));
-    }
-    names.setFormatVersion(version);
+    names.setFormatVersion(ChunkFormat.readVersion(input));
   }
 
   /** Decodes a sequence of definitions, whose dictionary lookups overlap their cache misses. */

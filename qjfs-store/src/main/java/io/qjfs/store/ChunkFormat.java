@@ -20,6 +20,16 @@ final class ChunkFormat {
 
   private ChunkFormat() {}
 
+  /** Reads the first byte of a chunk, and throws if that version is not supported. */
+  static int readVersion(ByteReader input) {
+    int version = input.readByte();
+    if (version != VERSION && version != VERSION_WITHOUT_TEMPLATES) {
+      throw new StoreFormatException(
+          "Unsupported chunk format: version=%d, supportedVersion=%d".formatted(version, VERSION));
+    }
+    return version;
+  }
+
   /** Contents of the header chunk. */
   record Header(
       long lastInodeId,

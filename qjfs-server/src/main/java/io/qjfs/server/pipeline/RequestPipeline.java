@@ -117,6 +117,11 @@ public final class RequestPipeline implements JournalListener {
     sequencerThread.execute(sequencer::ignoreDigestMismatch);
   }
 
+  /** Makes the next epoch skip the block IDs of lost edits, whose replicas may still exist. */
+  public void skipBlockIdsAtPromotion() {
+    sequencerThread.execute(sequencer::skipBlockIdsAtPromotion);
+  }
+
   @Override
   public void onEdits(List<Batch> batches) {
     if (lastReplayGroup == null || !lastReplayGroup.tryAddBatches(batches)) {

@@ -33,6 +33,7 @@ final class Sequencer {
 
   private boolean isActiveSuspected;
   private boolean hasDigestMismatch;
+  private boolean mustSkipBlockIds;
   private boolean isFlushScheduled;
 
   Sequencer(
@@ -63,6 +64,8 @@ final class Sequencer {
 
   void commitBatches(long txid) {
     Objects.requireNonNull(changeQueue).commitBatches(txid);
+    // A pending skip was the first edit of the epoch.
+    mustSkipBlockIds = false;
     scheduleFlush();
   }
 
@@ -105,6 +108,9 @@ final class Sequencer {
                         client.append(
                             epoch, batch.firstTxid(), batch.editCount(), batch.payload())));
     methods.becomeActive(state.getStore().getLatestView());
+    if (mustSkipBlockIds) {
+      addChanges(List.of(new PendingChange.Background(new SkipBlockIdsChange())));
+    }
     setRole(new ServerRole.Active(epoch));
   }
 
@@ -143,6 +149,10 @@ final class Sequencer {
     state.acceptLocalDigest();
     hasDigestMismatch = false;
     journal.submitCall(client -> client.setEligible(true));
+  }
+
+  void skipBlockIdsAtPromotion() {
+    mustSkipBlockIds = true;
   }
 
   StateSnapshot pinSnapshot() {

@@ -20,7 +20,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -231,19 +230,12 @@ class MonitoringTest {
 
   @Test
   void runsFromUnpackedTarballThroughSymbolicLink() throws IOException {
-    Optional<Path> tarball;
-    try (Stream<Path> files = Files.list(Path.of("../qjfs-cli/target"))) {
-      tarball = files.filter(file -> file.toString().endsWith(".tar.gz")).findFirst();
-    }
-    assumeTrue(tarball.isPresent(), "-Dquick builds no tarball");
+    String release = LocalCluster.runQjfs("--version").getOutputOrThrow().strip().replace(' ', '-');
+    Path tarball = Path.of("../qjfs-cli/target", release + ".tar.gz");
+    assumeTrue(Files.exists(tarball), "-Dquick builds no tarball");
     Path installation = Files.createDirectory(temporaryDirectory.resolve("an installation"));
     runProgram(
-        "tar",
-        "-xf",
-        tarball.get().toString(),
-        "--strip-components=1",
-        "-C",
-        installation.toString());
+        "tar", "-xf", tarball.toString(), "--strip-components=1", "-C", installation.toString());
     Path link =
         Files.createSymbolicLink(
             temporaryDirectory.resolve("qjfs"), installation.resolve("bin/qjfs"));

@@ -3,10 +3,12 @@ package io.qjfs.systemtests.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.qjfs.blocks.BlockIds;
 import io.qjfs.checkpoint.CheckpointReader;
 import io.qjfs.common.PrivateFiles;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.PortRange;
+import io.qjfs.store.BlockIdSkipper;
 import io.qjfs.systemtests.clients.KerberosRealm;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -74,7 +76,7 @@ class ReleasedDataTest {
 
   @Test
   void loadsCheckpointAndReplaysJournal() throws IOException {
-    startAndCheckCluster();
+    startAndCheckCluster(0);
   }
 
   @Test
@@ -92,15 +94,17 @@ class ReleasedDataTest {
             "--id=jn3",
             directory.resolve(ReleaseFixture.BACKUP_FILE).toString())
         .getOutputOrThrow();
-    startAndCheckCluster();
+    startAndCheckCluster(BlockIds.RESTORE_GAP);
   }
 
-  private void startAndCheckCluster() throws IOException {
+  private void startAndCheckCluster(long skippedIdCount) throws IOException {
     try (LocalCluster cluster = LocalCluster.newBuilder(directory).start();
         var fixture = new ReleaseFixture(cluster);
         var backup = CheckpointReader.open(directory.resolve(ReleaseFixture.BACKUP_FILE))) {
+      var skipper = new BlockIdSkipper((_, _) -> {}, skippedIdCount);
+      backup.readChunks(skipper, 1, (_, _) -> {});
       assertThat(fixture.probe.getStatus(fixture.activeId).requiredAt("/namespace/digest").asLong())
-          .isEqualTo(backup.getInfo().digest());
+          .isEqualTo(backup.getInfo().digest() + skipper.getDigestDelta());
       assertThat(fixture.listState())
           .containsExactlyElementsOf(
               Files.readAllLines(directory.resolve(ReleaseFixture.LISTING_FILE)));
