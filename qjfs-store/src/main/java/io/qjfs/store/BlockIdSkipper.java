@@ -1,6 +1,5 @@
 package io.qjfs.store;
 
-
 import io.qjfs.common.ChunkSink;
 import java.io.IOException;
 import java.nio.ByteBuffer;
