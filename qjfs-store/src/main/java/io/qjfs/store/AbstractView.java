@@ -155,7 +155,7 @@ abstract class AbstractView implements NamespaceView {
   }
 
   @Override
-  public final byte @Nullable [] getRecord(int recordType, byte[] recordKey) {
+  public byte @Nullable [] getRecord(int recordType, byte[] recordKey) {
     int root = getRoot(RECORDS_DIRECTORY);
     if (root == NodeHeap.NULL || recordKey.length >= Name.MAX_LENGTH) {
       return null;

@@ -8,6 +8,7 @@ final class EditApplier {
   private final EntryEditor entries;
   private final BlockEventQueue blockEvents;
   private final FileStager stager;
+  private final LatestVersion latest;
 
   private final Tables tables;
   private final Counters counters;
@@ -19,6 +20,7 @@ final class EditApplier {
   private final Inode operandInode = new Inode();
 
   EditApplier(LatestVersion latest, FileStager stager) {
+    this.latest = latest;
     this.stager = stager;
     tables = latest.tables;
     counters = latest.counters;
@@ -176,6 +178,7 @@ final class EditApplier {
 
   private void putRecord() {
     removeRecord();
+    latest.invalidateAbsentRecord();
     inode.type = EntryType.RECORD;
     inode.extension = operands.readByteString();
     entries.addEntry(inode);

@@ -1,5 +1,8 @@
 package io.qjfs.store;
 
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /** The mutable, unsealed version: the state that edits change, and its view. Sequencer only. */
 final class LatestVersion extends AbstractView {
   final Counters counters;
@@ -10,6 +13,10 @@ final class LatestVersion extends AbstractView {
   final DirectoryChangeTracker directoryChanges = new DirectoryChangeTracker();
 
   private long versionNumber = 1;
+
+  // The last record that was not found. Every change looks up the same one, for safe mode.
+  private int absentRecordType;
+  private byte @Nullable [] absentRecordKey;
 
   LatestVersion(
       Tables tables, Counters counters, DirectoryNumbers directoryNumbers, BlockListener listener) {
@@ -48,6 +55,7 @@ final class LatestVersion extends AbstractView {
     tables.openFiles.rollBackTo(published.number());
     allocator.rollBackTo(published.retirementPosition());
     blockEvents.discardEvents();
+    invalidateAbsentRecord();
     counters.copyFrom(published.counters());
     return sealVersion(published.txid());
   }
@@ -59,6 +67,24 @@ final class LatestVersion extends AbstractView {
 
   void recordDirectoryChange(int directory) {
     directoryChanges.recordChange(directory, versionNumber);
+  }
+
+  /** Must be called whenever a record may appear. */
+  void invalidateAbsentRecord() {
+    absentRecordKey = null;
+  }
+
+  @Override
+  public byte @Nullable [] getRecord(int recordType, byte[] recordKey) {
+    if (recordType == absentRecordType && Arrays.equals(recordKey, absentRecordKey)) {
+      return null;
+    }
+    byte[] value = super.getRecord(recordType, recordKey);
+    if (value == null) {
+      absentRecordType = recordType;
+      absentRecordKey = recordKey.clone();
+    }
+    return value;
   }
 
   @Override

@@ -37,6 +37,22 @@ class NamespaceStoreTest {
   private final NamespaceView view = store.getLatestView();
 
   @Test
+  void findsPreviouslyAbsentRecordAfterPutAndAfterRollback() {
+    byte[] key = {1};
+    assertThat(view.getRecord(0, key)).isNull();
+    applyEdit(store, edit -> edit.putRecord(0, key, key));
+    assertThat(view.getRecord(0, key)).isEqualTo(key);
+    assertThat(view.getRecord(1, key)).isNull();
+    assertThat(view.getRecord(0, key)).isEqualTo(key);
+    commitVersion(store);
+
+    applyEdit(store, edit -> edit.removeRecord(0, key));
+    assertThat(view.getRecord(0, key)).isNull();
+    store.rollback();
+    assertThat(view.getRecord(0, key)).isEqualTo(key);
+  }
+
+  @Test
   void storesFileWithMaximumBlockCount() {
     addClosedFile(store, ROOT_DIRECTORY, "large", 10_000);
     assertThat(listener.blocks).isEmpty();
