@@ -5,6 +5,7 @@ import io.qjfs.common.admin.AdminClient;
 import io.qjfs.common.admin.AdminException;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
+import io.qjfs.common.placement.CpuPlacement;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalServerStatus;
 import io.qjfs.server.status.AdminApi;
@@ -74,6 +75,7 @@ record FailoverControl(ClusterConfig config, String localId, AdminClient adminCl
   private String prepareSuccessor(NamespaceService service, @Nullable String targetId)
       throws AdminException {
     String successorId = selectSuccessor(service, targetId);
+    CpuPlacement.announceBurst();
     if (config.namespace().handoverPreconnect() && hasManyClients(service)) {
       preconnectClients(service);
     }

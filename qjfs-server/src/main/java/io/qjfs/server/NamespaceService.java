@@ -54,7 +54,6 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
   private final ReplicatedState state;
   private final BlockManager blocks;
   private final long memoryLimitBytes;
-  private final boolean reservesCpus = !CpuPlacement.BACKGROUND_SCOPE.isBound();
   private final List<EventLoopGroup> threadGroups = new ArrayList<>();
   private final NettyScheduler maintenanceThread;
   private final ClientMethods methods;
@@ -246,17 +245,14 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
 
   @Override
   public void onRoleChange(ServerRole newRole) {
+    CpuPlacement.announceBurst();
     if (newRole instanceof ServerRole.Active(long epoch)) {
       context.takeovers().startClientPhases();
       blocks.becomeActive(epoch, () -> pipeline.confirmEpoch(epoch));
     } else if (isActive()) {
       blocks.becomeStandby();
     }
-    boolean wasActive = isActive();
     role = newRole;
-    if (isActive() != wasActive && reservesCpus) {
-      CpuPlacement.announceLoad(isActive());
-    }
     long timeMillis = System.currentTimeMillis();
     maintenanceThread.execute(() -> recordRoleChange(newRole, timeMillis));
   }

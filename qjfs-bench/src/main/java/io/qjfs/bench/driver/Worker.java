@@ -96,7 +96,7 @@ final class Worker {
     }
   }
 
-  /** Gives the driver's threads more CPUs at once when many clients begin to reconnect. */
+  /** Pauses CPU placement when many clients begin to reconnect. */
   void recordServerSwitch() {
     long nowNanos = System.nanoTime();
     if (nowNanos - switchWindowStartNanos > SWITCH_WINDOW_NANOS) {
@@ -104,7 +104,7 @@ final class Worker {
       switchCount = 0;
     }
     if (++switchCount == FAILOVER_SWITCH_COUNT) {
-      CpuPlacement.announceLoad(true);
+      CpuPlacement.announceBurst();
     }
   }
 

@@ -67,7 +67,9 @@ final class PollingStrategy implements SelectStrategy {
       wasPolling = false;
       return hasTasks ? selectNow.get() : SELECT;
     }
-    if (hadWork && wasPolling) {
+    if (!hadWork) {
+      thread.recordEmptyPoll();
+    } else if (wasPolling) {
       thread.addWorkNanos(System.nanoTime() - iterationStartNanos);
     }
     // Also after work, because the partner may have waited for the whole iteration.

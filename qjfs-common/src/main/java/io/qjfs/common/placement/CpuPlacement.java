@@ -5,11 +5,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,19 +19,16 @@ import org.slf4j.LoggerFactory;
  */
 public final class CpuPlacement {
   private static final Logger LOG = LoggerFactory.getLogger(CpuPlacement.class);
-  private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final String ENABLING_PROPERTY = "qjfs.cpu-placement";
+  private static final int MIN_CPU_COUNT = 16;
   private static final long PERIOD_NANOS = 250_000_000;
 
-  /** Whether the first event loop starts the policy. A small machine has no CPU to spare. */
-  private static final AtomicBoolean SHOULD_START =
-      new AtomicBoolean(
-          Boolean.parseBoolean(
-              System.getProperty("qjfs.cpu-placement", String.valueOf(PROCESSOR_COUNT >= 16))));
+  /** Whether the next event loop starts the policy's thread. */
+  private static final AtomicBoolean SHOULD_START = new AtomicBoolean(true);
 
   private static final Map<Integer, LoopThread> LOOPS = new ConcurrentHashMap<>();
-
-  /** The latest load that {@link #announceLoad} has announced, until the policy has used it. */
-  private static final BlockingQueue<Double> ANNOUNCED_LOAD = new ArrayBlockingQueue<>(1);
+  private static final CpuSystem SYSTEM = new LinuxCpuSystem(Path.of("/sys/devices/system/cpu"));
+  private static final PauseControl PAUSE_CONTROL = new PauseControl(SYSTEM, System.nanoTime());
 
   /** Bound while a thread creates servers without real clients, whose loops reserve no CPU. */
   public static final ScopedValue<Boolean> BACKGROUND_SCOPE = ScopedValue.newInstance();
@@ -47,7 +42,7 @@ public final class CpuPlacement {
 
   /** Runs {@code eventLoop} on the current thread, which {@code loop} describes meanwhile. */
   public static void runLoop(LoopThread loop, Runnable eventLoop) {
-    if (SHOULD_START.getAndSet(false)) {
+    if (SHOULD_START.getAndSet(false) && isEnabled()) {
       Thread.ofPlatform().name("cpu-placement").daemon().start(CpuPlacement::runPolicy);
     }
     ThreadScheduling.setLowLatencyPolicy();
@@ -60,35 +55,52 @@ public final class CpuPlacement {
     }
   }
 
-  /** Reserves or releases CPUs now, because the process is about to become busy or idle. */
-  public static void announceLoad(boolean isBusy) {
-    ANNOUNCED_LOAD.clear();
-    ANNOUNCED_LOAD.offer(isBusy ? 1.0 : 0.0);
+  /** Pauses placement in every process of this machine, because a burst of work is imminent. */
+  public static void announceBurst() {
+    PAUSE_CONTROL.requestPause();
+  }
+
+  /**
+   * A small machine has no CPU to spare. A {@code processorCount} below {@code allowedCpuCount}
+   * shows a CPU quota, which polling would exhaust while the CPUs still look idle.
+   */
+  static boolean isEnabledByDefault(int processorCount, int allowedCpuCount) {
+    return allowedCpuCount >= MIN_CPU_COUNT && processorCount >= allowedCpuCount;
+  }
+
+  private static boolean isEnabled() {
+    if (System.getProperty(ENABLING_PROPERTY) != null) {
+      return Boolean.getBoolean(ENABLING_PROPERTY);
+    }
+    try {
+      return isEnabledByDefault(
+          Runtime.getRuntime().availableProcessors(), SYSTEM.getAllowedCpus().cardinality());
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   private static void runPolicy() {
-    var system = new LinuxCpuSystem(Path.of("/sys/devices/system/cpu"));
-    var policy = new PlacementPolicy(system, PROCESSOR_COUNT);
+    ThreadScheduling.setLowLatencyPolicy();
+    var policy = new PlacementPolicy(SYSTEM);
     boolean hasFailed = false;
     long startNanos = System.nanoTime();
     while (true) {
+      LockSupport.parkNanos(policy.dependsOnPause() ? PauseControl.TICK_NANOS : PERIOD_NANOS);
+      long nowNanos = System.nanoTime();
+      policy.setPaused(PAUSE_CONTROL.runTick(LOOPS.values(), nowNanos));
+      if (nowNanos - startNanos < PERIOD_NANOS) {
+        continue;
+      }
       try {
-        Double load = ANNOUNCED_LOAD.poll(PERIOD_NANOS, TimeUnit.NANOSECONDS);
-        if (load != null) {
-          policy.assumeLoad(load);
-        } else {
-          long periodNanos = System.nanoTime() - startNanos;
-          startNanos += periodNanos;
-          policy.placeThreads(LOOPS, periodNanos);
-        }
+        policy.placeThreads(LOOPS, nowNanos - startNanos);
       } catch (IOException | UncheckedIOException e) {
         if (!hasFailed) {
           hasFailed = true;
           LOG.warn("Cannot assign threads to CPUs: {}", e.toString());
         }
-      } catch (InterruptedException e) {
-        return;
       }
+      startNanos = nowNanos;
     }
   }
 }

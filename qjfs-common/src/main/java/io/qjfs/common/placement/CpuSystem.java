@@ -5,7 +5,7 @@ import java.util.BitSet;
 import java.util.Map;
 import java.util.Set;
 
-/** What {@link PlacementPolicy} needs from the operating system. Confined to one thread. */
+/** What placement needs from the operating system. Confined to one thread. */
 interface CpuSystem {
   /** Cumulative time for which a thread has run, and has waited in a run queue. */
   record ThreadTimes(long runningNanos, long waitingNanos) {}
@@ -38,4 +38,11 @@ interface CpuSystem {
 
   /** Returns whether any process, this one included, holds the lock of the CPU. */
   boolean isCpuLocked(int cpu);
+
+  /** Takes the machine-wide lock that pauses placement, unless a process holds it. */
+  boolean tryLockPause();
+
+  void unlockPause();
+
+  boolean isPauseLocked();
 }

@@ -16,7 +16,8 @@ import java.util.stream.Stream;
 
 /**
  * Reads {@code /proc}. The lock of a CPU is an advisory lock on its directory in sysfs, which needs
- * no file of its own and no privilege, and ends with the process.
+ * no file of its own and no privilege, and ends with the process. The pause lock is on the parent
+ * directory.
  */
 final class LinuxCpuSystem implements CpuSystem {
   private static final Path THREADS_DIRECTORY = Path.of("/proc/self/task");
@@ -40,7 +41,7 @@ final class LinuxCpuSystem implements CpuSystem {
               + " |ForkJoinPool|audit-log|block-|checkpoint-io|cpu-placement|group-lookup|journal-|native-memory|sasl|IPC"
               + " |stock-client");
 
-  private final Map<Integer, Integer> lockDescriptors = new HashMap<>();
+  private final Map<Path, Integer> lockDescriptors = new HashMap<>();
   private final Path cpuDirectory;
 
   /** {@code cpuDirectory} contains {@code cpu0}, {@code cpu1} and so on. */
@@ -109,32 +110,62 @@ final class LinuxCpuSystem implements CpuSystem {
 
   @Override
   public boolean tryLockCpu(int cpu) {
-    int descriptor = openCpuDirectory(cpu);
-    if (Libc.flock(descriptor, LOCK_EX | LOCK_NB) < 0) {
-      Libc.close(descriptor);
-      return false;
-    }
-    lockDescriptors.put(cpu, descriptor);
-    return true;
+    return tryLockDirectory(getCpuDirectory(cpu));
   }
 
   @Override
   public void unlockCpu(int cpu) {
-    int descriptor = Objects.requireNonNull(lockDescriptors.remove(cpu));
-    // A child process may hold a duplicate of the descriptor.
-    Libc.flock(descriptor, LOCK_UN);
-    Libc.close(descriptor);
+    unlockDirectory(getCpuDirectory(cpu));
   }
 
   @Override
   public boolean isCpuLocked(int cpu) {
-    int descriptor = openCpuDirectory(cpu);
+    return isDirectoryLocked(getCpuDirectory(cpu));
+  }
+
+  @Override
+  public boolean tryLockPause() {
+    return tryLockDirectory(cpuDirectory);
+  }
+
+  @Override
+  public void unlockPause() {
+    unlockDirectory(cpuDirectory);
+  }
+
+  @Override
+  public boolean isPauseLocked() {
+    return isDirectoryLocked(cpuDirectory);
+  }
+
+  private Path getCpuDirectory(int cpu) {
+    return cpuDirectory.resolve("cpu" + cpu);
+  }
+
+  private boolean tryLockDirectory(Path directory) {
+    int descriptor = Libc.open(directory, O_CLOEXEC);
+    if (Libc.flock(descriptor, LOCK_EX | LOCK_NB) < 0) {
+      Libc.close(descriptor);
+      return false;
+    }
+    lockDescriptors.put(directory, descriptor);
+    return true;
+  }
+
+  private void unlockDirectory(Path directory) {
+    unlockAndClose(Objects.requireNonNull(lockDescriptors.remove(directory)));
+  }
+
+  private static boolean isDirectoryLocked(Path directory) {
+    int descriptor = Libc.open(directory, O_CLOEXEC);
     boolean isLocked = descriptor >= 0 && Libc.flock(descriptor, LOCK_SH | LOCK_NB) < 0;
-    Libc.close(descriptor);
+    unlockAndClose(descriptor);
     return isLocked;
   }
 
-  private int openCpuDirectory(int cpu) {
-    return Libc.open(cpuDirectory.resolve("cpu" + cpu), O_CLOEXEC);
+  private static void unlockAndClose(int descriptor) {
+    // A child process may hold a duplicate of the descriptor.
+    Libc.flock(descriptor, LOCK_UN);
+    Libc.close(descriptor);
   }
 }

@@ -17,8 +17,9 @@ public final class LoopThread {
     POLL_AND_YIELD
   }
 
-  /** Keeps other objects out of the cache line of the counter. */
-  private static final int COUNTER_INDEX = 8;
+  // The unused elements keep other objects out of the cache line of the counters.
+  private static final int WORK_NANOS_INDEX = 8;
+  private static final int EMPTY_POLLS_INDEX = 9;
 
   final int groupIndex;
   final int groupSize;
@@ -27,8 +28,10 @@ public final class LoopThread {
   /** The first loop of this loop's pair, which may be this loop. */
   final LoopThread pairLeader;
 
-  private final AtomicLongArray workNanos = new AtomicLongArray(2 * COUNTER_INDEX);
+  private final AtomicLongArray counters = new AtomicLongArray(2 * EMPTY_POLLS_INDEX);
   private volatile IdleAction idleAction = IdleAction.SLEEP;
+  private long lastEmptyPollCount;
+  private int busyTickCount;
 
   private LoopThread(
       int groupIndex, int groupSize, BooleanSupplier mayPoll, @Nullable LoopThread partner) {
@@ -56,11 +59,25 @@ public final class LoopThread {
    * Adds the duration of an iteration that had work. The loop's thread calls this while it polls.
    */
   public void addWorkNanos(long nanos) {
-    workNanos.setOpaque(COUNTER_INDEX, workNanos.getPlain(COUNTER_INDEX) + nanos);
+    counters.setOpaque(WORK_NANOS_INDEX, counters.getPlain(WORK_NANOS_INDEX) + nanos);
+  }
+
+  /** Counts an iteration without work. The loop's thread calls this while it polls. */
+  public void recordEmptyPoll() {
+    counters.setOpaque(EMPTY_POLLS_INDEX, counters.getPlain(EMPTY_POLLS_INDEX) + 1);
   }
 
   long getWorkNanos() {
-    return workNanos.getOpaque(COUNTER_INDEX);
+    return counters.getOpaque(WORK_NANOS_INDEX);
+  }
+
+  /** Ends a tick. Returns for how many consecutive ticks the polling loop has never been idle. */
+  int countBusyTicks() {
+    long emptyPollCount = counters.getOpaque(EMPTY_POLLS_INDEX);
+    boolean wasBusy = idleAction != IdleAction.SLEEP && emptyPollCount == lastEmptyPollCount;
+    lastEmptyPollCount = emptyPollCount;
+    busyTickCount = wasBusy ? busyTickCount + 1 : 0;
+    return busyTickCount;
   }
 
   void setIdleAction(IdleAction action) {

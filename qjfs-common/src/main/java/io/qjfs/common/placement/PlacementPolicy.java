@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>The other loops of a group divide the unreserved CPUs among them.
  *   <li>Auxiliary threads use all unreserved CPUs.
  *   <li>Reservations end when those or the host are saturated, and during bulk work.
+ *   <li>During a pause, no loop polls and every thread may use every CPU. Reservations end if it
+ *       lasts for a whole period.
  * </ul>
  *
  * <p>Loads and idle times are in CPUs.
@@ -66,7 +68,6 @@ final class PlacementPolicy {
   private static final double FROZEN_IDLE_SHARE = 0.3;
 
   private final CpuSystem system;
-  private final int maxReservedCount;
   private final Map<Integer, ThreadState> threads = new HashMap<>();
   private final Map<Integer, Double> idleShares = new HashMap<>();
 
@@ -83,11 +84,13 @@ final class PlacementPolicy {
 
   private double spareCpus;
   private long congestedPeriodCount;
+  private boolean isPaused;
 
-  /** {@code processorCount} is below the number of allowed CPUs if the process has a CPU quota. */
-  PlacementPolicy(CpuSystem system, int processorCount) {
+  /** Whether a pause began or ended in this period, whose measurements are then meaningless. */
+  private boolean hasPauseChanged;
+
+  PlacementPolicy(CpuSystem system) {
     this.system = system;
-    maxReservedCount = (int) (processorCount * MAX_RESERVED_SHARE);
   }
 
   /** Ends a period of {@code periodNanos}. {@code loops} has the running loops by thread ID. */
@@ -105,13 +108,19 @@ final class PlacementPolicy {
         .removeIf(thread -> thread.loop == null && !threadIds.contains(thread.threadId));
   }
 
-  /** Places the threads as if each loop had just worked for {@code load} CPUs. */
-  void assumeLoad(double load) throws IOException {
-    for (ThreadState thread : threads.values()) {
-      thread.load = load;
-      thread.waitingShare = 0;
+  /** Starts or ends a pause at once. */
+  void setPaused(boolean shouldPause) {
+    if (shouldPause == isPaused) {
+      return;
     }
-    assignCpus();
+    isPaused = shouldPause;
+    hasPauseChanged = true;
+    applyAffinities();
+  }
+
+  /** Returns whether the start or the end of a pause could affect this process. */
+  boolean dependsOnPause() {
+    return isPaused || !lockedCpus.isEmpty();
   }
 
   private void measureCpus(long periodNanos) throws IOException {
@@ -138,11 +147,19 @@ final class PlacementPolicy {
 
   private void assignCpus() throws IOException {
     inspectLocks();
-    List<List<ThreadState>> pairs = listPairs();
-    releaseCpus(pairs);
-    pairs.forEach(this::reserveFirstCpu);
-    pairs.forEach(this::placePartner);
-    threads.values().forEach(this::applyAffinity);
+    for (ThreadState thread : threads.values()) {
+      if (!thread.mayPoll() || (isPaused && !hasPauseChanged)) {
+        releaseCpu(thread);
+      }
+    }
+    if (!isPaused && !hasPauseChanged) {
+      List<List<ThreadState>> pairs = listPairs();
+      releaseCpus(pairs);
+      pairs.forEach(this::reserveFirstCpu);
+      pairs.forEach(this::placePartner);
+    }
+    hasPauseChanged = false;
+    applyAffinities();
   }
 
   private void inspectLocks() throws IOException {
@@ -157,7 +174,8 @@ final class PlacementPolicy {
         idleShares.put(cpu, 1.0);
       }
       lockedCpus.set(cpu, isLocked);
-      sharedCpus.set(cpu, !isLocked || (wasLocked && getIdleShare(cpu) > FROZEN_IDLE_SHARE));
+      boolean isFrozen = wasLocked && !hasPauseChanged && getIdleShare(cpu) > FROZEN_IDLE_SHARE;
+      sharedCpus.set(cpu, !isLocked || isFrozen);
     }
     spareCpus = sharedCpus.stream().mapToDouble(this::getIdleShare).sum();
   }
@@ -200,11 +218,6 @@ final class PlacementPolicy {
           pair.stream().mapToDouble(thread -> thread.waitingShare).sum() > MAX_WAITING_SHARE;
       if (excessCount-- > 0 || isContended || sumLoads(pair) < RELEASE_LOAD) {
         pair.forEach(this::releaseCpu);
-      }
-    }
-    for (ThreadState thread : threads.values()) {
-      if (!thread.mayPoll()) {
-        releaseCpu(thread);
       }
     }
   }
@@ -261,7 +274,7 @@ final class PlacementPolicy {
     while (!thread.hasReservedCpu()
         && getPressureRatio() < 0.5
         && remainingCpus >= minSpareShare * allowedCpus.cardinality()
-        && candidates.size() > Math.max(1, allowedCpus.cardinality() - maxReservedCount)) {
+        && candidates.size() > Math.max(1, allowedCpus.cardinality() * (1 - MAX_RESERVED_SHARE))) {
       int cpu = candidates.removeLast();
       if (system.tryLockCpu(cpu)) {
         thread.reservedCpu = cpu;
@@ -273,8 +286,12 @@ final class PlacementPolicy {
     }
   }
 
+  private void applyAffinities() {
+    threads.values().forEach(this::applyAffinity);
+  }
+
   private void applyAffinity(ThreadState thread) {
-    BitSet affinity = selectAffinity(thread);
+    BitSet affinity = isPaused ? allowedCpus : selectAffinity(thread);
     if (!affinity.equals(thread.affinity)) {
       thread.affinity = affinity;
       system.setAffinity(thread.threadId, affinity);
@@ -282,7 +299,8 @@ final class PlacementPolicy {
     thread.sharesCpu = thread.hasReservedCpu() && countThreadsOn(thread.reservedCpu) > 1;
     if (thread.loop != null) {
       IdleAction pollingAction = thread.sharesCpu ? IdleAction.POLL_AND_YIELD : IdleAction.POLL;
-      thread.loop.setIdleAction(thread.hasReservedCpu() ? pollingAction : IdleAction.SLEEP);
+      thread.loop.setIdleAction(
+          thread.hasReservedCpu() && !isPaused ? pollingAction : IdleAction.SLEEP);
     }
   }
 

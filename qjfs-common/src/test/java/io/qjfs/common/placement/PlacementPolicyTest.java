@@ -23,7 +23,7 @@ class PlacementPolicyTest {
 
   private final Map<Integer, LoopThread> loops = new HashMap<>();
   private final FakeCpuSystem system = new FakeCpuSystem();
-  private final PlacementPolicy policy = new PlacementPolicy(system, CPU_COUNT);
+  private final PlacementPolicy policy = new PlacementPolicy(system);
   private boolean mayPoll;
 
   @Test
@@ -140,17 +140,35 @@ class PlacementPolicyTest {
   }
 
   @Test
-  void takesOverReleasedCpusBeforePeriodEnds() throws IOException {
-    system.foreignLocks.set(3);
+  void keepsReservationThroughShortPause() throws IOException {
     addLoops(1, true);
-    runPeriods(2, 0, 0.5);
+    runPeriods(2, 0.5, 1);
+    List<Integer> reservedCpus = getCpus(0);
 
-    system.foreignLocks.clear();
-    policy.assumeLoad(1);
-    assertThat(getCpus(0)).containsExactly(3);
+    policy.setPaused(true);
+    assertThat(loops.values()).noneMatch(PlacementPolicyTest::isPolling);
+    assertThat(getCpus(0)).hasSize(CPU_COUNT);
+    assertThat(getCpus(AUXILIARY_THREAD_ID)).hasSize(CPU_COUNT);
+    runPeriods(1, 0, 1);
 
-    policy.assumeLoad(0);
+    policy.setPaused(false);
+    assertThat(loops.values()).allMatch(PlacementPolicyTest::isPolling);
+    assertThat(getCpus(0)).isEqualTo(reservedCpus);
+    assertThat(getCpus(AUXILIARY_THREAD_ID)).doesNotContainAnyElementsOf(reservedCpus);
+  }
+
+  @Test
+  void releasesCpusDuringLongPause() throws IOException {
+    addLoops(1, true);
+    runPeriods(2, 0.5, 1);
+
+    policy.setPaused(true);
+    runPeriods(2, 0.5, 1);
     assertNoReservation();
+
+    policy.setPaused(false);
+    runPeriods(2, 0.5, 1);
+    assertThat(getCpus(0)).hasSize(1);
   }
 
   @Test
@@ -273,6 +291,19 @@ class PlacementPolicyTest {
     @Override
     public boolean isCpuLocked(int cpu) {
       return ownLocks.get(cpu) || foreignLocks.get(cpu);
+    }
+
+    @Override
+    public boolean tryLockPause() {
+      return true;
+    }
+
+    @Override
+    public void unlockPause() {}
+
+    @Override
+    public boolean isPauseLocked() {
+      return false;
     }
   }
 }
