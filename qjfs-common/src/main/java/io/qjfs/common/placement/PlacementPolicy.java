@@ -291,7 +291,7 @@ final class PlacementPolicy {
   }
 
   private void applyAffinity(ThreadState thread) {
-    BitSet affinity = isPaused ? allowedCpus : selectAffinity(thread);
+    BitSet affinity = selectAffinity(thread);
     if (!affinity.equals(thread.affinity)) {
       thread.affinity = affinity;
       system.setAffinity(thread.threadId, affinity);
@@ -307,7 +307,8 @@ final class PlacementPolicy {
   private BitSet selectAffinity(ThreadState thread) {
     BitSet affinity = new BitSet();
     LoopThread loop = thread.loop;
-    if (thread.hasReservedCpu()) {
+    BitSet sharedCpus = isPaused ? allowedCpus : this.sharedCpus;
+    if (thread.hasReservedCpu() && !isPaused) {
       affinity.set(thread.reservedCpu);
     } else if (loop != null && loop.groupSize <= sharedCpus.cardinality()) {
       int[] cpus = sharedCpus.stream().toArray();
