@@ -36,7 +36,12 @@ public final class Libc {
   }
 
   public static int flock(int descriptor, int operation) {
-    return invokeFunction(FLOCK, descriptor, operation);
+    // CPU placement calls this thousands of times per second.
+    try {
+      return (int) FLOCK.invokeExact(descriptor, operation);
+    } catch (Throwable e) {
+      throw new IllegalStateException("flock failed: descriptor=" + descriptor, e);
+    }
   }
 
   public static int close(int descriptor) {

@@ -26,8 +26,11 @@ import org.apache.hadoop.conf.Configuration;
  * group; the arguments named {@code ...ByWorker} are evaluated on each worker's own thread.
  */
 public final class ClientGroup implements AutoCloseable {
-  /** Descriptors for jars, stock clients and the clients of the methods scenario. */
-  public static final int RESERVED_DESCRIPTOR_COUNT = 3000;
+  /** Descriptors for jars, event loops and stock clients. */
+  private static final int BASE_DESCRIPTOR_COUNT = 1000;
+
+  /** Those and the clients of the methods scenario. */
+  public static final int RESERVED_DESCRIPTOR_COUNT = BASE_DESCRIPTOR_COUNT + 2000;
 
   private final EventLoopGroup eventLoops;
   private final List<Worker> workers;
@@ -70,7 +73,7 @@ public final class ClientGroup implements AutoCloseable {
         worker -> {
           var client = new RpcClient(worker.getEventLoop(), settings.timeouts());
           int descriptorCount =
-              (int) ((getDescriptorLimit() - RESERVED_DESCRIPTOR_COUNT) / workerCount);
+              (int) ((getDescriptorLimit() - BASE_DESCRIPTOR_COUNT) / workerCount);
           var idleConnections =
               new IdleConnections(
                   worker.getEventLoop(), () -> descriptorCount - worker.getSessionCount());

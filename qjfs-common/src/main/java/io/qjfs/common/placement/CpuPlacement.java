@@ -86,14 +86,17 @@ public final class CpuPlacement {
     boolean hasFailed = false;
     long startNanos = System.nanoTime();
     while (true) {
-      LockSupport.parkNanos(policy.dependsOnPause() ? PauseControl.TICK_NANOS : PERIOD_NANOS);
+      LockSupport.parkNanos(policy.needsTicks() ? PauseControl.TICK_NANOS : PERIOD_NANOS);
       long nowNanos = System.nanoTime();
-      policy.setPaused(PAUSE_CONTROL.runTick(LOOPS.values(), nowNanos));
+      policy.runTick(PAUSE_CONTROL.runTick(LOOPS.values(), nowNanos));
       if (nowNanos - startNanos < PERIOD_NANOS) {
         continue;
       }
       try {
         policy.placeThreads(LOOPS, nowNanos - startNanos);
+        if (policy.needsPause()) {
+          announceBurst();
+        }
       } catch (IOException | UncheckedIOException e) {
         if (!hasFailed) {
           hasFailed = true;

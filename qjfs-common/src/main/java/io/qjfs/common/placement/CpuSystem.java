@@ -7,6 +7,9 @@ import java.util.Set;
 
 /** What placement needs from the operating system. Confined to one thread. */
 interface CpuSystem {
+  /** The lock that pauses placement. Every other lock ID is the number of a reserved CPU. */
+  int PAUSE_LOCK_ID = -1;
+
   /** Cumulative time for which a thread has run, and has waited in a run queue. */
   record ThreadTimes(long runningNanos, long waitingNanos) {}
 
@@ -31,18 +34,11 @@ interface CpuSystem {
   /** Has no effect on a thread that has exited. */
   void setAffinity(int threadId, BitSet cpus);
 
-  /** Takes the machine-wide lock of the CPU, unless a process holds it. */
-  boolean tryLockCpu(int cpu);
+  /** Takes a machine-wide lock, unless a process holds it. */
+  boolean tryLock(int lockId);
 
-  void unlockCpu(int cpu);
+  void unlock(int lockId);
 
-  /** Returns whether any process, this one included, holds the lock of the CPU. */
-  boolean isCpuLocked(int cpu);
-
-  /** Takes the machine-wide lock that pauses placement, unless a process holds it. */
-  boolean tryLockPause();
-
-  void unlockPause();
-
-  boolean isPauseLocked();
+  /** Returns whether any process, this one included, holds the lock. */
+  boolean isLocked(int lockId);
 }

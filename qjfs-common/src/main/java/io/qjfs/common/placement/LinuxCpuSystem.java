@@ -7,8 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -41,7 +41,10 @@ final class LinuxCpuSystem implements CpuSystem {
               + " |ForkJoinPool|audit-log|block-|checkpoint-io|cpu-placement|group-lookup|journal-|native-memory|sasl|IPC"
               + " |stock-client");
 
-  private final Map<Path, Integer> lockDescriptors = new HashMap<>();
+  /** Stay open for the lifetime of the process, because each tick tests every lock. */
+  private final Map<Integer, Integer> lockDescriptors = new HashMap<>();
+
+  private final Set<Integer> heldLockIds = new HashSet<>();
   private final Path cpuDirectory;
 
   /** {@code cpuDirectory} contains {@code cpu0}, {@code cpu1} and so on. */
@@ -109,63 +112,31 @@ final class LinuxCpuSystem implements CpuSystem {
   }
 
   @Override
-  public boolean tryLockCpu(int cpu) {
-    return tryLockDirectory(getCpuDirectory(cpu));
+  public boolean tryLock(int lockId) {
+    return Libc.flock(getDescriptor(lockId), LOCK_EX | LOCK_NB) == 0 && heldLockIds.add(lockId);
   }
 
   @Override
-  public void unlockCpu(int cpu) {
-    unlockDirectory(getCpuDirectory(cpu));
+  public void unlock(int lockId) {
+    heldLockIds.remove(lockId);
+    Libc.flock(getDescriptor(lockId), LOCK_UN);
   }
 
   @Override
-  public boolean isCpuLocked(int cpu) {
-    return isDirectoryLocked(getCpuDirectory(cpu));
-  }
-
-  @Override
-  public boolean tryLockPause() {
-    return tryLockDirectory(cpuDirectory);
-  }
-
-  @Override
-  public void unlockPause() {
-    unlockDirectory(cpuDirectory);
-  }
-
-  @Override
-  public boolean isPauseLocked() {
-    return isDirectoryLocked(cpuDirectory);
-  }
-
-  private Path getCpuDirectory(int cpu) {
-    return cpuDirectory.resolve("cpu" + cpu);
-  }
-
-  private boolean tryLockDirectory(Path directory) {
-    int descriptor = Libc.open(directory, O_CLOEXEC);
-    if (Libc.flock(descriptor, LOCK_EX | LOCK_NB) < 0) {
-      Libc.close(descriptor);
-      return false;
+  public boolean isLocked(int lockId) {
+    int descriptor = getDescriptor(lockId);
+    if (heldLockIds.contains(lockId) || Libc.flock(descriptor, LOCK_SH | LOCK_NB) < 0) {
+      return descriptor >= 0;
     }
-    lockDescriptors.put(directory, descriptor);
-    return true;
-  }
-
-  private void unlockDirectory(Path directory) {
-    unlockAndClose(Objects.requireNonNull(lockDescriptors.remove(directory)));
-  }
-
-  private static boolean isDirectoryLocked(Path directory) {
-    int descriptor = Libc.open(directory, O_CLOEXEC);
-    boolean isLocked = descriptor >= 0 && Libc.flock(descriptor, LOCK_SH | LOCK_NB) < 0;
-    unlockAndClose(descriptor);
-    return isLocked;
-  }
-
-  private static void unlockAndClose(int descriptor) {
-    // A child process may hold a duplicate of the descriptor.
     Libc.flock(descriptor, LOCK_UN);
-    Libc.close(descriptor);
+    return false;
+  }
+
+  private int getDescriptor(int lockId) {
+    return lockDescriptors.computeIfAbsent(
+        lockId,
+        id ->
+            Libc.open(
+                id == PAUSE_LOCK_ID ? cpuDirectory : cpuDirectory.resolve("cpu" + id), O_CLOEXEC));
   }
 }

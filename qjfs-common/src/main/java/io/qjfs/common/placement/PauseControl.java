@@ -2,6 +2,8 @@ package io.qjfs.common.placement;
 
 import java.util.Collection;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides when placement is paused. A burst needs every CPU within milliseconds, long before {@link
@@ -9,6 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * pause lock. Only {@link #requestPause} is thread-safe.
  */
 final class PauseControl {
+  private static final Logger LOG = LoggerFactory.getLogger(CpuPlacement.class);
   static final long TICK_NANOS = 4_000_000;
   static final long MIN_PAUSE_NANOS = 40_000_000;
   static final long MAX_PAUSE_NANOS = 2_000_000_000;
@@ -41,23 +44,28 @@ final class PauseControl {
   boolean runTick(Collection<LoopThread> loops, long nowNanos) {
     boolean hasBacklog = false;
     for (LoopThread loop : loops) {
-      hasBacklog |= loop.countBusyTicks() >= BACKLOG_TICK_LIMIT;
+      if (loop.countBusyTicks() >= BACKLOG_TICK_LIMIT) {
+        LOG.debug("Backlog: groupSize={}, groupIndex={}", loop.groupSize, loop.groupIndex);
+        hasBacklog = true;
+      }
     }
     if (isRequested.getAndSet(false)) {
       startPause(MAX_PAUSE_NANOS, nowNanos);
     } else if (hasBacklog) {
-      boolean isRepeated = nowNanos - pauseEndNanos < BACKOFF_WINDOW_NANOS;
+      // The longest pause ends the series, because new reservations can cause one backlog.
+      boolean isRepeated =
+          pauseNanos < MAX_PAUSE_NANOS && nowNanos - pauseEndNanos < BACKOFF_WINDOW_NANOS;
       startPause(isRepeated ? pauseNanos * BACKOFF_FACTOR : MIN_PAUSE_NANOS, nowNanos);
     }
     if (nowNanos - pauseEndNanos < 0) {
-      holdsLock = holdsLock || system.tryLockPause();
+      holdsLock = holdsLock || system.tryLock(CpuSystem.PAUSE_LOCK_ID);
       return true;
     }
     if (holdsLock) {
       holdsLock = false;
-      system.unlockPause();
+      system.unlock(CpuSystem.PAUSE_LOCK_ID);
     }
-    return system.isPauseLocked();
+    return system.isLocked(CpuSystem.PAUSE_LOCK_ID);
   }
 
   private void startPause(long durationNanos, long nowNanos) {

@@ -1,9 +1,12 @@
 package io.qjfs.common.placement;
 
+import static java.util.function.Predicate.not;
+
 import io.qjfs.common.placement.LoopThread.IdleAction;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -11,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Derives the affinity of this process's threads from the CPU usage of the last period.
@@ -20,13 +25,14 @@ import org.jspecify.annotations.Nullable;
  *   <li>The other loops of a group divide the unreserved CPUs among them.
  *   <li>Auxiliary threads use all unreserved CPUs.
  *   <li>Reservations end when those or the host are saturated, and during bulk work.
- *   <li>During a pause, no loop polls and every thread may use every CPU. Reservations end if it
+ *   <li>During a pause, no loop polls and every CPU counts as unreserved. Reservations end if it
  *       lasts for a whole period.
  * </ul>
  *
  * <p>Loads and idle times are in CPUs.
  */
 final class PlacementPolicy {
+  private static final Logger LOG = LoggerFactory.getLogger(CpuPlacement.class);
   private static final double RESERVATION_LOAD = 0.1;
   private static final double RELEASE_LOAD = 0.04;
 
@@ -40,6 +46,9 @@ final class PlacementPolicy {
   private static final double MAX_WAITING_SHARE = 0.3;
 
   private static final double MAX_RESERVED_SHARE = 0.75;
+
+  /** Load of one process's loops that may not poll, as a share of all CPUs. */
+  private static final double MAX_SLEEPING_LOAD_SHARE = 0.05;
 
   /** Idle time, as a share of all CPUs, that a pair's first reservation must leave. */
   private static final double RESERVATION_SPARE_SHARE = 0.1;
@@ -74,6 +83,10 @@ final class PlacementPolicy {
   /** The CPUs that any process has reserved. */
   private final BitSet lockedCpus = new BitSet();
 
+  // The CPUs that other processes have reserved and released in this period.
+  private final BitSet newlyLockedCpus = new BitSet();
+  private final BitSet newlyUnlockedCpus = new BitSet();
+
   private CpuSystem.@Nullable CpuTimes cpuTimes;
   private double stealShare;
   private double backgroundShare;
@@ -84,6 +97,7 @@ final class PlacementPolicy {
 
   private double spareCpus;
   private long congestedPeriodCount;
+  private boolean isBusy;
   private boolean isPaused;
 
   /** Whether a pause began or ended in this period, whose measurements are then meaningless. */
@@ -102,25 +116,33 @@ final class PlacementPolicy {
       thread.loop = loops.get(thread.threadId);
       thread.measurePeriod(system, periodNanos);
     }
+    isBusy = sumLoads(threads.values()) >= RELEASE_LOAD;
     assignCpus();
     threads
         .values()
         .removeIf(thread -> thread.loop == null && !threadIds.contains(thread.threadId));
   }
 
-  /** Starts or ends a pause at once. */
-  void setPaused(boolean shouldPause) {
-    if (shouldPause == isPaused) {
-      return;
-    }
+  /** Follows a pause and the reservations of other processes without waiting for the period. */
+  void runTick(boolean shouldPause) {
+    boolean hasChanged = shouldPause != isPaused;
+    hasPauseChanged |= hasChanged;
     isPaused = shouldPause;
-    hasPauseChanged = true;
-    applyAffinities();
+    hasChanged |= updateLockedCpus();
+    if (hasChanged) {
+      applyAffinities();
+    }
   }
 
-  /** Returns whether the start or the end of a pause could affect this process. */
-  boolean dependsOnPause() {
-    return isPaused || !lockedCpus.isEmpty();
+  /** Returns whether loops that may not poll need more CPU time than reservations would leave. */
+  boolean needsPause() {
+    List<ThreadState> loops = threads.values().stream().filter(not(ThreadState::mayPoll)).toList();
+    return sumLoads(loops) > MAX_SLEEPING_LOAD_SHARE * allowedCpus.cardinality();
+  }
+
+  /** Returns false on an idle machine, where one tick per period is enough. */
+  boolean needsTicks() {
+    return isPaused || isBusy || !lockedCpus.isEmpty();
   }
 
   private void measureCpus(long periodNanos) throws IOException {
@@ -159,6 +181,11 @@ final class PlacementPolicy {
       pairs.forEach(this::placePartner);
     }
     hasPauseChanged = false;
+    LOG.debug(
+        "Period: paused={}, reservedCpus={}, spareCpus={}",
+        isPaused,
+        lockedCpus.cardinality(),
+        Math.round(spareCpus));
     applyAffinities();
   }
 
@@ -167,17 +194,32 @@ final class PlacementPolicy {
     lockedCpus.and(allowedCpus);
     sharedCpus = new BitSet();
     for (int cpu : allowedCpus.stream().toArray()) {
-      boolean wasLocked = lockedCpus.get(cpu);
-      boolean isLocked = system.isCpuLocked(cpu);
-      if (wasLocked && !isLocked) {
-        // Its thread has stopped polling, and other processes still avoid it.
-        idleShares.put(cpu, 1.0);
-      }
-      lockedCpus.set(cpu, isLocked);
-      boolean isFrozen = wasLocked && !hasPauseChanged && getIdleShare(cpu) > FROZEN_IDLE_SHARE;
-      sharedCpus.set(cpu, !isLocked || isFrozen);
+      boolean isFrozen =
+          !newlyLockedCpus.get(cpu) && !hasPauseChanged && getIdleShare(cpu) > FROZEN_IDLE_SHARE;
+      sharedCpus.set(cpu, !lockedCpus.get(cpu) || isFrozen);
     }
+    newlyLockedCpus.clear();
+    updateLockedCpus();
+    // Their threads have stopped polling, so they have more idle time than was measured.
+    newlyUnlockedCpus.stream().forEach(cpu -> idleShares.put(cpu, 1.0));
+    newlyUnlockedCpus.clear();
     spareCpus = sharedCpus.stream().mapToDouble(this::getIdleShare).sum();
+  }
+
+  /** Returns whether another process has reserved or released a CPU. */
+  private boolean updateLockedCpus() {
+    boolean hasChanged = false;
+    for (int cpu = allowedCpus.nextSetBit(0); cpu >= 0; cpu = allowedCpus.nextSetBit(cpu + 1)) {
+      boolean isLocked = system.isLocked(cpu);
+      if (isLocked != lockedCpus.get(cpu)) {
+        hasChanged = true;
+        lockedCpus.set(cpu, isLocked);
+        sharedCpus.set(cpu, !isLocked);
+        newlyLockedCpus.set(cpu, isLocked);
+        newlyUnlockedCpus.set(cpu, !isLocked);
+      }
+    }
+    return hasChanged;
   }
 
   private double getIdleShare(int cpu) {
@@ -195,8 +237,8 @@ final class PlacementPolicy {
     return pairs.values().stream().sorted(Comparator.comparingInt(List::size)).toList();
   }
 
-  private static double sumLoads(List<ThreadState> pair) {
-    return pair.stream().mapToDouble(thread -> thread.load).sum();
+  private static double sumLoads(Collection<ThreadState> loops) {
+    return loops.stream().mapToDouble(thread -> thread.load).sum();
   }
 
   private static boolean hasReservedCpu(List<ThreadState> pair) {
@@ -229,7 +271,7 @@ final class PlacementPolicy {
     }
     thread.reservedCpu = ThreadState.NO_CPU;
     if (countThreadsOn(cpu) == 0) {
-      system.unlockCpu(cpu);
+      system.unlock(cpu);
       lockedCpus.clear(cpu);
       sharedCpus.set(cpu);
     }
@@ -276,7 +318,7 @@ final class PlacementPolicy {
         && remainingCpus >= minSpareShare * allowedCpus.cardinality()
         && candidates.size() > Math.max(1, allowedCpus.cardinality() * (1 - MAX_RESERVED_SHARE))) {
       int cpu = candidates.removeLast();
-      if (system.tryLockCpu(cpu)) {
+      if (system.tryLock(cpu)) {
         thread.reservedCpu = cpu;
         lockedCpus.set(cpu);
         sharedCpus.clear(cpu);
@@ -307,16 +349,16 @@ final class PlacementPolicy {
   private BitSet selectAffinity(ThreadState thread) {
     BitSet affinity = new BitSet();
     LoopThread loop = thread.loop;
-    BitSet sharedCpus = isPaused ? allowedCpus : this.sharedCpus;
+    BitSet usableCpus = isPaused ? allowedCpus : sharedCpus;
     if (thread.hasReservedCpu() && !isPaused) {
       affinity.set(thread.reservedCpu);
-    } else if (loop != null && loop.groupSize <= sharedCpus.cardinality()) {
-      int[] cpus = sharedCpus.stream().toArray();
+    } else if (loop != null && loop.groupSize <= usableCpus.cardinality()) {
+      int[] cpus = usableCpus.stream().toArray();
       for (int index = loop.groupIndex; index < cpus.length; index += loop.groupSize) {
         affinity.set(cpus[index]);
       }
     } else if (loop != null || thread.isAuxiliary) {
-      affinity = sharedCpus;
+      affinity.or(usableCpus);
     }
     return affinity.isEmpty() ? allowedCpus : affinity;
   }

@@ -18,13 +18,13 @@ class LinuxCpuSystemTest {
     var holder = new LinuxCpuSystem(cpuDirectory);
     var contender = new LinuxCpuSystem(cpuDirectory);
 
-    assertThat(contender.isCpuLocked(0)).isFalse();
-    assertThat(holder.tryLockCpu(0)).isTrue();
-    assertThat(holder.isCpuLocked(0)).isTrue();
-    assertThat(contender.tryLockCpu(0)).isFalse();
-    holder.unlockCpu(0);
-    assertThat(contender.isCpuLocked(0)).isFalse();
-    assertThat(holder.tryLockCpu(1)).as("CPU without a directory").isFalse();
+    assertThat(contender.isLocked(0)).isFalse();
+    assertThat(holder.tryLock(0)).isTrue();
+    assertThat(holder.isLocked(0)).isTrue();
+    assertThat(contender.tryLock(0)).isFalse();
+    holder.unlock(0);
+    assertThat(contender.isLocked(0)).isFalse();
+    assertThat(holder.tryLock(1)).as("CPU without a directory").isFalse();
   }
 
   @Test

@@ -140,18 +140,30 @@ class PlacementPolicyTest {
   }
 
   @Test
+  void avoidsNewForeignReservationBeforePeriodEnds() throws IOException {
+    addLoops(1, false);
+    runPeriods(2, 0.5, 1);
+    assertThat(policy.needsTicks()).isTrue();
+
+    system.foreignLocks.set(3);
+    policy.runTick(false);
+
+    assertThat(getCpus(0)).hasSize(CPU_COUNT - 1).doesNotContain(3);
+  }
+
+  @Test
   void keepsReservationThroughShortPause() throws IOException {
     addLoops(1, true);
     runPeriods(2, 0.5, 1);
     List<Integer> reservedCpus = getCpus(0);
 
-    policy.setPaused(true);
+    policy.runTick(true);
     assertThat(loops.values()).noneMatch(PlacementPolicyTest::isPolling);
     assertThat(getCpus(0)).hasSize(CPU_COUNT);
     assertThat(getCpus(AUXILIARY_THREAD_ID)).hasSize(CPU_COUNT);
     runPeriods(1, 0, 1);
 
-    policy.setPaused(false);
+    policy.runTick(false);
     assertThat(loops.values()).allMatch(PlacementPolicyTest::isPolling);
     assertThat(getCpus(0)).isEqualTo(reservedCpus);
     assertThat(getCpus(AUXILIARY_THREAD_ID)).doesNotContainAnyElementsOf(reservedCpus);
@@ -162,11 +174,11 @@ class PlacementPolicyTest {
     addLoops(1, true);
     runPeriods(2, 0.5, 1);
 
-    policy.setPaused(true);
+    policy.runTick(true);
     runPeriods(2, 0.5, 1);
     assertNoReservation();
 
-    policy.setPaused(false);
+    policy.runTick(false);
     runPeriods(2, 0.5, 1);
     assertThat(getCpus(0)).hasSize(1);
   }
@@ -222,7 +234,7 @@ class PlacementPolicyTest {
             system.runningNanos.merge(threadId, workNanos + pollingNanos, Long::sum);
           });
       for (int cpu = 0; cpu < CPU_COUNT; cpu++) {
-        boolean isPolled = system.isCpuLocked(cpu) && !system.isForeignProcessFrozen;
+        boolean isPolled = system.isLocked(cpu) && !system.isForeignProcessFrozen;
         system.idleNanos.merge(cpu, isPolled ? 0 : (long) (idleShare * PERIOD_NANOS), Long::sum);
       }
       policy.placeThreads(loops, PERIOD_NANOS);
@@ -275,8 +287,8 @@ class PlacementPolicyTest {
     }
 
     @Override
-    public boolean tryLockCpu(int cpu) {
-      if (isCpuLocked(cpu)) {
+    public boolean tryLock(int cpu) {
+      if (isLocked(cpu)) {
         return false;
       }
       ownLocks.set(cpu);
@@ -284,26 +296,13 @@ class PlacementPolicyTest {
     }
 
     @Override
-    public void unlockCpu(int cpu) {
+    public void unlock(int cpu) {
       ownLocks.clear(cpu);
     }
 
     @Override
-    public boolean isCpuLocked(int cpu) {
+    public boolean isLocked(int cpu) {
       return ownLocks.get(cpu) || foreignLocks.get(cpu);
-    }
-
-    @Override
-    public boolean tryLockPause() {
-      return true;
-    }
-
-    @Override
-    public void unlockPause() {}
-
-    @Override
-    public boolean isPauseLocked() {
-      return false;
     }
   }
 }
