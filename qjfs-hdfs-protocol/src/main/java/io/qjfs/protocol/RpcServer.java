@@ -107,12 +107,12 @@ public final class RpcServer implements AutoCloseable {
    * call afterwards is left alone.
    */
   public void redirectClients(Duration duration) throws InterruptedException {
-    int stepCount = Math.toIntExact(duration.toMillis() * 3 / 4);
-    loops.forEach(loop -> loop.eventLoop.execute(() -> loop.startRedirection(stepCount)));
+    long spreadNanos = duration.toNanos() * 3 / 4;
+    loops.forEach(loop -> loop.eventLoop.execute(() -> loop.startRedirection(spreadNanos)));
     try {
       Thread.sleep(duration);
     } finally {
-      loops.forEach(loop -> loop.eventLoop.execute(loop::stopRedirection));
+      loops.forEach(loop -> loop.eventLoop.execute(loop.redirection::stop));
     }
   }
 

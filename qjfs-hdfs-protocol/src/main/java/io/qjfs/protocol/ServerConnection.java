@@ -45,7 +45,6 @@ final class ServerConnection implements RpcConnection, SocketHandler {
 
   private volatile boolean open = true;
   private boolean resumeScheduled;
-  private boolean redirectionDue;
 
   /** Whether buffered input waits for the server, not for more bytes from the client. */
   private boolean inputBlocked;
@@ -204,7 +203,7 @@ final class ServerConnection implements RpcConnection, SocketHandler {
       FrameArrayPool pool = isPoolable && frames.tryDisownArray() ? loop.frameArrays : null;
       ServerCall call = loop.decoder.readCall(this, requireNonNull(caller), pool);
       countCall(call.getRequestLength(), 1);
-      if (redirectionDue && tryRedirectCall(call)) {
+      if (loop.redirection.isRunning() && tryRedirectCall(call)) {
         return;
       }
       loop.dispatchCall(call);
@@ -215,16 +214,11 @@ final class ServerConnection implements RpcConnection, SocketHandler {
     }
   }
 
-  /** See {@link RpcServer#redirectClients}. */
-  void setRedirectionDue(boolean due) {
-    redirectionDue = due;
-  }
-
   private boolean tryRedirectCall(ServerCall call) {
-    if (call.getRetryCount() != 0 || !call.getProtocol().equals(Protocols.CLIENT)) {
+    if (!call.getProtocol().equals(Protocols.CLIENT)
+        || !loop.redirection.tryRedirect(this, call.getRetryCount(), System.nanoTime())) {
       return false;
     }
-    redirectionDue = false;
     call.sendError(new RemoteError(ErrorType.STANDBY, "This server is about to hand over"));
     return true;
   }

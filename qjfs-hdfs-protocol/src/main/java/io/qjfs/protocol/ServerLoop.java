@@ -40,6 +40,7 @@ final class ServerLoop {
   final RequestDecoder decoder = new RequestDecoder();
   final ReplyEncoder encoder = new ReplyEncoder();
   final SocketLoop sockets;
+  final ClientRedirection redirection = new ClientRedirection();
 
   /** Includes connections that another event loop is passing to this one. */
   private final AtomicInteger assignedCount = new AtomicInteger();
@@ -49,7 +50,6 @@ final class ServerLoop {
   private final Map<String, UserQuota> quotas = new HashMap<>();
   private final ArrayDeque<ServerConnection> flushQueue = new ArrayDeque<>();
   private final ArrayDeque<ServerConnection> resumeQueue = new ArrayDeque<>();
-  private final List<ScheduledFuture<?>> redirectionTimers = new ArrayList<>();
   private final Runnable finishTask = this::finishIteration;
   private final Runnable resumeTask = this::resumeConnections;
   private final long budgetBytes;
@@ -146,6 +146,7 @@ final class ServerLoop {
 
   void removeConnection(ServerConnection connection) {
     if (connections.remove(connection)) {
+      redirection.recordReturn(connection, System.nanoTime());
       assignedCount.decrementAndGet();
       counters.openConnections.decrementAndGet();
     }
@@ -257,26 +258,8 @@ final class ServerLoop {
     }
   }
 
-  /** Marks the connections evenly over stepCount milliseconds. */
-  void startRedirection(int stepCount) {
-    List<ServerConnection> targets = List.copyOf(connections);
-    for (int step = 0; step < stepCount; step++) {
-      List<ServerConnection> slice =
-          targets.subList(
-              Math.ceilDiv(step * targets.size(), stepCount),
-              Math.ceilDiv((step + 1) * targets.size(), stepCount));
-      redirectionTimers.add(
-          eventLoop.schedule(
-              () -> slice.forEach(connection -> connection.setRedirectionDue(true)),
-              step,
-              TimeUnit.MILLISECONDS));
-    }
-  }
-
-  void stopRedirection() {
-    redirectionTimers.forEach(pending -> pending.cancel(false));
-    redirectionTimers.clear();
-    connections.forEach(connection -> connection.setRedirectionDue(false));
+  void startRedirection(long durationNanos) {
+    redirection.start(List.copyOf(connections), System.nanoTime(), durationNanos);
   }
 
   /** Logs at a bounded rate, and without control characters, because clients choose the text. */

@@ -40,7 +40,10 @@ final class ServerSettings {
   }
 
   static int getClientThreadCount(ClusterConfig config) {
-    return config.resources().clientThreads().orElse(Math.clamp(CORE_COUNT * 3L / 8, 1, 24));
+    return config
+        .resources()
+        .clientThreads()
+        .orElse(Math.clamp(Math.ceilDiv(CORE_COUNT * 3, 8), 1, 24));
   }
 
   static long getMemoryLimitBytes(ClusterConfig config) {

@@ -21,7 +21,8 @@ import org.agrona.CloseHelper;
 
 /** Hosts simulated storage nodes, their control port and the data port that they share. */
 public final class StorageSimulator implements AutoCloseable {
-  private static final int NODES_PER_THREAD = 20;
+  /** Low, because the rate of incremental reports depends on the load, not on the node count. */
+  private static final int NODES_PER_THREAD = 5;
 
   private static final int MAXIMUM_THREAD_COUNT = 8;
 

@@ -67,9 +67,8 @@ final class PollingStrategy implements SelectStrategy {
       wasPolling = false;
       return hasTasks ? selectNow.get() : SELECT;
     }
-    if (!hadWork) {
-      thread.recordEmptyPoll();
-    } else if (wasPolling) {
+    thread.recordPoll();
+    if (hadWork && wasPolling) {
       thread.addWorkNanos(System.nanoTime() - iterationStartNanos);
     }
     // Also after work, because the partner may have waited for the whole iteration.

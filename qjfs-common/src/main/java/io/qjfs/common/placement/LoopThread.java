@@ -19,7 +19,7 @@ public final class LoopThread {
 
   // The unused elements keep other objects out of the cache line of the counters.
   private static final int WORK_NANOS_INDEX = 8;
-  private static final int EMPTY_POLLS_INDEX = 9;
+  private static final int POLL_COUNT_INDEX = 9;
 
   final int groupIndex;
   final int groupSize;
@@ -28,10 +28,10 @@ public final class LoopThread {
   /** The first loop of this loop's pair, which may be this loop. */
   final LoopThread pairLeader;
 
-  private final AtomicLongArray counters = new AtomicLongArray(2 * EMPTY_POLLS_INDEX);
+  private final AtomicLongArray counters = new AtomicLongArray(2 * POLL_COUNT_INDEX);
   private volatile IdleAction idleAction = IdleAction.SLEEP;
-  private long lastEmptyPollCount;
-  private int busyTickCount;
+  private long lastPollCount;
+  private int slowTickCount;
 
   private LoopThread(
       int groupIndex, int groupSize, BooleanSupplier mayPoll, @Nullable LoopThread partner) {
@@ -62,22 +62,22 @@ public final class LoopThread {
     counters.setOpaque(WORK_NANOS_INDEX, counters.getPlain(WORK_NANOS_INDEX) + nanos);
   }
 
-  /** Counts an iteration without work. The loop's thread calls this while it polls. */
-  public void recordEmptyPoll() {
-    counters.setOpaque(EMPTY_POLLS_INDEX, counters.getPlain(EMPTY_POLLS_INDEX) + 1);
+  /** Counts one poll of the sockets. The loop's thread calls this while it polls. */
+  public void recordPoll() {
+    counters.setOpaque(POLL_COUNT_INDEX, counters.getPlain(POLL_COUNT_INDEX) + 1);
   }
 
   long getWorkNanos() {
     return counters.getOpaque(WORK_NANOS_INDEX);
   }
 
-  /** Ends a tick. Returns for how many consecutive ticks the polling loop has never been idle. */
-  int countBusyTicks() {
-    long emptyPollCount = counters.getOpaque(EMPTY_POLLS_INDEX);
-    boolean wasBusy = idleAction != IdleAction.SLEEP && emptyPollCount == lastEmptyPollCount;
-    lastEmptyPollCount = emptyPollCount;
-    busyTickCount = wasBusy ? busyTickCount + 1 : 0;
-    return busyTickCount;
+  /** Ends a tick. Returns the number of consecutive ticks with fewer than minPollCount polls. */
+  int countSlowTicks(int minPollCount) {
+    long pollCount = counters.getOpaque(POLL_COUNT_INDEX);
+    boolean wasSlow = idleAction != IdleAction.SLEEP && pollCount - lastPollCount < minPollCount;
+    lastPollCount = pollCount;
+    slowTickCount = wasSlow ? slowTickCount + 1 : 0;
+    return slowTickCount;
   }
 
   void setIdleAction(IdleAction action) {

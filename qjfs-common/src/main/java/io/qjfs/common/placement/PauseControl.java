@@ -16,6 +16,9 @@ final class PauseControl {
   static final long MIN_PAUSE_NANOS = 40_000_000;
   static final long MAX_PAUSE_NANOS = 2_000_000_000;
 
+  /** A loop that polls less often has long iterations, or has lost its CPU to another thread. */
+  static final int MIN_POLLS_PER_TICK = 6;
+
   /** Counted in ticks, not in time, so that a safepoint or a stopped machine is no backlog. */
   static final int BACKLOG_TICK_LIMIT = 3;
 
@@ -44,7 +47,7 @@ final class PauseControl {
   boolean runTick(Collection<LoopThread> loops, long nowNanos) {
     boolean hasBacklog = false;
     for (LoopThread loop : loops) {
-      if (loop.countBusyTicks() >= BACKLOG_TICK_LIMIT) {
+      if (loop.countSlowTicks(MIN_POLLS_PER_TICK) >= BACKLOG_TICK_LIMIT) {
         LOG.debug("Backlog: groupSize={}, groupIndex={}", loop.groupSize, loop.groupIndex);
         hasBacklog = true;
       }

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  *   <li>While the machine has idle CPUs, each busy pair of event loops reserves one or two.
  *   <li>The other loops of a group divide the unreserved CPUs among them.
  *   <li>Auxiliary threads use all unreserved CPUs.
- *   <li>Reservations end when those or the host are saturated, and during bulk work.
+ *   <li>A pause is needed when those or the host are saturated, and during bulk work.
  *   <li>During a pause, no loop polls and every CPU counts as unreserved. Reservations end if it
  *       lasts for a whole period.
  * </ul>
@@ -50,18 +50,14 @@ final class PlacementPolicy {
   /** Load of one process's loops that may not poll, as a share of all CPUs. */
   private static final double MAX_SLEEPING_LOAD_SHARE = 0.05;
 
-  /** Idle time, as a share of all CPUs, that a pair's first reservation must leave. */
+  /** Idle time, as a share of all CPUs, that a reservation must leave. */
   private static final double RESERVATION_SPARE_SHARE = 0.1;
 
-  /**
-   * The same share, below which reservations end if it lasts for {@link #CONGESTED_PERIOD_LIMIT}.
-   */
+  /** The same share for the first reservation of the machine. A partial placement does harm. */
+  private static final double INITIAL_SPARE_SHARE = 0.28;
+
+  /** The same share, below which the threads without a reservation wait too long for a CPU. */
   private static final double CONGESTED_SPARE_SHARE = 0.07;
-
-  private static final int CONGESTED_PERIOD_LIMIT = 4;
-
-  /** Idle time below which reservations end at once. */
-  private static final double SATURATED_SPARE_CPUS = 1;
 
   /** Share of steal time above which polling takes host CPU time from threads that have work. */
   private static final double MAX_STEAL_SHARE = 0.12;
@@ -96,7 +92,7 @@ final class PlacementPolicy {
   private BitSet sharedCpus = new BitSet();
 
   private double spareCpus;
-  private long congestedPeriodCount;
+  private boolean isCongested;
   private boolean isBusy;
   private boolean isPaused;
 
@@ -134,10 +130,10 @@ final class PlacementPolicy {
     }
   }
 
-  /** Returns whether loops that may not poll need more CPU time than reservations would leave. */
+  /** Returns whether threads that do not poll need more CPU time than reservations would leave. */
   boolean needsPause() {
     List<ThreadState> loops = threads.values().stream().filter(not(ThreadState::mayPoll)).toList();
-    return sumLoads(loops) > MAX_SLEEPING_LOAD_SHARE * allowedCpus.cardinality();
+    return isCongested || sumLoads(loops) > MAX_SLEEPING_LOAD_SHARE * allowedCpus.cardinality();
   }
 
   /** Returns false on an idle machine, where one tick per period is enough. */
@@ -198,12 +194,18 @@ final class PlacementPolicy {
           !newlyLockedCpus.get(cpu) && !hasPauseChanged && getIdleShare(cpu) > FROZEN_IDLE_SHARE;
       sharedCpus.set(cpu, !lockedCpus.get(cpu) || isFrozen);
     }
+    boolean wasStable = newlyLockedCpus.isEmpty() && !isPaused && !hasPauseChanged;
     newlyLockedCpus.clear();
     updateLockedCpus();
     // Their threads have stopped polling, so they have more idle time than was measured.
     newlyUnlockedCpus.stream().forEach(cpu -> idleShares.put(cpu, 1.0));
     newlyUnlockedCpus.clear();
     spareCpus = sharedCpus.stream().mapToDouble(this::getIdleShare).sum();
+    isCongested =
+        wasStable
+            && !sharedCpus.equals(allowedCpus)
+            && (spareCpus < CONGESTED_SPARE_SHARE * allowedCpus.cardinality()
+                || getPressureRatio() > 1);
   }
 
   /** Returns whether another process has reserved or released a CPU. */
@@ -246,19 +248,10 @@ final class PlacementPolicy {
   }
 
   private void releaseCpus(List<List<ThreadState>> pairs) {
-    List<List<ThreadState>> holders =
-        pairs.stream().filter(PlacementPolicy::hasReservedCpu).toList();
-    boolean isCongested = spareCpus < CONGESTED_SPARE_SHARE * allowedCpus.cardinality();
-    congestedPeriodCount = isCongested ? congestedPeriodCount + 1 : 0;
-    boolean isSaturated =
-        spareCpus < SATURATED_SPARE_CPUS
-            || getPressureRatio() > 1
-            || congestedPeriodCount >= CONGESTED_PERIOD_LIMIT;
-    int excessCount = isSaturated ? Math.ceilDiv(holders.size(), 3) : 0;
-    for (List<ThreadState> pair : holders.reversed()) {
+    for (List<ThreadState> pair : pairs) {
       boolean isContended =
           pair.stream().mapToDouble(thread -> thread.waitingShare).sum() > MAX_WAITING_SHARE;
-      if (excessCount-- > 0 || isContended || sumLoads(pair) < RELEASE_LOAD) {
+      if (isContended || sumLoads(pair) < RELEASE_LOAD) {
         pair.forEach(this::releaseCpu);
       }
     }
@@ -284,7 +277,10 @@ final class PlacementPolicy {
   private void reserveFirstCpu(List<ThreadState> pair) {
     double load = sumLoads(pair);
     if (!hasReservedCpu(pair) && load >= RESERVATION_LOAD) {
-      tryReserveCpu(pair.getFirst(), load, RESERVATION_SPARE_SHARE);
+      tryReserveCpu(
+          pair.getFirst(),
+          load,
+          lockedCpus.isEmpty() ? INITIAL_SPARE_SHARE : RESERVATION_SPARE_SHARE);
     }
   }
 
@@ -297,14 +293,15 @@ final class PlacementPolicy {
     int cpu = orderedPair.getFirst().reservedCpu;
     ThreadState partner = orderedPair.getLast();
     boolean isMerged = partner.reservedCpu == cpu;
-    boolean shouldMerge = sumLoads(pair) < (isMerged ? SPLIT_LOAD : MERGE_LOAD);
+    boolean shouldMerge =
+        sumLoads(pair) < (partner.hasReservedCpu() && !isMerged ? MERGE_LOAD : SPLIT_LOAD);
     if (shouldMerge != isMerged) {
       releaseCpu(partner);
     }
     if (shouldMerge) {
       partner.reservedCpu = cpu;
     } else if (!partner.hasReservedCpu()) {
-      tryReserveCpu(partner, partner.load, CONGESTED_SPARE_SHARE);
+      tryReserveCpu(partner, partner.load, RESERVATION_SPARE_SHARE);
     }
   }
 

@@ -25,6 +25,7 @@ class PlacementPolicyTest {
   private final FakeCpuSystem system = new FakeCpuSystem();
   private final PlacementPolicy policy = new PlacementPolicy(system);
   private boolean mayPoll;
+  private boolean isPauseAnnounced;
 
   @Test
   void pairSharesCpuOnlyAtModerateLoad() throws IOException {
@@ -157,13 +158,13 @@ class PlacementPolicyTest {
     runPeriods(2, 0.5, 1);
     List<Integer> reservedCpus = getCpus(0);
 
-    policy.runTick(true);
+    setPaused(true);
     assertThat(loops.values()).noneMatch(PlacementPolicyTest::isPolling);
     assertThat(getCpus(0)).hasSize(CPU_COUNT);
     assertThat(getCpus(AUXILIARY_THREAD_ID)).hasSize(CPU_COUNT);
     runPeriods(1, 0, 1);
 
-    policy.runTick(false);
+    setPaused(false);
     assertThat(loops.values()).allMatch(PlacementPolicyTest::isPolling);
     assertThat(getCpus(0)).isEqualTo(reservedCpus);
     assertThat(getCpus(AUXILIARY_THREAD_ID)).doesNotContainAnyElementsOf(reservedCpus);
@@ -174,11 +175,11 @@ class PlacementPolicyTest {
     addLoops(1, true);
     runPeriods(2, 0.5, 1);
 
-    policy.runTick(true);
+    setPaused(true);
     runPeriods(2, 0.5, 1);
     assertNoReservation();
 
-    policy.runTick(false);
+    setPaused(false);
     runPeriods(2, 0.5, 1);
     assertThat(getCpus(0)).hasSize(1);
   }
@@ -202,6 +203,28 @@ class PlacementPolicyTest {
 
     assertThat(getCpus(0)).containsExactly(0, 2);
     assertThat(getCpus(1)).containsExactly(1, 3);
+  }
+
+  @Test
+  void needsPauseForBusyLoopsThatMayNotPoll() throws IOException {
+    addLoops(4, false);
+    runPeriods(2, 0.2, 1);
+    assertThat(policy.needsPause()).isFalse();
+
+    runPeriods(1, 0.5, 1);
+    assertThat(policy.needsPause()).isTrue();
+  }
+
+  @Test
+  void reservesNothingOnMostlyBusyMachine() throws IOException {
+    addLoops(2, true);
+    runPeriods(3, 0.5, 0.25);
+    assertNoReservation();
+  }
+
+  private void setPaused(boolean isPaused) {
+    isPauseAnnounced = isPaused;
+    policy.runTick(isPaused);
   }
 
   private void assertNoReservation() {
@@ -238,6 +261,7 @@ class PlacementPolicyTest {
         system.idleNanos.merge(cpu, isPolled ? 0 : (long) (idleShare * PERIOD_NANOS), Long::sum);
       }
       policy.placeThreads(loops, PERIOD_NANOS);
+      policy.runTick(isPauseAnnounced || policy.needsPause());
     }
   }
 
