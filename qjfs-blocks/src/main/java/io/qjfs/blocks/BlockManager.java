@@ -86,7 +86,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
   private void startTimer(String threadName, long intervalMillis, Runnable task) {
     ScheduledExecutorService timer =
         Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name(threadName).daemon().factory());
+            ThreadScheduling.newAuxiliaryFactory(threadName));
     ownedExecutors.add(timer);
     timer.scheduleWithFixedDelay(() -> runGuarded(task), 0, intervalMillis, TimeUnit.MILLISECONDS);
   }

@@ -2,6 +2,7 @@ package io.qjfs.checkpoint;
 
 import static io.qjfs.checkpoint.CheckpointFormat.ALIGNMENT_BYTES;
 
+import io.qjfs.common.ThreadScheduling;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -43,7 +44,7 @@ public enum DiskPriority {
             0,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name("checkpoint-io").daemon().factory());
+            ThreadScheduling.newAuxiliaryFactory("checkpoint-io"));
     // A thread that a low-priority caller started would inherit that priority.
     threads.prestartAllCoreThreads();
     buffers =

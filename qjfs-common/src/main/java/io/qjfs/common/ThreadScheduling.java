@@ -10,6 +10,8 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.BitSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
 
 /**
@@ -50,7 +52,28 @@ public final class ThreadScheduling {
           FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
           Linker.Option.firstVariadicArg(1));
 
+  private static final Set<Integer> AUXILIARY_THREAD_IDS = ConcurrentHashMap.newKeySet();
+
   private ThreadScheduling() {}
+
+  /**
+   * Returns a factory of daemon threads that CPU placement keeps off reserved CPUs. They must not
+   * start a process or call availableProcessors, which both depend on the thread's affinity.
+   */
+  public static ThreadFactory newAuxiliaryFactory(String name) {
+    ThreadFactory factory = Thread.ofPlatform().name(name).daemon().factory();
+    return task -> factory.newThread(() -> runAuxiliaryThread(task));
+  }
+
+  private static void runAuxiliaryThread(Runnable task) {
+    int threadId = getCurrentThreadId();
+    AUXILIARY_THREAD_IDS.add(threadId);
+    try {
+      task.run();
+    } finally {
+      AUXILIARY_THREAD_IDS.remove(threadId);
+    }
+  }
 
   /**
    * Returns a factory of daemon threads named {@code name-0}, {@code name-1} and so on, which run
@@ -97,8 +120,11 @@ public final class ThreadScheduling {
     }
   }
 
-  /** Returns whether the thread has called {@link #setBackgroundPolicy}. */
-  public static boolean hasBackgroundPolicy(int threadId) {
+  /** Returns whether the thread is from {@link #newAuxiliaryFactory} or runs in the background. */
+  public static boolean isAuxiliaryThread(int threadId) {
+    if (AUXILIARY_THREAD_IDS.contains(threadId)) {
+      return true;
+    }
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
       return readAttributes(threadId, attributes)

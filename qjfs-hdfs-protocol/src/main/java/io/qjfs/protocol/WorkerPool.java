@@ -1,5 +1,6 @@
 package io.qjfs.protocol;
 
+import io.qjfs.common.ThreadScheduling;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -27,7 +28,7 @@ final class WorkerPool {
             KEEP_ALIVE_SECONDS,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name(name + "-", 0).daemon().factory());
+            ThreadScheduling.newAuxiliaryFactory(name));
     executor.allowCoreThreadTimeOut(true);
   }
 

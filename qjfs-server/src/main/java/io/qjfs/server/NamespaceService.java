@@ -107,7 +107,10 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
     EventLoopGroup storageLoops =
         addThreads(
             Transport.newPollingEventLoopGroup(
-                "storage", ServerSettings.STORAGE_THREAD_COUNT, this::isActive));
+                "storage",
+                ServerSettings.STORAGE_THREAD_COUNT,
+                ServerSettings.STORAGE_THREADS_PER_CPU,
+                this::isActive));
     context
         .security()
         .enableTokens(

@@ -26,6 +26,9 @@ final class ServerSettings {
   static final int CHECKPOINT_THREAD_COUNT = Math.clamp(CORE_COUNT / 4, 2, 16);
   static final int LOAD_THREAD_COUNT = Math.clamp(CORE_COUNT, 2, 32);
 
+  /** Storage loops are sized for full reports, and lightly loaded otherwise. */
+  static final int STORAGE_THREADS_PER_CPU = 4;
+
   private static final int ROOT_PERMISSION = 0755;
 
   private ServerSettings() {}

@@ -1,6 +1,7 @@
 package io.qjfs.storagesim;
 
 import io.netty.channel.EventLoop;
+import io.qjfs.common.ThreadScheduling;
 import io.qjfs.storagesim.site.NodeTopology;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -38,7 +39,7 @@ final class PeerOperations implements AutoCloseable {
           0,
           TimeUnit.SECONDS,
           new ArrayBlockingQueue<>(MAXIMUM_QUEUED_RECOVERIES),
-          Thread.ofPlatform().name("block-recovery").daemon().factory(),
+          ThreadScheduling.newAuxiliaryFactory("block-recovery"),
           new ThreadPoolExecutor.DiscardPolicy());
 
   PeerOperations(EventLoop eventLoop, List<InetSocketAddress> controlAddresses) {

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
+import io.qjfs.common.ThreadScheduling;
 import io.qjfs.harness.StockClients;
 import io.qjfs.protocol.ProtoReader;
 import java.io.IOException;
@@ -42,8 +43,7 @@ final class StockSession implements Session {
   private final DistributedFileSystem fileSystem;
   private final ClientProtocol proxy;
   private final ExecutorService thread =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().name("stock-client").daemon().factory());
+      Executors.newSingleThreadExecutor(ThreadScheduling.newAuxiliaryFactory("stock-client"));
 
   StockSession(EventLoop eventLoop, Configuration configuration, String user) {
     this.eventLoop = eventLoop;

@@ -58,7 +58,8 @@ record NodeProcess(Path directory) {
   }
 
   /**
-   * Runs {@code bin/qjfs} with {@code arguments} in a new session; returns false if it is running.
+   * Runs {@code bin/qjfs} with {@code arguments} in a new session, unless QJFS_SHARE_SESSION is
+   * set; returns false if it is running.
    */
   boolean startIfStopped(List<String> arguments) throws IOException, InterruptedException {
     if (!waitUntil(() -> getState() != State.EXITING, EXIT_TIMEOUT)) {
@@ -68,7 +69,10 @@ record NodeProcess(Path directory) {
       return false;
     }
     Files.createDirectories(directory);
-    ProcessBuilder builder = new ProcessBuilder("setsid", getLauncher());
+    ProcessBuilder builder = new ProcessBuilder(getLauncher());
+    if (System.getenv("QJFS_SHARE_SESSION") == null) {
+      builder.command().addFirst("setsid");
+    }
     builder.command().addAll(arguments);
     LauncherSettings.readProperties(directory.resolve("environment.properties"))
         .forEach((name, value) -> builder.environment().put(name.toString(), value.toString()));

@@ -1,5 +1,6 @@
 package io.qjfs.common.memory;
 
+import io.qjfs.common.ThreadScheduling;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -18,8 +19,7 @@ public final class NativeRegion implements AutoCloseable {
   private static final long HUGE_PAGE_BYTES = 2L << 20;
   private static final long MAX_PRETOUCH_BYTES = 16L << 20;
   private static final Executor BACKGROUND_THREAD =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().name("native-memory").daemon().factory());
+      Executors.newSingleThreadExecutor(ThreadScheduling.newAuxiliaryFactory("native-memory"));
 
   static {
     // Started by a low-priority loading thread, it would inherit that priority.

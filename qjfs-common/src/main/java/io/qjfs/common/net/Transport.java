@@ -31,6 +31,7 @@ public final class Transport {
   public static final int ACCEPT_BACKLOG = 65_535;
 
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
+  private static final int DEFAULT_LOOPS_PER_CPU = 2;
 
   private static final int F_DUPFD_CLOEXEC = 1030;
   private static final int MAX_DESCRIPTOR_TABLE_SIZE = 1 << 18;
@@ -51,7 +52,13 @@ public final class Transport {
   /** Creates loops that poll only while {@code mayPoll}, which another thread evaluates, holds. */
   public static EventLoopGroup newPollingEventLoopGroup(
       String name, int threadCount, BooleanSupplier mayPoll) {
-    List<LoopThread> loops = LoopThread.createGroup(threadCount, mayPoll);
+    return newPollingEventLoopGroup(name, threadCount, DEFAULT_LOOPS_PER_CPU, mayPoll);
+  }
+
+  /** Lets {@code loopsPerCpu} loops share a reserved CPU while their load fits. */
+  public static EventLoopGroup newPollingEventLoopGroup(
+      String name, int threadCount, int loopsPerCpu, BooleanSupplier mayPoll) {
+    List<LoopThread> loops = LoopThread.createGroup(threadCount, loopsPerCpu, mayPoll);
     AtomicInteger nextIndex = new AtomicInteger();
     return new MultiThreadIoEventLoopGroup(threadCount, EpollIoHandler.newFactory()) {
       @Override

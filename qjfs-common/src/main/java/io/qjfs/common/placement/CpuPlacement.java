@@ -43,7 +43,9 @@ public final class CpuPlacement {
   /** Runs {@code eventLoop} on the current thread, which {@code loop} describes meanwhile. */
   public static void runLoop(LoopThread loop, Runnable eventLoop) {
     if (SHOULD_START.getAndSet(false) && isEnabled()) {
-      Thread.ofPlatform().name("cpu-placement").daemon().start(CpuPlacement::runPolicy);
+      ThreadScheduling.newAuxiliaryFactory("cpu-placement")
+          .newThread(CpuPlacement::runPolicy)
+          .start();
     }
     ThreadScheduling.setLowLatencyPolicy();
     int threadId = ThreadScheduling.getCurrentThreadId();

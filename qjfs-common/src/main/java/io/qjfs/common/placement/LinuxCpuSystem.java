@@ -31,15 +31,9 @@ final class LinuxCpuSystem implements CpuSystem {
   private static final int LOCK_NB = 4;
   private static final int LOCK_UN = 8;
 
-  /**
-   * Threads of the JVM, of qjfs and of the Hadoop client that run regularly. Others keep every CPU,
-   * because a child process inherits the affinity, and availableProcessors depends on it.
-   */
+  /** Busy threads of the JVM and of the Hadoop client, which no thread factory of qjfs creates. */
   private static final Pattern AUXILIARY_NAME_PREFIX =
-      Pattern.compile(
-          "Z[A-Z]|Shenandoah|C[12] Compiler|VM"
-              + " |ForkJoinPool|audit-log|block-|checkpoint-io|cpu-placement|group-lookup|journal-|native-memory|sasl|IPC"
-              + " |stock-client");
+      Pattern.compile("Z[A-Z]|Shenandoah|C[12] Compiler|VM |ForkJoinPool|IPC ");
 
   /** Stay open for the lifetime of the process, because each tick tests every lock. */
   private final Map<Integer, Integer> lockDescriptors = new HashMap<>();
@@ -94,7 +88,7 @@ final class LinuxCpuSystem implements CpuSystem {
 
   @Override
   public boolean isAuxiliaryThread(int threadId) {
-    return ThreadScheduling.hasBackgroundPolicy(threadId)
+    return ThreadScheduling.isAuxiliaryThread(threadId)
         || AUXILIARY_NAME_PREFIX.matcher(readThreadFile(threadId, "comm", "")).lookingAt();
   }
 

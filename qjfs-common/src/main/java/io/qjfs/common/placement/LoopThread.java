@@ -25,8 +25,8 @@ public final class LoopThread {
   final int groupSize;
   final BooleanSupplier mayPoll;
 
-  /** The first loop of this loop's pair, which may be this loop. */
-  final LoopThread pairLeader;
+  /** The first loop of this loop's subgroup, which may be this loop. */
+  final LoopThread subgroupLeader;
 
   private final AtomicLongArray counters = new AtomicLongArray(2 * POLL_COUNT_INDEX);
   private volatile IdleAction idleAction = IdleAction.SLEEP;
@@ -38,15 +38,20 @@ public final class LoopThread {
     this.groupIndex = groupIndex;
     this.groupSize = groupSize;
     this.mayPoll = mayPoll;
-    pairLeader = partner == null ? this : partner;
+    subgroupLeader = partner == null ? this : partner.subgroupLeader;
   }
 
-  /** Describes loops with similar loads. They reserve CPUs only while {@code mayPoll} holds. */
-  public static List<LoopThread> createGroup(int size, BooleanSupplier mayPoll) {
+  /**
+   * Describes loops with similar loads, of which {@code subgroupSize} can share a CPU. They reserve
+   * CPUs only while {@code mayPoll} holds.
+   */
+  public static List<LoopThread> createGroup(int size, int subgroupSize, BooleanSupplier mayPoll) {
     BooleanSupplier condition = CpuPlacement.BACKGROUND_SCOPE.isBound() ? () -> false : mayPoll;
     List<LoopThread> loops = new ArrayList<>();
     for (int index = 0; index < size; index++) {
-      loops.add(new LoopThread(index, size, condition, index % 2 == 0 ? null : loops.getLast()));
+      loops.add(
+          new LoopThread(
+              index, size, condition, index % subgroupSize == 0 ? null : loops.getLast()));
     }
     return loops;
   }

@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
  * Derives the affinity of this process's threads from the CPU usage of the last period.
  *
  * <ul>
- *   <li>While the machine has idle CPUs, each busy pair of event loops reserves one or two.
+ *   <li>While the machine has idle CPUs, each busy subgroup of event loops reserves one, or one per
+ *       loop.
  *   <li>The other loops of a group divide the unreserved CPUs among them.
  *   <li>Auxiliary threads use all unreserved CPUs.
  *   <li>A pause is needed when those or the host are saturated, and during bulk work.
@@ -36,10 +37,10 @@ final class PlacementPolicy {
   private static final double RESERVATION_LOAD = 0.1;
   private static final double RELEASE_LOAD = 0.04;
 
-  /** A pair with one CPU needs a second one above this load. */
+  /** A subgroup with one CPU needs one per loop above this load. */
   private static final double SPLIT_LOAD = 0.85;
 
-  /** A pair with two CPUs needs only one below this load. */
+  /** A subgroup with several CPUs needs only one below this load. */
   private static final double MERGE_LOAD = 0.65;
 
   /** Share of time in the run queue that shows another program's thread on a reserved CPU. */
@@ -171,10 +172,10 @@ final class PlacementPolicy {
       }
     }
     if (!isPaused && !hasPauseChanged) {
-      List<List<ThreadState>> pairs = listPairs();
-      releaseCpus(pairs);
-      pairs.forEach(this::reserveFirstCpu);
-      pairs.forEach(this::placePartner);
+      List<List<ThreadState>> subgroups = listSubgroups();
+      releaseCpus(subgroups);
+      subgroups.forEach(this::reserveFirstCpu);
+      subgroups.forEach(this::placePartners);
     }
     hasPauseChanged = false;
     LOG.debug(
@@ -229,30 +230,30 @@ final class PlacementPolicy {
   }
 
   /** Returns the loops that may poll. Single loops come first: every call passes through them. */
-  private List<List<ThreadState>> listPairs() {
-    Map<LoopThread, List<ThreadState>> pairs = new LinkedHashMap<>();
+  private List<List<ThreadState>> listSubgroups() {
+    Map<LoopThread, List<ThreadState>> subgroups = new LinkedHashMap<>();
     for (ThreadState thread : threads.values()) {
       if (thread.loop != null && thread.mayPoll()) {
-        pairs.computeIfAbsent(thread.loop.pairLeader, _ -> new ArrayList<>()).add(thread);
+        subgroups.computeIfAbsent(thread.loop.subgroupLeader, _ -> new ArrayList<>()).add(thread);
       }
     }
-    return pairs.values().stream().sorted(Comparator.comparingInt(List::size)).toList();
+    return subgroups.values().stream().sorted(Comparator.comparingInt(List::size)).toList();
   }
 
   private static double sumLoads(Collection<ThreadState> loops) {
     return loops.stream().mapToDouble(thread -> thread.load).sum();
   }
 
-  private static boolean hasReservedCpu(List<ThreadState> pair) {
-    return pair.stream().anyMatch(ThreadState::hasReservedCpu);
+  private static boolean hasReservedCpu(List<ThreadState> subgroup) {
+    return subgroup.stream().anyMatch(ThreadState::hasReservedCpu);
   }
 
-  private void releaseCpus(List<List<ThreadState>> pairs) {
-    for (List<ThreadState> pair : pairs) {
+  private void releaseCpus(List<List<ThreadState>> subgroups) {
+    for (List<ThreadState> subgroup : subgroups) {
       boolean isContended =
-          pair.stream().mapToDouble(thread -> thread.waitingShare).sum() > MAX_WAITING_SHARE;
-      if (isContended || sumLoads(pair) < RELEASE_LOAD) {
-        pair.forEach(this::releaseCpu);
+          subgroup.stream().mapToDouble(thread -> thread.waitingShare).sum() > MAX_WAITING_SHARE;
+      if (isContended || sumLoads(subgroup) < RELEASE_LOAD) {
+        subgroup.forEach(this::releaseCpu);
       }
     }
   }
@@ -274,27 +275,31 @@ final class PlacementPolicy {
     return threads.values().stream().filter(thread -> thread.reservedCpu == cpu).count();
   }
 
-  private void reserveFirstCpu(List<ThreadState> pair) {
-    double load = sumLoads(pair);
-    if (!hasReservedCpu(pair) && load >= RESERVATION_LOAD) {
+  private void reserveFirstCpu(List<ThreadState> subgroup) {
+    double load = sumLoads(subgroup);
+    if (!hasReservedCpu(subgroup) && load >= RESERVATION_LOAD) {
       tryReserveCpu(
-          pair.getFirst(),
+          subgroup.getFirst(),
           load,
           lockedCpus.isEmpty() ? INITIAL_SPARE_SHARE : RESERVATION_SPARE_SHARE);
     }
   }
 
-  /** Moves the second loop of a pair to or from the CPU of the first. */
-  private void placePartner(List<ThreadState> pair) {
-    if (pair.size() < 2 || !hasReservedCpu(pair)) {
-      return;
+  /** Moves the other loops of a subgroup to or from the CPU of the first that has one. */
+  private void placePartners(List<ThreadState> subgroup) {
+    ThreadState holder =
+        subgroup.stream().filter(ThreadState::hasReservedCpu).findFirst().orElse(null);
+    for (ThreadState partner : subgroup) {
+      if (holder != null && !partner.equals(holder)) {
+        placePartner(partner, holder.reservedCpu, sumLoads(subgroup));
+      }
     }
-    List<ThreadState> orderedPair = pair.getFirst().hasReservedCpu() ? pair : pair.reversed();
-    int cpu = orderedPair.getFirst().reservedCpu;
-    ThreadState partner = orderedPair.getLast();
+  }
+
+  private void placePartner(ThreadState partner, int cpu, double subgroupLoad) {
     boolean isMerged = partner.reservedCpu == cpu;
     boolean shouldMerge =
-        sumLoads(pair) < (partner.hasReservedCpu() && !isMerged ? MERGE_LOAD : SPLIT_LOAD);
+        subgroupLoad < (partner.hasReservedCpu() && !isMerged ? MERGE_LOAD : SPLIT_LOAD);
     if (shouldMerge != isMerged) {
       releaseCpu(partner);
     }

@@ -15,6 +15,6 @@ class BackgroundScopeTest {
   }
 
   private static LoopThread createLoop() {
-    return LoopThread.createGroup(1, () -> true).getFirst();
+    return LoopThread.createGroup(1, 1, () -> true).getFirst();
   }
 }

@@ -28,6 +28,16 @@ class LinuxCpuSystemTest {
   }
 
   @Test
+  void recognizesAuxiliaryThreadWhateverItsName(@TempDir Path cpuDirectory) throws Exception {
+    var system = new LinuxCpuSystem(cpuDirectory);
+    var task =
+        new FutureTask<>(() -> system.isAuxiliaryThread(ThreadScheduling.getCurrentThreadId()));
+    ThreadScheduling.newAuxiliaryFactory("test").newThread(task).start();
+
+    assertThat(task.get()).isTrue();
+  }
+
+  @Test
   void inspectsAndRestrictsThread(@TempDir Path cpuDirectory) throws Exception {
     var system = new LinuxCpuSystem(cpuDirectory);
     int cpu = system.getAllowedCpus().length() - 1;

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class PauseControlTest {
-  private final LoopThread loop = LoopThread.createGroup(1, () -> true).getFirst();
+  private final LoopThread loop = LoopThread.createGroup(1, 1, () -> true).getFirst();
   private final PauseControl control;
   private final PauseControl otherProcess;
   private long nowNanos;

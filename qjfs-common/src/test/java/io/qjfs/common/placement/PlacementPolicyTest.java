@@ -222,6 +222,21 @@ class PlacementPolicyTest {
     assertNoReservation();
   }
 
+  @Test
+  void placesFourLightLoopsOnOneCpu() throws IOException {
+    LoopThread.createGroup(8, 4, () -> true).forEach(loop -> loops.put(loop.groupIndex, loop));
+    runPeriods(3, 0.1, 1);
+
+    assertThat(system.ownLocks.cardinality()).isEqualTo(2);
+    assertThat(loops.values()).allMatch(PlacementPolicyTest::isPolling);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"32, 32, true", "8, 8, false", "16, 64, false"})
+  void isDisabledOnSmallMachineOrUnderQuota(int processorCount, int cpuCount, boolean expected) {
+    assertThat(CpuPlacement.isEnabledByDefault(processorCount, cpuCount)).isEqualTo(expected);
+  }
+
   private void setPaused(boolean isPaused) {
     isPauseAnnounced = isPaused;
     policy.runTick(isPaused);
@@ -239,7 +254,8 @@ class PlacementPolicyTest {
 
   private void addLoops(int count, boolean canPoll) {
     mayPoll = canPoll;
-    LoopThread.createGroup(count, () -> mayPoll).forEach(loop -> loops.put(loop.groupIndex, loop));
+    LoopThread.createGroup(count, 2, () -> mayPoll)
+        .forEach(loop -> loops.put(loop.groupIndex, loop));
   }
 
   private List<Integer> getCpus(int threadId) {

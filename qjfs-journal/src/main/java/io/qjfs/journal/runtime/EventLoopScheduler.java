@@ -2,6 +2,7 @@ package io.qjfs.journal.runtime;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.qjfs.common.ThreadScheduling;
 import io.qjfs.common.net.Transport;
 import io.qjfs.journal.io.Scheduler;
 import java.util.ArrayList;
@@ -37,7 +38,7 @@ final class EventLoopScheduler implements Scheduler {
   /** Returns a sequential executor for blocking work, with this scheduler's lifetime. */
   Executor createWorker(String threadName) {
     ExecutorService worker =
-        Executors.newSingleThreadExecutor(Thread.ofPlatform().name(threadName).daemon().factory());
+        Executors.newSingleThreadExecutor(ThreadScheduling.newAuxiliaryFactory(threadName));
     workers.add(worker);
     return task -> submitTask(worker, task);
   }

@@ -1,5 +1,6 @@
 package io.qjfs.server.monitor;
 
+import io.qjfs.common.ThreadScheduling;
 import io.qjfs.common.config.AuditConfig;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.namespace.Change;
@@ -52,7 +53,8 @@ public final class AuditLog implements AutoCloseable {
     this.directory = directory;
     this.serverId = serverId;
     this.isOpen = config.enabled();
-    this.writerThread = Thread.ofPlatform().daemon().name("audit-log").unstarted(this::runWriter);
+    this.writerThread =
+        ThreadScheduling.newAuxiliaryFactory("audit-log").newThread(this::runWriter);
   }
 
   /** Starts the log of namespace server {@code serverId}, whose data directory is already open. */
