@@ -197,7 +197,7 @@ final class PlacementPolicy {
     }
     boolean wasStable = newlyLockedCpus.isEmpty() && !isPaused && !hasPauseChanged;
     newlyLockedCpus.clear();
-    updateLockedCpus();
+    wasStable &= !updateLockedCpus();
     // Their threads have stopped polling, so they have more idle time than was measured.
     newlyUnlockedCpus.stream().forEach(cpu -> idleShares.put(cpu, 1.0));
     newlyUnlockedCpus.clear();

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PlacementPolicyTest {
   private static final int CPU_COUNT = 16;
   private static final long PERIOD_NANOS = 1_000_000;
+  private static final int PAUSE_PERIOD_COUNT = 8;
   private static final int MAIN_THREAD_ID = 100;
   private static final int AUXILIARY_THREAD_ID = 101;
 
@@ -25,7 +26,7 @@ class PlacementPolicyTest {
   private final FakeCpuSystem system = new FakeCpuSystem();
   private final PlacementPolicy policy = new PlacementPolicy(system);
   private boolean mayPoll;
-  private boolean isPauseAnnounced;
+  private int remainingPausePeriods;
 
   @Test
   void pairSharesCpuOnlyAtModerateLoad() throws IOException {
@@ -59,7 +60,7 @@ class PlacementPolicyTest {
     system.foreignLocks.set(CPU_COUNT - 1);
     addLoops(2, true);
 
-    runPeriods(2, 0.5, 1);
+    runPeriods(3, 0.5, 1);
 
     assertThat(getCpus(0)).hasSize(1).doesNotContain(CPU_COUNT - 1);
     assertThat(getCpus(1)).hasSize(1).doesNotContain(CPU_COUNT - 1).isNotEqualTo(getCpus(0));
@@ -189,7 +190,7 @@ class PlacementPolicyTest {
     system.foreignLocks.set(0, 8);
     system.isForeignProcessFrozen = true;
 
-    runPeriods(2, 0, 1);
+    runPeriods(3, 0, 1);
 
     assertThat(getCpus(AUXILIARY_THREAD_ID)).hasSize(CPU_COUNT);
   }
@@ -238,7 +239,7 @@ class PlacementPolicyTest {
   }
 
   private void setPaused(boolean isPaused) {
-    isPauseAnnounced = isPaused;
+    remainingPausePeriods = isPaused ? PAUSE_PERIOD_COUNT : 0;
     policy.runTick(isPaused);
   }
 
@@ -277,7 +278,8 @@ class PlacementPolicyTest {
         system.idleNanos.merge(cpu, isPolled ? 0 : (long) (idleShare * PERIOD_NANOS), Long::sum);
       }
       policy.placeThreads(loops, PERIOD_NANOS);
-      policy.runTick(isPauseAnnounced || policy.needsPause());
+      remainingPausePeriods = policy.needsPause() ? PAUSE_PERIOD_COUNT : remainingPausePeriods - 1;
+      policy.runTick(remainingPausePeriods > 0);
     }
   }
 
