@@ -49,13 +49,16 @@ final class PlacementPolicy {
   private static final double MAX_RESERVED_SHARE = 0.75;
 
   /** Load of one process's loops that may not poll, as a share of all CPUs. */
-  private static final double MAX_SLEEPING_LOAD_SHARE = 0.05;
+  private static final double MAX_SLEEPING_LOAD_SHARE = 0.06;
+
+  /** Consecutive periods above that load. A single one may be a hash table that grows. */
+  private static final int LOADED_PERIOD_LIMIT = 3;
 
   /** Idle time, as a share of all CPUs, that a reservation must leave. */
   private static final double RESERVATION_SPARE_SHARE = 0.1;
 
   /** The same share for the first reservation of the machine. A partial placement does harm. */
-  private static final double INITIAL_SPARE_SHARE = 0.28;
+  private static final double INITIAL_SPARE_SHARE = 0.22;
 
   /** The same share, below which the threads without a reservation wait too long for a CPU. */
   private static final double CONGESTED_SPARE_SHARE = 0.07;
@@ -93,6 +96,7 @@ final class PlacementPolicy {
   private BitSet sharedCpus = new BitSet();
 
   private double spareCpus;
+  private long loadedPeriodCount;
   private boolean isCongested;
   private boolean isBusy;
   private boolean isPaused;
@@ -114,6 +118,10 @@ final class PlacementPolicy {
       thread.measurePeriod(system, periodNanos);
     }
     isBusy = sumLoads(threads.values()) >= RELEASE_LOAD;
+    double sleepingLoad =
+        sumLoads(threads.values().stream().filter(not(ThreadState::mayPoll)).toList());
+    boolean isLoaded = sleepingLoad > MAX_SLEEPING_LOAD_SHARE * allowedCpus.cardinality();
+    loadedPeriodCount = isLoaded ? loadedPeriodCount + 1 : 0;
     assignCpus();
     threads
         .values()
@@ -133,8 +141,7 @@ final class PlacementPolicy {
 
   /** Returns whether threads that do not poll need more CPU time than reservations would leave. */
   boolean needsPause() {
-    List<ThreadState> loops = threads.values().stream().filter(not(ThreadState::mayPoll)).toList();
-    return isCongested || sumLoads(loops) > MAX_SLEEPING_LOAD_SHARE * allowedCpus.cardinality();
+    return isCongested || loadedPeriodCount >= LOADED_PERIOD_LIMIT;
   }
 
   /** Returns false on an idle machine, where one tick per period is enough. */

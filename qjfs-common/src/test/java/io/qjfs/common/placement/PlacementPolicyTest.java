@@ -212,6 +212,9 @@ class PlacementPolicyTest {
     runPeriods(2, 0.2, 1);
     assertThat(policy.needsPause()).isFalse();
 
+    runPeriods(2, 0.5, 1);
+    assertThat(policy.needsPause()).isFalse();
+
     runPeriods(1, 0.5, 1);
     assertThat(policy.needsPause()).isTrue();
   }
@@ -219,7 +222,7 @@ class PlacementPolicyTest {
   @Test
   void reservesNothingOnMostlyBusyMachine() throws IOException {
     addLoops(2, true);
-    runPeriods(3, 0.5, 0.25);
+    runPeriods(3, 0.5, 0.2);
     assertNoReservation();
   }
 
