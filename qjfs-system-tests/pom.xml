@@ -58,6 +58,8 @@
             <!-- ZGC commits the initial heaps, 3 GiB per cluster. The fault tests keep only -Xms. -->
             <QJFS_OPTS>-Xms64m ${test.jvmOptions}</QJFS_OPTS>
             <QJFS_STORAGE_SIM_OPTS>${test.jvmOptions}</QJFS_STORAGE_SIM_OPTS>
+            <!-- In one session, a benchmark's cluster would starve beside those of other tests. -->
+            <QJFS_SHARE_SESSION>false</QJFS_SHARE_SESSION>
           </environmentVariables>
         </configuration>
       </plugin>

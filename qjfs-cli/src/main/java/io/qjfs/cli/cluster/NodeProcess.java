@@ -59,7 +59,7 @@ record NodeProcess(Path directory) {
 
   /**
    * Runs {@code bin/qjfs} with {@code arguments} in a new session, unless QJFS_SHARE_SESSION is
-   * set; returns false if it is running.
+   * true; returns false if it is running.
    */
   boolean startIfStopped(List<String> arguments) throws IOException, InterruptedException {
     if (!waitUntil(() -> getState() != State.EXITING, EXIT_TIMEOUT)) {
@@ -70,7 +70,7 @@ record NodeProcess(Path directory) {
     }
     Files.createDirectories(directory);
     ProcessBuilder builder = new ProcessBuilder(getLauncher());
-    if (System.getenv("QJFS_SHARE_SESSION") == null) {
+    if (!Boolean.parseBoolean(System.getenv("QJFS_SHARE_SESSION"))) {
       builder.command().addFirst("setsid");
     }
     builder.command().addAll(arguments);

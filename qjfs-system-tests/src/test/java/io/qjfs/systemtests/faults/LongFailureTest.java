@@ -26,6 +26,7 @@ import io.qjfs.storagesim.site.SiteModel;
 import io.qjfs.storagesim.site.SiteParameters;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -59,19 +60,39 @@ class LongFailureTest {
     Duration stall = Duration.ofMillis(200);
     int changesPerClient = 200;
     try (var cluster = Workloads.startCluster(directory, DEFAULT_TOPOLOGY);
-        Workload workload = Workloads.startWorkload(cluster, Duration.ZERO)) {
+        Workload workload = Workloads.startWorkload(cluster, Duration.ZERO);
+        DistributedFileSystem fileSystem = cluster.getProcesses().openFileSystem()) {
       for (String id : cluster.getJournalIds()) {
         cluster.removeFaults();
         cluster.waitUntilHealthy();
         cluster.setDiskFaults(id, stall, NO_ERROR, NO_ERROR);
-        long startNanos = System.nanoTime();
-        workload.waitForChanges(Workloads.CLIENT_COUNT * changesPerClient);
-        assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        long expectedCount =
+            workload.getReport().acknowledgedChanges() + Workloads.CLIENT_COUNT * changesPerClient;
+        List<Duration> latencies = measureMkdirs(fileSystem, "/" + id, changesPerClient);
+        assertThat(latencies.stream().reduce(Duration.ZERO, Duration::plus))
             .as("duration, against the minimum if each change waited for %s", id)
             .isLessThan(stall.multipliedBy(changesPerClient));
+        assertThat(latencies)
+            .as("changes that can have waited for %s", id)
+            .filteredOn(latency -> latency.compareTo(stall) >= 0)
+            .hasSizeLessThan(changesPerClient / 3);
+        workload.waitForChanges(
+            Math.max(1, expectedCount - workload.getReport().acknowledgedChanges()));
       }
       Workloads.assertRecovery(cluster, workload);
     }
+  }
+
+  /** The workload's own rate also depends on the CPU time of its reads and its history checks. */
+  private static List<Duration> measureMkdirs(
+      DistributedFileSystem fileSystem, String parentPath, int callCount) throws IOException {
+    List<Duration> latencies = new ArrayList<>();
+    for (int index = 0; index < callCount; index++) {
+      long startNanos = System.nanoTime();
+      fileSystem.mkdirs(new Path(parentPath + "/" + index));
+      latencies.add(Duration.ofNanos(System.nanoTime() - startNanos));
+    }
+    return latencies;
   }
 
   /** Also HDFS-6089. */
