@@ -63,6 +63,7 @@ messages 19%, block events 9%. Estimates from that profile:
 | Edits that carry old values, so that replay only writes | Needs a new edit format, and the digest would no longer check the standby's own data. |
 
 None clearly reaches 0.5 µs on this hardware, and each needs a second implementation of the edit rules.
+[parallel-replay.md](parallel-replay.md) has a fourth design, which was built later.
 
 ## The active
 
