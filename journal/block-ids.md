@@ -34,8 +34,11 @@ claim that loses edits sets the counter back in the same way.
 | Option | Result |
 |---|---|
 | Raise the counter when a node reports a higher ID | Misses nodes that are offline or have not yet reported. |
-| Derive the lap from the clock | `restore` runs once per machine, and the results must be equal. |
-| Skip a fixed number of laps (chosen) | 4,096 in the restored header, and 32 in the first edit after a forced claim. The old replicas become replicas of deleted blocks. A restore costs one byte per block (calculated). |
+| Derive the lap from the clock in `restore` | `restore` runs once per machine, and the results must be equal. |
+| Skip a fixed number of laps (chosen for a forced claim) | 4,096 in the restored header, and 32 in the first edit after a forced claim. The old replicas become replicas of deleted blocks. A restore costs one byte per block (calculated). |
+| Mark the counter in `restore`, and derive the lap from the clock in the first `addBlock` (chosen for a restore) | The mark is the last slot, which is never allocated, so no format changes. It costs up to three bytes per block. |
 
-Two gaps remain. A second restore of one backup gives the same IDs as the first, so the operator must count with
-`--attempt`. And only the forced server knows that it must skip; closing that gap needs a flag in the epoch-start record.
+The fixed gap came first. A second restore of one backup then gave the same IDs as the first, unless the operator counted
+restores with an option, which is no safe default.
+
+One gap remains: only the forced server knows that it must skip. Closing it needs a flag in the epoch-start record.

@@ -3,16 +3,17 @@ package io.qjfs.store;
 import io.qjfs.common.ChunkSink;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.LongUnaryOperator;
 
 /** Forwards the chunks of a checkpoint, with a higher block ID counter in its header. */
 public final class BlockIdSkipper implements ChunkSink {
   private final ChunkSink sink;
-  private final long skippedIdCount;
+  private final LongUnaryOperator counterUpdate;
   private volatile long digestDelta;
 
-  public BlockIdSkipper(ChunkSink sink, long skippedIdCount) {
+  public BlockIdSkipper(ChunkSink sink, LongUnaryOperator counterUpdate) {
     this.sink = sink;
-    this.skippedIdCount = skippedIdCount;
+    this.counterUpdate = counterUpdate;
   }
 
   @Override
@@ -28,7 +29,7 @@ public final class BlockIdSkipper implements ChunkSink {
     counters.detachedDirectoryCount = Math.toIntExact(header.detachedDirectoryCount());
     // While recordDigest is 0, computeDigest returns the hash of the counters alone.
     counters.recordDigest = header.digest() - counters.computeDigest();
-    counters.lastBlockId = Math.addExact(counters.lastBlockId, skippedIdCount);
+    counters.lastBlockId = counterUpdate.applyAsLong(counters.lastBlockId);
     digestDelta = NamespaceChunkWriter.writeHeader(sink, counters) - header.digest();
   }
 

@@ -9,7 +9,6 @@ import io.qjfs.cli.OwnershipCheck;
 import io.qjfs.cli.ProgressReporter;
 import io.qjfs.common.DataDirectory;
 import io.qjfs.common.config.ClusterConfig;
-import io.qjfs.common.config.ConfigException;
 import io.qjfs.common.config.JournalServerConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.common.config.ServerConfig;
@@ -23,7 +22,6 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -37,28 +35,15 @@ import picocli.CommandLine.Spec;
     footer = "%nExample:%n  qjfs restore --id ns1 /backup/genomics/checkpoint-8123456")
 public final class RestoreCommand implements Callable<Integer> {
   private static final int THREAD_COUNT = 4;
-  private static final int MAX_ATTEMPT = 100;
 
   @Spec private CommandSpec command = CommandSpec.create();
   @Mixin private NewServerOptions options = new NewServerOptions();
-
-  @Option(
-      names = "--attempt",
-      paramLabel = "N",
-      description =
-          "The number of restores since the backup was written, including this one (default: 1)."
-              + " It selects a range of unused block IDs, and must be equal on every server.")
-  private int attemptNumber = 1;
 
   @Parameters(paramLabel = "FILE", description = "A checkpoint file.")
   private Path backupFile = Path.of("");
 
   @Override
   public Integer call() throws IOException {
-    if (attemptNumber < 1 || attemptNumber > MAX_ATTEMPT) {
-      throw new ConfigException(
-          "--attempt must be from 1 to %d: %d".formatted(MAX_ATTEMPT, attemptNumber));
-    }
     ClusterConfig config = options.loadConfig();
     List<ServerConfig> servers = options.selectNewServers(config);
     try (CheckpointReader reader = CheckpointReader.open(backupFile);
@@ -81,7 +66,7 @@ public final class RestoreCommand implements Callable<Integer> {
     return ExitCodes.SUCCESS;
   }
 
-  private void copyCheckpoint(
+  private static void copyCheckpoint(
       CheckpointReader reader, String clusterId, ServerConfig server, ProgressListener progress)
       throws IOException {
     try (DataDirectory directory =
@@ -89,7 +74,7 @@ public final class RestoreCommand implements Callable<Integer> {
         CheckpointWriter writer =
             ServerResources.openRepository(directory, clusterId)
                 .createWriter(reader.getInfo().txid())) {
-      var skipper = new BlockIdSkipper(writer, attemptNumber * BlockIds.RESTORE_GAP);
+      var skipper = new BlockIdSkipper(writer, BlockIds::markRestored);
       reader.readChunks(skipper, THREAD_COUNT, progress);
       writer.commit(reader.getInfo().digest() + skipper.getDigestDelta());
     }

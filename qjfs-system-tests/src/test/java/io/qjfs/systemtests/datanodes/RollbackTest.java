@@ -3,6 +3,7 @@ package io.qjfs.systemtests.datanodes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.qjfs.blocks.BlockIds;
 import io.qjfs.common.admin.Json;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
@@ -80,9 +81,10 @@ class RollbackTest {
     String backupFile = Json.MAPPER.readTree(backup).get("file").asString();
     LocalCluster.runQjfs("restore", "--dir=" + directory, "--id=ns1", "--id=jn1", backupFile)
         .getOutputOrThrow();
+    long clockBlockId = BlockIds.skipLostIds(BlockIds.markRestored(0), System.currentTimeMillis());
     cluster.startAllNodes();
 
-    assertThat(writeFile("/next")).isGreaterThan(lostBlockId);
+    assertThat(writeFile("/next")).isGreaterThan(lostBlockId).isGreaterThan(clockBlockId);
     try (DistributedFileSystem fileSystem = cluster.openFileSystem()) {
       for (String path : List.of("/saved", "/next")) {
         try (var input = fileSystem.open(new Path(path))) {

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.hdfs.security.token.delegation.DelegationTokenIdentifier;
@@ -76,7 +77,7 @@ class ReleasedDataTest {
 
   @Test
   void loadsCheckpointAndReplaysJournal() throws IOException {
-    startAndCheckCluster(0);
+    startAndCheckCluster(LongUnaryOperator.identity());
   }
 
   @Test
@@ -94,14 +95,14 @@ class ReleasedDataTest {
             "--id=jn3",
             directory.resolve(ReleaseFixture.BACKUP_FILE).toString())
         .getOutputOrThrow();
-    startAndCheckCluster(BlockIds.RESTORE_GAP);
+    startAndCheckCluster(BlockIds::markRestored);
   }
 
-  private void startAndCheckCluster(long skippedIdCount) throws IOException {
+  private void startAndCheckCluster(LongUnaryOperator counterUpdate) throws IOException {
     try (LocalCluster cluster = LocalCluster.newBuilder(directory).start();
         var fixture = new ReleaseFixture(cluster);
         var backup = CheckpointReader.open(directory.resolve(ReleaseFixture.BACKUP_FILE))) {
-      var skipper = new BlockIdSkipper((_, _) -> {}, skippedIdCount);
+      var skipper = new BlockIdSkipper((_, _) -> {}, counterUpdate);
       backup.readChunks(skipper, 1, (_, _) -> {});
       assertThat(fixture.probe.getStatus(fixture.activeId).requiredAt("/namespace/digest").asLong())
           .isEqualTo(backup.getInfo().digest() + skipper.getDigestDelta());
