@@ -106,7 +106,7 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
                 "client", ServerSettings.getClientThreadCount(config), this::isActive));
     EventLoopGroup storageLoops =
         addThreads(
-            Transport.newPollingEventLoopGroup(
+            Transport.newReportEventLoopGroup(
                 "storage",
                 ServerSettings.STORAGE_THREAD_COUNT,
                 ServerSettings.STORAGE_THREADS_PER_CPU,

@@ -58,7 +58,9 @@ public final class StorageSimulator implements AutoCloseable {
         Integer.highestOneBit(
             Math.clamp(options.nodes().hostedCount() / NODES_PER_THREAD, 1, threadLimit));
     resources.push(DataDirectory.open(options.dataDirectory(), "simulated", "storage"));
-    EventLoopGroup eventLoops = Transport.newPollingEventLoopGroup("storage-node", threadCount);
+    EventLoopGroup eventLoops =
+        Transport.newReportEventLoopGroup(
+            "storage-node", threadCount, Transport.DEFAULT_LOOPS_PER_CPU, () -> true);
     resources.push(() -> Transport.shutdownGroup(eventLoops));
 
     int dataPort = bindDataPort(options.addresses(), eventLoops);

@@ -31,7 +31,7 @@ public final class Transport {
   public static final int ACCEPT_BACKLOG = 65_535;
 
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
-  private static final int DEFAULT_LOOPS_PER_CPU = 2;
+  public static final int DEFAULT_LOOPS_PER_CPU = 2;
 
   private static final int F_DUPFD_CLOEXEC = 1030;
   private static final int MAX_DESCRIPTOR_TABLE_SIZE = 1 << 18;
@@ -52,15 +52,24 @@ public final class Transport {
   /** Creates loops that poll only while {@code mayPoll}, which another thread evaluates, holds. */
   public static EventLoopGroup newPollingEventLoopGroup(
       String name, int threadCount, BooleanSupplier mayPoll) {
-    return newPollingEventLoopGroup(name, threadCount, DEFAULT_LOOPS_PER_CPU, mayPoll);
+    return createEventLoopGroup(
+        name, LoopThread.createGroup(threadCount, DEFAULT_LOOPS_PER_CPU, mayPoll));
   }
 
-  /** Lets {@code loopsPerCpu} loops share a reserved CPU while their load fits. */
-  public static EventLoopGroup newPollingEventLoopGroup(
+  /**
+   * Creates polling loops for block reports, of which {@code loopsPerCpu} share a reserved CPU. In
+   * a burst they move to the unreserved CPUs, so the loops that serve reads can keep polling.
+   */
+  public static EventLoopGroup newReportEventLoopGroup(
       String name, int threadCount, int loopsPerCpu, BooleanSupplier mayPoll) {
     List<LoopThread> loops = LoopThread.createGroup(threadCount, loopsPerCpu, mayPoll);
+    loops.forEach(LoopThread::enableSpilling);
+    return createEventLoopGroup(name, loops);
+  }
+
+  private static EventLoopGroup createEventLoopGroup(String name, List<LoopThread> loops) {
     AtomicInteger nextIndex = new AtomicInteger();
-    return new MultiThreadIoEventLoopGroup(threadCount, EpollIoHandler.newFactory()) {
+    return new MultiThreadIoEventLoopGroup(loops.size(), EpollIoHandler.newFactory()) {
       @Override
       protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... args) {
         int index = nextIndex.getAndIncrement();

@@ -28,6 +28,9 @@ public final class LoopThread {
   /** The first loop of this loop's subgroup, which may be this loop. */
   final LoopThread subgroupLeader;
 
+  /** Whether a backlog moves the loop to the unreserved CPUs instead of pausing placement. */
+  volatile boolean maySpill;
+
   private final AtomicLongArray counters = new AtomicLongArray(2 * POLL_COUNT_INDEX);
   private volatile IdleAction idleAction = IdleAction.SLEEP;
   private long lastPollCount;
@@ -54,6 +57,11 @@ public final class LoopThread {
               index, size, condition, index % subgroupSize == 0 ? null : loops.getLast()));
     }
     return loops;
+  }
+
+  /** For a loop on which no read waits, and whose load has frequent bursts. */
+  public void enableSpilling() {
+    maySpill = true;
   }
 
   public IdleAction getIdleAction() {

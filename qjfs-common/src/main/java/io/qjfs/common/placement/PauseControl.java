@@ -47,7 +47,7 @@ final class PauseControl {
   boolean runTick(Collection<LoopThread> loops, long nowNanos) {
     boolean hasBacklog = false;
     for (LoopThread loop : loops) {
-      if (loop.countSlowTicks(MIN_POLLS_PER_TICK) >= BACKLOG_TICK_LIMIT) {
+      if (!loop.maySpill && loop.countSlowTicks(MIN_POLLS_PER_TICK) >= BACKLOG_TICK_LIMIT) {
         LOG.debug("Backlog: groupSize={}, groupIndex={}", loop.groupSize, loop.groupIndex);
         hasBacklog = true;
       }

@@ -51,7 +51,7 @@ final class PlacementPolicy {
   /** Load of one process's loops that may not poll, as a share of all CPUs. */
   private static final double MAX_SLEEPING_LOAD_SHARE = 0.06;
 
-  /** Consecutive periods above that load. A single one may be a hash table that grows. */
+  /** Consecutive periods of that load or of congestion. The reports of a large file cause fewer. */
   private static final int LOADED_PERIOD_LIMIT = 3;
 
   /** Idle time, as a share of all CPUs, that a reservation must leave. */
@@ -121,8 +121,8 @@ final class PlacementPolicy {
     double sleepingLoad =
         sumLoads(threads.values().stream().filter(not(ThreadState::mayPoll)).toList());
     boolean isLoaded = sleepingLoad > MAX_SLEEPING_LOAD_SHARE * allowedCpus.cardinality();
-    loadedPeriodCount = isLoaded ? loadedPeriodCount + 1 : 0;
     assignCpus();
+    loadedPeriodCount = isLoaded || isCongested ? loadedPeriodCount + 1 : 0;
     threads
         .values()
         .removeIf(thread -> thread.loop == null && !threadIds.contains(thread.threadId));
@@ -134,6 +134,9 @@ final class PlacementPolicy {
     hasPauseChanged |= hasChanged;
     isPaused = shouldPause;
     hasChanged |= updateLockedCpus();
+    for (ThreadState thread : threads.values()) {
+      hasChanged |= thread.updateSpilling();
+    }
     if (hasChanged) {
       applyAffinities();
     }
@@ -141,7 +144,7 @@ final class PlacementPolicy {
 
   /** Returns whether threads that do not poll need more CPU time than reservations would leave. */
   boolean needsPause() {
-    return isCongested || loadedPeriodCount >= LOADED_PERIOD_LIMIT;
+    return loadedPeriodCount >= LOADED_PERIOD_LIMIT;
   }
 
   /** Returns false on an idle machine, where one tick per period is enough. */
@@ -350,8 +353,7 @@ final class PlacementPolicy {
     thread.sharesCpu = thread.hasReservedCpu() && countThreadsOn(thread.reservedCpu) > 1;
     if (thread.loop != null) {
       IdleAction pollingAction = thread.sharesCpu ? IdleAction.POLL_AND_YIELD : IdleAction.POLL;
-      thread.loop.setIdleAction(
-          thread.hasReservedCpu() && !isPaused ? pollingAction : IdleAction.SLEEP);
+      thread.loop.setIdleAction(isPinned(thread) ? pollingAction : IdleAction.SLEEP);
     }
   }
 
@@ -359,7 +361,7 @@ final class PlacementPolicy {
     BitSet affinity = new BitSet();
     LoopThread loop = thread.loop;
     BitSet usableCpus = isPaused ? allowedCpus : sharedCpus;
-    if (thread.hasReservedCpu() && !isPaused) {
+    if (isPinned(thread)) {
       affinity.set(thread.reservedCpu);
     } else if (loop != null && loop.groupSize <= usableCpus.cardinality()) {
       int[] cpus = usableCpus.stream().toArray();
@@ -369,6 +371,13 @@ final class PlacementPolicy {
     } else if (loop != null || thread.isAuxiliary) {
       affinity.or(usableCpus);
     }
+    if (thread.hasReservedCpu() && !isPaused) {
+      affinity.set(thread.reservedCpu);
+    }
     return affinity.isEmpty() ? allowedCpus : affinity;
+  }
+
+  private boolean isPinned(ThreadState thread) {
+    return thread.hasReservedCpu() && !isPaused && !thread.isSpilled();
   }
 }

@@ -10,6 +10,9 @@ final class ThreadState {
   /** Load of a polling loop, relative to that of a loop that sleeps between the same calls. */
   private static final double POLLING_LOAD_FACTOR = 0.7;
 
+  static final int SPILL_TICK_COUNT = 50;
+  private static final int SLOW_TICK_LIMIT = 2;
+
   final int threadId;
   @Nullable LoopThread loop;
   @Nullable BitSet affinity;
@@ -26,6 +29,8 @@ final class ThreadState {
   private CpuSystem.ThreadTimes times = new CpuSystem.ThreadTimes(0, 0);
   private long workNanos;
   private int periodCount;
+  private int remainingSpillTicks;
+  private boolean hasSpilledInPeriod;
 
   ThreadState(int threadId) {
     this.threadId = threadId;
@@ -33,6 +38,22 @@ final class ThreadState {
 
   boolean hasReservedCpu() {
     return reservedCpu != NO_CPU;
+  }
+
+  /** A spilled loop keeps its reservation, but does not poll and also uses unreserved CPUs. */
+  boolean isSpilled() {
+    return remainingSpillTicks > 0;
+  }
+
+  /** Ends a tick. Returns whether {@link #isSpilled} has changed. */
+  boolean updateSpilling() {
+    boolean wasSpilled = isSpilled();
+    if (loop != null && loop.maySpill) {
+      boolean hasBacklog = loop.countSlowTicks(PauseControl.MIN_POLLS_PER_TICK) >= SLOW_TICK_LIMIT;
+      remainingSpillTicks = hasBacklog ? SPILL_TICK_COUNT : Math.max(0, remainingSpillTicks - 1);
+    }
+    hasSpilledInPeriod |= isSpilled();
+    return isSpilled() != wasSpilled;
   }
 
   boolean mayPoll() {
@@ -52,6 +73,12 @@ final class ThreadState {
     long startWorkNanos = workNanos;
     times = system.getThreadTimes(threadId);
     workNanos = loop.getWorkNanos();
+    if (hasSpilledInPeriod) {
+      // Neither counter covers the whole period, so the previous load remains.
+      hasSpilledInPeriod = isSpilled();
+      waitingShare = 0;
+      return;
+    }
     double busyNanos =
         hasReservedCpu()
             ? (double) (workNanos - startWorkNanos)

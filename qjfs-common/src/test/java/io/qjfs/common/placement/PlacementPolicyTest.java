@@ -241,6 +241,25 @@ class PlacementPolicyTest {
     assertThat(CpuPlacement.isEnabledByDefault(processorCount, cpuCount)).isEqualTo(expected);
   }
 
+  @Test
+  void spillsLoopWithBacklogToUnreservedCpus() throws IOException {
+    addLoops(1, true);
+    runPeriods(2, 0.5, 1);
+    List<Integer> reservedCpus = getCpus(0);
+    loops.values().forEach(LoopThread::enableSpilling);
+
+    policy.runTick(false);
+    policy.runTick(false);
+    assertThat(getCpus(0)).hasSize(CPU_COUNT);
+    assertThat(loops.values()).noneMatch(PlacementPolicyTest::isPolling);
+
+    for (int tick = 0; tick < ThreadState.SPILL_TICK_COUNT; tick++) {
+      policy.runTick(false);
+    }
+    assertThat(getCpus(0)).isEqualTo(reservedCpus);
+    assertThat(loops.values()).allMatch(PlacementPolicyTest::isPolling);
+  }
+
   private void setPaused(boolean isPaused) {
     remainingPausePeriods = isPaused ? PAUSE_PERIOD_COUNT : 0;
     policy.runTick(isPaused);
