@@ -108,5 +108,4 @@ copy of the request (19%), the copy of the path (18%) and path hints (15%).
 Alternating runs at scale 1 showed a cost that the prototypes had not: with placement, a handover stalled calls for
 129 to 251 ms instead of 62 to 73 (204 on a busy host), a kill for 177 and 253 ms instead of 100 and 167, and `flood`
 was about three times worse for changes. Read p99 fell from 3.7 ms or more to 0.6 to 2.1. Placement stays on, because it
-helps every call and the kill still meets its target. Not tried: ending all reservations, the driver's too, for a
-second at the first sign of a burst.
+helps every call and the kill still meets its target. [Pauses](placement-pauses.md) later addressed this cost.
