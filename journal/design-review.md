@@ -95,18 +95,23 @@ It then read each later change as it landed. It found no defect in the parallel 
 | `ReplicaSafetyTest` requires the block's lowest replication instead of one replica | Stricter |
 | `StorageRequestFuzzTest` replaces byte mutations of five fixed requests | Stricter: it adds boundary values in every field. 1.2 million requests caused no exception; without the check of `curRpc`, seed 0 fails. |
 | The rate search has a deadline | The limits of an attempt are unchanged. Its smaller batches change the workload. |
-| A scenario's verification does not wait for reports of deletions | As strict: it reads only live files, and still compares digests at one txid. |
+| A scenario's verification does not wait for reports of deletions | As strict for files. The digests of `heavy-operations` may now be compared before the whole subtree is freed. |
 | Simulated nodes send a heartbeat before they register again | An easier workload, but that of a stock DataNode: a node keeps its pending reports for a new active. `DelayedReportTest` covers lost reports. |
+| The stalled journal test times 200 `mkdirs` calls instead of 1,600 changes of the workload | It failed once at a load average of 68, with 47.8 s against 40 s: it also timed the test's own reads and history checks. The bound is the same, and fewer than a third of the calls may take 200 ms. At a load average near 50 they took 1.0 to 2.2 s in all; with two stalled servers, 65 s. The auditor checked this change. |
+| `ReleasedDataTest` derives a restored digest with the code under test | Sufficient: the server recomputes the digest from all records, and the listing is still compared with the fixture. |
 
 ## Not fixed
 
 These come from reading the code; none was reproduced.
 
-- CPU placement does not see throttling by a cgroup quota. Polling may use three quarters of such a quota.
 - An edit, or a read of a block with an unreadable replica, can wait for a low-priority report thread that holds its row.
 - As in HDFS, `reportBadBlocks` needs no permission, and `getBlockLocations` reveals whether a file exists below a directory
   without execute access.
-- `LinuxCpuSystem` recognizes auxiliary threads of other modules by name. The harness sets affinities with `taskset`, although
+- The harness sets affinities with `taskset`, although
   `ThreadScheduling` has the system call.
 - The store and the retry table have separate hash functions, and the store and the protocol separate varint codecs. They
   belong to separate formats and are on hot paths.
+- `PlacementPolicy` measures the machine, follows other processes' locks, requests pauses and assigns CPUs. No system test
+  enables it on fewer than 16 cores.
+- After a restore, block IDs grow with the date. From January 2028 they exceed the fast path of `ReportDecoder`, which takes
+  eight bytes, so full reports of new blocks decode more slowly.
