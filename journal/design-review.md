@@ -97,7 +97,7 @@ It then read each later change as it landed. It found no defect in the parallel 
 | The rate search has a deadline | The limits of an attempt are unchanged. Its smaller batches change the workload. |
 | A scenario's verification does not wait for reports of deletions | As strict for files. The digests of `heavy-operations` may now be compared before the whole subtree is freed. |
 | Simulated nodes send a heartbeat before they register again | An easier workload, but that of a stock DataNode: a node keeps its pending reports for a new active. `DelayedReportTest` covers lost reports. |
-| The stalled journal test times 200 `mkdirs` calls instead of 1,600 changes of the workload | It failed once at a load average of 68, with 47.8 s against 40 s: it also timed the test's own reads and history checks. The bound is the same, and fewer than a third of the calls may take 200 ms. At a load average near 50 they took 1.0 to 2.2 s in all; with two stalled servers, 65 s. The auditor checked this change. |
+| The stalled journal test times 200 `mkdirs` calls instead of 1,600 changes of the workload | It failed once at a load average of 68, with 47.8 s against 40 s: it also timed the test's own reads and history checks. The bound is the same, and fewer than a third of the calls may take 200 ms. At a load average near 50 they took 1.0 to 2.2 s in all; with two stalled servers, 65 s. Another model checked this change. |
 | `ReleasedDataTest` derives a restored digest with the code under test | Sufficient: the server recomputes the digest from all records, and the listing is still compared with the fixture. |
 
 ## Not fixed
