@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.hdfs.security.token.delegation.DelegationTokenIdentifier;
 import org.apache.hadoop.security.token.Token;
@@ -39,6 +40,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ValueSource(strings = "0.1.0")
 @Timeout(300)
 class ReleasedDataTest {
+  /** The last two digits of a fixture's port are its offset in the range. */
+  private static final Pattern PORT_PATTERN = Pattern.compile("(-port[:=] ?)\\d+(\\d\\d)");
+
   @Parameter String release;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -55,7 +59,11 @@ class ReleasedDataTest {
     new KerberosRealm(directory).close();
     UnaryOperator<String> replacePorts =
         text ->
-            text.replaceAll("(-port[:=] ?)\\d+(\\d\\d)", "$1" + ports.getBasePort() / 100 + "$2");
+            PORT_PATTERN
+                .matcher(text)
+                .replaceAll(
+                    match ->
+                        match.group(1) + (ports.getBasePort() + Integer.parseInt(match.group(2))));
     editFile(
         "qjfs.yaml",
         yaml -> replacePorts.apply(yaml).replaceAll("/dev/shm/[\\w-]+", markDirectory.toString()));
