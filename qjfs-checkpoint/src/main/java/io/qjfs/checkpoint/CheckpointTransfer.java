@@ -107,6 +107,7 @@ public final class CheckpointTransfer {
   /**
    * Returns once {@code peer} holds a synced copy of {@code checkpoint} whose checksums it has
    * checked during this call. The peer downloads it from {@code source} if it has no intact copy.
+   * If that fails, a newer checkpoint of the peer counts, after the same checks.
    */
   public void replicateCheckpoint(
       CheckpointInfo checkpoint, InetSocketAddress source, InetSocketAddress peer)
@@ -151,7 +152,17 @@ public final class CheckpointTransfer {
     } catch (NoSuchFileException | DamagedCheckpointException e) {
       InetSocketAddress source =
           InetSocketAddress.createUnresolved(request.sourceHost(), request.sourcePort());
-      info = downloadCheckpoint(source, request.txid(), ProgressListener.NONE);
+      try {
+        info = downloadCheckpoint(source, request.txid(), ProgressListener.NONE);
+      } catch (IOException downloadFailure) {
+        // Checkpoints that are replaced faster than they are confirmed must not block the purge.
+        CheckpointInfo newer =
+            repository
+                .findLatest()
+                .filter(latest -> latest.txid() > request.txid())
+                .orElseThrow(() -> downloadFailure);
+        return repository.verifyCheckpoint(newer.txid());
+      }
     }
     if (info.digest() != request.digest()) {
       throw new AdminException(

@@ -88,6 +88,22 @@ class CheckpointTransferTest {
   }
 
   @Test
+  void replacedCheckpointIsConfirmedOnlyByIntactNewerOne() throws IOException {
+    CheckpointInfo replaced = CHUNKS.writeCheckpoint(source.repository, 5);
+    CHUNKS.writeCheckpoint(source.repository, 9);
+    source.repository.retainLatest(1);
+
+    CHUNKS.writeCheckpoint(target.repository, 4);
+    assertThatThrownBy(() -> replicateCheckpoint(replaced)).hasMessageContaining("txid=5");
+
+    CHUNKS.writeCheckpoint(target.repository, 9);
+    replicateCheckpoint(replaced);
+
+    TestChunks.invertByte(target.repository.getPath(9), 5000);
+    assertThatThrownBy(() -> replicateCheckpoint(replaced)).hasMessageContaining("wrong checksum");
+  }
+
+  @Test
   void damagedSourceIsNeverConfirmedOrStored() throws IOException {
     CheckpointInfo info = CHUNKS.writeCheckpoint(source.repository, 5);
     TestChunks.invertByte(source.repository.getPath(5), 5000);
