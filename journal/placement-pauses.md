@@ -55,3 +55,11 @@ first reservation needs. Neither rule was measured under that load.
 Preconnecting cost each of them about a second. `ClientRedirection` now stops after 4% of a loop's clients have not
 returned in time. With the shipped settings a handover still made 30,000 retries, three per connection, so the limit
 did not interfere. The slow case has a unit test only.
+
+## At full size
+
+With pauses, the takeover after a kill stalled calls for 79 to 153 ms and a handover for 59 to 76 ms, against 177 to 253 and
+129 to 251 [before](earlier-figures.md). Those were not alternating runs. Read p99 stayed below 1 ms.
+
+The held rate did not improve. On hosts that took 2 to 10 cores, qjfs held no rate in six of nine searches, and the host took
+more from it than from HDFS. Running those with polling and placement off is the next experiment.
