@@ -37,7 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * the fixture of a release: {@link ReleaseFixtureWriter} only adds one.
  */
 @ParameterizedClass
-@ValueSource(strings = "0.1.0")
+@ValueSource(strings = {"0.1.0", "0.2.0"})
 @Timeout(300)
 class ReleasedDataTest {
   /** The last two digits of a fixture's port are its offset in the range. */
