@@ -2,6 +2,7 @@ package io.qjfs.common.memory;
 
 import io.qjfs.common.ThreadScheduling;
 import java.lang.foreign.MemorySegment;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -96,6 +97,12 @@ public final class NativeRegion implements AutoCloseable {
       MemorySyscalls.adviseMemory(
           address + offset, HUGE_PAGE_BYTES, MemorySyscalls.MADV_POPULATE_WRITE);
     }
+  }
+
+  /** Returns a page-aligned range to the operating system. It reads as zeros afterwards. */
+  public void releasePages(long offset, long lengthBytes) {
+    Objects.checkFromIndexSize(offset, lengthBytes, sizeBytes);
+    MemorySyscalls.adviseMemory(address + offset, lengthBytes, MemorySyscalls.MADV_DONTNEED);
   }
 
   /** Like {@link #close}, but returns at once. */
