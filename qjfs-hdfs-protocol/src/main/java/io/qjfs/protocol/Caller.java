@@ -16,6 +16,12 @@ public record Caller(
     InetAddress remoteAddress,
     AuthenticationMethod authenticationMethod,
     @Nullable String realUser) {
+  /** Marks an element of {@code groups} that can deny access but not grant it. */
+  static final String UNCONFIRMED_PREFIX = ":";
+
+  /** The element of {@code groups} that stands for groups whose names are not known. */
+  public static final String UNKNOWN_GROUPS = UNCONFIRMED_PREFIX + "*";
+
   public Caller {
     groups = Set.copyOf(groups);
   }
@@ -24,5 +30,11 @@ public record Caller(
   public static Caller createLocal(String user, String... groups) {
     return new Caller(
         user, Set.of(groups), InetAddress.getLoopbackAddress(), AuthenticationMethod.SIMPLE, null);
+  }
+
+  /** Returns whether the name service has neither confirmed nor excluded a membership. */
+  public boolean isMembershipUnknown(String group) {
+    return !groups.contains(group)
+        && (groups.contains(UNKNOWN_GROUPS) || groups.contains(UNCONFIRMED_PREFIX + group));
   }
 }

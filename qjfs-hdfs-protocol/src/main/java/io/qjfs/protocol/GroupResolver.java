@@ -4,8 +4,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -37,14 +38,20 @@ public final class GroupResolver {
   private static final int THREAD_COUNT = 8;
   private static final int REFRESH_DELAY_DIVISOR = 300;
   private static final int REFRESH_THREAD_COUNT = 2;
+  private static final Set<String> UNKNOWN = Set.of(Caller.UNKNOWN_GROUPS);
 
   /** Calling {@link #prefetchGroups} at this interval refreshes each entry before it expires. */
   public static final Duration PREFETCH_INTERVAL = CACHE_TIME.dividedBy(5);
 
-  /** A source of group memberships, which may block. An unknown user has no groups. */
+  /** A source of group memberships, which may block. */
   @FunctionalInterface
   interface GroupSource {
+    /** Includes {@link Caller#UNKNOWN_GROUPS} if the user or a group ID does not resolve. */
     Set<String> lookUpGroups(String user) throws IOException;
+
+    default boolean isGroupKnown(String group) throws IOException {
+      return true;
+    }
   }
 
   /**
@@ -84,7 +91,7 @@ public final class GroupResolver {
   }
 
   public GroupResolver(Map<String, ? extends Collection<String>> staticGroups, Duration cacheTime) {
-    this(staticGroups, SystemGroups::lookUpGroups, cacheTime, System::nanoTime);
+    this(staticGroups, new SystemGroups(), cacheTime, System::nanoTime);
     // Links the native functions and loads the name service modules before the first client.
     resolveGroups("root");
   }
@@ -108,7 +115,8 @@ public final class GroupResolver {
       try {
         resolveGroups(user).get();
       } catch (ExecutionException e) {
-        throw new IllegalStateException("A failed lookup must yield no groups: user=" + user, e);
+        throw new IllegalStateException(
+            "A failed lookup must yield unknown groups: user=" + user, e);
       }
     }
   }
@@ -135,7 +143,7 @@ public final class GroupResolver {
 
   /**
    * Returns the groups for an open connection, which cannot wait. It keeps {@code currentGroups}
-   * during a lookup, but has none once that has taken longer than the cache time.
+   * during a lookup, but they are unknown once that has taken longer than the cache time.
    */
   Set<String> getCachedGroups(String user, Set<String> currentGroups) {
     CompletableFuture<Set<String>> groups = resolveGroups(user);
@@ -145,7 +153,7 @@ public final class GroupResolver {
     CacheEntry entry = cache.get(user);
     PendingLookup pending = entry == null ? null : entry.pending.get();
     return pending != null && nanoClock.getAsLong() - pending.startNanos() > cacheNanos
-        ? Set.of()
+        ? UNKNOWN
         : currentGroups;
   }
 
@@ -192,13 +200,13 @@ public final class GroupResolver {
 
   private void startLookup(String user, CacheEntry entry, PendingLookup lookup) {
     (lookup.isAwaited() ? lookupWorkers : refreshWorkers)
-        .submitTask(0, () -> Set.copyOf(source.lookUpGroups(user)))
+        .submitTask(0, () -> lookUpGroups(user, entry.result))
         .whenComplete(
             (found, failure) -> {
               if (failure != null) {
                 LOG.warn("Group lookup failed for user={}: {}", user, failure.toString());
               }
-              LookupResult result = createResult(found, entry.result);
+              LookupResult result = createResult(failure == null ? found : UNKNOWN, entry.result);
               if (lookup.equals(entry.pending.get())) {
                 entry.result = result;
                 entry.pending.compareAndSet(lookup, null);
@@ -207,17 +215,40 @@ public final class GroupResolver {
             });
   }
 
-  /** {@code found} is null after a failure, which keeps the previous groups if they are recent. */
-  private LookupResult createResult(@Nullable Set<String> found, @Nullable LookupResult previous) {
+  /**
+   * The C library silently omits the groups of a module that is down. A previous membership
+   * therefore counts as revoked only if its group still resolves.
+   */
+  private Set<String> lookUpGroups(String user, @Nullable LookupResult previous)
+      throws IOException {
+    Set<String> groups = new HashSet<>(source.lookUpGroups(user));
+    for (String element : previous == null ? Set.<String>of() : previous.groups().resultNow()) {
+      String group =
+          element.startsWith(Caller.UNCONFIRMED_PREFIX)
+              ? element.substring(Caller.UNCONFIRMED_PREFIX.length())
+              : element;
+      if (!element.equals(Caller.UNKNOWN_GROUPS)
+          && !groups.contains(group)
+          && !source.isGroupKnown(group)) {
+        groups.add(Caller.UNCONFIRMED_PREFIX + group);
+      }
+    }
+    return Set.copyOf(groups);
+  }
+
+  /** Keeps the previous groups if they are recent and {@code groups} has a new uncertainty. */
+  private LookupResult createResult(Set<String> groups, @Nullable LookupResult previous) {
     long nowNanos = nanoClock.getAsLong();
-    Set<String> groups = Objects.requireNonNullElse(found, Set.of());
-    long lifetimeNanos = groups.isEmpty() ? cacheNanos / NEGATIVE_CACHE_TIME_DIVISOR : cacheNanos;
+    List<String> unconfirmed =
+        groups.stream().filter(group -> group.startsWith(Caller.UNCONFIRMED_PREFIX)).toList();
+    long lifetimeNanos =
+        unconfirmed.isEmpty() ? cacheNanos : cacheNanos / NEGATIVE_CACHE_TIME_DIVISOR;
     // Jitter spreads the refreshes of users who all connected at one failover.
     double fraction =
         ThreadLocalRandom.current().nextDouble(MIN_REFRESH_FRACTION, MAX_REFRESH_FRACTION);
     long refreshNanos = nowNanos + (long) (fraction * lifetimeNanos);
-    if (found == null
-        && previous != null
+    if (previous != null
+        && !previous.groups().resultNow().containsAll(unconfirmed)
         && nowNanos - previous.sourceNanos() < MAX_FALLBACK_CACHE_TIMES * cacheNanos) {
       return new LookupResult(previous.groups(), previous.sourceNanos(), nowNanos, refreshNanos);
     }

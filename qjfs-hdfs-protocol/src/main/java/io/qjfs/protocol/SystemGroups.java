@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads group memberships from the C library's name service (files, LDAP, SSSD) on Linux. */
 @SuppressWarnings("restricted")
-final class SystemGroups {
+final class SystemGroups implements GroupResolver.GroupSource {
   private static final int ENOENT = 2;
   private static final int ERANGE = 34;
 
@@ -33,8 +33,15 @@ final class SystemGroups {
       linkFunction("getpwnam_r", ADDRESS, ADDRESS, ADDRESS, JAVA_LONG, ADDRESS);
   private static final MethodHandle GETGRGID_R =
       linkFunction("getgrgid_r", JAVA_INT, ADDRESS, ADDRESS, JAVA_LONG, ADDRESS);
+  private static final MethodHandle GETGRNAM_R =
+      linkFunction("getgrnam_r", ADDRESS, ADDRESS, ADDRESS, JAVA_LONG, ADDRESS);
   private static final MethodHandle GETGROUPLIST =
       linkFunction("getgrouplist", ADDRESS, JAVA_INT, ADDRESS, ADDRESS);
+
+  @FunctionalInterface
+  private interface NativeCall {
+    int invoke() throws Throwable;
+  }
 
   /** A reentrant lookup function with its key bound. Returns an errno value. */
   @FunctionalInterface
@@ -42,14 +49,12 @@ final class SystemGroups {
     int invoke(MemorySegment entry, MemorySegment buffer, MemorySegment result) throws Throwable;
   }
 
-  private SystemGroups() {}
-
   private static MethodHandle linkFunction(String name, MemoryLayout... parameters) {
     return Libc.linkFunction(name, FunctionDescriptor.of(JAVA_INT, parameters));
   }
 
-  /** Returns the primary and supplementary groups, or none for an unknown user. May block. */
-  static Set<String> lookUpGroups(String user) throws IOException {
+  @Override
+  public Set<String> lookUpGroups(String user) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment name = arena.allocateFrom(user);
       MemorySegment passwd =
@@ -58,7 +63,8 @@ final class SystemGroups {
               (entry, buffer, result) ->
                   (int) GETPWNAM_R.invokeExact(name, entry, buffer, buffer.byteSize(), result));
       if (passwd == null) {
-        return Set.of();
+        // The module of SSSD also answers "not found" while its daemon is down.
+        return Set.of(Caller.UNKNOWN_GROUPS);
       }
       Set<String> groups = new HashSet<>();
       for (int groupId : listGroupIds(arena, name, passwd.get(JAVA_INT, PASSWD_GID_OFFSET))) {
@@ -68,12 +74,31 @@ final class SystemGroups {
                 (entry, buffer, result) ->
                     (int)
                         GETGRGID_R.invokeExact(groupId, entry, buffer, buffer.byteSize(), result));
-        if (group != null) {
-          groups.add(group.get(ADDRESS, 0).reinterpret(MAX_BUFFER_BYTES).getString(0));
-        }
+        groups.add(
+            group == null
+                ? Caller.UNKNOWN_GROUPS
+                : group.get(ADDRESS, 0).reinterpret(MAX_BUFFER_BYTES).getString(0));
       }
       return groups;
-    } catch (IOException | RuntimeException | Error e) {
+    }
+  }
+
+  @Override
+  public boolean isGroupKnown(String group) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment name = arena.allocateFrom(group);
+      return findEntry(
+              arena,
+              (entry, buffer, result) ->
+                  (int) GETGRNAM_R.invokeExact(name, entry, buffer, buffer.byteSize(), result))
+          != null;
+    }
+  }
+
+  private static int callFunction(NativeCall call) {
+    try {
+      return call.invoke();
+    } catch (RuntimeException | Error e) {
       throw e;
     } catch (Throwable e) {
       throw new IllegalStateException("A native function threw a checked exception", e);
@@ -81,13 +106,14 @@ final class SystemGroups {
   }
 
   private static @Nullable MemorySegment findEntry(Arena arena, EntryLookup lookup)
-      throws Throwable {
+      throws IOException {
     MemorySegment entry = arena.allocate(STRUCT_BYTES, Long.BYTES);
     MemorySegment result = arena.allocate(ADDRESS);
     int errno = ERANGE;
     for (long size = INITIAL_BUFFER_BYTES; errno == ERANGE && size <= MAX_BUFFER_BYTES; size *= 4) {
       // getString scans whole words, so the allocation extends past the last terminator.
-      errno = lookup.invoke(entry, arena.allocate(size + Long.BYTES).asSlice(0, size), result);
+      MemorySegment buffer = arena.allocate(size + Long.BYTES).asSlice(0, size);
+      errno = callFunction(() -> lookup.invoke(entry, buffer, result));
     }
     if (errno != 0 && errno != ENOENT) {
       throw new IOException("The name service returned errno=" + errno);
@@ -96,12 +122,13 @@ final class SystemGroups {
   }
 
   private static int[] listGroupIds(Arena arena, MemorySegment name, int primaryGroupId)
-      throws Throwable {
+      throws IOException {
     MemorySegment count = arena.allocateFrom(JAVA_INT, INITIAL_GROUP_COUNT);
     while (true) {
       int capacity = count.get(JAVA_INT, 0);
       MemorySegment groupIds = arena.allocate(JAVA_INT, capacity);
-      int status = (int) GETGROUPLIST.invokeExact(name, primaryGroupId, groupIds, count);
+      int status =
+          callFunction(() -> (int) GETGROUPLIST.invokeExact(name, primaryGroupId, groupIds, count));
       int groupCount = count.get(JAVA_INT, 0);
       if (status >= 0) {
         return groupIds.asSlice(0, (long) groupCount * Integer.BYTES).toArray(JAVA_INT);

@@ -9,11 +9,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class GroupResolverTest {
@@ -32,8 +35,12 @@ class GroupResolverTest {
   @Test
   void systemGroupsMatchTheIdCommand() throws IOException {
     String expected = new ProcessBuilder("id", "-Gn", "root").start().inputReader().readLine();
-    assertThat(SystemGroups.lookUpGroups("root")).containsExactlyInAnyOrder(expected.split(" "));
-    assertThat(SystemGroups.lookUpGroups("qjfs-missing-user")).isEmpty();
+    assertThat(new SystemGroups().lookUpGroups("root"))
+        .containsExactlyInAnyOrder(expected.split(" "));
+    assertThat(new SystemGroups().lookUpGroups("qjfs-missing-user"))
+        .containsExactly(Caller.UNKNOWN_GROUPS);
+    assertThat(new SystemGroups().isGroupKnown("root")).isTrue();
+    assertThat(new SystemGroups().isGroupKnown("qjfs-missing-group")).isFalse();
   }
 
   @Test
@@ -78,11 +85,45 @@ class GroupResolverTest {
   }
 
   @Test
-  void failedLookupsKeepTheCachedGroupsForALimitedTime() {
+  void membershipIsRevokedOnlyIfItsGroupStillResolves() {
+    var isModuleRunning = new AtomicBoolean();
+    GroupResolver resolver =
+        createResolver(
+            new GroupResolver.GroupSource() {
+              @Override
+              public Set<String> lookUpGroups(String user) {
+                return timeNanos.get() == 0 ? Set.of("local", "remote") : Set.of("local");
+              }
+
+              @Override
+              public boolean isGroupKnown(String group) {
+                return isModuleRunning.get();
+              }
+            });
+    assertThat(resolver.resolveGroups("bob").join()).containsOnly("local", "remote");
+
+    advanceCacheTimes(1);
+    assertThat(resolver.resolveGroups("bob").join()).containsOnly("local", "remote");
+    for (int i = 0; i < 3; i++) {
+      advanceCacheTimes(2);
+      assertThat(resolver.resolveGroups("bob").join())
+          .containsOnly("local", Caller.UNCONFIRMED_PREFIX + "remote");
+    }
+
+    isModuleRunning.set(true);
+    advanceCacheTimes(1);
+    assertThat(resolver.resolveGroups("bob").join()).containsOnly("local");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failedLookupsKeepTheCachedGroupsForALimitedTime(boolean isUserReportedAbsent) {
     GroupResolver resolver =
         createResolver(
             _ -> {
-              if (timeNanos.get() > 0) {
+              if (timeNanos.get() > 0 && isUserReportedAbsent) {
+                return Set.of(Caller.UNKNOWN_GROUPS);
+              } else if (timeNanos.get() > 0) {
                 throw new IOException("name service failure");
               }
               return Set.of("staff");
@@ -91,7 +132,7 @@ class GroupResolverTest {
     advanceCacheTimes(1);
     assertThat(resolver.resolveGroups("bob").join()).containsExactly("staff");
     advanceCacheTimes(1);
-    assertThat(resolver.resolveGroups("bob").join()).isEmpty();
+    assertThat(resolver.resolveGroups("bob").join()).containsExactly(Caller.UNKNOWN_GROUPS);
   }
 
   @Test
@@ -103,7 +144,7 @@ class GroupResolverTest {
     advanceCacheTimes(1);
     assertThat(resolver.getCachedGroups("bob", groups)).containsExactly("staff");
     advanceCacheTimes(1.1);
-    assertThat(resolver.getCachedGroups("bob", groups)).isEmpty();
+    assertThat(resolver.getCachedGroups("bob", groups)).containsExactly(Caller.UNKNOWN_GROUPS);
     assertThat(resolver.resolveGroups("bob")).isNotDone();
     blockedLookup.complete(groups);
   }

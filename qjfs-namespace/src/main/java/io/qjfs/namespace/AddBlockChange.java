@@ -57,7 +57,7 @@ final class AddBlockChange extends BlockCommitChange {
       if (file == null || !file.isOpen()) {
         return;
       }
-      targetKeys = chooseTargets(context, file);
+      targetKeys = chooseTargets(context, leasedFile.checkLease(file));
       areAddressesCommitted = NodeAddresses.areCommitted(context, targetKeys);
       hasAllTargets = targetKeys.length >= file.getAttributes().getReplication();
     } catch (RemoteError _) {

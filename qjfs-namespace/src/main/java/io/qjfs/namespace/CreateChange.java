@@ -111,6 +111,7 @@ final class CreateChange extends PathChange {
       throw createExistsError("directory");
     } else if (hasFlag(CreateFlagProto.OVERWRITE_VALUE)) {
       lookup.checkAccess(existing, Permissions.WRITE);
+      lookup.checkRemoval(existing);
     }
   }
 

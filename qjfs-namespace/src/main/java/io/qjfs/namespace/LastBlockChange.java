@@ -1,5 +1,6 @@
 package io.qjfs.namespace;
 
+import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.EditBuilder;
@@ -29,11 +30,11 @@ abstract class LastBlockChange extends GuardedChange {
       throws RemoteError;
 
   /** Requires that {@code clientName} is still writing the block. */
-  final void checkWriter(Inode file, ByteString clientName) throws RemoteError {
+  final void checkWriter(Inode file, Caller caller, ByteString clientName) throws RemoteError {
     if (LeaseRecovery.isUnderRecovery(file)) {
       throw new RemoteError(ErrorType.IO, block + " is under recovery");
     }
-    LeasedFile.checkHolder(file, clientName.toByteArray(), block);
+    LeasedFile.checkHolder(file, caller, clientName.toByteArray(), block);
   }
 
   @Override

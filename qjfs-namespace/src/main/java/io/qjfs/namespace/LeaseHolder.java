@@ -4,20 +4,35 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.RemoteError;
+import io.qjfs.store.Inode;
+import java.util.Arrays;
 
 /**
  * The client that has a file open.
  *
  * @param name the client's {@code clientName}
- * @param host the client's IP address as text, for error messages
+ * @param host {@code USER@ADDRESS}, which binds the lease to a user. Leases of releases up to 0.2.0
+ *     have only the address.
  */
 record LeaseHolder(byte[] name, byte[] host) {
   /** Holds the files that the server recovers. */
   static final LeaseHolder SERVER =
       new LeaseHolder("qjfs-lease-recovery".getBytes(UTF_8), new byte[0]);
 
+  private static final char USER_SEPARATOR = '@';
+
   static LeaseHolder fromRequest(Caller caller, byte[] clientName) throws RemoteError {
     Limits.checkIdentifier("clientName", clientName.length);
-    return new LeaseHolder(clientName, caller.remoteAddress().getHostAddress().getBytes(UTF_8));
+    String host = caller.user() + USER_SEPARATOR + caller.remoteAddress().getHostAddress();
+    return new LeaseHolder(clientName, host.getBytes(UTF_8));
+  }
+
+  /** Returns whether {@code caller} holds the lease of {@code file} as {@code clientName}. */
+  static boolean holdsLease(Inode file, Caller caller, byte[] clientName) {
+    String host = new String(file.getClientMachine(), UTF_8);
+    int userLength = host.lastIndexOf(USER_SEPARATOR);
+    return Arrays.equals(file.getHolder(), clientName)
+        && (userLength < 0
+            || (userLength == caller.user().length() && host.startsWith(caller.user())));
   }
 }

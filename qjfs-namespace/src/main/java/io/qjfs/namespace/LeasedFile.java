@@ -5,7 +5,6 @@ import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.EditBuilder;
 import io.qjfs.store.Inode;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +18,10 @@ final class LeasedFile {
   private final long fileId;
 
   /** The writer's {@code clientName}. */
-  private byte[] holder;
+  private final byte[] holder;
+
+  /** The holder array of the lease that has passed {@link #checkHolder}. */
+  private byte @Nullable [] verifiedHolder;
 
   LeasedFile(Caller caller, byte[] request, int pathField, long fileId, byte[] holder) {
     this.caller = caller;
@@ -57,8 +59,14 @@ final class LeasedFile {
     if (context.getView().readOpenFile(fileId, context.inode)) {
       return context.inode;
     }
-    Inode inode = createLookup().resolvePath(context, context.inode);
-    return inode != null && inode.getId() == fileId ? inode : null;
+    PathLookup lookup = createLookup();
+    try {
+      Inode inode = lookup.findInode(context);
+      return inode != null && inode.getId() == fileId ? inode : null;
+    } catch (RemoteError _) {
+      // The path is only a hint, and the caller may not traverse it.
+      return null;
+    }
   }
 
   /** Returns the file, which {@code holder} has open and which is not under recovery. */
@@ -66,6 +74,7 @@ final class LeasedFile {
     return checkLease(findInode(context));
   }
 
+  @SuppressWarnings("ReferenceEquality")
   Inode checkLease(@Nullable Inode inode) throws RemoteError {
     if (inode == null) {
       throw new RemoteError(ErrorType.FILE_NOT_FOUND, "File does not exist: " + this);
@@ -73,17 +82,20 @@ final class LeasedFile {
     if (!inode.isOpen()) {
       throw new RemoteError(ErrorType.LEASE_EXPIRED, "File is not open for writing: " + this);
     }
-    checkHolder(inode, holder, this);
-    // The next check, on the sequencer, then compares references and loads neither array.
-    holder = inode.getHolder();
+    // The second check, on the sequencer, compares references and loads no array.
+    if (inode.getHolder() != verifiedHolder) {
+      checkHolder(inode, caller, holder, this);
+      verifiedHolder = inode.getHolder();
+    }
     if (LeaseRecovery.isUnderRecovery(inode)) {
       throw new RemoteError(ErrorType.IO, "The last block is under recovery: " + this);
     }
     return inode;
   }
 
-  static void checkHolder(Inode file, byte[] holder, Object description) throws RemoteError {
-    if (!Arrays.equals(file.getHolder(), holder)) {
+  static void checkHolder(Inode file, Caller caller, byte[] holder, Object description)
+      throws RemoteError {
+    if (!LeaseHolder.holdsLease(file, caller, holder)) {
       throw new RemoteError(
           ErrorType.LEASE_EXPIRED, "Another client holds the lease of " + description);
     }

@@ -199,7 +199,7 @@ final class PathName {
     return Arrays.copyOfRange(bytes, getNameOffset(nameDepth), ends[nameDepth]);
   }
 
-  private boolean hasName(int nameDepth, byte[] name) {
+  boolean hasName(int nameDepth, byte[] name) {
     return Arrays.equals(bytes, getNameOffset(nameDepth), ends[nameDepth], name, 0, name.length);
   }
 

@@ -40,8 +40,12 @@ final class Permissions {
       return new Acl(mode, InodeExtension.decodeAclEntries(extension))
           .grantsAccess(caller, attributes.getGroup(), access);
     }
-    int classBits = caller.groups().contains(attributes.getGroup()) ? mode >> 3 : mode;
-    return (classBits & access) == access;
+    boolean isGroupGranted = ((mode >> 3) & access) == access;
+    if (caller.groups().contains(attributes.getGroup())) {
+      return isGroupGranted;
+    }
+    return (mode & access) == access
+        && (isGroupGranted || !caller.isMembershipUnknown(attributes.getGroup()));
   }
 
   static boolean isOwner(Caller caller, InodeAttributes attributes) {
@@ -67,9 +71,12 @@ final class Permissions {
   /** Uses the message format of HDFS, which scripts parse. */
   static RemoteError createAccessError(
       Caller caller, int access, String path, InodeAttributes attributes, boolean isDirectory) {
+    boolean dependsOnUnknownGroups =
+        caller.groups().contains(Caller.UNKNOWN_GROUPS)
+            && (attributes.getPermission() & access) == access;
     return new RemoteError(
         ErrorType.ACCESS_CONTROL,
-        "Permission denied: user=%s, access=%s, inode=\"%s\":%s:%s:%s%s"
+        "Permission denied: user=%s, access=%s, inode=\"%s\":%s:%s:%s%s%s"
             .formatted(
                 caller.user(),
                 ACCESS_NAMES.get(access),
@@ -77,7 +84,10 @@ final class Permissions {
                 attributes.getOwner(),
                 attributes.getGroup(),
                 isDirectory ? "d" : "-",
-                formatMode(attributes.getPermission())));
+                formatMode(attributes.getPermission()),
+                dependsOnUnknownGroups
+                    ? " (the name service has not returned the user's groups)"
+                    : ""));
   }
 
   static RemoteError createStickyBitError(Caller caller, String path) {

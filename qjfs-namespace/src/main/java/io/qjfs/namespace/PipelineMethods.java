@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.qjfs.blocks.NodeKeys;
 import io.qjfs.blocks.StoredAddresses;
 import io.qjfs.protocol.Caller;
+import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.BlockConstruction;
 import io.qjfs.store.EditBuilder;
@@ -35,9 +36,8 @@ final class PipelineMethods {
     methods.registerChange("fsync", PipelineMethods::parseFsync);
     methods.registerChange("abandonBlock", PipelineMethods::parseAbandonBlock);
     methods.registerRead("getAdditionalDatanode", PipelineMethods::getAdditionalDatanode);
-    methods.registerChange(
-        "updateBlockForPipeline", (_, request) -> parseUpdateBlockForPipeline(request));
-    methods.registerChange("updatePipeline", (_, request) -> parseUpdatePipeline(request));
+    methods.registerChange("updateBlockForPipeline", PipelineMethods::parseUpdateBlockForPipeline);
+    methods.registerChange("updatePipeline", PipelineMethods::parseUpdatePipeline);
   }
 
   static long[] computeNodeKeys(List<DatanodeInfoProto> nodes) throws RemoteError {
@@ -117,6 +117,13 @@ final class PipelineMethods {
                 request.getFileId(),
                 request.getClientNameBytes().toByteArray())
             .getFile(context);
+    ClientBlock block = ClientBlock.fromMessage(request.getBlk());
+    block.checkPool(context);
+    if (file.getConstruction() == null
+        || file.getBlockId(file.getBlockCount() - 1) != block.blockId()) {
+      throw new RemoteError(
+          ErrorType.IO, block + " is not the incomplete block of the leased file");
+    }
     long[] nodeKeys =
         context.blocks.chooseTargets(
             request.getNumAdditionalNodes(),
@@ -124,7 +131,7 @@ final class PipelineMethods {
             caller.remoteAddress(),
             computeNodeKeys(request.getExcludesList()),
             computeNodeKeys(request.getExistingsList()));
-    ClientBlock block = ClientBlock.fromMessage(request.getBlk());
+
     context.blocks.writeLocatedBlock(
         reply,
         GetAdditionalDatanodeResponseProto.BLOCK_FIELD_NUMBER,
@@ -136,13 +143,14 @@ final class PipelineMethods {
         StoredAddresses.NONE);
   }
 
-  private static Change parseUpdateBlockForPipeline(byte[] bytes) throws RemoteError {
+  private static Change parseUpdateBlockForPipeline(Caller caller, byte[] bytes)
+      throws RemoteError {
     var request = parseMessage(UpdateBlockForPipelineRequestProto.parser(), bytes);
     return new LastBlockChange(request.getBlock()) {
       @Override
       byte[] planBlockEdit(CallContext context, Inode file, long timeMillis, EditBuilder edit)
           throws RemoteError {
-        checkWriter(file, request.getClientNameBytes());
+        checkWriter(file, caller, request.getClientNameBytes());
         long generationStamp = context.getView().getLastGenerationStamp() + 1;
         edit.raiseCounters(0, 0, generationStamp);
         ByteBuf response = Unpooled.buffer();
@@ -160,7 +168,7 @@ final class PipelineMethods {
     };
   }
 
-  private static Change parseUpdatePipeline(byte[] bytes) throws RemoteError {
+  private static Change parseUpdatePipeline(Caller caller, byte[] bytes) throws RemoteError {
     var request = parseMessage(UpdatePipelineRequestProto.parser(), bytes);
     ClientBlock newBlock = ClientBlock.fromMessage(request.getNewBlock());
     long[] targetKeys = computeTargetKeys(request.getNewNodesList());
@@ -169,7 +177,7 @@ final class PipelineMethods {
       @Override
       byte[] planBlockEdit(CallContext context, Inode file, long timeMillis, EditBuilder edit)
           throws RemoteError {
-        checkWriter(file, request.getClientNameBytes());
+        checkWriter(file, caller, request.getClientNameBytes());
         Limits.checkRange(
             "generationStamp",
             newBlock.generationStamp(),

@@ -16,6 +16,8 @@ abstract class RenameChange extends PathChange {
   /** Whether the destination path equals the source path or is below it. */
   final boolean isDestinationInSource;
 
+  @Nullable SubtreeAccessCheck preparedCheck;
+
   /** The requests of both methods have the paths in fields 1 and 2. */
   private RenameChange(Caller caller, MessageFields request) throws RemoteError {
     super(caller, request.getPath(1));
@@ -42,6 +44,20 @@ abstract class RenameChange extends PathChange {
   public ChangeDescription getDescription() {
     return new ChangeDescription(
         lookup.getPath().toString(), destination.getPath().toString(), null);
+  }
+
+  /** The server deletes what is in a trash directory, so such a move counts as a removal. */
+  final boolean entersTrash(PathLookup target) {
+    return TrashEmptier.isInTrash(target.getPath()) && !TrashEmptier.isInTrash(lookup.getPath());
+  }
+
+  final void preparePaths(CallContext context, boolean isRemoval) throws NotReadyException {
+    destination.prepareParent(context);
+    if (isRemoval) {
+      preparedCheck = RemovalCheck.prepareCheck(context, lookup, lookup.prepare(context));
+    } else {
+      lookup.prepareParent(context);
+    }
   }
 
   /** Checks limits and quotas, and moves {@code inode} to {@code target}, whose parent exists. */
@@ -73,9 +89,8 @@ abstract class RenameChange extends PathChange {
     }
 
     @Override
-    public void prepare(CallContext context) {
-      lookup.prepareParent(context);
-      destination.prepareParent(context);
+    public void prepare(CallContext context) throws NotReadyException {
+      preparePaths(context, entersTrash(destination));
     }
 
     @Override
@@ -103,6 +118,9 @@ abstract class RenameChange extends PathChange {
       if (existing != null || !target.hasParent()) {
         return Outcomes.FALSE;
       }
+      if (entersTrash(target)) {
+        RemovalCheck.checkSubtree(context, lookup, source, preparedCheck);
+      }
       moveInode(context, source, target, null, timeMillis, edit);
       return Outcomes.TRUE;
     }
@@ -114,21 +132,17 @@ abstract class RenameChange extends PathChange {
     /** A move to the trash needs the permissions of a recursive delete. */
     private final boolean movesToTrash;
 
-    private @Nullable SubtreeAccessCheck preparedCheck;
-
     Rename2(Caller caller, MessageFields request) throws RemoteError {
       super(caller, request);
       overwrites = request.getBoolean(Rename2RequestProto.OVERWRITEDEST_FIELD_NUMBER);
-      movesToTrash = request.getLongOrZero(Rename2RequestProto.MOVETOTRASH_FIELD_NUMBER) != 0;
+      movesToTrash =
+          request.getLongOrZero(Rename2RequestProto.MOVETOTRASH_FIELD_NUMBER) != 0
+              || entersTrash(destination);
     }
 
     @Override
     public void prepare(CallContext context) throws NotReadyException {
-      destination.prepareParent(context);
-      Inode source = lookup.prepare(context);
-      if (movesToTrash) {
-        preparedCheck = RemovalCheck.prepareCheck(context, lookup, source);
-      }
+      preparePaths(context, movesToTrash);
     }
 
     @Override
@@ -144,6 +158,7 @@ abstract class RenameChange extends PathChange {
       checkPaths();
       if (existing != null) {
         checkReplacement(source, existing);
+        destination.checkRemoval(existing);
       }
       destination.requireParent();
       moveInode(context, source, destination, existing, timeMillis, edit);

@@ -78,12 +78,7 @@ final class StatusMethods {
       throw new RemoteError(
           ErrorType.ILLEGAL_ARGUMENT, "Negative range: offset=" + offset + ", length=" + length);
     }
-    Inode inode = lookup.resolvePath(context, context.inode);
-    // Only this method reports a missing file before a denied traversal, as in HDFS.
-    if (lookup.hasFileAsAncestor() || (inode != null && !inode.isDirectory())) {
-      lookup.checkTraversal();
-    }
-    Inode file = lookup.requireFile(inode);
+    Inode file = lookup.requireFile(lookup.findInode(context));
     lookup.checkAccess(file, Permissions.READ);
     XattrMethods.checkReadableBySuperuser(context, lookup, file);
     context.waitForLocations(

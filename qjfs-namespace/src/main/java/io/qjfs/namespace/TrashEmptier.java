@@ -33,6 +33,11 @@ final class TrashEmptier {
   private long lastScanMillis;
   private byte[] lastUserName = {};
 
+  /** Returns whether {@code path} is a trash directory or is below one. */
+  static boolean isInTrash(PathName path) {
+    return path.getDepth() >= 3 && path.hasName(3, TRASH_NAME) && path.hasName(1, HOME_ROOT_NAME);
+  }
+
   /** Returns the changes for the next users of the current scan, if one is due. */
   List<Change> collectChanges(CallContext context) {
     long intervalMillis = context.options.trashInterval().toMillis();

@@ -31,14 +31,17 @@ public record Acl(int mode, List<AclEntry> entries) {
         break;
       }
       boolean granted = (entry.access() & (mode >> 3) & access) == access;
+      String name = entry.isNamed() ? entry.name() : owningGroup;
       if (entry.type() == EntryType.USER) {
-        if (entry.name().equals(caller.user())) {
+        if (name.equals(caller.user())) {
           return granted;
         }
-      } else if (caller.groups().contains(entry.isNamed() ? entry.name() : owningGroup)) {
+      } else if (caller.groups().contains(name)) {
         if (granted) {
           return true;
         }
+        groupMatched = true;
+      } else if (!granted && caller.isMembershipUnknown(name)) {
         groupMatched = true;
       }
     }
