@@ -75,6 +75,21 @@
               <includeScope>runtime</includeScope>
             </configuration>
           </execution>
+          <!-- Netty would otherwise run them from the temporary directory, which may be noexec. -->
+          <execution>
+            <id>native-libraries</id>
+            <phase>prepare-package</phase>
+            <goals><goal>unpack-dependencies</goal></goals>
+            <configuration>
+              <outputDirectory>${project.build.directory}/lib/native</outputDirectory>
+              <includeScope>runtime</includeScope>
+              <includeClassifiers>linux-x86_64,linux-aarch_64</includeClassifiers>
+              <includes>META-INF/native/*.so</includes>
+              <fileMappers>
+                <org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/>
+              </fileMappers>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
       <plugin>

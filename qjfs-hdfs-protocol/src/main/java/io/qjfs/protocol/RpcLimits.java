@@ -26,4 +26,15 @@ public record RpcLimits(
   public static final RpcLimits DEFAULT =
       new RpcLimits(
           100_000, 128 << 20, 256, 512L << 20, Duration.ofHours(1), Duration.ofMinutes(1));
+
+  /** Returns these limits with at most {@code connectionCount} connections. */
+  public RpcLimits limitConnections(long connectionCount) {
+    return new RpcLimits(
+        (int) Math.min(maxConnections, connectionCount),
+        maxRequestBytes,
+        maxCallsPerUser,
+        maxBufferedBytes,
+        idleTimeout,
+        stallTimeout);
+  }
 }

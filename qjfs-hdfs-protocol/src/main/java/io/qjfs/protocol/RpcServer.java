@@ -47,10 +47,12 @@ public final class RpcServer implements AutoCloseable {
       eventLoops.add((EventLoop) executor);
     }
     long budgetBytes = limits.maxBufferedBytes() / eventLoops.size();
+    var shares = new ConnectionShares(limits.maxConnections());
     for (EventLoop eventLoop : eventLoops) {
       RpcHandler handler = handlerFactory.apply(eventLoop);
       server.loops.add(
-          new ServerLoop(eventLoop, handler, authentication, limits, budgetBytes, server.counters));
+          new ServerLoop(
+              eventLoop, handler, authentication, limits, budgetBytes, shares, server.counters));
     }
     server.bindListeners();
     return server;

@@ -243,9 +243,18 @@ final class ServerConnection implements RpcConnection, SocketHandler {
   }
 
   void completeHandshake(Caller authenticatedCaller) {
+    loop.shares.removeConnection(getOwner());
     handshake = null;
     caller = authenticatedCaller;
     quota = loop.acquireQuota(authenticatedCaller.user());
+    if (!loop.shares.addConnection(getOwner(), loop.counters.openConnections.get())) {
+      closeForLimit(loop.shares.describeRefusal(getOwner()));
+    }
+  }
+
+  /** Returns the key of this connection in {@link ConnectionShares}. */
+  Object getOwner() {
+    return quota == null ? remoteAddress.getAddress() : quota.user;
   }
 
   ReplyEncoder getEncoder() {

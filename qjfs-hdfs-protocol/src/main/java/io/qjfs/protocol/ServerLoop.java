@@ -34,6 +34,7 @@ final class ServerLoop {
   final RpcHandler handler;
   final Authentication authentication;
   final RpcLimits limits;
+  final ConnectionShares shares;
   final ServerCounters counters;
   final LargeFrameBudget largeFrames;
   final FrameArrayPool frameArrays;
@@ -73,12 +74,14 @@ final class ServerLoop {
       Authentication authentication,
       RpcLimits limits,
       long budgetBytes,
+      ConnectionShares shares,
       ServerCounters counters) {
     this.eventLoop = eventLoop;
     this.handler = handler;
     this.authentication = authentication;
     this.limits = limits;
     this.budgetBytes = budgetBytes;
+    this.shares = shares;
     this.counters = counters;
     sockets = new SocketLoop(eventLoop);
     largeFrames = new LargeFrameBudget(budgetBytes);
@@ -131,11 +134,18 @@ final class ServerLoop {
 
   private void addConnection(InetSocketAddress peer, int descriptor) {
     boolean isStopping = closed || eventLoop.isShuttingDown();
-    if (counters.openConnections.incrementAndGet() > limits.maxConnections() || isStopping) {
+    int openCount = counters.openConnections.incrementAndGet();
+    boolean isWithinShare = shares.addConnection(peer.getAddress(), openCount);
+    if (openCount > limits.maxConnections() || !isWithinShare || isStopping) {
       counters.openConnections.decrementAndGet();
+      shares.removeConnection(peer.getAddress());
       if (!isStopping) {
         counters.limitedConnections.increment();
-        logClose("client=" + peer, "maxConnections=" + limits.maxConnections());
+        logClose(
+            "client=" + peer,
+            isWithinShare
+                ? "maxConnections=" + limits.maxConnections()
+                : shares.describeRefusal(peer.getAddress()));
       }
       assignedCount.decrementAndGet();
       TcpListener.rejectConnection(descriptor);
@@ -146,6 +156,7 @@ final class ServerLoop {
 
   void removeConnection(ServerConnection connection) {
     if (connections.remove(connection)) {
+      shares.removeConnection(connection.getOwner());
       redirection.recordReturn(connection, System.nanoTime());
       assignedCount.decrementAndGet();
       counters.openConnections.decrementAndGet();

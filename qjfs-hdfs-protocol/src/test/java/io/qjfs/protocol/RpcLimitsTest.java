@@ -149,4 +149,15 @@ class RpcLimitsTest {
       assertThat(server.connectAs("alice").sendCalls(1, "echo").readReply().body()).isEmpty();
     }
   }
+
+  @Test
+  void reservesTheLastConnectionsForOtherUsers() throws Exception {
+    try (TestServer server = new TestServer(RpcLimits.DEFAULT.limitConnections(16))) {
+      for (int index = 0; index < 14; index++) {
+        server.connectAs("alice").sendCalls(1, "echo").readReply();
+      }
+      server.connectAs("alice").assertClosed();
+      assertThat(server.connectAs("other").sendCalls(1, "echo").readReply().body()).isEmpty();
+    }
+  }
 }

@@ -11,11 +11,13 @@ import java.util.concurrent.TimeUnit;
 
 /** Settings shared by every JDK HTTP server of a process. */
 public final class HttpServers {
+  public static final int MAX_CONNECTIONS = 512;
+
   static {
     // The JDK reads these properties once, when it creates the first server.
     System.setProperty("sun.net.httpserver.nodelay", "true");
     System.setProperty("sun.net.httpserver.maxReqTime", "30");
-    System.setProperty("jdk.httpserver.maxConnections", "512");
+    System.setProperty("jdk.httpserver.maxConnections", Integer.toString(MAX_CONNECTIONS));
   }
 
   /** {@code HttpServer::create} or {@code HttpsServer::create}. */

@@ -126,9 +126,12 @@ public final class Transport {
 
   /** Returns the first of the HIGH_DESCRIPTOR_COUNT descriptors that closeFirstAtExit uses. */
   public static int getFirstHighDescriptor() {
+    return (int) Math.min(getDescriptorLimit(), MAX_DESCRIPTOR_TABLE_SIZE) - HIGH_DESCRIPTOR_COUNT;
+  }
+
+  public static long getDescriptorLimit() {
     var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-    return (int) Math.min(system.getMaxFileDescriptorCount(), MAX_DESCRIPTOR_TABLE_SIZE)
-        - HIGH_DESCRIPTOR_COUNT;
+    return system.getMaxFileDescriptorCount();
   }
 
   /** Closes the group's channels and waits for its threads. Not callable from those threads. */
