@@ -48,7 +48,7 @@ final class NodeAddresses {
     }
   }
 
-  private static byte @Nullable [] findAddress(NamespaceView view, long nodeKey) {
+  static byte @Nullable [] findAddress(NamespaceView view, long nodeKey) {
     return view.getRecord(RECORD_TYPE, encodeKey(nodeKey));
   }
 
