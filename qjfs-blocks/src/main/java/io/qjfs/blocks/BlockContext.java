@@ -2,6 +2,7 @@ package io.qjfs.blocks;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.qjfs.blocks.token.BlockTokens;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -33,6 +34,9 @@ final class BlockContext {
 
   /** Null on a standby. */
   volatile @Nullable RepairScheduler scheduler;
+
+  /** Null if the storage nodes check no block access tokens. */
+  volatile @Nullable BlockTokens tokens;
 
   /** Whether the index holds every block of the checkpoint. */
   volatile boolean isLoaded;

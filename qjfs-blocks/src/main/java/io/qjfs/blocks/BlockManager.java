@@ -1,6 +1,7 @@
 package io.qjfs.blocks;
 
 import io.netty.buffer.ByteBuf;
+import io.qjfs.blocks.token.BlockTokens;
 import io.qjfs.common.ThreadScheduling;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
@@ -143,6 +144,11 @@ public final class BlockManager implements BlockService, AutoCloseable {
     context.isLoaded = true;
   }
 
+  /** Makes storage nodes demand block access tokens. Call it before {@link #handleCall}. */
+  public void enableBlockTokens(BlockTokens tokens) {
+    context.tokens = tokens;
+  }
+
   /** Starts issuing commands. Every edit of earlier epochs must have reached the listener. */
   public void becomeActive(long epoch, EpochConfirmer confirmer) {
     context.scheduler = new RepairScheduler(context, epoch, confirmer);
@@ -165,9 +171,9 @@ public final class BlockManager implements BlockService, AutoCloseable {
     }
   }
 
-  /** Throws unless the caller's host may act as a storage node. */
-  public void checkHostAllowed(RpcCall call) throws RemoteError {
-    datanodeService.checkHostAllowed(call);
+  /** Throws unless the caller may send this {@code commitBlockSynchronization} call. */
+  public void authorizeRecoveryResult(RpcCall call) throws RemoteError {
+    datanodeService.authorizeRecoveryResult(call);
   }
 
   @Override

@@ -21,6 +21,7 @@ import java.util.function.Predicate;
  * @param minChecksumReplicas known replicas from which a node's reports are compared by checksum
  * @param topology rack by IP address or host name
  * @param allowedHosts addresses that may act as storage nodes
+ * @param multiNodeHosts addresses that may register several nodes without Kerberos
  */
 public record BlockOptions(
     String clusterId,
@@ -37,7 +38,8 @@ public record BlockOptions(
     long minReusableSlots,
     long minChecksumReplicas,
     Map<String, String> topology,
-    Predicate<InetAddress> allowedHosts) {
+    Predicate<InetAddress> allowedHosts,
+    Predicate<InetAddress> multiNodeHosts) {
 
   public static Builder newBuilder(String clusterId) {
     return new Builder(clusterId);
@@ -69,6 +71,7 @@ public record BlockOptions(
     private long minChecksumReplicas = 1 << 14;
     private Map<String, String> topology = Map.of();
     private Predicate<InetAddress> allowedHosts = InetAddress::isLoopbackAddress;
+    private Predicate<InetAddress> multiNodeHosts = InetAddress::isLoopbackAddress;
 
     private Builder(String clusterId) {
       this.clusterId = clusterId;
@@ -144,6 +147,11 @@ public record BlockOptions(
       return this;
     }
 
+    public Builder setMultiNodeHosts(Predicate<InetAddress> multiNodeHosts) {
+      this.multiNodeHosts = multiNodeHosts;
+      return this;
+    }
+
     public BlockOptions build() {
       return new BlockOptions(
           clusterId,
@@ -160,7 +168,8 @@ public record BlockOptions(
           minReusableSlots,
           minChecksumReplicas,
           Map.copyOf(topology),
-          allowedHosts);
+          allowedHosts,
+          multiNodeHosts);
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.qjfs.blocks;
 
 import io.netty.buffer.ByteBuf;
+import io.qjfs.blocks.token.BlockTokens;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.MalformedMessageException;
 import io.qjfs.protocol.ProtoMessages;
@@ -9,6 +10,7 @@ import io.qjfs.protocol.RpcCall;
 import java.net.InetAddress;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.CommitBlockSynchronizationRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeRegistrationProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ErrorReportRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatRequestProto;
@@ -53,13 +55,33 @@ final class DatanodeService {
     this.updater = updater;
   }
 
-  void checkHostAllowed(RpcCall call) throws RemoteError {
+  private void checkHostAllowed(RpcCall call) throws RemoteError {
     InetAddress address = call.getCaller().remoteAddress();
     if (!context.options.allowedHosts().test(address)) {
       throw new RemoteError(
           DISALLOWED_NODE_EXCEPTION,
           "Host is not listed as a storage node: address=" + address.getHostAddress());
     }
+  }
+
+  /** The request names no sender, so the caller must have registered some holder of the block. */
+  void authorizeRecoveryResult(RpcCall call) throws RemoteError {
+    checkHostAllowed(call);
+    long blockId =
+        parseRequest(CommitBlockSynchronizationRequestProto.parser(), call).getBlock().getBlockId();
+    context.edits.applyChanges();
+    BlockRecord block = ThreadBuffers.getBuffers().block();
+    if (context.index.snapshotBlock(blockId, block)
+        && block.countReplicas(replica -> isRegisteredBy(replica.node, call)) == 0) {
+      throw new RemoteError(
+          ErrorType.IO,
+          "address=%s is not a registered holder of blockId=%d"
+              .formatted(call.getCaller().remoteAddress().getHostAddress(), blockId));
+    }
+  }
+
+  private static boolean isRegisteredBy(StorageNode node, RpcCall call) {
+    return node.hasLocation() && node.getLocation().isRegisteredBy(call.getCaller());
   }
 
   void handleCall(RpcCall call, Executor eventLoop) {
@@ -137,16 +159,19 @@ final class DatanodeService {
           "datanodeID needs a datanodeUuid, a printable hostName and at most %d bytes"
               .formatted(MAX_NODE_ID_BYTES));
     }
-    context.registry.registerNode(id, address);
-    call.sendReply(
-        RegisterDatanodeResponseProto.newBuilder()
-            .setRegistration(registration.toBuilder().setDatanodeID(id))
-            .build());
+    DatanodeRegistrationProto.Builder accepted = registration.toBuilder().setDatanodeID(id);
+    BlockTokens tokens = context.tokens;
+    if (tokens != null) {
+      // Throws before the first keys: a node that registers without keys never checks a token.
+      accepted.setKeys(tokens.exportKeys());
+    }
+    context.registry.registerNode(id, call.getCaller());
+    call.sendReply(RegisterDatanodeResponseProto.newBuilder().setRegistration(accepted).build());
   }
 
   private @Nullable StorageNode findNode(DatanodeRegistrationProto registration, RpcCall call) {
     return context.registry.findLiveNode(
-        registration.getDatanodeID().getDatanodeUuid(), call.getCaller().remoteAddress());
+        registration.getDatanodeID().getDatanodeUuid(), call.getCaller());
   }
 
   private void handleHeartbeat(RpcCall call, Executor eventLoop) throws RemoteError {
@@ -237,6 +262,10 @@ final class DatanodeService {
                     : NNHAStatusHeartbeatProto.State.STANDBY)
             .setTxid(isActive ? txid : 0);
     ByteBuf reply = call.beginReply();
+    BlockTokens tokens = context.tokens;
+    if (tokens != null) {
+      NodeCommands.writeKeyUpdate(reply, tokens.takeKeyUpdate(call.getConnection()));
+    }
     commandWriter.accept(reply);
     ProtoMessages.writeMessage(
         reply,

@@ -11,12 +11,15 @@ import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockCommand
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockRecoveryCommandProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeCommandProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.KeyUpdateCommandProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.BlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfosProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageTypeProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageTypesProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageUuidsProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.ExportedBlockKeysProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.RecoveringBlockProto;
+import org.jspecify.annotations.Nullable;
 
 /** The commands of one heartbeat reply, encoded as they are added. Not thread-safe. */
 final class NodeCommands {
@@ -119,6 +122,18 @@ final class NodeCommands {
         DatanodeCommandProto.Type.RegisterCommand,
         DatanodeCommandProto.REGISTERCMD_FIELD_NUMBER,
         Unpooled.EMPTY_BUFFER);
+  }
+
+  /** Appends the command that gives a node the block token keys, unless {@code keys} is null. */
+  static void writeKeyUpdate(ByteBuf output, @Nullable ExportedBlockKeysProto keys) {
+    if (keys != null) {
+      writeCommand(
+          output,
+          DatanodeCommandProto.Type.KeyUpdateCommand,
+          DatanodeCommandProto.KEYUPDATECMD_FIELD_NUMBER,
+          Unpooled.wrappedBuffer(
+              KeyUpdateCommandProto.newBuilder().setKeys(keys).build().toByteArray()));
+    }
   }
 
   private void writeBlockCommand(ByteBuf output, BlockCommandProto.Action action, ByteBuf fields) {

@@ -1,8 +1,8 @@
 package io.qjfs.blocks;
 
+import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
-import java.net.InetAddress;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -81,12 +81,10 @@ final class NodeRegistry {
     }
   }
 
-  /** Returns the node if it is live and has registered from {@code address}. */
-  @Nullable StorageNode findLiveNode(String uuid, InetAddress address) {
+  /** Returns the node if it is live and {@code caller} has registered it. */
+  @Nullable StorageNode findLiveNode(String uuid, Caller caller) {
     StorageNode node = nodesByUuid.get(uuid);
-    return node != null && node.isLive() && node.getLocation().address().equals(address)
-        ? node
-        : null;
+    return node != null && node.isLive() && node.getLocation().isRegisteredBy(caller) ? node : null;
   }
 
   /** Returns the node, adding it as unregistered if necessary, or null if no index is free. */
@@ -122,7 +120,7 @@ final class NodeRegistry {
           && node.getReports().deferredReplicas.getMinBlockId() == Long.MAX_VALUE) {
         if (node.hasLocation()) {
           nodesByUuid.remove(node.getLocation().info().getId().getDatanodeUuid(), node);
-          nodesByEndpoint.remove(node.getLocation().getEndpoint(), node);
+          nodesByEndpoint.remove(getEndpoint(node.getLocation()), node);
         }
         node.setLiveness(StorageNode.Liveness.UNREGISTERED);
         node.setKey(key);
@@ -149,18 +147,20 @@ final class NodeRegistry {
   }
 
   /** Registers a node. Its known replicas stay readable, but are unverified until it reports. */
-  synchronized void registerNode(DatanodeIDProto id, InetAddress address) throws RemoteError {
+  synchronized void registerNode(DatanodeIDProto id, Caller caller) throws RemoteError {
+    NodeLocation location = NodeLocation.resolveLocation(id, caller, options.topology());
+    checkNoConflict(id.getDatanodeUuid(), location, caller);
     StorageNode node = addNode(NodeKeys.computeKey(id.getDatanodeUuid()));
     if (node == null) {
       throw new RemoteError(
           ErrorType.IO, "Too many storage nodes: limit=" + RowFormat.MAX_NODE_INDEX);
     }
-    NodeLocation location = NodeLocation.resolveLocation(id, address, options.topology());
+
     boolean isUnchanged = node.isLive() && node.getLocation().info().equals(location.info());
     if (node.hasLocation()) {
-      nodesByEndpoint.remove(node.getLocation().getEndpoint(), node);
+      nodesByEndpoint.remove(getEndpoint(node.getLocation()), node);
     }
-    StorageNode replacedNode = nodesByEndpoint.put(location.getEndpoint(), node);
+    StorageNode replacedNode = nodesByEndpoint.put(getEndpoint(location), node);
     if (replacedNode != null && replacedNode.isLive()) {
       LOG.warn("Storage node was replaced by one with another UUID: node={}", replacedNode);
       declareDead(replacedNode);
@@ -176,6 +176,39 @@ final class NodeRegistry {
       membershipVersion.incrementAndGet();
       LOG.debug("Registered storage node: node={}, rack={}", node, location.rack());
     }
+  }
+
+  /** A refused node repeats its registration, which succeeds once the other node is stale. */
+  private void checkNoConflict(String uuid, NodeLocation location, Caller caller)
+      throws RemoteError {
+    StorageNode node = findNode(NodeKeys.computeKey(uuid));
+    if (node != null && node.isResponsive() && !node.getLocation().isRegisteredBy(caller)) {
+      throw new RemoteError(
+          ErrorType.IO,
+          "A live storage node with this UUID has another address or principal: node=" + node);
+    }
+    StorageNode hostNode = nodesByEndpoint.get(getEndpoint(location));
+    if (isSingleNodeHost(location)
+        && hostNode != null
+        && !hostNode.equals(node)
+        && hostNode.isResponsive()) {
+      throw new RemoteError(
+          ErrorType.IO,
+          "address=%s already runs node=%s and is not in security.multi-node-networks"
+              .formatted(location.address().getHostAddress(), hostNode));
+    }
+  }
+
+  /** Without Kerberos, any process on a host could outvote real replicas with invented nodes. */
+  private boolean isSingleNodeHost(NodeLocation location) {
+    return location.principal() == null && !options.multiNodeHosts().test(location.address());
+  }
+
+  /** Returns a value that two live nodes never share. */
+  private String getEndpoint(NodeLocation location) {
+    return isSingleNodeHost(location)
+        ? location.address().getHostAddress()
+        : location.getEndpoint();
   }
 
   void recordContact(StorageNode node) {

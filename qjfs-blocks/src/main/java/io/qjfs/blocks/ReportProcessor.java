@@ -97,8 +97,7 @@ final class ReportProcessor {
       throw new RemoteError(
           ErrorType.IO, "The report is not for blockPoolId=" + context.blockPoolId);
     }
-    StorageNode node =
-        context.registry.findLiveNode(header.nodeUuid(), call.getCaller().remoteAddress());
+    StorageNode node = context.registry.findLiveNode(header.nodeUuid(), call.getCaller());
     if (node == null) {
       // UnregisteredNodeException would make a DataNode abandon this server until it restarts.
       throw new RemoteError(ErrorType.IO, "The storage node must register before it reports");

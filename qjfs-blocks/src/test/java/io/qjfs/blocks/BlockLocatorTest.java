@@ -46,6 +46,7 @@ class BlockLocatorTest {
           new NodeLocation(
               address,
               address.hashCode(),
+              null,
               "/rack",
               DatanodeInfoProto.getDefaultInstance(),
               address.getAddress()));

@@ -1,6 +1,7 @@
 package io.qjfs.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.net.InetAddress;
 import java.security.MessageDigest;
@@ -16,6 +17,7 @@ public final class Authentication {
   private final @Nullable SaslAcceptor saslAcceptor;
   private final Map<String, ImpersonationRule> impersonationRules;
   private final byte @Nullable [] secretRealm;
+  private final @Nullable Predicate<String> servicePrincipals;
 
   /**
    * Creates a policy.
@@ -29,7 +31,7 @@ public final class Authentication {
       Predicate<InetAddress> trustedNetworks,
       @Nullable SaslAcceptor saslAcceptor,
       Map<String, ImpersonationRule> impersonationRules) {
-    this(groupResolver, trustedNetworks, saslAcceptor, impersonationRules, null);
+    this(groupResolver, trustedNetworks, saslAcceptor, impersonationRules, null, null);
   }
 
   private Authentication(
@@ -37,7 +39,9 @@ public final class Authentication {
       Predicate<InetAddress> trustedNetworks,
       @Nullable SaslAcceptor saslAcceptor,
       Map<String, ImpersonationRule> impersonationRules,
-      byte @Nullable [] secretRealm) {
+      byte @Nullable [] secretRealm,
+      @Nullable Predicate<String> servicePrincipals) {
+    this.servicePrincipals = servicePrincipals;
     this.secretRealm = secretRealm;
     this.groupResolver = groupResolver;
     this.trustedNetworks = trustedNetworks;
@@ -59,7 +63,37 @@ public final class Authentication {
   /** Accepts only loopback clients that state their user as {@code name@secretRealm}. */
   public static Authentication createPrivate(GroupResolver groupResolver, String secretRealm) {
     return new Authentication(
-        groupResolver, InetAddress::isLoopbackAddress, null, Map.of(), secretRealm.getBytes(UTF_8));
+        groupResolver,
+        InetAddress::isLoopbackAddress,
+        null,
+        Map.of(),
+        secretRealm.getBytes(UTF_8),
+        null);
+  }
+
+  /**
+   * Accepts only Kerberos tickets of {@code servicePrincipals}. A caller's user is its complete
+   * principal, and it has no groups.
+   */
+  public static Authentication createForServices(
+      GroupResolver groupResolver, SaslAcceptor saslAcceptor, Predicate<String> servicePrincipals) {
+    return new Authentication(
+        groupResolver, _ -> false, saslAcceptor, Map.of(), null, servicePrincipals);
+  }
+
+  boolean isForServices() {
+    return servicePrincipals != null;
+  }
+
+  /** {@code principal} is null if the client has not used Kerberos. */
+  Caller authorizeService(@Nullable String principal, InetAddress address) throws RemoteError {
+    if (principal == null || !requireNonNull(servicePrincipals).test(principal)) {
+      throw new RemoteError(
+          ErrorType.ACCESS_CONTROL,
+          "This port accepts only security.kerberos.data-node-principal, not "
+              + (principal == null ? "a delegation token" : "principal=" + principal));
+    }
+    return new Caller(principal, Set.of(), address, AuthenticationMethod.KERBEROS, null);
   }
 
   public GroupResolver getGroupResolver() {
@@ -106,6 +140,9 @@ public final class Authentication {
 
   /** Returns {@code caller} itself unless the user's cached groups have changed. */
   Caller refreshGroups(Caller caller) {
+    if (isForServices()) {
+      return caller;
+    }
     Set<String> groups = groupResolver.getCachedGroups(caller.user(), caller.groups());
     if (groups.equals(caller.groups())) {
       return caller;

@@ -138,6 +138,11 @@ final class Handshake {
   }
 
   private void handleContext(UserNames statedNames) throws RemoteError {
+    if (authentication.isForServices()) {
+      String principal = exchange == null ? null : exchange.findPrincipal();
+      connection.completeHandshake(authentication.authorizeService(principal, address));
+      return;
+    }
     AuthenticationMethod method =
         exchange == null ? AuthenticationMethod.SIMPLE : exchange.getMethod();
     UserNames names =

@@ -13,8 +13,10 @@ import java.util.function.Predicate;
  */
 public record ImpersonationRule(
     Set<String> users, Set<String> groups, Predicate<InetAddress> networks) {
+  /** A service passes its tokens to workers, so the address counts only when it obtains one. */
   boolean permitsCaller(Caller caller) {
-    return networks.test(caller.remoteAddress())
+    boolean hasToken = caller.authenticationMethod() == AuthenticationMethod.TOKEN;
+    return (hasToken || networks.test(caller.remoteAddress()))
         && (users.contains("*")
             || users.contains(caller.user())
             || !Collections.disjoint(groups, caller.groups()));

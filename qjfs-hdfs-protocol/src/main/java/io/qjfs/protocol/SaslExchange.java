@@ -127,6 +127,11 @@ final class SaslExchange {
     return requireNonNull(method);
   }
 
+  /** Returns the client's principal, or null for a token. Requires a successful exchange. */
+  @Nullable String findPrincipal() {
+    return method == KERBEROS ? requireNonNull(server).getAuthorizationID() : null;
+  }
+
   /** Returns the layer for auth-int and auth-conf. Requires a successful exchange. */
   Optional<SaslSecurityLayer> createSecurityLayer() {
     SaslServer established = requireNonNull(server);

@@ -8,7 +8,7 @@ import org.apache.hadoop.thirdparty.protobuf.Parser;
 
 /** A call on its own connection that records how it was completed. */
 public final class FakeCall implements RpcCall, RpcConnection {
-  private static final Caller CALLER = Caller.createLocal("root");
+  public Caller caller = Caller.createLocal("root");
 
   public volatile byte[] reply;
   public volatile RemoteError error;
@@ -83,7 +83,7 @@ public final class FakeCall implements RpcCall, RpcConnection {
 
   @Override
   public Caller getCaller() {
-    return CALLER;
+    return caller;
   }
 
   @Override

@@ -19,6 +19,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import javax.security.auth.callback.Callback;
 import javax.security.auth.callback.NameCallback;
 import javax.security.auth.callback.PasswordCallback;
@@ -41,6 +42,7 @@ class SaslHandshakeTest {
 
   @AutoClose private TestServer server;
   private SaslAcceptor acceptor;
+  private volatile String realUser = "";
 
   @BeforeEach
   void startServer(@TempDir Path directory) throws IOException {
@@ -50,7 +52,7 @@ class SaslHandshakeTest {
             Files.write(directory.resolve("keytab"), encodeKeytab()),
             Protection.PRIVACY,
             PrincipalMapper.FIRST_COMPONENT,
-            _ -> new VerifiedToken("alice", "", PASSWORD));
+            _ -> new VerifiedToken("alice", realUser, PASSWORD));
     server =
         new TestServer(
             RpcLimits.DEFAULT,
@@ -190,5 +192,42 @@ class SaslHandshakeTest {
                       createMessage(SaslState.INITIATE, usesToken ? "TOKEN" : "KERBEROS", token)))
           .isInstanceOf(RemoteError.class);
     }
+  }
+
+  private void restartServer(Authentication authentication) throws IOException {
+    server.close();
+    server = new TestServer(RpcLimits.DEFAULT, authentication);
+  }
+
+  @Test
+  void acceptsATokenOfAnImpersonatedUserFromAnyAddress() throws Exception {
+    restartServer(
+        new Authentication(
+            TestServer.GROUPS,
+            _ -> false,
+            acceptor,
+            Map.of(
+                "hive",
+                new ImpersonationRule(Set.of("alice"), Set.of(), _ -> false),
+                "oozie",
+                new ImpersonationRule(Set.of("bob"), Set.of(), _ -> true))));
+    realUser = "hive";
+    Session session = authenticateWithToken("");
+    session.sendToken(session.wrapFrame(CALL));
+    assertThat(server.takeHeldCall().getCaller().realUser()).isEqualTo("hive");
+
+    realUser = "oozie";
+    authenticateWithToken("");
+    server.waitUntil(statistics -> statistics.authenticationFailures() == 1);
+  }
+
+  @Test
+  void refusesSimpleAuthenticationAndTokensOnAServicePort() throws Exception {
+    restartServer(Authentication.createForServices(TestServer.GROUPS, acceptor, _ -> true));
+    server.connectAs("dn/host@REALM").assertFatal("SIMPLE authentication is not enabled");
+    Session session = authenticateWithToken("");
+    session.sendToken(session.wrapFrame(CALL));
+    server.waitUntil(
+        statistics -> statistics.authenticationFailures() == 2 && statistics.receivedCalls() == 0);
   }
 }

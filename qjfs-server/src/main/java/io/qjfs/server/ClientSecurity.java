@@ -1,9 +1,15 @@
 package io.qjfs.server;
 
+import static java.util.Objects.requireNonNull;
+
+import io.qjfs.blocks.BlockManager;
+import io.qjfs.blocks.token.BlockTokens;
 import io.qjfs.common.config.KerberosConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.common.config.SecurityConfig;
+import io.qjfs.namespace.BlockTokenMethods;
 import io.qjfs.namespace.ClientMethods;
+import io.qjfs.namespace.token.BlockKeyRotation;
 import io.qjfs.namespace.token.DelegationTokens;
 import io.qjfs.protocol.Authentication;
 import io.qjfs.protocol.ErrorType;
@@ -13,7 +19,9 @@ import io.qjfs.protocol.PrincipalMapper;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.protocol.SaslAcceptor;
 import io.qjfs.protocol.TokenVerifier;
+import io.qjfs.store.NamespaceView;
 import java.io.IOException;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +32,7 @@ final class ClientSecurity {
   private final Authentication clientAuthentication;
   private final Authentication storageAuthentication;
   private final @Nullable DelegationTokens tokens;
+  private final @Nullable BlockTokens blockTokens;
   private volatile TokenVerifier tokenVerifier =
       _ -> {
         throw new RemoteError(ErrorType.STANDBY, "The namespace is not loaded");
@@ -34,6 +43,7 @@ final class ClientSecurity {
     clientAuthentication = authentication;
     storageAuthentication = authentication;
     tokens = null;
+    blockTokens = null;
   }
 
   /** Checks the keytab and the principal rules, so that an error precedes the checkpoint load. */
@@ -67,8 +77,20 @@ final class ClientSecurity {
                         proxy::isAllowedAddress)));
     GroupResolver groups = new GroupResolver(config.userGroups());
     clientAuthentication = new Authentication(groups, config::isTrustedClient, acceptor, rules);
-    storageAuthentication =
-        new Authentication(groups, config::isAllowedStorageNode, acceptor, Map.of());
+    if (kerberos != null && kerberos.secureStorage()) {
+      storageAuthentication =
+          Authentication.createForServices(
+              groups, requireNonNull(acceptor), kerberos::isDataNodePrincipal);
+      blockTokens =
+          new BlockTokens(
+              kerberos.blockTokenLifetime(),
+              kerberos.encryptDataTransfer(),
+              InstantSource.system());
+    } else {
+      storageAuthentication =
+          new Authentication(groups, config::isAllowedStorageNode, acceptor, Map.of());
+      blockTokens = null;
+    }
   }
 
   private static PrincipalMapper parsePrincipalRules(KerberosConfig kerberos) throws IOException {
@@ -87,11 +109,29 @@ final class ClientSecurity {
     }
   }
 
+  /** With secure storage nodes, enables block access tokens for a newly loaded namespace. */
+  void enableBlockTokens(ClientMethods methods, BlockManager blocks, NamespaceView loadedView) {
+    if (blockTokens != null) {
+      BlockTokenMethods.registerMethods(methods, blockTokens);
+      methods.addBackgroundTask(
+          new BlockKeyRotation(blockTokens.getLifetimeMillis(), InstantSource.system()));
+      blocks.enableBlockTokens(blockTokens);
+      refreshBlockKeys(loadedView);
+    }
+  }
+
+  /** May lag behind a roll, because storage nodes accept the keys before and after it. */
+  void refreshBlockKeys(NamespaceView committedView) {
+    if (blockTokens != null) {
+      blockTokens.setKeys(BlockKeyRotation.findKeys(committedView));
+    }
+  }
+
   Authentication getClientAuthentication() {
     return clientAuthentication;
   }
 
-  /** Trusts storage hosts by address even with Kerberos, so that port must serve no client call. */
+  /** Does not authenticate users, so that port must serve no client call. */
   Authentication getStorageAuthentication() {
     return storageAuthentication;
   }

@@ -117,6 +117,7 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
             methods,
             new StoreTokenVerifier(
                 state.getStore().newReader(), InstantSource.system(), this::confirmActive));
+    context.security().enableBlockTokens(methods, blocks, state.getStore().getLatestView());
     journal = connectJournal();
     journalStatus = callJournal(JournalClient::getStatus);
     storageServer =
@@ -347,7 +348,9 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
   private void refreshStatus(NamespaceReader reader) {
     journal.getExecutor().execute(() -> journalStatus = journal.getClient().getStatus());
     blockIndexBytes = blocks.getIndexBytes();
-    rootSummary = reader.begin().getSummary(NamespaceView.ROOT_DIRECTORY);
+    NamespaceView view = reader.begin();
+    rootSummary = view.getSummary(NamespaceView.ROOT_DIRECTORY);
+    context.security().refreshBlockKeys(view);
     reader.end();
     maintenanceThread.scheduleTask(
         () -> refreshStatus(reader), MILLISECONDS.toNanos(STATUS_PERIOD_MILLIS));

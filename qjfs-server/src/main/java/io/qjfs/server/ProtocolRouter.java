@@ -38,12 +38,15 @@ record ProtocolRouter(
     }
   }
 
+  /** Each port authenticates only its own kind of peer. */
   private void checkProtocolAllowed(String protocol) throws RemoteError {
-    if (!servesClients
-        && !protocol.equals(Protocols.DATANODE)
-        && !protocol.equals(Protocols.NAMENODE)) {
+    boolean isStorageProtocol =
+        protocol.equals(Protocols.DATANODE) || protocol.equals(Protocols.NAMENODE);
+    if (servesClients == isStorageProtocol) {
       throw new RemoteError(
-          ErrorType.NO_SUCH_PROTOCOL, "The storage port does not serve protocol=" + protocol);
+          ErrorType.NO_SUCH_PROTOCOL,
+          "The %s port does not serve protocol=%s"
+              .formatted(servesClients ? "client" : "storage", protocol));
     }
   }
 
@@ -57,7 +60,7 @@ record ProtocolRouter(
 
   private void handleStorageCall(RpcCall call) throws RemoteError {
     if (call.getMethod().equals("commitBlockSynchronization")) {
-      blocks.checkHostAllowed(call);
+      blocks.authorizeRecoveryResult(call);
       pipeline.handleCall(call);
     } else {
       blocks.handleCall(call, eventLoop);

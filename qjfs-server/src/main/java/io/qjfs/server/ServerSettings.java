@@ -83,6 +83,7 @@ final class ServerSettings {
         .setMaxReportLeases(storage.maxReportLeases())
         .setTopology(storage.topology())
         .setAllowedHosts(config.security()::isAllowedStorageNode)
+        .setMultiNodeHosts(config.security()::isMultiNodeHost)
         .build();
   }
 

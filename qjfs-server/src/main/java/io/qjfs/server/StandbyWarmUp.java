@@ -134,12 +134,7 @@ final class StandbyWarmUp {
                 FatalErrors::handleFailure);
         NamespaceService first = startEmptyService(context);
         NamespaceService second = startEmptyService(otherContext);
-        WarmUpLoad load =
-            new WarmUpLoad(
-                config.namespaceServers().stream()
-                    .map(NamespaceServerConfig::getClientAddress)
-                    .toList(),
-                secretRealm)) {
+        WarmUpLoad load = new WarmUpLoad(config.namespaceServers(), secretRealm)) {
       Future<?> jobs = load.startJobs(config.namespace().getSuperuser());
       while (!jobs.isDone()) {
         if (isCancelled.getAsBoolean()) {

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 
 /**
  * The {@code security.kerberos} section.
@@ -17,6 +18,12 @@ import java.util.Locale;
  *     DEFAULT}
  * @param tokenRenewInterval how long a delegation token is valid after its issue or renewal
  * @param tokenMaxLifetime how long after its issue a delegation token expires despite renewals
+ * @param secureStorage whether storage nodes authenticate with Kerberos and demand block access
+ *     tokens
+ * @param dataNodePrincipal the DataNodes' principal, where {@code _HOST} matches any host
+ * @param dataNodeKeytab the file with that principal's keys on each DataNode's host
+ * @param blockTokenLifetime how long a block access token is valid, and how often its key changes
+ * @param encryptDataTransfer the DataNodes' {@code dfs.encrypt.data.transfer}
  */
 public record KerberosConfig(
     String principal,
@@ -24,7 +31,13 @@ public record KerberosConfig(
     @Default("privacy") Protection protection,
     List<String> principalRules,
     @Default("24h") Duration tokenRenewInterval,
-    @Default("168h") Duration tokenMaxLifetime) {
+    @Default("168h") Duration tokenMaxLifetime,
+    @Default("true") boolean secureStorage,
+    Optional<String> dataNodePrincipal,
+    @Default("/etc/security/keytabs/dn.service.keytab") Path dataNodeKeytab,
+    @Default("10h") Duration blockTokenLifetime,
+    @Default("false") boolean encryptDataTransfer) {
+  private static final String PRINCIPAL_PATTERN = "[^/@]+/[^/@]+@[^/@]+";
 
   /** The values of {@code security.kerberos.protection}. */
   public enum Protection {
@@ -34,9 +47,16 @@ public record KerberosConfig(
   }
 
   public KerberosConfig {
-    if (!principal.matches("[^/@]+/[^/@]+@[^/@]+")) {
+    if (!principal.matches(PRINCIPAL_PATTERN)) {
       throw new InvalidValueException(
           "principal", "expected SERVICE/HOST@REALM, such as qjfs/_HOST@EXAMPLE.COM");
+    }
+    if (dataNodePrincipal.isPresent() && !dataNodePrincipal.get().matches(PRINCIPAL_PATTERN)) {
+      throw new InvalidValueException(
+          "data-node-principal", "expected SERVICE/HOST@REALM, such as dn/_HOST@EXAMPLE.COM");
+    }
+    if (blockTokenLifetime.toSeconds() < 1) {
+      throw new InvalidValueException("block-token-lifetime", "expected at least 1s");
     }
     if (principalRules.isEmpty()) {
       principalRules = List.of("DEFAULT");
@@ -45,6 +65,15 @@ public record KerberosConfig(
 
   public String getPrincipal(NamespaceServerConfig server) {
     return principal.replace("/_HOST@", "/" + server.host().toLowerCase(Locale.ROOT) + "@");
+  }
+
+  public String getDataNodePrincipal() {
+    return dataNodePrincipal.orElse("dn/_HOST@" + getRealm());
+  }
+
+  public boolean isDataNodePrincipal(String clientPrincipal) {
+    return getDataNodePrincipal().equals(clientPrincipal)
+        || getDataNodePrincipal().equals(clientPrincipal.replaceFirst("/[\\w.-]+@", "/_HOST@"));
   }
 
   /** Returns the realm whose principals the rule {@code DEFAULT} accepts. */

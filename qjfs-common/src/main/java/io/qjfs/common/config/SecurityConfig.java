@@ -12,6 +12,8 @@ import java.util.Optional;
  * @param trustedNetworks networks from which simple authentication is accepted; loopback is
  *     included unless Kerberos is selected
  * @param storageNetworks networks, besides loopback, from which storage nodes may register
+ * @param multiNodeNetworks networks, besides loopback, whose hosts may each register several
+ *     storage nodes without Kerberos
  * @param userGroups static groups by user name, which replace the operating system's
  * @param kerberos required with Kerberos authentication
  * @param proxyUsers the services that may impersonate other users, by user name
@@ -20,6 +22,7 @@ public record SecurityConfig(
     @Default("simple") AuthenticationMode authentication,
     List<Subnet> trustedNetworks,
     List<Subnet> storageNetworks,
+    List<Subnet> multiNodeNetworks,
     Map<String, List<String>> userGroups,
     Optional<KerberosConfig> kerberos,
     Map<String, ProxyUserConfig> proxyUsers) {
@@ -56,9 +59,18 @@ public record SecurityConfig(
         || isListed(address, trustedNetworks);
   }
 
+  /** Returns the Kerberos settings if they also apply to the storage nodes. */
+  public Optional<KerberosConfig> findStorageKerberos() {
+    return kerberos.filter(KerberosConfig::secureStorage);
+  }
+
   /** Returns whether a storage node at {@code address} may register. */
   public boolean isAllowedStorageNode(InetAddress address) {
-    return address.isLoopbackAddress() || isListed(address, storageNetworks);
+    return isMultiNodeHost(address) || isListed(address, storageNetworks);
+  }
+
+  public boolean isMultiNodeHost(InetAddress address) {
+    return address.isLoopbackAddress() || isListed(address, multiNodeNetworks);
   }
 
   private static boolean isListed(InetAddress address, List<Subnet> subnets) {

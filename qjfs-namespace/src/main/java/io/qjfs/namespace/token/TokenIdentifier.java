@@ -1,10 +1,15 @@
 package io.qjfs.namespace.token;
 
+import static io.qjfs.protocol.Writables.MIN_SINGLE_BYTE_VALUE;
+import static io.qjfs.protocol.Writables.writeNumber;
+import static io.qjfs.protocol.Writables.writeText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
-import java.io.ByteArrayOutputStream;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 
@@ -24,7 +29,6 @@ record TokenIdentifier(
     int sequenceNumber) {
   private static final int VERSION = 0;
   private static final int MAX_BYTES = 8192;
-  private static final int MIN_SINGLE_BYTE_VALUE = -112;
 
   /** Returns the key of the store record. */
   byte[] toKey() {
@@ -35,8 +39,8 @@ record TokenIdentifier(
   }
 
   byte[] toBytes() {
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    output.write(VERSION);
+    ByteBuf output = Unpooled.buffer();
+    output.writeByte(VERSION);
     writeText(output, owner);
     writeText(output, renewer);
     writeText(output, realUser);
@@ -44,7 +48,7 @@ record TokenIdentifier(
     writeNumber(output, maxExpiryMillis);
     writeNumber(output, sequenceNumber);
     writeNumber(output, 0);
-    return output.toByteArray();
+    return ByteBufUtil.getBytes(output);
   }
 
   static TokenIdentifier parseBytes(byte[] bytes) throws RemoteError {
@@ -62,25 +66,6 @@ record TokenIdentifier(
           (int) readNumber(input));
     } catch (BufferUnderflowException e) {
       throw createMalformedError();
-    }
-  }
-
-  private static void writeText(ByteArrayOutputStream output, String text) {
-    byte[] bytes = text.getBytes(UTF_8);
-    writeNumber(output, bytes.length);
-    output.writeBytes(bytes);
-  }
-
-  /** Encodes a value that is not negative: one byte, or a length marker and big-endian bytes. */
-  private static void writeNumber(ByteArrayOutputStream output, long value) {
-    if (value <= Byte.MAX_VALUE) {
-      output.write((int) value);
-      return;
-    }
-    int byteCount = Long.BYTES - Long.numberOfLeadingZeros(value) / Byte.SIZE;
-    output.write(MIN_SINGLE_BYTE_VALUE - byteCount);
-    for (int index = byteCount - 1; index >= 0; index--) {
-      output.write((int) (value >>> (index * Byte.SIZE)));
     }
   }
 

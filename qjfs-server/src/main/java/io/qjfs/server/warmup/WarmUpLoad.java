@@ -1,6 +1,7 @@
 package io.qjfs.server.warmup;
 
 import io.netty.channel.EventLoopGroup;
+import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.common.net.Transport;
 import io.qjfs.protocol.Protocols;
 import io.qjfs.protocol.client.RpcClient;
@@ -20,19 +21,24 @@ public final class WarmUpLoad implements AutoCloseable {
   private final RpcClient rpc = new RpcClient(eventLoops.next(), TIMEOUTS);
   private final CompletableFuture<Integer> completion = new CompletableFuture<>();
   private final List<InetSocketAddress> addresses;
+  private final List<InetSocketAddress> storageAddresses;
   private final String realm;
   private int startedJobCount;
 
-  /** {@code addresses} are the scratch servers' client ports, which require {@code realm}. */
-  public WarmUpLoad(List<InetSocketAddress> addresses, String realm) {
-    this.addresses = addresses;
+  /** The ports of the scratch {@code servers} require {@code realm}. */
+  public WarmUpLoad(List<NamespaceServerConfig> servers, String realm) {
+    addresses = servers.stream().map(NamespaceServerConfig::getClientAddress).toList();
+    storageAddresses =
+        servers.stream()
+            .map(server -> new InetSocketAddress(server.host(), server.storagePort()))
+            .toList();
     this.realm = realm;
   }
 
   /** The future completes with the number of jobs, or with the first failed call. */
   public CompletableFuture<Integer> startJobs(String superuser) {
     List<WarmUpConnection> nodeConnections =
-        addresses.stream()
+        storageAddresses.stream()
             .map(address -> createConnection(List.of(address), Protocols.DATANODE, superuser))
             .toList();
     WarmUpStorageNodes nodes = new WarmUpStorageNodes(nodeConnections, rpc.getEventLoop());

@@ -58,6 +58,7 @@ class KerberosTest {
             .setConfig("security.authentication", "kerberos")
             .setConfig("security.kerberos.principal", "qjfs/_HOST@EXAMPLE.COM")
             .setConfig("security.kerberos.keytab", realm.keytab)
+            .setConfig("security.kerberos.secure-storage", false)
             .setConfig(
                 "security.kerberos.principal-rules", "['RULE:[2:$1](rm)s/.*/yarn/', DEFAULT]")
             .setConfig("security.proxy-users.hive", "{users: [bob], networks: [127.0.0.0/8]}")

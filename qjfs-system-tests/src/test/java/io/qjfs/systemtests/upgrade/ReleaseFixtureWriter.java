@@ -99,6 +99,7 @@ final class ReleaseFixtureWriter {
         .setConfig("namespace.lease-soft-limit", "10h")
         .setConfig("namespace.lease-hard-limit", "20h")
         .setConfig("security.authentication", "kerberos")
+        .setConfig("security.kerberos.secure-storage", false)
         .setConfig("security.trusted-networks", "[127.0.0.0/8]")
         .setConfig("security.kerberos.principal", "qjfs/_HOST@EXAMPLE.COM")
         .setConfig("security.kerberos.keytab", "test.keytab")

@@ -71,6 +71,10 @@ class ReleasedDataTest {
     editFile(
         "qjfs.yaml",
         yaml -> yaml.replace("storage: {", "storage: {stale-timeout: 1s, dead-timeout: 1s, "));
+    // The first step of the upgrade of a Kerberos site. New block token keys would change the
+    // digest.
+    editFile(
+        "qjfs.yaml", yaml -> yaml.replace("kerberos: {", "kerberos: {secure-storage: false, "));
     // Storage nodes would finish the block recoveries.
     editFile(
         "launcher.properties",
