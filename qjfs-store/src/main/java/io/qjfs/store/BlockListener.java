@@ -17,6 +17,11 @@ public interface BlockListener {
   /** The largest {@code count} of {@link #onBlocksLoaded}. */
   int MAX_LOADED_BLOCK_COUNT = 256;
 
+  /** Returns the memory that this listener needs for a complete block. A pure function. */
+  default int getIndexBytesPerBlock(int replication) {
+    return 0;
+  }
+
   /** Adds complete blocks with the initial generation stamp from a checkpoint. */
   default void onBlocksLoaded(long[] blockIds, long[] lengths, int[] replications, int count) {
     for (int i = 0; i < count; i++) {
