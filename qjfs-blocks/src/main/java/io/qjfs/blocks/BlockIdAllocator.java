@@ -22,12 +22,22 @@ final class BlockIdAllocator {
   }
 
   long allocateBlockId(long lastBlockId) throws RemoteError {
+    if (lastBlockId == Long.MAX_VALUE) {
+      throw new RemoteError(ErrorType.IO, "No block ID is left: lastBlockId=" + lastBlockId);
+    }
     long firstCandidate = Math.max(lastBlockId + 1, BlockIds.FIRST_ID);
     long firstUncommittedId = Math.max(index.getLastBlockId() + 1, BlockIds.FIRST_ID);
     long slotLimit = table.getSlotLimit();
     long lap = BlockIds.getLap(firstCandidate);
     long slot = table.findFreeSlot(BlockIds.getSlot(firstCandidate));
-    if (slot >= slotLimit
+    if (slot >= slotLimit + SlotPolicy.MAX_UNUSED_SLOTS) {
+      // The last ID is an imported one, whose slot is not in the table.
+      if (lap == BlockIds.MAX_LAP) {
+        return firstCandidate;
+      }
+      lap++;
+      slot = table.findFreeSlot(0);
+    } else if (slot >= slotLimit
         && lap == BlockIds.getLap(firstUncommittedId)
         && lap < BlockIds.MAX_LAP
         && slotLimit - table.getUsedSlotCount()

@@ -1,35 +1,55 @@
 package io.qjfs.blocks;
 
-import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
-
-import io.qjfs.store.BlockConstruction;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import org.agrona.collections.LongArrayList;
 
 /**
- * Maps block IDs to {@link BlockRecord}s. A block is stored in its table row if it fits {@link
- * RowFormat}, and otherwise in the side table. Thread-safe.
+ * Maps block IDs to {@link BlockRecord}s, off the heap. Each block has one row: in its slot of the
+ * {@link BlockTable} or, failing that, in a {@link SparseTable}. A block that does not fit {@link
+ * RowFormat} has an overflow record too. Thread-safe.
  *
  * <p>Whoever locks a block calls {@link #unlockBlock} in a {@code finally} clause.
  */
 final class BlockIndex implements AutoCloseable {
-
-  private static final long NOT_INLINE = -1;
+  /** A result of {@link #tryReplaceCode}. */
+  static final int NOT_REPLACED = -1;
 
   private final BlockTable table = new BlockTable();
-  private final OverflowColumn highLaps = new OverflowColumn();
-  private final OverflowColumn highLengths = new OverflowColumn();
+  private final SlotPolicy slotPolicy = new SlotPolicy(table);
+  private final StampBases stampBases = new StampBases(SparseTable.MIN_WIDE_ID);
+  private final SparseTable narrowTable = new SparseTable(false, stampBases);
+  private final SparseTable wideTable = new SparseTable(true, stampBases);
+  private final List<SparseTable> sparseTables = List.of(narrowTable, wideTable);
+  private final OverflowRecords records = new OverflowRecords();
   private final ReplicaChecksums checksums = new ReplicaChecksums();
   private final NodeRegistry registry;
-  private final SideTable sideTable;
   private final AtomicLong lastBlockId = new AtomicLong();
 
   BlockIndex(NodeRegistry registry) {
     this.registry = registry;
-    sideTable = new SideTable(registry);
   }
 
   BlockTable getTable() {
     return table;
+  }
+
+  List<SparseTable> getSparseTables() {
+    return sparseTables;
+  }
+
+  SparseTable getSparseTable(long blockId) {
+    return blockId < SparseTable.MIN_WIDE_ID ? narrowTable : wideTable;
+  }
+
+  boolean mayHaveSparseRows() {
+    return narrowTable.mayHaveRows() || wideTable.mayHaveRows();
+  }
+
+  OverflowRecords getRecords() {
+    return records;
   }
 
   ReplicaChecksums getChecksums() {
@@ -49,137 +69,122 @@ final class BlockIndex implements AutoCloseable {
     lastBlockId.setRelease(Math.max(lastBlockId.getPlain(), blockId));
   }
 
-  int getSideRecordCount() {
-    return sideTable.getRecordCount();
+  /** Returns false if neither the ID nor the slot of a new block is in use. */
+  boolean mayConflict(long blockId) {
+    return blockId <= getLastBlockId() || table.getWordOrZero(BlockIds.getSlot(blockId)) != 0;
   }
 
-  /** Returns an upper bound: untouched pages of the overflow columns use no memory. */
+  long getBlockCount() {
+    return table.getUsedSlotCount() + narrowTable.getRowCount() + wideTable.getRowCount();
+  }
+
+  /** Returns the size of the records that reports have enlarged. */
+  long getSurplusBytes() {
+    return records.getSurplusBytes();
+  }
+
   long getUsedBytes() {
-    int overflowBytes = highLaps.getBytesPerSlot() + highLengths.getBytesPerSlot();
     return table.getUsedBytes()
-        + ReplicaChecksums.getUsedBytes(registry.getNodes().size())
-        + overflowBytes * table.getSlotLimit();
+        + narrowTable.getUsedBytes()
+        + wideTable.getUsedBytes()
+        + stampBases.getUsedBytes()
+        + records.getUsedBytes()
+        + ReplicaChecksums.getUsedBytes(registry.getNodes().size());
   }
 
-  /**
-   * Like {@link BlockTable#prefetchRows}, including the overflow columns. {@code rowAddresses} has
-   * more than {@code count} elements.
-   */
-  void prefetchBlocks(long[] blockIds, int count, long[] rowAddresses) {
-    long sum = table.prefetchRows(blockIds, count, rowAddresses);
-    sum += highLaps.prefetchValues(blockIds, count, table.getSlotLimit());
-    sum += highLengths.prefetchValues(blockIds, count, table.getSlotLimit());
-    // Storing the sum keeps the loads from being optimized away.
-    rowAddresses[count] = sum;
-  }
-
-  /** Returns the first index in a range whose lap or length differs from the overflow columns. */
-  int matchHighBits(long[] blockIds, long[] lengths, int startIndex, int endIndex) {
-    boolean hasOverflow = highLaps.getBytesPerSlot() + highLengths.getBytesPerSlot() > 0;
-    for (int i = startIndex; i < endIndex; i++) {
-      long lapDifference = BlockIds.getLap(blockIds[i]) >>> RowFormat.LAP_BITS;
-      long lengthDifference = lengths[i] >>> RowFormat.LENGTH_BITS;
-      if (hasOverflow) {
-        long slot = Math.min(BlockIds.getSlot(blockIds[i]), table.getSlotLimit());
-        lapDifference ^= highLaps.getValue(slot);
-        lengthDifference ^= highLengths.getValue(slot);
-      }
-      if ((lapDifference | lengthDifference) != 0) {
-        return i;
-      }
+  /** Copies a block's row and record without its lock. Returns false if the block is absent. */
+  boolean readRow(long blockId, Row row) {
+    if (!findRow(blockId, row)) {
+      return false;
     }
-    return endIndex;
+    return !RecordFormat.hasRecord(row.word) || readRowWithRecord(blockId, row);
   }
 
-  /** Like {@link #readSlot}, but returns false unless the slot holds {@code blockId}. */
-  boolean readBlock(long blockId, BlockRecord block) {
-    long slot = BlockIds.getSlot(blockId);
-    return slot < table.getSlotLimit() && readSlot(slot, block) && block.blockId == blockId;
+  private boolean findRow(long blockId, Row row) {
+    return table.readRow(blockId, row) || getSparseTable(blockId).readRow(blockId, row);
   }
 
-  /**
-   * Decodes a slot and returns whether it is in use. Without the row's lock the state and replicas
-   * are consistent, but the length and lap may mix two versions.
-   */
-  boolean readSlot(long slot, BlockRecord block) {
-    long rowAddress = table.getRowAddress(slot);
-    while (true) {
-      long word = BlockTable.getWord(rowAddress);
-      if (word == 0) {
+  private boolean readRowWithRecord(long blockId, Row row) {
+    long version;
+    do {
+      version = records.getVersion(blockId);
+      if (!findRow(blockId, row)) {
         return false;
       }
-      if (word != RowFormat.SIDE_TABLE_WORD) {
-        decodeRow(slot, rowAddress, word, block);
-        return true;
-      }
-      if (sideTable.readRecord(slot, block)) {
-        return true;
-      }
+      records.copyRecord(row);
+    } while (records.getVersion(blockId) != version);
+    return true;
+  }
+
+  /**
+   * Decodes a block without its lock, and returns false if it is absent. The state and the replicas
+   * are consistent, but the length may mix two versions.
+   */
+  boolean readBlock(long blockId, BlockRecord block) {
+    if (!readRow(blockId, block.row)) {
+      return false;
+    }
+    decodeBlock(block.row, block);
+    return true;
+  }
+
+  private void decodeBlock(Row row, BlockRecord block) {
+    block.resetBlock(row.blockId);
+    if (RecordFormat.hasRecord(row.word)) {
+      RecordFormat.decodeRecord(row, registry, block);
+    } else if (row.word != 0) {
+      RowFormat.decodeRow(row, registry, block);
     }
   }
 
-  private void decodeRow(long slot, long rowAddress, long word, BlockRecord block) {
-    block.resetBlock(BlockIds.composeId(getLap(slot, word), slot));
-    block.length = getLength(slot, rowAddress, word);
-    block.replication = RowFormat.getReplication(word);
-    if ((word & RowFormat.CONSTRUCTION_FLAG) != 0) {
-      block.constructionState = BlockConstruction.State.UNDER_CONSTRUCTION;
-    }
-    for (int position = 0; position < BlockRecord.INLINE_REPLICA_COUNT; position++) {
-      int code = RowFormat.getCode(word, position);
-      if (code != 0) {
-        boolean isFinalized = (code & RowFormat.FINALIZED_FLAG) != 0;
-        block
-            .appendReplica(registry.getNode(RowFormat.getNodeIndex(code)), RowFormat.getMark(code))
-            .setContent(
-                isFinalized ? ReplicaState.FINALIZED : ReplicaState.EXPECTED,
-                INITIAL_GENERATION_STAMP,
-                block.length);
-      }
-    }
-  }
-
-  long getLap(long slot, long word) {
-    return (highLaps.getValue(slot) << RowFormat.LAP_BITS) | RowFormat.getLowLap(word);
-  }
-
-  long getLength(long slot, long rowAddress, long word) {
-    return (highLengths.getValue(slot) << RowFormat.LENGTH_BITS)
-        | RowFormat.getLowLength(word, BlockTable.getExtension(rowAddress));
+  private boolean lockRow(long blockId, Row row) {
+    return table.lockExistingRow(blockId, row)
+        || getSparseTable(blockId).lockExistingRow(blockId, row);
   }
 
   /** Locks and decodes a block. Returns false, holding no lock, if the block is absent. */
   boolean lockBlock(long blockId, BlockRecord block) {
-    long slot = BlockIds.getSlot(blockId);
-    if (slot >= table.getSlotLimit()) {
+    if (!lockRow(blockId, block.row)) {
       return false;
     }
-    if (lockSlot(slot, block) && block.blockId == blockId) {
-      return true;
-    }
-    unlockBlock(block);
-    return false;
-  }
-
-  /** Locks a slot, whether in use or not, and returns the result of {@link #readSlot}. */
-  boolean lockSlot(long slot, BlockRecord block) {
-    long rowAddress = table.getRowAddress(slot);
-    BlockTable.lockRow(rowAddress);
-    block.lockedRowAddress = rowAddress;
     try {
-      return readSlot(slot, block);
+      records.copyRecord(block.row);
+      decodeBlock(block.row, block);
+      return true;
     } catch (RuntimeException | Error e) {
       unlockBlock(block);
       throw e;
     }
   }
 
+  /** Returns whether a new block belongs in its slot, which is then below the limit. */
+  boolean admitToSlot(long blockId, long generationStamp) {
+    // Leaves a duplicate of a sparse row to lockNewRow, which rejects it.
+    return !(blockId <= getLastBlockId() && getSparseTable(blockId).readRow(blockId, new Row()))
+        && slotPolicy.admitBlock(blockId, generationStamp);
+  }
+
+  /**
+   * Locks the row of a block that is not in the index.
+   *
+   * @param isSlotAdmitted the result of {@link #admitToSlot}
+   */
+  void lockNewRow(long blockId, boolean isSlotAdmitted, Row row) {
+    if (blockId <= 0) {
+      throw new IllegalArgumentException("blockId must be positive: blockId=" + blockId);
+    }
+    if (isSlotAdmitted && table.lockSlot(blockId, row) == 0) {
+      return;
+    }
+    row.releaseLock();
+    if (table.readRow(blockId, row) || !getSparseTable(blockId).lockNewRow(blockId, row)) {
+      throw new IllegalStateException("Added block is already in the index: blockId=" + blockId);
+    }
+  }
+
   /** Releases the lock that was acquired with {@code block}, if it is still held. */
   void unlockBlock(BlockRecord block) {
-    if (block.lockedRowAddress != 0) {
-      BlockTable.unlockRow(block.lockedRowAddress);
-      block.lockedRowAddress = 0;
-    }
+    block.row.releaseLock();
   }
 
   /** Decodes one exact version of a block. Returns false if the block is absent. */
@@ -189,76 +194,111 @@ final class BlockIndex implements AutoCloseable {
     return isPresent;
   }
 
+  /**
+   * Stores the code of a finalized replica without decoding its block, and returns the previous
+   * code. Returns {@link #NOT_REPLACED} unless the stamp and the length match and the node has, or
+   * can take, a position within the replication.
+   */
+  int tryReplaceCode(long blockId, long generationStamp, long length, int code, Row row) {
+    if (!lockRow(blockId, row)) {
+      return NOT_REPLACED;
+    }
+    try {
+      boolean hasRecord = RecordFormat.hasRecord(row.word);
+      records.copyRecord(row);
+      if ((hasRecord && !row.isPlain())
+          || row.getBlockStamp() != generationStamp
+          || row.getLength() != length) {
+        return NOT_REPLACED;
+      }
+      int position = findOwnOrFreePosition(row, RowFormat.getNodeIndex(code));
+      if (position >= row.getReplication()) {
+        return NOT_REPLACED;
+      }
+      if (hasRecord) {
+        records.setCode(row.word, position, code);
+      } else {
+        BlockTable.setWord(row.address, RowFormat.setCode(row.word, position, code));
+      }
+      return row.getCode(position);
+    } finally {
+      row.releaseLock();
+    }
+  }
+
+  private static int findOwnOrFreePosition(Row row, int nodeIndex) {
+    if (!RecordFormat.hasRecord(row.word)) {
+      return RowFormat.findOwnOrFreePosition(row.word, nodeIndex);
+    }
+    for (int position = 0; ; position++) {
+      int code = RecordFormat.getCode(row, position);
+      if (code == 0 || RowFormat.getNodeIndex(code) == nodeIndex) {
+        return position;
+      }
+    }
+  }
+
   void storeAndUnlock(BlockRecord block) {
-    long slot = BlockIds.getSlot(block.blockId);
-    updateChecksums(slot, block);
-    long length = getInlineLength(block);
-    if (length == NOT_INLINE) {
-      sideTable.putRecord(slot, block);
-      replaceWordAndUnlock(block, RowFormat.SIDE_TABLE_WORD);
-      return;
+    Row row = block.row;
+    RowTable rowTable = Objects.requireNonNull(row.lockedTable);
+    if (block.getReplicaCount() > RecordFormat.MAX_REPLICA_COUNT) {
+      limitReplicaCount(block);
     }
-    long word = storeFields(block.blockId, block.lockedRowAddress, block.replication, length);
-    if (!block.isComplete()) {
-      word |= RowFormat.CONSTRUCTION_FLAG;
-    }
-    for (int position = 0; position < block.getReplicaCount(); position++) {
-      Replica replica = block.getReplica(position);
-      boolean isFinalized = replica.state == ReplicaState.FINALIZED;
-      int code = RowFormat.encodeReplica(replica.node.getIndex(), replica.mark, isFinalized);
-      word = RowFormat.setCode(word, position, code);
-    }
-    replaceWordAndUnlock(block, word);
-  }
-
-  private void updateChecksums(long slot, BlockRecord block) {
     BlockRecord previous = block.getScratchRecord();
-    if (!readSlot(slot, previous)) {
-      previous.resetBlock(block.blockId);
-    }
+    decodeBlock(row, previous);
     checksums.replaceEntries(previous, block);
-  }
-
-  /** Stores the parts of a row that are outside its word, and returns the word without replicas. */
-  long storeFields(long blockId, long rowAddress, int replication, long length) {
-    long slot = BlockIds.getSlot(blockId);
-    long lap = BlockIds.getLap(blockId);
-    highLaps.setValue(slot, lap >>> RowFormat.LAP_BITS);
-    highLengths.setValue(slot, length >>> RowFormat.LENGTH_BITS);
-    BlockTable.setExtension(rowAddress, length & BlockTable.EXTENSION_MASK);
-    return RowFormat.encodeBlock(replication, lap, length);
-  }
-
-  /** Returns the length to store in the block's row, or NOT_INLINE if the block does not fit. */
-  private static long getInlineLength(BlockRecord block) {
-    if (block.generationStamp != INITIAL_GENERATION_STAMP
-        || !isInlineReplication(block.replication)
-        || block.getReplicaCount() > BlockRecord.INLINE_REPLICA_COUNT
-        || block.recoveryId != 0) {
-      return NOT_INLINE;
+    long rowStamp = rowTable.chooseRowStamp(block.blockId, block.generationStamp);
+    long lengthCode = RowFormat.getInlineLengthCode(block, rowStamp);
+    long word;
+    if (lengthCode != RowFormat.NO_LENGTH_CODE) {
+      word = RowFormat.encodeRow(block, lengthCode);
+    } else {
+      word = RecordFormat.encodeRecord(block, rowStamp, row);
+      word =
+          records.addRecord(
+              row, isSurplus(previous, block, word) ? word | RecordFormat.SURPLUS_FLAG : word);
+      lengthCode =
+          RecordFormat.hasLength(word) ? row.extension : RowFormat.encodeLength(block.length);
     }
-    long length = block.length;
-    boolean isLengthFixed = block.isComplete();
-    for (int i = 0; i < block.getReplicaCount(); i++) {
-      Replica replica = block.getReplica(i);
-      if (replica.generationStamp != INITIAL_GENERATION_STAMP) {
-        return NOT_INLINE;
-      }
-      if (replica.state == ReplicaState.FINALIZED && (!isLengthFixed || replica.length == length)) {
-        length = replica.length;
-        isLengthFixed = true;
-      } else if (replica.state != ReplicaState.EXPECTED) {
-        return NOT_INLINE;
-      }
+    rowTable.writeRow(row, word, lengthCode & BlockTable.EXTENSION_MASK, rowStamp);
+    records.freeRecord(row);
+    row.releaseLock();
+  }
+
+  /** Drops the oldest entries, outdated ones first, after thousands of changes of one pipeline. */
+  private static void limitReplicaCount(BlockRecord block) {
+    block.removeReplicas(replica -> replica.generationStamp < block.generationStamp);
+    int excessCount = Math.max(0, block.getReplicaCount() - RecordFormat.MAX_REPLICA_COUNT);
+    block.removeReplicas(Set.copyOf(block.getReplicas().subList(0, excessCount))::contains);
+  }
+
+  /** Returns whether excess or irregular replicas have enlarged the block's encoded record. */
+  private boolean isSurplus(BlockRecord previous, BlockRecord block, long word) {
+    Row row = block.row;
+    boolean hasExcess =
+        block.getReplicaCount() > Math.max(block.replication, BlockRecord.INLINE_REPLICA_COUNT);
+    boolean wasSurplus =
+        RecordFormat.hasRecord(row.word) && (row.word & RecordFormat.SURPLUS_FLAG) != 0;
+    // Lowering the replication leaves excess replicas in memory that was admitted for an edit.
+    return block.isComplete()
+        && (hasExcess || RecordFormat.isDetailed(word))
+        && (wasSurplus
+            || !previous.isComplete()
+            || row.recordSize > records.getSizeBytes(row.word));
+  }
+
+  /** Returns whether storing a locked block would need more memory than it has. */
+  boolean needsLargerRecord(BlockRecord block) {
+    Row row = block.row;
+    if (RowFormat.getInlineLengthCode(block, row.generationStamp) != RowFormat.NO_LENGTH_CODE) {
+      return false;
     }
-    return length;
+    Row encodedRow = block.getScratchRecord().row;
+    RecordFormat.encodeRecord(block, row.generationStamp, encodedRow);
+    return encodedRow.recordSize > records.getSizeBytes(row.word);
   }
 
-  static boolean isInlineReplication(int replication) {
-    return replication >= 1 && replication <= BlockRecord.INLINE_REPLICA_COUNT;
-  }
-
-  /** Frees the slot of a locked block. {@code block} still lists the replicas afterwards. */
+  /** Removes a locked block. {@code block} still lists the replicas afterwards. */
   void freeAndUnlock(BlockRecord block) {
     int rangeIndex = ReplicaChecksums.getRangeIndex(block.blockId);
     for (int i = 0; i < block.getReplicaCount(); i++) {
@@ -267,24 +307,62 @@ final class BlockIndex implements AutoCloseable {
       checksums.addToChecksum(
           replica.node.getIndex(), rangeIndex, -ReplicaChecksums.hashEntry(block, replica));
     }
-    table.addUsedSlots(BlockIds.getSlot(block.blockId), -1);
-    replaceWordAndUnlock(block, 0);
+    Row row = block.row;
+    Objects.requireNonNull(row.lockedTable).removeRow(row);
+    records.freeRecord(row);
+    row.releaseLock();
   }
 
-  private void replaceWordAndUnlock(BlockRecord block, long word) {
-    long previousWord = BlockTable.getWord(block.lockedRowAddress);
-    BlockTable.setWord(block.lockedRowAddress, word);
-    if (previousWord == RowFormat.SIDE_TABLE_WORD && word != previousWord) {
-      sideTable.removeRecord(BlockIds.getSlot(block.blockId));
+  /** Ends the load, while no other thread changes the index. */
+  void finishLoad(long loadedLastBlockId) {
+    table.finishLoad();
+    for (SparseTable sparseTable : sparseTables) {
+      sparseTable.streamSegments().forEach(segment -> moveBlocksToSlots(sparseTable, segment));
+      sparseTable.finishLoad();
     }
-    unlockBlock(block);
+    slotPolicy.finishLoad();
+    raiseLastBlockId(loadedLastBlockId);
+  }
+
+  /** Moves the blocks that were loaded before the table had grown to include their slots. */
+  private void moveBlocksToSlots(SparseTable sparseTable, int segment) {
+    LongArrayList blockIds = new LongArrayList();
+    sparseTable.visitSegment(
+        segment,
+        (blockId, _) -> {
+          if (slotPolicy.admitLoadedBlock(blockId)) {
+            blockIds.addLong(blockId);
+          }
+        });
+    BlockRecord block = ThreadBuffers.getBuffers().block();
+    blockIds.forEachOrderedLong(blockId -> moveBlockToSlot(blockId, block));
+  }
+
+  private void moveBlockToSlot(long blockId, BlockRecord block) {
+    try {
+      lockBlock(blockId, block);
+      freeAndUnlock(block);
+      block.getReplicas().forEach(replica -> replica.node.addReplicas(replica.mark, 1));
+      lockNewRow(blockId, true, block.row);
+      storeAndUnlock(block);
+    } finally {
+      unlockBlock(block);
+    }
+  }
+
+  /** Releases some of the memory of removed blocks, in bounded time. One thread only. */
+  void runShrinkStep() {
+    narrowTable.runShrinkStep();
+    wideTable.runShrinkStep();
   }
 
   @Override
   public void close() {
     table.close();
-    highLaps.close();
-    highLengths.close();
+    narrowTable.close();
+    wideTable.close();
+    stampBases.close();
+    records.close();
     checksums.close();
   }
 }

@@ -11,7 +11,21 @@ public final class BlockIndexCosts {
   /** A replica whose state, stamp and length all differ from those of its block. */
   private static final int OPEN_REPLICA_BYTES = 28;
 
+  /** A row of the block table with two bytes of the lap column. */
+  private static final int ROW_BYTES = 13;
+
   private BlockIndexCosts() {}
+
+  /** Returns the size of a complete block that has a slot and the initial stamp. */
+  static int getCompleteBlockBytes(int replication) {
+    return ROW_BYTES + (int) getReplicationChangeBytes(1, 0, replication);
+  }
+
+  /** Like {@link #getCompleteBlockBytes}, for any stamp and length. */
+  static int getMaxCompleteBlockBytes(int replication) {
+    return getCompleteBlockBytes(Math.max(replication, BlockRecord.INLINE_REPLICA_COUNT + 1))
+        + 2 * Long.BYTES;
+  }
 
   /** Returns the cost of adding, reopening or recovering a block, or of changing its pipeline. */
   public static long getOpenBlockBytes(int replicaCount) {

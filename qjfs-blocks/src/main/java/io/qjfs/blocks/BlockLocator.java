@@ -1,7 +1,5 @@
 package io.qjfs.blocks;
 
-import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
-
 import io.netty.buffer.ByteBuf;
 import java.net.InetAddress;
 import java.util.Collections;
@@ -29,8 +27,8 @@ final class BlockLocator {
     ThreadBuffers buffers = ThreadBuffers.getBuffers();
     LocatedBlockEncoder encoder = buffers.encoder();
     boolean isCurrent =
-        generationStamp == INITIAL_GENERATION_STAMP
-            && tryLocateHealthyBlock(blockId, clientAddress, encoder.resetLocations());
+        tryLocateHealthyBlock(
+            blockId, generationStamp, buffers.block().row, clientAddress, encoder.resetLocations());
     boolean isCorrupt = false;
     if (!isCurrent) {
       // The caller's view may include changes that are still queued.
@@ -59,16 +57,18 @@ final class BlockLocator {
   }
 
   private boolean tryLocateHealthyBlock(
-      long blockId, InetAddress clientAddress, List<byte[]> locations) {
-    long slot = BlockIds.getSlot(blockId);
-    long word = context.index.getTable().getWordOrZero(slot);
-    return word != 0
-        && (word & RowFormat.CONSTRUCTION_FLAG) == 0
-        && context.index.getLap(slot, word) == BlockIds.getLap(blockId)
+      long blockId,
+      long generationStamp,
+      Row row,
+      InetAddress clientAddress,
+      List<byte[]> locations) {
+    return context.index.readRow(blockId, row)
+        && row.isPlain()
+        && row.getBlockStamp() == generationStamp
         && context
             .registry
             .getLocationTable()
-            .tryAddLocations(word, clientAddress, context.randomSource.get(), locations);
+            .tryAddLocations(row, clientAddress, context.randomSource.get(), locations);
   }
 
   /** Returns false if the block is not in the index. */

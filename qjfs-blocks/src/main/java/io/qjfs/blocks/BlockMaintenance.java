@@ -87,6 +87,7 @@ final class BlockMaintenance {
     // Read first, so that the backlog is processed after the edits of the takeover.
     RepairScheduler scheduler = context.scheduler;
     context.applyEditsAndChecks();
+    context.index.runShrinkStep();
     reportProcessor.processBacklog();
     if (!isWarm || context.clock.getTimeMillis() >= nextNodeCheckMillis) {
       nextNodeCheckMillis = context.clock.getTimeMillis() + NODE_CHECK_INTERVAL_MILLIS;

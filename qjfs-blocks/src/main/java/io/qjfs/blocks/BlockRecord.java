@@ -35,8 +35,8 @@ final class BlockRecord {
 
   long recoveryId;
 
-  /** The row that {@link BlockIndex} has locked for this record, or 0. */
-  long lockedRowAddress;
+  /** The stored form, and the lock that {@link BlockIndex} holds for this record. */
+  final Row row = new Row();
 
   private Replica[] replicas = new Replica[INLINE_REPLICA_COUNT];
   private int replicaCount;

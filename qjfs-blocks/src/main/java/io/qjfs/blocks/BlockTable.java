@@ -1,5 +1,8 @@
 package io.qjfs.blocks;
 
+import static io.qjfs.blocks.SpinLocks.LOCK_BIT;
+import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
+
 import io.qjfs.common.memory.NativeMemory;
 import io.qjfs.common.memory.NativeRegion;
 import java.lang.foreign.MemorySegment;
@@ -7,7 +10,7 @@ import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
 
 /**
  * Off-heap rows of 85 bits, indexed by slot: a 64-bit word and a 21-bit extension.
@@ -20,7 +23,7 @@ import java.util.concurrent.locks.LockSupport;
  * <p>A row and its lock share a cache line. Writers hold the group's lock; readers need none. A
  * zero word marks a free slot. Thread-safe.
  */
-final class BlockTable implements AutoCloseable {
+final class BlockTable implements RowTable, AutoCloseable {
   static final int EXTENSION_BITS = 21;
   static final long EXTENSION_MASK = (1L << EXTENSION_BITS) - 1;
 
@@ -30,9 +33,7 @@ final class BlockTable implements AutoCloseable {
   private static final int GROUP_SLOTS = 3;
   private static final int GROUP_BYTES = 32;
   private static final int EXTENSIONS_OFFSET = 24;
-  private static final long LOCK_BIT = Long.MIN_VALUE;
-  private static final int MAX_SPIN_COUNT = 200;
-  private static final long LOCK_BACKOFF_NANOS = 20_000;
+  private static final long MIN_PARALLEL_PAGE_COUNT = 1024;
 
   private static final VarHandle INT = ValueLayout.JAVA_INT.varHandle();
 
@@ -45,8 +46,10 @@ final class BlockTable implements AutoCloseable {
   private final long baseAddress = rowRegion.getAddress() + GROUP_BYTES;
 
   private final MemorySegment pageCounts = pageRegion.getSegment();
+  private final LapColumn highLaps = new LapColumn();
   private final AtomicLong slotLimit = new AtomicLong();
   private final LongAdder usedSlotCount = new LongAdder();
+  private volatile boolean isCounting;
 
   /** Returns the address of the word of {@code slot}, which identifies its row. */
   long getRowAddress(long slot) {
@@ -92,7 +95,7 @@ final class BlockTable implements AutoCloseable {
     for (int i = 0; i < count; i++) {
       sum += NativeMemory.getLong(rowAddresses[i]);
     }
-    return sum;
+    return sum + highLaps.prefetchValues(blockIds, count, limit);
   }
 
   static long getExtension(long rowAddress) {
@@ -107,7 +110,7 @@ final class BlockTable implements AutoCloseable {
   }
 
   /** Requires the row's lock. */
-  static void setExtension(long rowAddress, long extension) {
+  private static void setExtension(long rowAddress, long extension) {
     long address = rowAddress | EXTENSIONS_OFFSET;
     int shift = getExtensionShift(rowAddress);
     long otherBits = NativeMemory.getLong(address) & ~(EXTENSION_MASK << shift);
@@ -132,33 +135,120 @@ final class BlockTable implements AutoCloseable {
     return isUnchanged;
   }
 
-  /** Not reentrant. A thread holds at most one row lock. */
   static void lockRow(long rowAddress) {
-    long address = rowAddress | EXTENSIONS_OFFSET;
-    if (!tryLock(address)) {
-      awaitLock(address);
-    }
-  }
-
-  private static boolean tryLock(long address) {
-    long unlocked = NativeMemory.getLong(address) & ~LOCK_BIT;
-    return NativeMemory.compareAndSetLong(address, unlocked, unlocked | LOCK_BIT);
-  }
-
-  private static void awaitLock(long address) {
-    for (long attempt = 0; !tryLock(address); attempt++) {
-      if (attempt < MAX_SPIN_COUNT) {
-        Thread.onSpinWait();
-      } else {
-        LockSupport.parkNanos(LOCK_BACKOFF_NANOS);
-      }
-    }
+    SpinLocks.lockWord(rowAddress | EXTENSIONS_OFFSET);
   }
 
   static void unlockRow(long rowAddress) {
-    long address = rowAddress | EXTENSIONS_OFFSET;
-    VarHandle.releaseFence();
-    NativeMemory.putLong(address, NativeMemory.getLong(address) & ~LOCK_BIT);
+    SpinLocks.unlockWord(rowAddress | EXTENSIONS_OFFSET);
+  }
+
+  /** Returns the ID of the block in a used slot. Without the lock, it may mix two versions. */
+  long getBlockId(long slot, long word) {
+    return BlockIds.composeId(
+        (highLaps.getValue(slot) << RowFormat.LAP_BITS) | RowFormat.getLowLap(word), slot);
+  }
+
+  /** Returns whether the slot of {@code blockId}, which has {@code word}, holds that block. */
+  boolean isRowOf(long blockId, long word) {
+    return word != 0 && getBlockId(BlockIds.getSlot(blockId), word) == blockId;
+  }
+
+  /** Compares the part of the lap that the row does not hold. The slot is below the limit. */
+  boolean matchesHighLap(long blockId) {
+    return highLaps.getValue(BlockIds.getSlot(blockId))
+        == BlockIds.getLap(blockId) >>> RowFormat.LAP_BITS;
+  }
+
+  /** Returns whether a block with this lap needs no memory beyond its slot. */
+  boolean isKnownLap(long lap) {
+    return highLaps.isKnownValue(lap >>> RowFormat.LAP_BITS);
+  }
+
+  /** The length and the lap may mix two versions. */
+  @Override
+  public boolean readRow(long blockId, Row row) {
+    long slot = BlockIds.getSlot(blockId);
+    long word = getWordOrZero(slot);
+    if (!isRowOf(blockId, word)) {
+      return false;
+    }
+    copyRow(blockId, word, row);
+    return true;
+  }
+
+  private void copyRow(long blockId, long word, Row row) {
+    row.blockId = blockId;
+    row.address = getRowAddress(BlockIds.getSlot(blockId));
+    row.word = word;
+    row.extension = getExtension(row.address);
+    row.generationStamp = INITIAL_GENERATION_STAMP;
+  }
+
+  @Override
+  public boolean lockExistingRow(long blockId, Row row) {
+    if (BlockIds.getSlot(blockId) < getSlotLimit() && isRowOf(blockId, lockSlot(blockId, row))) {
+      return true;
+    }
+    row.releaseLock();
+    return false;
+  }
+
+  /** Locks and copies the block's slot, which is below the limit, and returns its word. */
+  long lockSlot(long blockId, Row row) {
+    long rowAddress = getRowAddress(BlockIds.getSlot(blockId));
+    row.acquireLock(this, rowAddress | EXTENSIONS_OFFSET);
+    copyRow(blockId, getWord(rowAddress), row);
+    return row.word;
+  }
+
+  @Override
+  public long chooseRowStamp(long blockId, long generationStamp) {
+    return INITIAL_GENERATION_STAMP;
+  }
+
+  @Override
+  public void writeRow(Row row, long word, long extension, long rowStamp) {
+    storeRow(row.blockId, row.address, word, extension);
+  }
+
+  /** Stores a locked row. {@code word} lacks the lap. */
+  void storeRow(long blockId, long rowAddress, long word, long extension) {
+    long slot = BlockIds.getSlot(blockId);
+    long lap = BlockIds.getLap(blockId);
+    if (NativeMemory.getLong(rowAddress) == 0) {
+      highLaps.setValue(slot, lap >>> RowFormat.LAP_BITS);
+      if (isCounting) {
+        addUsedSlots(slot, 1);
+      }
+    }
+    setExtension(rowAddress, extension);
+    setWord(rowAddress, word | RowFormat.encodeLowLap(lap));
+  }
+
+  @Override
+  public void removeRow(Row row) {
+    if (isCounting) {
+      addUsedSlots(BlockIds.getSlot(row.blockId), -1);
+    }
+    setWord(row.address, 0);
+  }
+
+  /** Computes the occupancy, which the loading threads skip in order to share no cache line. */
+  void finishLoad() {
+    long pageCount = getSlotLimit() / PAGE_SLOTS;
+    LongStream pages = LongStream.range(0, pageCount);
+    (pageCount < MIN_PARALLEL_PAGE_COUNT ? pages : pages.parallel()).forEach(this::countPage);
+    isCounting = true;
+  }
+
+  private void countPage(long page) {
+    long firstSlot = page * PAGE_SLOTS;
+    int blockCount = 0;
+    for (long slot = firstSlot; slot < firstSlot + PAGE_SLOTS; slot++) {
+      blockCount += getWord(getRowAddress(slot)) == 0 ? 0 : 1;
+    }
+    addUsedSlots(firstSlot, blockCount);
   }
 
   /** Returns a page boundary above every slot that has been used. */
@@ -181,7 +271,7 @@ final class BlockTable implements AutoCloseable {
   }
 
   /** Adjusts the occupancy of the page that contains {@code slot}. */
-  void addUsedSlots(long slot, int delta) {
+  private void addUsedSlots(long slot, int delta) {
     int _ = (int) INT.getAndAdd(pageCounts, getPageOffset(slot), delta);
     usedSlotCount.add(delta);
   }
@@ -209,12 +299,14 @@ final class BlockTable implements AutoCloseable {
   }
 
   long getUsedBytes() {
-    return getWordOffset(getSlotLimit()) + getPageOffset(getSlotLimit());
+    long limit = getSlotLimit();
+    return getWordOffset(limit) + getPageOffset(limit) + highLaps.getUsedBytes(limit);
   }
 
   @Override
   public void close() {
     rowRegion.close();
     pageRegion.close();
+    highLaps.close();
   }
 }

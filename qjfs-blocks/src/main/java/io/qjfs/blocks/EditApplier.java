@@ -4,7 +4,6 @@ import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
 
 import io.qjfs.store.BlockConstruction;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,18 +11,18 @@ import org.jspecify.annotations.Nullable;
  * removal may run concurrently with changes of other blocks.
  */
 final class EditApplier {
-  private static final long MIN_PARALLEL_PAGE_COUNT = 1024;
+  /** Apart from {@link ThreadBuffers}, which a thread that applies queued changes may be using. */
+  private static final ThreadLocal<BlockRecord> NEW_BLOCKS =
+      ThreadLocal.withInitial(BlockRecord::new);
 
   private final BlockContext context;
   private final BlockIndex index;
-  private final BlockTable table;
   private final StandardRows standardRows;
   private final LongAdder requiredReplicaCount = new LongAdder();
 
   EditApplier(BlockContext context) {
     this.context = context;
     index = context.index;
-    table = index.getTable();
     standardRows = new StandardRows(context);
   }
 
@@ -32,33 +31,43 @@ final class EditApplier {
     return requiredReplicaCount.sum();
   }
 
-  /** Stores a new block but not its counters. Callable from many threads. */
+  /** Stores complete blocks of a checkpoint. Callable from many threads. */
+  void loadBlocks(
+      long[] blockIds, long[] generationStamps, long[] lengths, int[] replications, int count) {
+    long replicationSum = 0;
+    for (int i = 0; i < count; i++) {
+      storeNewBlock(blockIds[i], generationStamps[i], lengths[i], replications[i], null);
+      replicationSum += replications[i];
+    }
+    requiredReplicaCount.add(replicationSum);
+  }
+
+  /** Stores a new block without raising the last block ID. Callable from many threads. */
   void loadBlock(
       long blockId,
       long generationStamp,
       long length,
       int replication,
       @Nullable BlockConstruction construction) {
-    table.includeSlot(BlockIds.getSlot(blockId));
-    if (!StandardRows.isStandardBlock(generationStamp, replication, construction)
-        || !standardRows.tryAddBlock(blockId, length, replication, construction)) {
-      storeNewRecord(blockId, generationStamp, length, replication, construction);
-    }
+    storeNewBlock(blockId, generationStamp, length, replication, construction);
+    requiredReplicaCount.add(replication);
   }
 
-  private void storeNewRecord(
+  private void storeNewBlock(
       long blockId,
       long generationStamp,
       long length,
       int replication,
       @Nullable BlockConstruction construction) {
-    BlockRecord block = new BlockRecord();
+    boolean isSlotAdmitted = index.admitToSlot(blockId, generationStamp);
+    if (isSlotAdmitted
+        && StandardRows.isStandardBlock(generationStamp, replication, construction)
+        && standardRows.tryAddBlock(blockId, length, replication, construction)) {
+      return;
+    }
+    BlockRecord block = NEW_BLOCKS.get();
     try {
-      if (index.lockSlot(BlockIds.getSlot(blockId), block)) {
-        throw new IllegalStateException(
-            "Block slot is in use: blockId=%d, existingBlockId=%d"
-                .formatted(blockId, block.blockId));
-      }
+      index.lockNewRow(blockId, isSlotAdmitted, block.row);
       block.resetBlock(blockId);
       updateBlock(block, generationStamp, length, replication, construction);
       index.storeAndUnlock(block);
@@ -73,16 +82,10 @@ final class EditApplier {
       long length,
       int replication,
       @Nullable BlockConstruction construction) {
-    long slot = BlockIds.getSlot(blockId);
-    if (table.includeSlot(slot)) {
-      table.pretouchRows();
-    }
     loadBlock(blockId, generationStamp, length, replication, construction);
     if (construction == null) {
       context.requestScan();
     }
-    table.addUsedSlots(slot, 1);
-    requiredReplicaCount.add(replication);
     index.raiseLastBlockId(blockId);
   }
 
@@ -182,28 +185,7 @@ final class EditApplier {
     requiredReplicaCount.add(-block.replication);
   }
 
-  /** Computes the counters that the loading threads skip in order to share no cache line. */
   void finishLoad(long lastBlockId) {
-    long pageCount = table.getSlotLimit() / BlockTable.PAGE_SLOTS;
-    LongStream pages = LongStream.range(0, pageCount);
-    (pageCount < MIN_PARALLEL_PAGE_COUNT ? pages : pages.parallel()).forEach(this::countPage);
-    index.raiseLastBlockId(lastBlockId);
-  }
-
-  private void countPage(long page) {
-    BlockRecord block = ThreadBuffers.getBuffers().block();
-    long firstSlot = page * BlockTable.PAGE_SLOTS;
-    int blockCount = 0;
-    long replicationSum = 0;
-    for (long slot = firstSlot; slot < firstSlot + BlockTable.PAGE_SLOTS; slot++) {
-      long word = BlockTable.getWord(table.getRowAddress(slot));
-      blockCount += word == 0 ? 0 : 1;
-      replicationSum +=
-          word == RowFormat.SIDE_TABLE_WORD && index.readSlot(slot, block)
-              ? block.replication
-              : RowFormat.getReplication(word);
-    }
-    table.addUsedSlots(firstSlot, blockCount);
-    requiredReplicaCount.add(replicationSum);
+    index.finishLoad(lastBlockId);
   }
 }

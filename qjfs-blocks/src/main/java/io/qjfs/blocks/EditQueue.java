@@ -1,9 +1,8 @@
 package io.qjfs.blocks;
 
-import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
-
 import io.qjfs.store.BlockConstruction;
 import io.qjfs.store.BlockListener;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * for, have their own queue. Thread-safe, with one caller of the listener at a time.
  *
  * <pre>
- * change:  | block ID | length | flags | up to three target keys |
+ * change:  | block ID | length | flags | stamp | up to three target keys |
  * removal: | block ID | tail of the change queue when it was queued |
  * </pre>
  */
@@ -22,7 +21,7 @@ final class EditQueue implements BlockListener, AutoCloseable {
   /** Two million removals, so that a standby that catches up need not wait for them. */
   private static final int REMOVAL_CAPACITY_WORDS = 1 << 22;
 
-  private static final int CHANGE_HEADER_WORDS = 3;
+  private static final int CHANGE_HEADER_WORDS = 4;
   private static final int REMOVAL_WORDS = 2;
 
   // A change without ADDED_FLAG leaves the block complete.
@@ -31,8 +30,8 @@ final class EditQueue implements BlockListener, AutoCloseable {
   private static final int REPLICATION_SHIFT = 3;
 
   private static final long[] NO_KEYS = {};
-  private static final ThreadLocal<long[]> LOAD_ROW_ADDRESSES =
-      ThreadLocal.withInitial(() -> new long[MAX_LOADED_BLOCK_COUNT + 1]);
+  private static final ThreadLocal<BlockPrefetcher> LOAD_PREFETCHERS =
+      ThreadLocal.withInitial(BlockPrefetcher::new);
 
   private final BlockContext context;
   private final EditApplier applier;
@@ -40,6 +39,10 @@ final class EditQueue implements BlockListener, AutoCloseable {
   private final RingReader removals = new RingReader(REMOVAL_CAPACITY_WORDS);
   private final LongRing changeRing = changes.ring;
   private final LongRing removalRing = removals.ring;
+
+  // Running totals, each with one writer at a time.
+  private final AtomicLong queuedCostBytes = new AtomicLong();
+  private final AtomicLong appliedCostBytes = new AtomicLong();
 
   /** Reused arguments, by target count. Guarded by {@code changes}. */
   private final BlockConstruction[] constructions = new BlockConstruction[TARGET_COUNT_MASK + 1];
@@ -49,7 +52,7 @@ final class EditQueue implements BlockListener, AutoCloseable {
     final LongRing ring;
     final BlockRecord block = new BlockRecord();
     final long[] blockIds = new long[ReplicaBatch.CAPACITY];
-    final long[] rowAddresses = new long[ReplicaBatch.CAPACITY + 1];
+    final BlockPrefetcher prefetcher = new BlockPrefetcher();
 
     RingReader(int capacityWords) {
       ring = new LongRing(capacityWords);
@@ -66,12 +69,10 @@ final class EditQueue implements BlockListener, AutoCloseable {
     removalRing.pretouchPages();
   }
 
-  @Override
-  public void onBlocksLoaded(long[] blockIds, long[] lengths, int[] replications, int count) {
-    context.index.prefetchBlocks(blockIds, count, LOAD_ROW_ADDRESSES.get());
-    for (int i = 0; i < count; i++) {
-      applier.loadBlock(blockIds[i], INITIAL_GENERATION_STAMP, lengths[i], replications[i], null);
-    }
+  public void onBlocksLoaded(
+      long[] blockIds, long[] generationStamps, long[] lengths, int[] replications, int count) {
+    LOAD_PREFETCHERS.get().prefetchBlocks(context.index, blockIds, count);
+    applier.loadBlocks(blockIds, generationStamps, lengths, replications, count);
   }
 
   @Override
@@ -85,7 +86,8 @@ final class EditQueue implements BlockListener, AutoCloseable {
       applier.loadBlock(blockId, generationStamp, length, replication, construction);
     } else if (construction != null
         && StandardRows.isStandardBlock(generationStamp, replication, construction)) {
-      queueChange(blockId, length, replication, ADDED_FLAG, construction.targetKeys());
+      queueChange(
+          blockId, generationStamp, length, replication, ADDED_FLAG, construction.targetKeys());
     } else {
       synchronized (changes) {
         applyChanges();
@@ -101,8 +103,8 @@ final class EditQueue implements BlockListener, AutoCloseable {
       long length,
       int replication,
       @Nullable BlockConstruction construction) {
-    if (construction == null && generationStamp == INITIAL_GENERATION_STAMP) {
-      queueChange(blockId, length, replication, 0, NO_KEYS);
+    if (construction == null) {
+      queueChange(blockId, generationStamp, length, replication, 0, NO_KEYS);
     } else {
       // A recovery must reach the scheduler of the epoch that journaled it, and no later one.
       synchronized (changes) {
@@ -114,7 +116,12 @@ final class EditQueue implements BlockListener, AutoCloseable {
   }
 
   private void queueChange(
-      long blockId, long length, int replication, int flags, long[] targetKeys) {
+      long blockId,
+      long generationStamp,
+      long length,
+      int replication,
+      int flags,
+      long[] targetKeys) {
     long position = changeRing.getTail();
     long endPosition = position + CHANGE_HEADER_WORDS + targetKeys.length;
     while (!changeRing.canWriteUntil(endPosition)) {
@@ -124,10 +131,24 @@ final class EditQueue implements BlockListener, AutoCloseable {
     changeRing.setElement(position + 1, length);
     changeRing.setElement(
         position + 2, ((long) replication << REPLICATION_SHIFT) | flags | targetKeys.length);
+    changeRing.setElement(position + 3, generationStamp);
     for (int i = 0; i < targetKeys.length; i++) {
       changeRing.setElement(position + CHANGE_HEADER_WORDS + i, targetKeys[i]);
     }
+    queuedCostBytes.setRelease(queuedCostBytes.getPlain() + getCostBytes(position));
     changeRing.setTail(endPosition);
+  }
+
+  /** Returns an upper bound on the memory that a queued change needs. */
+  private long getCostBytes(long position) {
+    return BlockIndexCosts.getMaxCompleteBlockBytes(
+        (int) (changeRing.getElement(position + 2) >>> REPLICATION_SHIFT));
+  }
+
+  /** Returns an upper bound on the memory that the queued changes will add to the index. */
+  long getPendingBytes() {
+    long appliedBytes = appliedCostBytes.get();
+    return queuedCostBytes.get() - appliedBytes;
   }
 
   @Override
@@ -160,15 +181,18 @@ final class EditQueue implements BlockListener, AutoCloseable {
           next = skipChange(next)) {
         changes.blockIds[count++] = changeRing.getElement(next);
       }
-      context.index.prefetchBlocks(changes.blockIds, count, changes.rowAddresses);
+      changes.prefetcher.prefetchBlocks(context.index, changes.blockIds, count);
+      long costBytes = 0;
       try {
         for (int i = 0; i < count; i++) {
           applyChange(position);
+          costBytes += getCostBytes(position);
           position = skipChange(position);
         }
       } finally {
         // A change that fails stays queued, so that the timer thread reports the violation too.
         changeRing.setHead(position);
+        appliedCostBytes.setRelease(appliedCostBytes.getPlain() + costBytes);
       }
     }
   }
@@ -183,10 +207,10 @@ final class EditQueue implements BlockListener, AutoCloseable {
     long blockId = changeRing.getElement(position);
     long length = changeRing.getElement(position + 1);
     long flags = changeRing.getElement(position + 2);
+    long generationStamp = changeRing.getElement(position + 3);
     int replication = (int) (flags >>> REPLICATION_SHIFT);
     if ((flags & ADDED_FLAG) == 0) {
-      applier.changeBlock(
-          blockId, INITIAL_GENERATION_STAMP, length, replication, null, changes.block);
+      applier.changeBlock(blockId, generationStamp, length, replication, null, changes.block);
       return;
     }
     BlockConstruction construction = getConstruction((int) flags & TARGET_COUNT_MASK);
@@ -194,7 +218,7 @@ final class EditQueue implements BlockListener, AutoCloseable {
     for (int i = 0; i < targetKeys.length; i++) {
       targetKeys[i] = changeRing.getElement(position + CHANGE_HEADER_WORDS + i);
     }
-    addBlock(blockId, INITIAL_GENERATION_STAMP, length, replication, construction, position);
+    addBlock(blockId, generationStamp, length, replication, construction, position);
   }
 
   private BlockConstruction getConstruction(int targetCount) {
@@ -213,7 +237,7 @@ final class EditQueue implements BlockListener, AutoCloseable {
       long changePosition) {
     // The active may have reused a slot whose removal is still queued here.
     boolean hasRemovals = true;
-    while (hasRemovals && context.index.getTable().getWordOrZero(BlockIds.getSlot(blockId)) != 0) {
+    while (hasRemovals && context.index.mayConflict(blockId)) {
       hasRemovals = applyRemovalBatch(changePosition);
     }
     applier.addBlock(blockId, generationStamp, length, replication, construction);
@@ -241,7 +265,7 @@ final class EditQueue implements BlockListener, AutoCloseable {
           next += REMOVAL_WORDS) {
         removals.blockIds[count++] = removalRing.getElement(next);
       }
-      context.index.prefetchBlocks(removals.blockIds, count, removals.rowAddresses);
+      removals.prefetcher.prefetchBlocks(context.index, removals.blockIds, count);
       for (int i = 0; i < count; i++) {
         applier.removeBlock(removals.blockIds[i], removals.block);
         position += REMOVAL_WORDS;

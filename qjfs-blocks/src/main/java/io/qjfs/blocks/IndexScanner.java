@@ -4,10 +4,12 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import org.agrona.collections.LongArrayList;
 
 /**
- * Paced sequential scan of the block table. One pass serves all nodes: it removes omitted replicas
+ * Paced sequential scan of the block index. One pass serves all nodes: it removes omitted replicas
  * and those of dead nodes, counts unhealthy blocks and proposes them for repair. Maintenance thread
  * only, except {@link #getResult}.
  */
@@ -28,7 +30,8 @@ final class IndexScanner {
   private static final byte PURGEABLE_WEIGHT = 16;
 
   private final BlockContext context;
-  private final BlockTable table;
+  private final IndexCursor cursor;
+  private final LongArrayList selectedBlockIds = new LongArrayList();
   private final BlockRecord block = new BlockRecord();
 
   /** When each complete block was first seen with a target that had not reported it. */
@@ -42,7 +45,6 @@ final class IndexScanner {
 
   private boolean isScanning;
   private boolean isCounting;
-  private long nextSlot;
   private long missingCount;
   private long underReplicatedCount;
   private long corruptCount;
@@ -50,7 +52,7 @@ final class IndexScanner {
 
   IndexScanner(BlockContext context) {
     this.context = context;
-    table = context.index.getTable();
+    cursor = new IndexCursor(context.index);
   }
 
   Result getResult() {
@@ -64,11 +66,14 @@ final class IndexScanner {
     }
     isCounting &= isWarm;
     byte[] weights = computeWeights();
-    int budget = STEP_BUDGET;
-    for (; budget > 0 && nextSlot < table.getSlotLimit(); nextSlot += BlockTable.PAGE_SLOTS) {
-      budget -= BlockTable.PAGE_SLOTS + DECODED_BLOCK_COST * scanPage(nextSlot, weights);
+    LongPredicate wordFilter = word -> needsVisit(word, weights);
+    Predicate<Row> recordFilter = row -> needsVisit(row, weights);
+    for (int budget = STEP_BUDGET; budget > 0 && cursor.hasNextRows(); ) {
+      budget -= cursor.selectBlocks(wordFilter, recordFilter, selectedBlockIds);
+      budget -= DECODED_BLOCK_COST * selectedBlockIds.size();
+      selectedBlockIds.forEachOrderedLong(this::visitBlock);
     }
-    if (nextSlot >= table.getSlotLimit()) {
+    if (!cursor.hasNextRows()) {
       isScanning = false;
       scheduleNextPass();
       if (isCounting) {
@@ -99,7 +104,7 @@ final class IndexScanner {
     }
     isScanning = true;
     isCounting = true;
-    nextSlot = 0;
+    cursor.restartPass();
     missingCount = 0;
     underReplicatedCount = 0;
     corruptCount = 0;
@@ -127,28 +132,28 @@ final class IndexScanner {
     return weights;
   }
 
-  /** Returns the number of blocks that had to be decoded. */
-  private int scanPage(long firstSlot, byte[] weights) {
-    int decodedCount = 0;
-    int maxCode = weights.length - 1;
-    for (int i = 0; i < BlockTable.PAGE_SLOTS; i++) {
-      long word = BlockTable.getWord(table.getRowAddress(firstSlot + i));
-      int weight = 0;
-      for (int position = 0; position < BlockRecord.INLINE_REPLICA_COUNT; position++) {
-        weight += weights[Math.min(RowFormat.getCode(word, position), maxCode)];
-      }
-      if (word == RowFormat.SIDE_TABLE_WORD
-          || (isCounting ? weight != RowFormat.getReplication(word) : weight >= PURGEABLE_WEIGHT)) {
-        visitSlot(firstSlot + i);
-        decodedCount++;
-      }
+  private boolean needsVisit(long word, byte[] weights) {
+    int weight = 0;
+    for (int position = 0; position < BlockRecord.INLINE_REPLICA_COUNT; position++) {
+      weight += weights[Math.min(RowFormat.getCode(word, position), weights.length - 1)];
     }
-    return decodedCount;
+    return isCounting ? weight != RowFormat.getReplication(word) : weight >= PURGEABLE_WEIGHT;
   }
 
-  private void visitSlot(long slot) {
+  private boolean needsVisit(Row row, byte[] weights) {
+    int replicaCount = 0;
+    int maxWeight = 0;
+    for (int code; (code = row.getCode(replicaCount)) != 0; replicaCount++) {
+      maxWeight = Math.max(maxWeight, weights[Math.min(code, weights.length - 1)]);
+    }
+    return isCounting
+        ? maxWeight != HEALTHY_WEIGHT || replicaCount != row.getReplication()
+        : maxWeight == PURGEABLE_WEIGHT;
+  }
+
+  private void visitBlock(long blockId) {
     try {
-      if (!context.index.lockSlot(slot, block)) {
+      if (!context.index.lockBlock(blockId, block)) {
         return;
       }
       int replicaCount = block.getReplicaCount();

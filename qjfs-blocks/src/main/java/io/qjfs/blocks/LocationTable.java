@@ -35,21 +35,20 @@ final class LocationTable {
   }
 
   /**
-   * Appends the replicas of a row, the client's host first and the others from a random position.
-   * Returns false unless the row has exactly its replication, on responsive nodes.
+   * Appends the replicas of a plain row, the client's host first and the others from a random
+   * position. Returns false unless the row has exactly its replication, on responsive nodes.
    */
   boolean tryAddLocations(
-      long word, InetAddress clientAddress, RandomGenerator random, List<byte[]> locations) {
-    int replication = RowFormat.getReplication(word);
-    if (replication == 0
-        || (word & RowFormat.CODES_MASK) >>> (replication * RowFormat.CODE_BITS) != 0) {
+      Row row, InetAddress clientAddress, RandomGenerator random, List<byte[]> locations) {
+    int replication = row.getReplication();
+    if (row.getCode(replication) != 0) {
       return false;
     }
     int clientHash = clientAddress.hashCode();
     int position = replication > 1 ? random.nextInt(replication) : 0;
     for (int i = 0; i < replication; i++) {
       position = position + 1 == replication ? 0 : position + 1;
-      int code = RowFormat.getCode(word, position);
+      int code = row.getCode(position);
       long state = states.get(RowFormat.getNodeIndex(code));
       if ((state & (1L << RowFormat.getMark(code))) == 0) {
         return false;

@@ -21,7 +21,9 @@ final class ReplicaBatch {
   final long[] hashes = new long[CAPACITY];
 
   // Intermediate results of StandardRows.
-  final long[] rowAddresses = new long[CAPACITY + 1];
+  final BlockPrefetcher prefetcher = new BlockPrefetcher();
+  final Row row = new Row();
+  final long[] extensions = new long[CAPACITY];
   final long[] oldWords = new long[CAPACITY];
   final long[] newWords = new long[CAPACITY];
   final int[] oldCodes = new int[CAPACITY];
@@ -34,8 +36,6 @@ final class ReplicaBatch {
   /** Ordinals, because storing a reference costs a garbage collector barrier. */
   private final byte[] states = new byte[CAPACITY];
 
-  private boolean mayHaveNonstandardEntry;
-
   /** Appends an entry, and flushes the batch if that fills it. */
   void addReplica(
       long blockId,
@@ -47,15 +47,13 @@ final class ReplicaBatch {
     generationStamps[count] = generationStamp;
     lengths[count] = length;
     states[count] = (byte) state.ordinal();
-    mayHaveNonstandardEntry |= !isStandard(count);
     if (++count == CAPACITY) {
       flushTo(sink);
     }
   }
 
-  /** Like {@link #addReplica}, for standard entries whose IDs and lengths are already stored. */
-  void addStandardReplicas(int endIndex, Consumer<ReplicaBatch> sink) {
-    Arrays.fill(generationStamps, count, endIndex, INITIAL_GENERATION_STAMP);
+  /** Like {@link #addReplica}, for finalized entries whose other fields are already stored. */
+  void addFinalizedReplicas(int endIndex, Consumer<ReplicaBatch> sink) {
     Arrays.fill(states, count, endIndex, FINALIZED);
     count = endIndex;
     if (count == CAPACITY) {
@@ -72,21 +70,15 @@ final class ReplicaBatch {
 
   void clear() {
     count = 0;
-    mayHaveNonstandardEntry = false;
   }
 
   /** Returns whether the entry is finalized and has the initial generation stamp. */
   private boolean isStandard(int index) {
-    return states[index] == FINALIZED && generationStamps[index] == INITIAL_GENERATION_STAMP;
+    return isFinalized(index) && generationStamps[index] == INITIAL_GENERATION_STAMP;
   }
 
-  /** Returns the first index from {@code startIndex} that is not standard, or the count. */
-  int findNonstandardEntry(int startIndex) {
-    int index = mayHaveNonstandardEntry ? startIndex : count;
-    while (index < count && isStandard(index)) {
-      index++;
-    }
-    return index;
+  boolean isFinalized(int index) {
+    return states[index] == FINALIZED;
   }
 
   /** Returns whether every entry is standard and has an ID of at most {@code lastBlockId}. */
@@ -104,17 +96,9 @@ final class ReplicaBatch {
   }
 
   void computeHashes() {
-    hashStandardReplicas(blockIds, lengths, count, hashes);
-    for (int i = findNonstandardEntry(0); i < count; i = findNonstandardEntry(i + 1)) {
-      hashes[i] =
-          ReplicaChecksums.hashReplica(blockIds[i], generationStamps[i], lengths[i], getState(i));
-    }
-  }
-
-  private static void hashStandardReplicas(
-      long[] blockIds, long[] lengths, int count, long[] hashes) {
     for (int i = 0; i < count; i++) {
-      hashes[i] = ReplicaChecksums.hashStandardReplica(blockIds[i], lengths[i]);
+      hashes[i] =
+          ReplicaChecksums.hashReplica(blockIds[i], generationStamps[i], lengths[i], states[i]);
     }
   }
 

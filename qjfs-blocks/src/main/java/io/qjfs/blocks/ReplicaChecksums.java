@@ -1,7 +1,5 @@
 package io.qjfs.blocks;
 
-import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
-
 import io.qjfs.common.memory.NativeMemory;
 import io.qjfs.common.memory.NativeRegion;
 import java.lang.invoke.VarHandle;
@@ -55,23 +53,17 @@ final class ReplicaChecksums implements AutoCloseable {
     return endIndex;
   }
 
-  /** Hashes a finalized replica with the initial generation stamp. */
-  static long hashStandardReplica(long blockId, long length) {
-    return mixBits(blockId * ID_KEY + length * LENGTH_KEY);
-  }
-
-  static long hashReplica(long blockId, long generationStamp, long length, ReplicaState state) {
-    long hash = hashStandardReplica(blockId, length);
-    return state == ReplicaState.FINALIZED && generationStamp == INITIAL_GENERATION_STAMP
-        ? hash
-        : mixBits(hash + generationStamp * STAMP_KEY + state.ordinal());
+  static long hashReplica(long blockId, long generationStamp, long length, int stateOrdinal) {
+    return mixBits(
+        blockId * ID_KEY + length * LENGTH_KEY + generationStamp * STAMP_KEY + stateOrdinal);
   }
 
   /** Returns the term of an index entry. A valid target, which a report may predate, has none. */
   static long hashEntry(BlockRecord block, @Nullable Replica replica) {
     return replica == null || (replica.state == ReplicaState.EXPECTED && block.isValid(replica))
         ? 0
-        : hashReplica(block.blockId, replica.generationStamp, replica.length, replica.state);
+        : hashReplica(
+            block.blockId, replica.generationStamp, replica.length, replica.state.ordinal());
   }
 
   /** The finalizer of SplitMix64. */

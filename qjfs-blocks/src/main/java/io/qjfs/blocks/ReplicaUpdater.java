@@ -7,18 +7,17 @@ import java.util.concurrent.atomic.AtomicLong;
  * the exclusive right of the node's {@link NodeReportState}.
  */
 final class ReplicaUpdater {
-  /** Above this size of the side table, excess replicas wait for a later report. */
-  private static final int MAX_SIDE_RECORDS_FOR_EXCESS = 1 << 23;
-
   private final BlockContext context;
   private final BlockIndex index;
   private final StandardRows standardRows;
+  private final ReplicaAdmission admission;
   private final AtomicLong deferredCount = new AtomicLong();
 
   ReplicaUpdater(BlockContext context) {
     this.context = context;
     index = context.index;
     standardRows = new StandardRows(context);
+    admission = new ReplicaAdmission(index, 64 << 20);
   }
 
   long getDeferredCount() {
@@ -40,7 +39,8 @@ final class ReplicaUpdater {
       long lastBlockId,
       BlockRecord block) {
     batch.computeHashes();
-    index.prefetchBlocks(batch.blockIds, batch.count, batch.rowAddresses);
+    batch.prefetcher.prefetchBlocks(index, batch.blockIds, batch.count);
+    standardRows.computeWords(node, batch);
     // The shared counter changes once per batch, so each thread may exceed the limit by one batch.
     int newDeferredCount = 0;
     for (int i = 0; i < batch.count; i++) {
@@ -49,7 +49,7 @@ final class ReplicaUpdater {
         break;
       }
       batch.hashes[i] = 0;
-      if (batch.blockIds[i] < BlockIds.FIRST_ID) {
+      if (batch.blockIds[i] < BlockIds.FIRST_ID && !index.readRow(batch.blockIds[i], batch.row)) {
         // This file system never allocates such an ID, so it does not own the replica.
         continue;
       }
@@ -90,7 +90,7 @@ final class ReplicaUpdater {
         context.orphans.discardReplicas(node, 1);
       }
     } else if (state == ReplicaState.DELETED) {
-      block.removeReplicas(replica -> replica.node.equals(node));
+      block.removeReplicas(entry -> entry.node.equals(node));
       index.storeAndUnlock(block);
       context.requestCheck(blockId);
       context.deletionPolicy.finishDeletion(node, blockId);
@@ -99,7 +99,14 @@ final class ReplicaUpdater {
         // The counts of unhealthy blocks may change.
         context.requestScan();
       }
-      updateReplica(block, node, state, generationStamp, batch.lengths[entryIndex], isFullReport);
+      boolean isNewReplica = block.findReplica(node) == null;
+      Replica replica = block.markReplica(node);
+      updateReplica(
+          block, replica, state, generationStamp, batch.lengths[entryIndex], isFullReport);
+      if (!admission.isAdmissible(block, replica, isNewReplica)) {
+        block.removeReplicas(replica::equals);
+        node.getReports().requireReport();
+      }
       context.commitBlock(block);
       batch.hashes[entryIndex] = ReplicaChecksums.hashEntry(block, block.findReplica(node));
     }
@@ -107,19 +114,11 @@ final class ReplicaUpdater {
 
   private void updateReplica(
       BlockRecord block,
-      StorageNode node,
+      Replica replica,
       ReplicaState state,
       long generationStamp,
       long length,
       boolean isFullReport) {
-    if (block.findReplica(node) == null
-        && block.isComplete()
-        && !block.needsRepair()
-        && index.getSideRecordCount() >= MAX_SIDE_RECORDS_FOR_EXCESS) {
-      node.getReports().requireReport();
-      return;
-    }
-    Replica replica = block.markReplica(node);
     boolean isRetained =
         replica.generationStamp == generationStamp
             && switch (replica.state) {

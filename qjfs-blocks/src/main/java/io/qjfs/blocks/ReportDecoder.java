@@ -2,6 +2,7 @@ package io.qjfs.blocks;
 
 import static io.qjfs.protocol.ProtoReader.LENGTH_DELIMITED;
 import static io.qjfs.protocol.ProtoReader.VARINT;
+import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
 
 import io.qjfs.protocol.MalformedMessageException;
 import io.qjfs.protocol.ProtoReader;
@@ -148,10 +149,10 @@ final class ReportDecoder {
   private int decodeRecords(int endPosition, Consumer<ReplicaBatch> sink) {
     int recordCount = 0;
     while (windowPosition < endPosition) {
-      int endIndex = decodeStandardRecords(endPosition);
+      int endIndex = decodeFinalizedRecords(endPosition);
       if (endIndex > batch.count) {
         recordCount += endIndex - batch.count;
-        batch.addStandardReplicas(endIndex, sink);
+        batch.addFinalizedReplicas(endIndex, sink);
       } else {
         long blockId = decodeZigZag(readWindowVarint());
         long length = readWindowVarint() & LENGTH_MASK;
@@ -165,14 +166,15 @@ final class ReportDecoder {
   }
 
   /**
-   * Stores the IDs and lengths of finalized replicas with the initial stamp, up to the first other
-   * record, and returns the next batch index. Needs no branch per byte, which the varying sizes of
-   * lengths would make unpredictable.
+   * Stores the IDs, lengths and stamps of finalized replicas, up to the first other record, and
+   * returns the next batch index. Needs no branch per byte, which the varying sizes of lengths
+   * would make unpredictable.
    */
-  private int decodeStandardRecords(int endPosition) {
+  private int decodeFinalizedRecords(int endPosition) {
     byte[] bytes = window;
     long[] blockIds = batch.blockIds;
     long[] lengths = batch.lengths;
+    long[] generationStamps = batch.generationStamps;
     int position = windowPosition;
     int index = batch.count;
     int idSize = 0;
@@ -188,13 +190,24 @@ final class ReportDecoder {
       }
       long lengthBytes = (long) LITTLE_ENDIAN_LONG.get(bytes, position + idSize);
       int lengthSize = getVarintSize(lengthBytes);
-      if (lengthSize > Long.BYTES - SUFFIX_BYTES
-          || ((lengthBytes >>> (lengthSize * Byte.SIZE)) & SUFFIX_MASK) != STANDARD_SUFFIX) {
-        break;
+      int stampPosition = position + idSize + lengthSize;
+      if (lengthSize <= Long.BYTES - SUFFIX_BYTES
+          && ((lengthBytes >>> (lengthSize * Byte.SIZE)) & SUFFIX_MASK) == STANDARD_SUFFIX) {
+        generationStamps[index] = INITIAL_GENERATION_STAMP;
+        position = stampPosition + SUFFIX_BYTES;
+      } else {
+        long stampBytes = (long) LITTLE_ENDIAN_LONG.get(bytes, stampPosition);
+        int stampSize = getVarintSize(stampBytes);
+        if (lengthSize > Long.BYTES
+            || stampSize > Long.BYTES
+            || bytes[stampPosition + stampSize] != 0) {
+          break;
+        }
+        generationStamps[index] = getVarintValue(stampBytes);
+        position = stampPosition + stampSize + 1;
       }
       blockIds[index] = decodeZigZag(getVarintValue(idBytes));
-      lengths[index++] = getVarintValue(lengthBytes);
-      position += idSize + SUFFIX_BYTES + lengthSize;
+      lengths[index++] = getVarintValue(lengthBytes) & LENGTH_MASK;
     }
     windowPosition = position;
     return index;

@@ -1,27 +1,36 @@
 package io.qjfs.blocks;
 
+import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
+
+import io.qjfs.store.BlockConstruction;
+
 /**
- * Bit layout of the word of a {@link BlockTable} row.
+ * Bit layout of the word of a {@link RowTable} row.
  *
  * <pre>
  * bits  0-47  three replica codes: node index (14), report mark (1), finalized (1); 0 = unused
- * bits 48-49  replication; 0 = the block is in the side table
+ * bits 48-49  replication; 0 = the block has an overflow record, see {@link RecordFormat}
  * bit     50  under construction
  * bits 51-56  low bits of the lap
- * bits 57-63  bits 21-27 of the length; the row's extension holds bits 0-20
+ * bits 57-63  bits 21-27 of the length code; the row's extension holds bits 0-20
  * </pre>
  *
- * <p>Under construction, the length is that of the finalized replicas.
+ * <p>A length code is the length itself up to nearly 256 MiB. The remaining codes stand for whole
+ * MiB, as in the full blocks of larger block sizes. Under construction, the length is that of the
+ * finalized replicas.
  */
 final class RowFormat {
   static final int CODE_BITS = 16;
   static final int FINALIZED_FLAG = 1;
   static final int LAP_BITS = 6;
-  static final int LENGTH_BITS = 28;
   static final long CONSTRUCTION_FLAG = 1L << 50;
-  static final long SIDE_TABLE_WORD = CONSTRUCTION_FLAG;
   static final long CODES_MASK = (1L << 48) - 1;
 
+  /** The code of a length that no row can hold. */
+  static final long NO_LENGTH_CODE = (1 << 28) - 1;
+
+  private static final long FIRST_MIB_CODE = (1 << 28) - (1 << 16);
+  private static final int MIB_SHIFT = 20;
   private static final int CODE_SHIFT = Integer.numberOfTrailingZeros(CODE_BITS);
   private static final int NODE_SHIFT = 2;
   private static final int REPLICATION_SHIFT = 48;
@@ -38,6 +47,21 @@ final class RowFormat {
 
   static int encodeReplica(int nodeIndex, int mark, boolean isFinalized) {
     return (nodeIndex << NODE_SHIFT) | (mark << 1) | (isFinalized ? FINALIZED_FLAG : 0);
+  }
+
+  static int encodeReplica(Replica replica) {
+    return encodeReplica(
+        replica.node.getIndex(), replica.mark, replica.state == ReplicaState.FINALIZED);
+  }
+
+  /** Appends a replica with the stamp and the length of its block. */
+  static void decodeReplica(int code, NodeRegistry registry, BlockRecord block) {
+    block
+        .appendReplica(registry.getNode(getNodeIndex(code)), getMark(code))
+        .setContent(
+            (code & FINALIZED_FLAG) != 0 ? ReplicaState.FINALIZED : ReplicaState.EXPECTED,
+            block.generationStamp,
+            block.length);
   }
 
   static int getCode(long word, int position) {
@@ -74,10 +98,10 @@ final class RowFormat {
     return (word & (FINALIZED_FLAG * CODE_LOW_BITS)) != 0;
   }
 
-  /** Compares the parts of the lap and the length that the row holds. */
-  static boolean matchesLowBits(long word, long extension, long lap, long length) {
-    return (((word ^ encodeBlock(0, lap, length)) >>> LAP_SHIFT)
-            | (extension ^ (length & BlockTable.EXTENSION_MASK)))
+  /** Compares the length code and the part of the lap that the row holds. */
+  static boolean matchesLowBits(long word, long extension, long lap, long lengthCode) {
+    return (((word ^ encodeBlock(0, lengthCode) ^ encodeLowLap(lap)) >>> LAP_SHIFT)
+            | (extension ^ (lengthCode & BlockTable.EXTENSION_MASK)))
         == 0;
   }
 
@@ -97,14 +121,82 @@ final class RowFormat {
     return (word >>> LAP_SHIFT) & LAP_MASK;
   }
 
-  static long getLowLength(long word, long extension) {
-    return ((word >>> LENGTH_SHIFT) << BlockTable.EXTENSION_BITS) | extension;
+  static long encodeLowLap(long lap) {
+    return (lap & LAP_MASK) << LAP_SHIFT;
   }
 
-  /** Returns the word of a complete block without replicas. */
-  static long encodeBlock(int replication, long lap, long length) {
+  static long encodeLength(long length) {
+    if (length >= 0 && length < FIRST_MIB_CODE) {
+      return length;
+    }
+    return Long.numberOfTrailingZeros(length) < MIB_SHIFT
+        ? NO_LENGTH_CODE
+        : Math.min(FIRST_MIB_CODE + (length >>> MIB_SHIFT), NO_LENGTH_CODE);
+  }
+
+  static long getLength(long word, long extension) {
+    long lengthCode = ((word >>> LENGTH_SHIFT) << BlockTable.EXTENSION_BITS) | extension;
+    return lengthCode < FIRST_MIB_CODE ? lengthCode : (lengthCode - FIRST_MIB_CODE) << MIB_SHIFT;
+  }
+
+  /** Returns the word of a complete block without replicas and without the lap. */
+  static long encodeBlock(int replication, long lengthCode) {
     return ((long) replication << REPLICATION_SHIFT)
-        | ((lap & LAP_MASK) << LAP_SHIFT)
-        | ((length >>> BlockTable.EXTENSION_BITS) << LENGTH_SHIFT);
+        | ((lengthCode >>> BlockTable.EXTENSION_BITS) << LENGTH_SHIFT);
+  }
+
+  static boolean isInlineReplication(int replication) {
+    return replication >= 1 && replication <= BlockRecord.INLINE_REPLICA_COUNT;
+  }
+
+  /** Returns {@link #NO_LENGTH_CODE} unless the block fits a row with {@code rowStamp}. */
+  static long getInlineLengthCode(BlockRecord block, long rowStamp) {
+    if (block.generationStamp != rowStamp
+        || !isInlineReplication(block.replication)
+        || block.getReplicaCount() > BlockRecord.INLINE_REPLICA_COUNT
+        || block.isUnderRecovery()
+        || block.recoveryId != 0) {
+      return NO_LENGTH_CODE;
+    }
+    long length = block.length;
+    // Only a block with the initial stamp gives up its own length for that of its replicas.
+    boolean isLengthFixed = block.isComplete() || rowStamp != INITIAL_GENERATION_STAMP;
+    for (int i = 0; i < block.getReplicaCount(); i++) {
+      Replica replica = block.getReplica(i);
+      if (replica.generationStamp != rowStamp) {
+        return NO_LENGTH_CODE;
+      }
+      if (replica.state == ReplicaState.FINALIZED && (!isLengthFixed || replica.length == length)) {
+        length = replica.length;
+        isLengthFixed = true;
+      } else if (replica.state != ReplicaState.EXPECTED) {
+        return NO_LENGTH_CODE;
+      }
+    }
+    return encodeLength(length);
+  }
+
+  /** Returns the word, without the lap, of a block that fits a row. */
+  static long encodeRow(BlockRecord block, long lengthCode) {
+    long word =
+        encodeBlock(block.replication, lengthCode) | (block.isComplete() ? 0 : CONSTRUCTION_FLAG);
+    for (int position = 0; position < block.getReplicaCount(); position++) {
+      word = setCode(word, position, encodeReplica(block.getReplica(position)));
+    }
+    return word;
+  }
+
+  /** Decodes a row without a record into a block that has been reset. */
+  static void decodeRow(Row row, NodeRegistry registry, BlockRecord block) {
+    long word = row.word;
+    block.generationStamp = row.generationStamp;
+    block.length = getLength(word, row.extension);
+    block.replication = getReplication(word);
+    if ((word & CONSTRUCTION_FLAG) != 0) {
+      block.constructionState = BlockConstruction.State.UNDER_CONSTRUCTION;
+    }
+    for (long codes = word & CODES_MASK; codes != 0; codes >>>= CODE_BITS) {
+      decodeReplica(getCode(codes, 0), registry, block);
+    }
   }
 }

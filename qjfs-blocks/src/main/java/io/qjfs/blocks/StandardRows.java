@@ -26,25 +26,29 @@ final class StandardRows {
   static boolean isStandardBlock(
       long generationStamp, int replication, @Nullable BlockConstruction construction) {
     return generationStamp == INITIAL_GENERATION_STAMP
-        && BlockIndex.isInlineReplication(replication)
+        && RowFormat.isInlineReplication(replication)
         && (construction == null
             || (construction.state() == BlockConstruction.State.UNDER_CONSTRUCTION
                 && construction.recoveryId() == 0
                 && construction.targetKeys().length <= BlockRecord.INLINE_REPLICA_COUNT));
   }
 
-  /** Stores a block that {@link #isStandardBlock} accepts. Declines if its slot is in use. */
+  /** Stores a block that {@link #isStandardBlock} accepts. Its slot is below the limit. */
   boolean tryAddBlock(
       long blockId, long length, int replication, @Nullable BlockConstruction construction) {
     long rowAddress = table.getRowAddress(BlockIds.getSlot(blockId));
+    long lengthCode = RowFormat.encodeLength(length);
     BlockTable.lockRow(rowAddress);
     try {
-      if (BlockTable.getWord(rowAddress) != 0) {
+      if (BlockTable.getWord(rowAddress) != 0 || lengthCode == RowFormat.NO_LENGTH_CODE) {
         return false;
       }
-      long word = index.storeFields(blockId, rowAddress, replication, length);
-      BlockTable.setWord(
-          rowAddress, construction == null ? word : addTargets(word, construction.targetKeys()));
+      long word = RowFormat.encodeBlock(replication, lengthCode);
+      table.storeRow(
+          blockId,
+          rowAddress,
+          construction == null ? word : addTargets(word, construction.targetKeys()),
+          lengthCode & BlockTable.EXTENSION_MASK);
       return true;
     } finally {
       BlockTable.unlockRow(rowAddress);
@@ -70,22 +74,28 @@ final class StandardRows {
   /** Completes a block. Declines unless it then needs no repair. */
   boolean tryCompleteBlock(long blockId, long length, int replication) {
     long slot = BlockIds.getSlot(blockId);
+    long lengthCode = RowFormat.encodeLength(length);
+    if (slot >= table.getSlotLimit()
+        || lengthCode == RowFormat.NO_LENGTH_CODE
+        || !RowFormat.isInlineReplication(replication)) {
+      return false;
+    }
     long rowAddress = table.getRowAddress(slot);
     BlockTable.lockRow(rowAddress);
     try {
       long word = BlockTable.getWord(rowAddress);
-      if (!BlockIndex.isInlineReplication(replication)
-          || RowFormat.getReplication(word) != replication
-          || index.getLap(slot, word) != BlockIds.getLap(blockId)
+      if (RowFormat.getReplication(word) != replication
+          || !table.isRowOf(blockId, word)
           || (RowFormat.hasFinalizedReplica(word)
-              && index.getLength(slot, rowAddress, word) != length)
+              && RowFormat.getLength(word, BlockTable.getExtension(rowAddress)) != length)
           || !hasExactlyPresentReplicas(word, replication)) {
         return false;
       }
-      BlockTable.setWord(
+      table.storeRow(
+          blockId,
           rowAddress,
-          index.storeFields(blockId, rowAddress, replication, length)
-              | (word & RowFormat.CODES_MASK));
+          RowFormat.encodeBlock(replication, lengthCode) | (word & RowFormat.CODES_MASK),
+          lengthCode & BlockTable.EXTENSION_MASK);
       return true;
     } finally {
       BlockTable.unlockRow(rowAddress);
@@ -106,71 +116,82 @@ final class StandardRows {
   }
 
   /**
-   * Stores the standard entries of a prefetched and hashed batch, from {@code startIndex} up to the
-   * first one whose row has another length or no position for the node. Returns that entry's index.
-   * The steps are separate loops, because an atomic instruction keeps iterations from overlapping.
+   * Prepares {@link #markFinalizedReplicas} for a prefetched batch. The steps are separate loops,
+   * because an atomic instruction keeps iterations from overlapping.
+   */
+  void computeWords(StorageNode node, ReplicaBatch batch) {
+    long[] blockIds = batch.blockIds;
+    long[] lengths = batch.lengths;
+    long[] rowAddresses = batch.prefetcher.rowAddresses;
+    long[] oldWords = batch.oldWords;
+    long[] newWords = batch.newWords;
+    long[] extensions = batch.extensions;
+    int[] oldCodes = batch.oldCodes;
+    int nodeIndex = node.getIndex();
+    int code = getFinalizedCode(node);
+    for (int i = 0; i < batch.count; i++) {
+      long word = BlockTable.getWord(rowAddresses[i]);
+      long extension = BlockTable.getExtension(rowAddresses[i]);
+      int position = RowFormat.findOwnOrFreePosition(word, nodeIndex);
+      if (position < RowFormat.getReplication(word)
+          && batch.generationStamps[i] == INITIAL_GENERATION_STAMP
+          && RowFormat.matchesLowBits(
+              word, extension, BlockIds.getLap(blockIds[i]), RowFormat.encodeLength(lengths[i]))
+          && table.matchesHighLap(blockIds[i])) {
+        oldWords[i] = word;
+        extensions[i] = extension;
+        oldCodes[i] = RowFormat.getCode(word, position);
+        newWords[i] = RowFormat.setCode(word, position, code);
+      } else {
+        oldWords[i] = 0;
+      }
+    }
+  }
+
+  private static int getFinalizedCode(StorageNode node) {
+    return RowFormat.encodeReplica(node.getIndex(), node.getCurrentMark(), true);
+  }
+
+  /**
+   * Stores the entries of a hashed batch, from {@code startIndex} up to the first one that is not a
+   * finalized copy of its block within the replication. Returns that entry's index.
    */
   int markFinalizedReplicas(
       StorageNode node, ReplicaBatch batch, int startIndex, long lastBlockId) {
-    // A standby that is behind gets whole batches of such entries, which would take quadratic time.
-    if (batch.blockIds[startIndex] > lastBlockId
-        || BlockTable.getWord(batch.rowAddresses[startIndex]) == 0) {
-      return startIndex;
+    int code = getFinalizedCode(node);
+    int endIndex = startIndex;
+    while (endIndex < batch.count
+        && batch.blockIds[endIndex] <= lastBlockId
+        && batch.isFinalized(endIndex)
+        && (tryStoreWord(batch, endIndex) || tryStoreCode(batch, endIndex, code))) {
+      endIndex++;
     }
-    int code = RowFormat.encodeReplica(node.getIndex(), node.getCurrentMark(), true);
-    int endIndex =
-        storeWords(batch, startIndex, computeWords(batch, startIndex, code, lastBlockId));
     updateNodeCounters(node, batch, startIndex, endIndex, code);
     return endIndex;
   }
 
-  private int computeWords(ReplicaBatch batch, int startIndex, int code, long lastBlockId) {
-    long[] blockIds = batch.blockIds;
-    long[] lengths = batch.lengths;
-    long[] rowAddresses = batch.rowAddresses;
-    long[] oldWords = batch.oldWords;
-    long[] newWords = batch.newWords;
-    int[] oldCodes = batch.oldCodes;
-    int nodeIndex = RowFormat.getNodeIndex(code);
-    int endIndex =
-        index.matchHighBits(blockIds, lengths, startIndex, batch.findNonstandardEntry(startIndex));
-    int i = startIndex;
-    for (; i < endIndex; i++) {
-      long word = BlockTable.getWord(rowAddresses[i]);
-      int position = RowFormat.findOwnOrFreePosition(word, nodeIndex);
-      if (position >= RowFormat.getReplication(word)
-          || blockIds[i] > lastBlockId
-          || !RowFormat.matchesLowBits(
-              word,
-              BlockTable.getExtension(rowAddresses[i]),
-              BlockIds.getLap(blockIds[i]),
-              lengths[i])) {
-        break;
-      }
-      oldWords[i] = word;
-      oldCodes[i] = RowFormat.getCode(word, position);
-      newWords[i] = RowFormat.setCode(word, position, code);
-    }
-    return i;
+  /** Declines if {@link #computeWords} has no result, or if the row has changed since. */
+  private static boolean tryStoreWord(ReplicaBatch batch, int entryIndex) {
+    long rowAddress = batch.prefetcher.rowAddresses[entryIndex];
+    long oldWord = batch.oldWords[entryIndex];
+    long newWord = batch.newWords[entryIndex];
+    return oldWord != 0
+        && (oldWord == newWord
+            ? BlockTable.getWord(rowAddress) == oldWord
+                && BlockTable.getExtension(rowAddress) == batch.extensions[entryIndex]
+            : BlockTable.tryReplaceWord(
+                rowAddress, oldWord, batch.extensions[entryIndex], newWord));
   }
 
-  /** Returns the index of the first row that has changed since {@link #computeWords}. */
-  private static int storeWords(ReplicaBatch batch, int startIndex, int endIndex) {
-    long[] lengths = batch.lengths;
-    long[] rowAddresses = batch.rowAddresses;
-    long[] oldWords = batch.oldWords;
-    long[] newWords = batch.newWords;
-    int i = startIndex;
-    while (i < endIndex
-        && (oldWords[i] == newWords[i]
-            || BlockTable.tryReplaceWord(
-                rowAddresses[i],
-                oldWords[i],
-                lengths[i] & BlockTable.EXTENSION_MASK,
-                newWords[i]))) {
-      i++;
-    }
-    return i;
+  private boolean tryStoreCode(ReplicaBatch batch, int entryIndex, int code) {
+    batch.oldCodes[entryIndex] =
+        index.tryReplaceCode(
+            batch.blockIds[entryIndex],
+            batch.generationStamps[entryIndex],
+            batch.lengths[entryIndex],
+            code,
+            batch.row);
+    return batch.oldCodes[entryIndex] != BlockIndex.NOT_REPLACED;
   }
 
   private void updateNodeCounters(

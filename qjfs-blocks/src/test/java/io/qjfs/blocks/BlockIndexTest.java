@@ -14,6 +14,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class BlockIndexTest {
   @Test
@@ -117,7 +119,7 @@ class BlockIndexTest {
     var context = new BlockContext(BlockOptions.newBuilder("test").build(), () -> 0, Random::new);
     try {
       context.edits.onBlockAdded(BlockIds.FIRST_ID, 1001, 5, 3, null);
-      context.editApplier.finishLoad(BlockIds.FIRST_ID);
+      context.index.finishLoad(BlockIds.FIRST_ID);
       // A node without counters makes the update fail after the row is locked.
       var node = new StorageNode(1, 1, new AtomicLongArray(0), new LocationTable());
       var batch = new ReplicaBatch();
@@ -135,13 +137,101 @@ class BlockIndexTest {
   }
 
   @Test
-  void reusesSlotWhoseRemovalIsQueuedAndRejectsSlotInUse() {
+  void reusesSlotWhoseRemovalIsQueued() {
     try (TestServer server = new TestServer().finishEmptyLoad()) {
       server.addCompleteBlock(BlockIds.composeId(1, 5), 3);
       server.listener.onBlockRemoved(BlockIds.composeId(1, 5), 1001);
       server.addCompleteBlock(BlockIds.composeId(2, 5), 3);
-      assertThatThrownBy(() -> server.addCompleteBlock(BlockIds.composeId(3, 5), 3))
-          .hasMessageContaining("slot is in use");
+      assertThat(server.manager.getContext().index.mayHaveSparseRows()).isFalse();
+    }
+  }
+
+  @Test
+  void acceptsIdsWithEqualSlotBitsAndRejectsDuplicateIds() {
+    try (TestServer server = new TestServer().finishEmptyLoad()) {
+      List<Long> blockIds = List.of(5L, BlockIds.composeId(2, 5), BlockIds.composeId(3000, 5));
+      blockIds.forEach(blockId -> server.addCompleteBlock(blockId, 3));
+      for (long blockId : blockIds) {
+        assertThat(server.manager.isMissing(blockId)).isTrue();
+        assertThatThrownBy(() -> server.addCompleteBlock(blockId, 3))
+            .hasMessageContaining("already in the index: blockId=" + blockId);
+        server.listener.onBlockRemoved(blockId, 1001);
+      }
+    }
+  }
+
+  @Test
+  void allocatesSlotsFromZeroAboveImportedIds() throws RemoteError {
+    try (TestServer server = new TestServer()) {
+      long importedId = BlockIds.composeId(130, 9L << 30);
+      server.listener.onBlockAdded(importedId, 77_000, 1, 3, null);
+      server.manager.finishLoad(importedId);
+      long blockId = server.manager.allocateBlockId(importedId);
+      assertThat(blockId).isEqualTo(BlockIds.composeId(131, 0));
+      assertThat(server.manager.allocateBlockId(blockId)).isEqualTo(blockId + 1);
+      assertThatThrownBy(() -> server.manager.allocateBlockId(Long.MAX_VALUE))
+          .hasMessageContaining("No block ID is left");
+    }
+  }
+
+  @Test
+  void appliesEntriesOfOneBlockInReportOrder() {
+    try (TestServer server = new TestServer().finishEmptyLoad()) {
+      TestNode node = new TestNode(0, 0);
+      server.addCompleteBlock(BlockIds.FIRST_ID, 3);
+      StoredReplica received = node.storeReplica(BlockIds.FIRST_ID);
+      StoredReplica deleted = received.withState(ReplicaState.DELETED);
+      server.joinNodes(List.of(node));
+      server.sendIncrementalReport(node, deleted, received, received);
+      assertThat(server.manager.getStatistics().replicaCount()).isEqualTo(1);
+      assertThat(server.getLocations(BlockIds.FIRST_ID)).containsExactly(node.uuid);
+      server.sendIncrementalReport(node, received, deleted);
+      assertThat(server.getLocations(BlockIds.FIRST_ID)).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(BlockPopulation.class)
+  void reportsComparesLocatesAndScansEveryKindOfBlock(BlockPopulation population) {
+    int blockCount = 2000;
+    try (TestServer server = new TestServer(options -> options.setMinChecksumReplicas(0))) {
+      population.loadBlocks(server.listener, 0, blockCount, position -> position);
+      server.manager.finishLoad(population.getLastBlockId(blockCount));
+      List<TestNode> nodes = TestNode.createNodes(10, 10);
+      for (int number = 0; number < blockCount; number++) {
+        var replica =
+            new StoredReplica(
+                population.getBlockId(number),
+                population.getGenerationStamp(number),
+                population.getLength(number),
+                ReplicaState.FINALIZED);
+        nodes
+            .subList(0, population.getReplication(number))
+            .forEach(node -> node.storeReplica(replica));
+      }
+      server.joinNodes(nodes);
+      nodes.forEach(server::sendFullReport);
+      assertThat(server.manager.getComparedReportCount()).isEqualTo(nodes.size());
+      for (int number = 0; number < blockCount; number++) {
+        assertThat(
+                server
+                    .locateBlock(
+                        population.getBlockId(number), population.getGenerationStamp(number))
+                    .getLocsList())
+            .extracting(info -> info.getId().getDatanodeUuid())
+            .containsExactlyInAnyOrderElementsOf(
+                nodes.stream()
+                    .limit(population.getReplication(number))
+                    .map(node -> node.uuid)
+                    .toList());
+      }
+
+      TestNode node = nodes.getFirst();
+      node.replicas.keySet().removeIf(blockId -> blockId % 4 == 0);
+      server.sendFullReport(node);
+      server.advanceSeconds(20);
+      assertThat(server.manager.getStatistics().underReplicatedBlockCount())
+          .isEqualTo(blockCount - node.replicas.size());
     }
   }
 }

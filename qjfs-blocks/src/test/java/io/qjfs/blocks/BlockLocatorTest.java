@@ -38,7 +38,8 @@ class BlockLocatorTest {
   void ordersHostOfClientFirst() {
     var table = new LocationTable();
     List<NodeLocation> locations = new ArrayList<>();
-    long word = RowFormat.encodeBlock(3, 1, 0);
+    Row row = new Row();
+    row.word = RowFormat.encodeBlock(3, 0);
     for (int nodeIndex = 1; nodeIndex <= 3; nodeIndex++) {
       InetAddress address = InetAddress.ofLiteral("192.0.2." + nodeIndex);
       var node = new StorageNode(nodeIndex, nodeIndex, StorageNode.createEntryCounts(), table);
@@ -52,12 +53,13 @@ class BlockLocatorTest {
               address.getAddress()));
       node.setLocation(locations.getLast());
       node.setLiveness(StorageNode.Liveness.LIVE);
-      word = RowFormat.setCode(word, nodeIndex - 1, RowFormat.encodeReplica(nodeIndex, 0, true));
+      row.word =
+          RowFormat.setCode(row.word, nodeIndex - 1, RowFormat.encodeReplica(nodeIndex, 0, true));
     }
     Random random = new Random(1);
     for (int i = 0; i < 30; i++) {
       List<byte[]> result = new ArrayList<>();
-      assertThat(table.tryAddLocations(word, locations.get(i % 3).address(), random, result))
+      assertThat(table.tryAddLocations(row, locations.get(i % 3).address(), random, result))
           .isTrue();
       assertThat(result).hasSize(3).startsWith(locations.get(i % 3).encodedInfo());
     }

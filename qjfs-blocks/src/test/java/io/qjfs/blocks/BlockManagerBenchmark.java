@@ -1,5 +1,6 @@
 package io.qjfs.blocks;
 
+import static io.qjfs.blocks.BlockPopulation.computeHash;
 import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +9,7 @@ import io.netty.buffer.Unpooled;
 import io.qjfs.blocks.TestNode.StoredReplica;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.BlockConstruction;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -23,11 +25,11 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
- * Measures the block manager without sockets. Arguments: block count, node count, thread count.
- * Report figures exclude the time to generate the requests.
+ * Measures the block manager without sockets. Arguments: block count, node count, thread count,
+ * {@link BlockPopulation}. Reports are in random order, like those of a DataNode. Report figures
+ * exclude the time to generate the requests.
  */
 final class BlockManagerBenchmark {
   private static final int CALL_COUNT = 200_000;
@@ -37,13 +39,16 @@ final class BlockManagerBenchmark {
   private final List<TestNode> nodes;
   private final int threadCount;
   private final long blockCount;
+  private final BlockPopulation population;
   private long lastBlockId;
 
-  private BlockManagerBenchmark(long blockCount, int nodeCount, int threadCount) {
+  private BlockManagerBenchmark(
+      long blockCount, int nodeCount, int threadCount, BlockPopulation population) {
+    this.population = population;
     this.blockCount = blockCount / nodeCount * nodeCount;
     this.threadCount = threadCount;
     nodes = TestNode.createNodes(nodeCount, Math.max(1, nodeCount / 20));
-    lastBlockId = BlockIds.FIRST_ID + this.blockCount - 1;
+    lastBlockId = population.getLastBlockId(this.blockCount);
   }
 
   public static void main(String[] arguments) throws RemoteError {
@@ -51,7 +56,8 @@ final class BlockManagerBenchmark {
         new BlockManagerBenchmark(
             Long.parseLong(arguments[0]),
             Integer.parseInt(arguments[1]),
-            Integer.parseInt(arguments[2]));
+            Integer.parseInt(arguments[2]),
+            BlockPopulation.valueOf(arguments[3]));
     benchmark.measureLoad();
     benchmark.measureFullReports("initial reports");
     benchmark.measureFullReports("repeated reports");
@@ -61,16 +67,7 @@ final class BlockManagerBenchmark {
       benchmark.measureCalls();
       benchmark.measureReplay();
     }
-    System.out.println(benchmark.server.manager.getStatistics());
-  }
-
-  private static long computeHash(long value) {
-    return new SplittableRandom(value).nextLong() >>> 1;
-  }
-
-  private static long getLength(long slot) {
-    long hash = computeHash(slot);
-    return hash % 3 == 0 ? hash >>> (36 + (hash & 15)) : 1 << 27;
+    benchmark.measureReplicationChange();
   }
 
   private void runInParallel(long taskCount, LongConsumer task) {
@@ -87,34 +84,87 @@ final class BlockManagerBenchmark {
     }
   }
 
+  /** Only the blocks of a fresh namespace are in the order of their files. */
+  private long getLoadedNumber(long position) {
+    long groupCount = blockCount / 3;
+    return population == BlockPopulation.FRESH || position >= 3 * groupCount
+        ? position
+        : position / 3 * 2_654_435_761L % groupCount * 3 + position % 3;
+  }
+
   private void measureLoad() {
+    long heapBytes = measureHeapBytes();
     long startNanos = System.nanoTime();
     runInParallel(
         Math.ceilDiv(blockCount, CALL_COUNT),
-        chunk -> {
-          for (long slot = chunk * CALL_COUNT;
-              slot < Math.min(blockCount, (chunk + 1) * CALL_COUNT);
-              slot++) {
-            server.listener.onBlockAdded(
-                BlockIds.FIRST_ID + slot, INITIAL_GENERATION_STAMP, getLength(slot), 3, null);
-          }
-        });
+        chunk ->
+            population.loadBlocks(
+                server.listener,
+                chunk * CALL_COUNT,
+                Math.min(blockCount, (chunk + 1) * CALL_COUNT),
+                this::getLoadedNumber));
+    double peakBytes = (double) server.manager.getIndexBytes();
     server.manager.finishLoad(lastBlockId);
-    System.out.printf("load: %.2f s%n", (System.nanoTime() - startNanos) / 1e9);
+    System.out.printf(
+        "load: %.2f s; bytes per block: %.2f (%.2f during the load) and %.2f of heap%n",
+        (System.nanoTime() - startNanos) / 1e9,
+        server.manager.getIndexBytes() / (double) blockCount,
+        peakBytes / blockCount,
+        (measureHeapBytes() - heapBytes) / (double) blockCount);
   }
 
-  /** In every range of nodeCount slots, each node holds three at pseudo-random positions. */
-  private StoredReplica getReplica(long nodeIndex, long replicaIndex) {
-    long range = replicaIndex / 3;
-    long slot =
-        range * nodes.size()
-            + (computeHash(range) / 2 + nodeIndex + replicaIndex % 3 * (nodes.size() / 3))
-                % nodes.size();
-    return new StoredReplica(
-        BlockIds.FIRST_ID + slot,
-        INITIAL_GENERATION_STAMP,
-        getLength(slot),
-        ReplicaState.FINALIZED);
+  private static long measureHeapBytes() {
+    System.gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+  }
+
+  /**
+   * In every range of nodeCount blocks, each node holds one first replica, one second and so on.
+   */
+  private List<StoredReplica> generateReplicas(int nodeIndex) {
+    List<StoredReplica> replicas = new ArrayList<>();
+    int nodeCount = nodes.size();
+    int maxReplication = population.getMaxReplication();
+    for (long range = 0; range < blockCount / nodeCount; range++) {
+      for (long rank = 0; rank < maxReplication; rank++) {
+        long offset = computeHash(range) / 2 + nodeIndex + rank * (nodeCount / maxReplication);
+        long number = range * nodeCount + offset % nodeCount;
+        if (rank < population.getReplication(number)) {
+          replicas.add(
+              new StoredReplica(
+                  population.getBlockId(number),
+                  population.getGenerationStamp(number),
+                  population.getLength(number),
+                  ReplicaState.FINALIZED));
+        }
+      }
+    }
+    Collections.shuffle(replicas, new SplittableRandom(nodeIndex));
+    return replicas;
+  }
+
+  /** Raises the replication of up to 20 million blocks to 4, and times each block. */
+  private void measureReplicationChange() {
+    long changeCount = Math.min(blockCount, 20_000_000);
+    EditQueue edits = server.manager.getContext().edits;
+    long startNanos = System.nanoTime();
+    long previousNanos = startNanos;
+    long maxNanos = 0;
+    for (long number = 0; number < changeCount; number++) {
+      edits.onBlockChanged(
+          population.getBlockId(number),
+          population.getGenerationStamp(number),
+          population.getLength(number),
+          4,
+          null);
+      edits.applyChanges();
+      long nowNanos = System.nanoTime();
+      maxNanos = Math.max(maxNanos, nowNanos - previousNanos);
+      previousNanos = nowNanos;
+    }
+    System.out.printf(
+        "replication change: %d ns per block, longest %.2f ms%n",
+        (previousNanos - startNanos) / changeCount, maxNanos / 1e6);
   }
 
   private void measureFullReports(String label) {
@@ -128,12 +178,7 @@ final class BlockManagerBenchmark {
           int nodeIndex = order.get((int) position);
           TestNode node = nodes.get(nodeIndex);
           server.registerNode(node);
-          var storage =
-              TestNode.encodeStorage(
-                  LongStream.range(0, 3 * blockCount / nodes.size())
-                          .mapToObj(i -> getReplica(nodeIndex, i))
-                      ::iterator,
-                  65_536);
+          var storage = TestNode.encodeStorage(generateReplicas(nodeIndex), 65_536);
           byte[] request =
               node.buildFullReport(server.requestLease(node), 1, 0, 1, storage).toByteArray();
           long startNanos = System.nanoTime();
@@ -143,14 +188,16 @@ final class BlockManagerBenchmark {
             elapsedNanos.add(2 * (System.nanoTime() - startNanos));
           }
         });
-    assertThat(server.manager.getStatistics().replicaCount()).isEqualTo(3 * blockCount);
+    long replicaCount = server.manager.getContext().editApplier.getRequiredReplicaCount();
+    assertThat(server.manager.getStatistics().replicaCount()).isEqualTo(replicaCount);
     System.out.printf(
         "%s: %.1f thread-seconds, %.1f ns per replica%n",
-        label, elapsedNanos.sum() / 1e9, elapsedNanos.sum() / (3.0 * blockCount));
+        label, elapsedNanos.sum() / 1e9, elapsedNanos.sum() / (double) replicaCount);
   }
 
-  private void measureScan() {
-    server.addCompleteBlock(++lastBlockId, 3);
+  private void measureScan() throws RemoteError {
+    lastBlockId = server.manager.allocateBlockId(lastBlockId);
+    server.addCompleteBlock(lastBlockId, 3);
     server.advanceSeconds(12);
     long startNanos = System.nanoTime();
     while (server.manager.getStatistics().missingBlockCount() == 0) {
@@ -220,6 +267,7 @@ final class BlockManagerBenchmark {
     SplittableRandom random = new SplittableRandom(lastBlockId);
     long[][] targets = new long[ROUND_SIZE][];
     long[] blockIds = new long[ROUND_SIZE];
+    long[] stamps = new long[ROUND_SIZE];
     byte[][] reports = new byte[ROUND_SIZE][];
     long[] noKeys = {};
     ByteBuf output = Unpooled.buffer();
@@ -257,18 +305,17 @@ final class BlockManagerBenchmark {
           nanos,
           "removed",
           i -> server.listener.onBlockRemoved(blockIds[i], INITIAL_GENERATION_STAMP));
+      for (int i = 0; i < ROUND_SIZE; i++) {
+        long number = random.nextLong(blockCount);
+        blockIds[i] = population.getBlockId(number);
+        stamps[i] = population.getGenerationStamp(number);
+      }
       measureRound(
           nanos,
           "locate",
-          _ ->
+          i ->
               manager.writeLocatedBlock(
-                  output.clear(),
-                  1,
-                  BlockIds.FIRST_ID + random.nextLong(blockCount),
-                  INITIAL_GENERATION_STAMP,
-                  1,
-                  0,
-                  TestServer.LOOPBACK));
+                  output.clear(), 1, blockIds[i], stamps[i], 1, 0, TestServer.LOOPBACK));
       measureRound(nanos, "applyRemoved", this::runMaintenanceOnce);
     }
     nanos.replaceAll((_, total) -> total / CALL_COUNT);

@@ -132,9 +132,13 @@ final class TestServer implements AutoCloseable {
   }
 
   LocatedBlockProto locateBlock(long blockId) {
+    return locateBlock(blockId, INITIAL_GENERATION_STAMP);
+  }
+
+  LocatedBlockProto locateBlock(long blockId, long generationStamp) {
     ByteBuf output = Unpooled.buffer();
     manager.writeLocatedBlock(
-        output, 1, blockId, INITIAL_GENERATION_STAMP, TestNode.BLOCK_LENGTH, 7, LOOPBACK);
+        output, 1, blockId, generationStamp, TestNode.BLOCK_LENGTH, 7, LOOPBACK);
     try {
       return ReportBadBlocksRequestProto.parseFrom(ByteBufUtil.getBytes(output)).getBlocks(0);
     } catch (InvalidProtocolBufferException e) {
