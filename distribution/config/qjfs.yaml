@@ -37,6 +37,8 @@ security:
   # kerberos:
   #   principal: qjfs/_HOST@EXAMPLE.COM
   #   keytab: qjfs.keytab
+  #   data-node-principal: dn/_HOST@EXAMPLE.COM
+  #   data-node-keytab: /etc/security/keytabs/dn.service.keytab
 
   # (b) Simple authentication: a client in these networks can claim any user name.
   # trusted-networks: [10.1.0.0/16]
