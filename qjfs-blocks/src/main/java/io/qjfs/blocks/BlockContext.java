@@ -3,6 +3,7 @@ package io.qjfs.blocks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.qjfs.blocks.token.BlockTokens;
+import io.qjfs.common.StorageIdentity;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -18,8 +19,7 @@ final class BlockContext {
   private static final int MAX_UNCHECKED_BLOCKS = 1024;
 
   final BlockOptions options;
-  final String blockPoolId;
-  final byte[] encodedBlockPoolId;
+
   final ServiceClock clock;
   final Supplier<RandomGenerator> randomSource;
   final NodeRegistry registry;
@@ -31,6 +31,12 @@ final class BlockContext {
   final EditQueue edits;
   final ReportWaiters reportWaiters = new ReportWaiters();
   final DeletionPolicy deletionPolicy = new DeletionPolicy(this);
+
+  /** Null until a new cluster has committed its first epoch. */
+  volatile @Nullable StorageIdentity storageIdentity;
+
+  volatile String blockPoolId = "";
+  volatile byte[] encodedBlockPoolId = new byte[0];
 
   /** Null on a standby. */
   volatile @Nullable RepairScheduler scheduler;
@@ -53,8 +59,9 @@ final class BlockContext {
       BlockOptions options, LongSupplier nanoClock, Supplier<RandomGenerator> randomSource) {
     this.options = options;
     this.randomSource = randomSource;
-    blockPoolId = options.getBlockPoolId();
-    encodedBlockPoolId = blockPoolId.getBytes(UTF_8);
+    if (options.clusterId() != null) {
+      setStorageIdentity(StorageIdentity.deriveFrom(options.clusterId()));
+    }
     clock = new ServiceClock(nanoClock);
     registry = new NodeRegistry(options, clock);
     index = new BlockIndex(registry);
@@ -63,6 +70,12 @@ final class BlockContext {
     leases = new ReportLeases(options, clock, randomSource);
     editApplier = new EditApplier(this);
     edits = new EditQueue(this, editApplier);
+  }
+
+  void setStorageIdentity(StorageIdentity identity) {
+    blockPoolId = identity.blockPoolId();
+    encodedBlockPoolId = blockPoolId.getBytes(UTF_8);
+    storageIdentity = identity;
   }
 
   /** Reports that some block may need repair. */

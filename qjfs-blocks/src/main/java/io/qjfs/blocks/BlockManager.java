@@ -2,6 +2,7 @@ package io.qjfs.blocks;
 
 import io.netty.buffer.ByteBuf;
 import io.qjfs.blocks.token.BlockTokens;
+import io.qjfs.common.StorageIdentity;
 import io.qjfs.common.ThreadScheduling;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
@@ -174,6 +175,11 @@ public final class BlockManager implements BlockService, AutoCloseable {
   /** Throws unless the caller may send this {@code commitBlockSynchronization} call. */
   public void authorizeRecoveryResult(RpcCall call) throws RemoteError {
     datanodeService.authorizeRecoveryResult(call);
+  }
+
+  /** Lets the storage nodes of {@code identity} register. Must precede the first promotion. */
+  public void setStorageIdentity(StorageIdentity identity) {
+    context.setStorageIdentity(identity);
   }
 
   @Override

@@ -4,10 +4,12 @@ import java.net.InetAddress;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Settings of a {@link BlockManager}. Durations exclude pauses of the server.
  *
+ * @param clusterId the HDFS cluster ID, or null if {@link BlockManager#setStorageIdentity} follows
  * @param heartbeatIntervalMillis heartbeat interval of the storage nodes; paces background work
  * @param staleTimeoutMillis silence after which a node is avoided
  * @param deadTimeoutMillis silence after which a node's replicas are replaced
@@ -24,7 +26,7 @@ import java.util.function.Predicate;
  * @param multiNodeHosts addresses that may register several nodes without Kerberos
  */
 public record BlockOptions(
-    String clusterId,
+    @Nullable String clusterId,
     long heartbeatIntervalMillis,
     long staleTimeoutMillis,
     long deadTimeoutMillis,
@@ -45,18 +47,13 @@ public record BlockOptions(
     return new Builder(clusterId);
   }
 
-  int getNamespaceId() {
-    return (int) (NodeKeys.computeKey(clusterId) >>> 33) | 1;
-  }
-
-  /** DataNodes use the ID as a directory name and expect the form BP-number-address-number. */
-  String getBlockPoolId() {
-    return "BP-" + getNamespaceId() + "-0.0.0.0-0";
+  public static Builder newBuilder() {
+    return new Builder(null);
   }
 
   /** Starts with the production defaults. */
   public static final class Builder {
-    private final String clusterId;
+    private final @Nullable String clusterId;
     private Duration heartbeatInterval = Duration.ofSeconds(3);
     private Duration staleTimeout = Duration.ofSeconds(30);
     private Duration deadTimeout = Duration.ofMinutes(10);
@@ -73,7 +70,7 @@ public record BlockOptions(
     private Predicate<InetAddress> allowedHosts = InetAddress::isLoopbackAddress;
     private Predicate<InetAddress> multiNodeHosts = InetAddress::isLoopbackAddress;
 
-    private Builder(String clusterId) {
+    private Builder(@Nullable String clusterId) {
       this.clusterId = clusterId;
     }
 

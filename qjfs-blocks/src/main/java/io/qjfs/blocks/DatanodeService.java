@@ -2,6 +2,7 @@ package io.qjfs.blocks;
 
 import io.netty.buffer.ByteBuf;
 import io.qjfs.blocks.token.BlockTokens;
+import io.qjfs.common.StorageIdentity;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.MalformedMessageException;
 import io.qjfs.protocol.ProtoMessages;
@@ -120,13 +121,24 @@ final class DatanodeService {
     return ProtoMessages.parseMessage(parser, call.getRequest());
   }
 
-  private void handleVersionRequest(RpcCall call) {
+  private StorageIdentity getStorageIdentity() throws RemoteError {
+    StorageIdentity identity = context.storageIdentity;
+    if (identity == null) {
+      throw new RemoteError(
+          ErrorType.RETRIABLE,
+          "The server has not yet learned its cluster's identity from the journal");
+    }
+    return identity;
+  }
+
+  private void handleVersionRequest(RpcCall call) throws RemoteError {
+    StorageIdentity identity = getStorageIdentity();
     StorageInfoProto.Builder storage =
         StorageInfoProto.newBuilder()
             .setLayoutVersion(LAYOUT_VERSION)
-            .setNamespceID(context.options.getNamespaceId())
-            .setClusterID(context.options.clusterId())
-            .setCTime(0);
+            .setNamespceID(identity.namespaceId())
+            .setClusterID(identity.clusterId())
+            .setCTime(identity.creationTimeMillis());
     // A node accepts ACTIVE in this reply without comparing txids, which would bypass fencing.
     NamespaceInfoProto.Builder info =
         NamespaceInfoProto.newBuilder()
@@ -143,10 +155,12 @@ final class DatanodeService {
   private void handleRegistration(RpcCall call) throws RemoteError {
     DatanodeRegistrationProto registration =
         parseRequest(RegisterDatanodeRequestProto.parser(), call).getRegistration();
-    if (!registration.getStorageInfo().getClusterID().equals(context.options.clusterId())) {
+    String nodeClusterId = registration.getStorageInfo().getClusterID();
+    if (!nodeClusterId.equals(getStorageIdentity().clusterId())) {
       throw new RemoteError(
           ErrorType.IO,
-          "The storage node does not belong to clusterId=" + context.options.clusterId());
+          "The storage node belongs to another cluster or format: clusterId=%s, expected %s"
+              .formatted(nodeClusterId, getStorageIdentity().clusterId()));
     }
     InetAddress address = call.getCaller().remoteAddress();
     DatanodeIDProto id =

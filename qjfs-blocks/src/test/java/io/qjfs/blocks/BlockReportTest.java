@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import io.qjfs.blocks.TestNode.StoredReplica;
+import io.qjfs.common.StorageIdentity;
 import io.qjfs.protocol.FakeCall;
 import io.qjfs.store.BlockConstruction;
 import io.qjfs.store.NamespaceView;
@@ -417,11 +418,12 @@ class BlockReportTest {
   @Test
   void refusesUnlistedHostsOtherClustersAndUnregisteredNodes() {
     try (TestServer restricted = new TestServer(options -> options.setAllowedHosts(_ -> false));
-        TestServer other = new TestServer(_ -> BlockOptions.newBuilder("other"))) {
+        TestServer other = new TestServer(options -> options)) {
+      other.manager.setStorageIdentity(StorageIdentity.deriveFrom("other"));
       assertThat(restricted.sendCall("registerDatanode", node.buildRegistration()).error)
           .hasMessageContaining("not listed");
       assertThat(other.sendCall("registerDatanode", node.buildRegistration()).error)
-          .hasMessageContaining("clusterId=other");
+          .hasMessageContaining("clusterId=test, expected other");
     }
     TestNode unknown = new TestNode(99, 0);
     assertThat(server.sendIncrementalReport(unknown).error).hasMessageContaining("must register");

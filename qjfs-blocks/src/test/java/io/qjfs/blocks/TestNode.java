@@ -4,6 +4,7 @@ import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.qjfs.common.StorageIdentity;
 import io.qjfs.protocol.ProtoWriter;
 import io.qjfs.protocol.client.DatanodeRegistrations;
 import java.util.List;
@@ -26,7 +27,7 @@ import org.apache.hadoop.thirdparty.protobuf.MessageLite;
 /** The replicas of one storage node, and its requests as Hadoop's generated classes encode them. */
 final class TestNode {
   static final String CLUSTER_ID = "test";
-  static final String POOL_ID = BlockOptions.newBuilder(CLUSTER_ID).build().getBlockPoolId();
+  static final String POOL_ID = StorageIdentity.deriveFrom(CLUSTER_ID).blockPoolId();
   static final long BLOCK_LENGTH = 1000;
 
   record StoredReplica(long blockId, long generationStamp, long length, ReplicaState state) {

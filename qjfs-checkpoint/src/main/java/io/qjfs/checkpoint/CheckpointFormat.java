@@ -2,7 +2,11 @@ package io.qjfs.checkpoint;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.qjfs.common.ClusterIdentity;
+import io.qjfs.common.JournalId;
+import io.qjfs.common.StorageIdentity;
 import java.io.IOException;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +19,9 @@ import java.util.zip.CRC32C;
  * <pre>
  * header  "QJFSCKPT", checksum of the rest of the header (4), version (4), txid (8), digest (8),
  *         createdMillis (8), file size (8), chunk count (4), index checksum (4),
- *         cluster ID length (1), cluster ID
+ *         cluster ID length (1), cluster ID, journal ID (3 x 8), inherited storage identity (1), and
+ *         if that is 1: cluster ID and block pool ID (2 + length each), namespace ID (4),
+ *         creation time (8)
  * chunks  in the order of the index
  * index   per chunk: type (4), length (4), checksum (4)
  * </pre>
@@ -27,7 +33,13 @@ final class CheckpointFormat {
   static final int MAX_CHUNK_COUNT = 1 << 22;
 
   private static final long MAGIC = 0x514A_4653_434B_5054L;
-  private static final int VERSION = 1;
+
+  /**
+   * Ends after the cluster ID. Still written for the legacy identity, so that 0.2.0 can read it.
+   */
+  private static final int LEGACY_VERSION = 1;
+
+  private static final int VERSION = 2;
   private static final int CHECKSUM_OFFSET = 8;
   private static final int VERSION_OFFSET = 12;
   private static final int INDEX_ENTRY_BYTES = 12;
@@ -65,10 +77,49 @@ final class CheckpointFormat {
           "clusterId=" + info.clusterId() + " exceeds " + MAX_CLUSTER_ID_BYTES + " bytes");
     }
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-    header.putLong(MAGIC).putInt(0).putInt(VERSION).putLong(info.txid()).putLong(info.digest());
+    int version = info.identity().equals(ClusterIdentity.LEGACY) ? LEGACY_VERSION : VERSION;
+    header.putLong(MAGIC).putInt(0).putInt(version).putLong(info.txid()).putLong(info.digest());
     header.putLong(info.createdMillis()).putLong(info.sizeBytes()).putInt(info.chunkCount());
     header.putInt(indexChecksum).put((byte) clusterId.length).put(clusterId);
+    if (version == VERSION) {
+      putIdentity(header, info.identity());
+    }
     return header.putInt(CHECKSUM_OFFSET, computeHeaderChecksum(header)).clear();
+  }
+
+  private static void putIdentity(ByteBuffer header, ClusterIdentity identity) {
+    JournalId journalId = identity.journalId();
+    header
+        .putLong(journalId.nonce())
+        .putLong(journalId.originTxid())
+        .putLong(journalId.originDigest());
+    StorageIdentity storage = identity.inheritedStorage();
+    header.put((byte) (storage == null ? 0 : 1));
+    if (storage != null) {
+      putString(header, storage.clusterId());
+      putString(header, storage.blockPoolId());
+      header.putInt(storage.namespaceId()).putLong(storage.creationTimeMillis());
+    }
+  }
+
+  private static ClusterIdentity readIdentity(ByteBuffer header) {
+    return new ClusterIdentity(
+        new JournalId(header.getLong(), header.getLong(), header.getLong()),
+        header.get() == 0
+            ? null
+            : new StorageIdentity(
+                readString(header), readString(header), header.getInt(), header.getLong()));
+  }
+
+  private static void putString(ByteBuffer header, String value) {
+    byte[] bytes = value.getBytes(UTF_8);
+    header.putShort((short) bytes.length).put(bytes);
+  }
+
+  private static String readString(ByteBuffer header) {
+    byte[] bytes = new byte[Short.toUnsignedInt(header.getShort())];
+    header.get(bytes);
+    return new String(bytes, UTF_8);
   }
 
   static ByteBuffer encodeIndex(List<Chunk> chunks) {
@@ -89,7 +140,7 @@ final class CheckpointFormat {
       throw new DamagedCheckpointException(source, "wrong magic number or header checksum");
     }
     int version = header.getInt();
-    if (version != VERSION) {
+    if (version != VERSION && version != LEGACY_VERSION) {
       throw new IOException(
           "Checkpoint %s has formatVersion=%d; this release reads formatVersion=%d"
               .formatted(source, version, VERSION));
@@ -111,9 +162,16 @@ final class CheckpointFormat {
       throw new DamagedCheckpointException(source, "invalid chunkCount=" + chunkCount);
     }
     String clusterId = new String(clusterIdBytes, UTF_8);
-    return new Header(
-        new CheckpointInfo(clusterId, txid, digest, createdMillis, sizeBytes, chunkCount),
-        indexChecksum);
+    try {
+      ClusterIdentity identity =
+          version == LEGACY_VERSION ? ClusterIdentity.LEGACY : readIdentity(header);
+      return new Header(
+          new CheckpointInfo(
+              clusterId, identity, txid, digest, createdMillis, sizeBytes, chunkCount),
+          indexChecksum);
+    } catch (BufferUnderflowException | IllegalArgumentException e) {
+      throw new DamagedCheckpointException(source, "invalid cluster identity: " + e);
+    }
   }
 
   static List<Chunk> readIndex(RangeSource source, Header header) throws IOException {

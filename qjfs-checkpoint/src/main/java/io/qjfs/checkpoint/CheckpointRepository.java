@@ -2,7 +2,10 @@ package io.qjfs.checkpoint;
 
 import static java.util.Objects.requireNonNull;
 
+import io.qjfs.common.ClusterIdentity;
+import io.qjfs.common.JournalId;
 import io.qjfs.common.PrivateFiles;
+import io.qjfs.common.StorageIdentity;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -16,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -88,12 +92,36 @@ public final class CheckpointRepository {
     }
   }
 
+  /** Starts the first checkpoint of a cluster whose storage nodes hold no blocks yet. */
   public CheckpointWriter createWriter(long txid) throws IOException {
-    return createWriter(txid, DiskPriority.FOREGROUND);
+    return createWriter(txid, null);
   }
 
-  public CheckpointWriter createWriter(long txid, DiskPriority priority) throws IOException {
-    return new CheckpointWriter(getPath(txid), clusterId, txid, priority);
+  /** Starts the first checkpoint of a cluster that takes over the blocks of {@code storage}. */
+  public CheckpointWriter createWriter(long txid, @Nullable StorageIdentity storage)
+      throws IOException {
+    return createWriter(
+        txid, new ClusterIdentity(JournalId.UNKNOWN, storage), DiskPriority.FOREGROUND);
+  }
+
+  /** Starts a checkpoint. Refuses to replace one of another journal, such as an older backup. */
+  public CheckpointWriter createWriter(long txid, ClusterIdentity identity, DiskPriority priority)
+      throws IOException {
+    Optional<CheckpointInfo> existing = findCheckpoint(txid);
+    if (existing.isPresent()) {
+      checkJournalId(existing.get(), identity.journalId());
+    }
+    return new CheckpointWriter(getPath(txid), clusterId, identity, txid, priority);
+  }
+
+  /** Throws unless the local {@code checkpoint} belongs to the journal {@code expectedId}. */
+  void checkJournalId(CheckpointInfo checkpoint, JournalId expectedId) throws IOException {
+    if (!checkpoint.identity().journalId().isCompatibleWith(expectedId)) {
+      throw new IOException(
+          "%s is from another format or restore, and is kept: journalId=%s, expected %s"
+              .formatted(
+                  getPath(checkpoint.txid()), checkpoint.identity().journalId(), expectedId));
+    }
   }
 
   public CheckpointReader openReader(long txid) throws IOException {

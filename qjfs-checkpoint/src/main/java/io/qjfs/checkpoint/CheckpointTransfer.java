@@ -1,6 +1,7 @@
 package io.qjfs.checkpoint;
 
 import io.qjfs.common.ChunkSink;
+import io.qjfs.common.JournalId;
 import io.qjfs.common.admin.AdminClient;
 import io.qjfs.common.admin.AdminException;
 import io.qjfs.common.admin.AdminServer;
@@ -14,6 +15,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Copies checkpoints between repositories. Addresses are admin ports. Methods block. */
@@ -32,10 +34,13 @@ public final class CheckpointTransfer {
   /** An earlier release sends no {@code priority}. */
   record ReadRequest(long txid, long offset, long lengthBytes, @Nullable DiskPriority priority) {}
 
-  record FetchRequest(long txid, long digest, String sourceHost, int sourcePort) {}
+  /** An earlier release sends no {@code journalId}. */
+  record FetchRequest(
+      @Nullable JournalId journalId, long txid, long digest, String sourceHost, int sourcePort) {}
 
   private final CheckpointRepository repository;
   private final AdminClient client;
+  private volatile Predicate<JournalId> journalFilter = _ -> true;
 
   public CheckpointTransfer(CheckpointRepository repository, AdminClient client) {
     this.repository = repository;
@@ -55,6 +60,11 @@ public final class CheckpointTransfer {
     server.addStreamHandler(READ_PATH, ReadRequest.class, this::handleRead);
     server.addHandler(
         FETCH_PATH, FetchRequest.class, request -> handleFetch(request, retainedCount));
+  }
+
+  /** Restricts the checkpoints that peers can store here to those whose journal ID matches. */
+  public void setJournalFilter(Predicate<JournalId> filter) {
+    journalFilter = filter;
   }
 
   /** Returns the peer's checkpoints, newest first. */
@@ -99,7 +109,8 @@ public final class CheckpointTransfer {
     try (CheckpointReader reader =
             repository.checkIdentity(
                 new CheckpointReader(new RemoteSource(client, peer, info, priority)), txid);
-        CheckpointWriter writer = repository.createWriter(txid, priority)) {
+        CheckpointWriter writer =
+            repository.createWriter(txid, reader.getInfo().identity(), priority)) {
       return writer.copyCheckpoint(reader, sink, threadCount, progress);
     }
   }
@@ -116,7 +127,11 @@ public final class CheckpointTransfer {
         peer,
         FETCH_PATH,
         new FetchRequest(
-            checkpoint.txid(), checkpoint.digest(), source.getHostString(), source.getPort()),
+            checkpoint.identity().journalId(),
+            checkpoint.txid(),
+            checkpoint.digest(),
+            source.getHostString(),
+            source.getPort()),
         CheckpointInfo.class,
         RemoteSource.READ_TIMEOUT.plusSeconds(checkpoint.sizeBytes() / MIN_FETCH_BYTES_PER_SECOND));
   }
@@ -146,6 +161,7 @@ public final class CheckpointTransfer {
 
   private synchronized CheckpointInfo handleFetch(FetchRequest request, int retainedCount)
       throws IOException {
+    checkJournalId(Objects.requireNonNullElse(request.journalId(), JournalId.LEGACY));
     CheckpointInfo info;
     try {
       info = repository.verifyCheckpoint(request.txid());
@@ -177,6 +193,17 @@ public final class CheckpointTransfer {
             .count();
     repository.retainLatest(Math.max(retainedCount, (int) newerCount + 1));
     return info;
+  }
+
+  /** A checkpoint of another journal would displace this server's own. */
+  private void checkJournalId(JournalId journalId) throws IOException {
+    if (!journalFilter.test(journalId)) {
+      throw new AdminException(
+          AdminException.CONFLICT, "This server's log does not belong to journalId=" + journalId);
+    }
+    for (CheckpointInfo local : repository.listCheckpoints()) {
+      repository.checkJournalId(local, journalId);
+    }
   }
 
   private static AdminException createNotFound(long txid) {

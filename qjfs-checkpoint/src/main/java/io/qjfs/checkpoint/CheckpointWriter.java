@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.qjfs.checkpoint.CheckpointFormat.Chunk;
 import io.qjfs.common.ChunkSink;
+import io.qjfs.common.ClusterIdentity;
 import io.qjfs.common.PrivateFiles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -26,6 +27,7 @@ public final class CheckpointWriter implements ChunkSink, Closeable {
   private final Path directory;
   private final Path temporaryFile;
   private final String clusterId;
+  private final ClusterIdentity identity;
   private final long txid;
   private final DirectFile output;
   private final List<Chunk> chunks = new ArrayList<>();
@@ -34,10 +36,12 @@ public final class CheckpointWriter implements ChunkSink, Closeable {
   private boolean sealed;
 
   /** Starts a checkpoint that will replace {@code file}. Only its owner can read it. */
-  CheckpointWriter(Path file, String clusterId, long txid, DiskPriority priority)
+  CheckpointWriter(
+      Path file, String clusterId, ClusterIdentity identity, long txid, DiskPriority priority)
       throws IOException {
     this.file = file;
     this.clusterId = clusterId;
+    this.identity = identity;
     this.txid = txid;
     directory = requireNonNull(file.toAbsolutePath().getParent());
     temporaryFile = Files.createTempFile(directory, file.getFileName() + ".", TEMPORARY_SUFFIX);
@@ -83,7 +87,14 @@ public final class CheckpointWriter implements ChunkSink, Closeable {
     ByteBuffer index = CheckpointFormat.encodeIndex(chunks);
     long sizeBytes = nextOffset + CheckpointFormat.alignLength(index.remaining());
     CheckpointInfo info =
-        new CheckpointInfo(clusterId, txid, digest, createdMillis, sizeBytes, chunks.size());
+        new CheckpointInfo(
+            clusterId,
+            identity.resolveOrigin(txid, digest),
+            txid,
+            digest,
+            createdMillis,
+            sizeBytes,
+            chunks.size());
     output.writePadded(
         CheckpointFormat.encodeHeader(info, CheckpointFormat.computeChecksum(index)), 0);
     output.writePadded(index, nextOffset);

@@ -95,10 +95,10 @@ class CheckpointRepositoryTest {
     SMALL_CHUNKS.writeCheckpoint(repository, 1);
     assertThatThrownBy(() -> CheckpointRepository.open(directory, "other").listCheckpoints())
         .hasMessageContaining("expected clusterId=other");
-    ByteBuffer file = ByteBuffer.wrap(Files.readAllBytes(repository.getPath(1))).putInt(12, 2);
+    ByteBuffer file = ByteBuffer.wrap(Files.readAllBytes(repository.getPath(1))).putInt(12, 99);
     updateHeaderChecksum(file);
     Files.write(repository.getPath(1), file.array());
-    assertThatThrownBy(repository::listCheckpoints).hasMessageContaining("formatVersion=2");
+    assertThatThrownBy(repository::listCheckpoints).hasMessageContaining("formatVersion=99");
     assertThat(repository.getPath(1)).exists();
   }
 

@@ -3,6 +3,8 @@ package io.qjfs.checkpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.qjfs.common.ClusterIdentity;
+import io.qjfs.common.JournalId;
 import io.qjfs.common.admin.AdminClient;
 import io.qjfs.common.admin.AdminServer;
 import io.qjfs.common.tls.CertificateAuthority;
@@ -112,8 +114,37 @@ class CheckpointTransferTest {
   }
 
   @Test
+  void checkpointOfAnotherFormatDisplacesNone() throws IOException {
+    var otherIdentity = new ClusterIdentity(new JournalId(9, 0, 8), null);
+    CheckpointInfo kept;
+    try (CheckpointWriter writer =
+        target.repository.createWriter(5, otherIdentity, DiskPriority.FOREGROUND)) {
+      kept = writer.commit(TestChunks.DIGEST);
+    }
+    CHUNKS.writeCheckpoint(source.repository, 5);
+    CheckpointInfo newer = CHUNKS.writeCheckpoint(source.repository, 9);
+
+    assertThatThrownBy(() -> replicateCheckpoint(newer)).hasMessageContaining("another format");
+    assertThatThrownBy(
+            () ->
+                target.transfer.downloadCheckpoint(
+                    source.server.getAddress(), 5, ProgressListener.NONE))
+        .hasMessageContaining("another format");
+    assertThat(target.repository.listCheckpoints()).containsExactly(kept);
+  }
+
+  @Test
+  void serverWithTheLogOfAnotherFormatStoresNoCopy() throws IOException {
+    target.transfer.setJournalFilter(JournalId.LEGACY::isCompatibleWith);
+    CheckpointInfo info = CHUNKS.writeCheckpoint(source.repository, 5);
+    assertThatThrownBy(() -> replicateCheckpoint(info)).hasMessageContaining("does not belong");
+    assertThat(targetDirectory).isEmptyDirectory();
+  }
+
+  @Test
   void copyWithAnotherDigestIsNotConfirmed() throws IOException {
-    try (CheckpointWriter writer = target.repository.createWriter(5)) {
+    try (CheckpointWriter writer =
+        target.repository.createWriter(5, TestChunks.IDENTITY, DiskPriority.FOREGROUND)) {
       writer.commit(TestChunks.DIGEST + 1);
     }
     CheckpointInfo info = CHUNKS.writeCheckpoint(source.repository, 5);

@@ -3,6 +3,9 @@ package io.qjfs.checkpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.common.ChunkSink;
+import io.qjfs.common.ClusterIdentity;
+import io.qjfs.common.JournalId;
+import io.qjfs.common.StorageIdentity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -15,6 +18,9 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** A set of chunks with distinct types. */
 record TestChunks(Map<Integer, ByteBuffer> contents) implements ChunkSink {
+  static final ClusterIdentity IDENTITY =
+      new ClusterIdentity(
+          new JournalId(7, 0, 8), new StorageIdentity("CID-1", "BP-2-10.0.0.1-3", 2, 3));
   static final long DIGEST = 0xFEDC_BA98_7654_3210L;
 
   TestChunks() {
@@ -56,7 +62,8 @@ record TestChunks(Map<Integer, ByteBuffer> contents) implements ChunkSink {
   }
 
   CheckpointInfo writeCheckpoint(CheckpointRepository repository, long txid) throws IOException {
-    try (CheckpointWriter writer = repository.createWriter(txid)) {
+    try (CheckpointWriter writer =
+        repository.createWriter(txid, IDENTITY, DiskPriority.FOREGROUND)) {
       contents.entrySet().parallelStream()
           .forEach(
               entry -> {

@@ -1,12 +1,15 @@
 package io.qjfs.journal;
 
+import io.qjfs.common.JournalId;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Snapshot of a {@link JournalClient}.
  *
+ * @param journalId the journal that the client uses; missing in the JSON of release 0.2.0
  * @param role what the client is doing
  * @param epoch the epoch that it writes, or else the highest promised epoch that it has seen
  * @param commitTxid highest txid known to be committed
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param eventCounts occurrences of each {@link JournalEvent} since the process started
  */
 public record JournalStatus(
+    JournalId journalId,
     Role role,
     long epoch,
     long commitTxid,
@@ -30,6 +34,10 @@ public record JournalStatus(
     @Nullable Takeover lastTakeover,
     Map<JournalEvent, Long> eventCounts) {
 
+  public JournalStatus {
+    journalId = Objects.requireNonNullElse(journalId, JournalId.LEGACY);
+  }
+
   /** Roles in the order of a takeover. */
   public enum Role {
     STANDBY,
@@ -38,8 +46,13 @@ public record JournalStatus(
     ACTIVE
   }
 
-  /** A journal server and its latest report; {@code status} is null while it is unreachable. */
-  public record Server(String id, @Nullable JournalServerStatus status) {}
+  /**
+   * A journal server and its latest report.
+   *
+   * @param status null while the server is unreachable or refuses this client
+   * @param refusal how the server's journal ID or member list differs from this client's, or null
+   */
+  public record Server(String id, @Nullable JournalServerStatus status, @Nullable String refusal) {}
 
   /**
    * Durations of the phases of one takeover.

@@ -1,9 +1,12 @@
 package io.qjfs.server;
 
 import io.qjfs.common.DataDirectory;
+import io.qjfs.common.JournalId;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.JournalServerConfig;
+import io.qjfs.journal.JournalMember;
 import io.qjfs.journal.JournalOptions;
+import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.journal.runtime.JournalFormatter;
 import io.qjfs.journal.runtime.JournalServerRuntime;
 import io.qjfs.server.status.AdminApi;
@@ -26,8 +29,10 @@ public final class JournalServerProcess implements AutoCloseable {
     try {
       runtime =
           JournalServerRuntime.start(
-              config.clusterId(),
-              id,
+              new JournalMember(
+                  config.clusterId(),
+                  id,
+                  config.journalServers().stream().map(JournalServerConfig::id).toList()),
               server.getBindAddress(server.journalPort()),
               server.dataDirectory().resolve(JOURNAL_DIRECTORY),
               config.journal().markDirectory(),
@@ -38,6 +43,7 @@ public final class JournalServerProcess implements AutoCloseable {
       resources.close();
       throw e;
     }
+    resources.checkpoints().transfer().setJournalFilter(this::belongsToJournal);
     resources.adminServer().addHandler(AdminApi.STATUS_PATH, this::getStatus);
   }
 
@@ -59,10 +65,17 @@ public final class JournalServerProcess implements AutoCloseable {
     return new JournalServerProcess(config, config.getJournalServer(id));
   }
 
+  /** A log that cannot be opened has no known identity, and its server still stores checkpoints. */
+  private boolean belongsToJournal(JournalId journalId) {
+    JournalIdentity identity = runtime.getIdentity();
+    return identity == null || identity.journalId().isCompatibleWith(journalId);
+  }
+
   public JournalProcessStatus getStatus() {
     return new JournalProcessStatus(
         id,
         runtime.getStatus(),
+        runtime.getIdentity(),
         runtime.getDiskError(),
         runtime.getEventCounts(),
         resources.getProcessStatus());

@@ -5,16 +5,20 @@ import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.checkpoint.CheckpointWriter;
 import io.qjfs.common.DataDirectory;
 import io.qjfs.common.Failures;
+import io.qjfs.common.JournalId;
 import io.qjfs.common.admin.AdminException;
 import io.qjfs.common.admin.AdminServer;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
+import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.server.checkpoint.CheckpointLoader;
 import io.qjfs.server.checkpoint.Checkpointer;
 import io.qjfs.server.checkpoint.JournalPurger;
-import io.qjfs.server.state.ReplicatedState;
+import io.qjfs.server.monitor.ClusterReporter;
+import io.qjfs.server.monitor.ServerReport;
 import io.qjfs.server.state.StateLoader;
 import io.qjfs.server.status.AdminApi;
+import io.qjfs.server.status.JournalProcessStatus;
 import io.qjfs.server.status.NamespaceServerStatus;
 import io.qjfs.server.status.NamespaceServerStatus.State;
 import io.qjfs.store.BlockListener;
@@ -23,6 +27,8 @@ import io.qjfs.store.NamespaceStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -59,7 +65,9 @@ public final class NamespaceServer implements AutoCloseable {
   private NamespaceServer(ClusterConfig config, NamespaceServerConfig server) throws IOException {
     resources = ServerResources.open(config, server);
     context = ServerContext.open(config, server, resources.identity());
-    loader = new CheckpointLoader(resources.checkpoints(), ServerSettings.LOAD_THREAD_COUNT);
+    loader =
+        new CheckpointLoader(
+            resources.checkpoints(), this::requestJournalIds, ServerSettings.LOAD_THREAD_COUNT);
     checkpointer =
         new Checkpointer(resources.checkpoints(), ServerSettings.CHECKPOINT_THREAD_COUNT);
     purger = new JournalPurger(resources.checkpoints());
@@ -222,12 +230,12 @@ public final class NamespaceServer implements AutoCloseable {
     while (!backgroundThreads.isShutdown()) {
       loadObstacle = "it is loading a checkpoint";
       BlockManager blocks = BlockManager.start(ServerSettings.getBlockOptions(config));
-      ReplicatedState state;
+      CheckpointLoader.Loaded loaded;
       try (StateLoader stateLoader =
           new StateLoader(
               NamespaceStore.newLoader(
                   ServerSettings.getMemoryLimitBytes(config), blocks.getBlockListener()))) {
-        state = loader.loadState(stateLoader, minimumTxid, ServerSettings.getRetryLimits(config));
+        loaded = loader.loadState(stateLoader, minimumTxid, ServerSettings.getRetryLimits(config));
       } catch (IOException e) {
         blocks.close();
         loadObstacle = Failures.describeFailure(e);
@@ -235,10 +243,20 @@ public final class NamespaceServer implements AutoCloseable {
         Thread.sleep(LOAD_RETRY_DELAY);
         continue;
       }
-      blocks.finishLoad(state.getStore().getLatestView().getLastBlockId());
-      return new NamespaceService(context, state, blocks, this::startCheckpoint);
+      blocks.finishLoad(loaded.state().getStore().getLatestView().getLastBlockId());
+      return new NamespaceService(
+          context, loaded.identity(), loaded.state(), blocks, this::startCheckpoint);
     }
     throw new InterruptedException();
+  }
+
+  private List<JournalId> requestJournalIds() {
+    var reporter = new ClusterReporter(context.config(), resources.adminClient());
+    return ServerReport.getStatuses(reporter.collectReport().journalServers()).stream()
+        .map(JournalProcessStatus::identity)
+        .filter(Objects::nonNull)
+        .map(JournalIdentity::journalId)
+        .toList();
   }
 
   private CompletableFuture<CheckpointInfo> startCheckpoint(NamespaceService current) {

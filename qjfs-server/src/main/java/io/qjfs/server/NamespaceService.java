@@ -7,9 +7,11 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutorGroup;
 import io.qjfs.blocks.BlockManager;
+import io.qjfs.common.ClusterIdentity;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.net.Transport;
 import io.qjfs.common.placement.CpuPlacement;
+import io.qjfs.journal.JournalBinding;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.JournalStatus;
@@ -63,6 +65,7 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
   private final RpcServer clientServer;
   private final RpcServer storageServer;
   private volatile ServerRole role = new ServerRole.Standby();
+  private volatile ClusterIdentity clusterIdentity;
   private volatile JournalStatus journalStatus;
   private volatile Summary rootSummary;
   private volatile long blockIndexBytes;
@@ -72,6 +75,7 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
   /** Starts the service, which takes ownership of state and blocks. */
   NamespaceService(
       ServerContext context,
+      ClusterIdentity loadedIdentity,
       ReplicatedState state,
       BlockManager blocks,
       Function<NamespaceService, CompletableFuture<?>> checkpointStarter)
@@ -79,6 +83,7 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
     this.context = context;
     this.state = state;
     this.blocks = blocks;
+    setClusterIdentity(loadedIdentity);
     ClusterConfig config = context.config();
     memoryLimitBytes = ServerSettings.getMemoryLimitBytes(config);
     rootSummary = state.getStore().getLatestView().getSummary(NamespaceView.ROOT_DIRECTORY);
@@ -99,7 +104,7 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
                     .next()),
             InstantSource.system(),
             this);
-    snapshots = new SnapshotSource(pipeline);
+    snapshots = new SnapshotSource(pipeline, () -> clusterIdentity);
     EventLoopGroup clientLoops =
         addThreads(
             Transport.newPollingEventLoopGroup(
@@ -317,10 +322,20 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
         () -> role instanceof ServerRole.Standby && System.nanoTime() - rejectionEndNanos < 0);
   }
 
+  private void setClusterIdentity(ClusterIdentity identity) {
+    clusterIdentity = identity;
+    identity
+        .findStorageIdentity(context.config().clusterId())
+        .ifPresent(blocks::setStorageIdentity);
+  }
+
   private JournalClientRuntime connectJournal() throws IOException {
     ClusterConfig config = context.config();
     return new JournalClientRuntime(
-        config.clusterId(),
+        new JournalBinding(
+            config.clusterId(),
+            clusterIdentity.journalId(),
+            journalId -> setClusterIdentity(clusterIdentity.withJournalId(journalId))),
         context.server().id(),
         config.journalServers().stream()
             .map(server -> new JournalEndpoint(server.id(), server.host(), server.journalPort()))

@@ -73,7 +73,7 @@ final class ServerSettings {
 
   static BlockOptions getBlockOptions(ClusterConfig config) {
     StorageConfig storage = config.storage();
-    return BlockOptions.newBuilder(config.clusterId())
+    return BlockOptions.newBuilder()
         .setHeartbeatInterval(storage.heartbeatInterval())
         .setStaleTimeout(storage.staleTimeout())
         .setDeadTimeout(storage.deadTimeout())

@@ -1,13 +1,17 @@
 package io.qjfs.server;
 
 import io.qjfs.blocks.BlockManager;
+import io.qjfs.common.ClusterIdentity;
 import io.qjfs.common.Failures;
+import io.qjfs.common.JournalId;
 import io.qjfs.common.PrivateFiles;
+import io.qjfs.common.StorageIdentity;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.JournalServerConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.common.placement.CpuPlacement;
 import io.qjfs.journal.JournalClient;
+import io.qjfs.journal.JournalMember;
 import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.runtime.JournalFormatter;
 import io.qjfs.journal.runtime.JournalServerRuntime;
@@ -124,8 +128,7 @@ final class StandbyWarmUp {
         ServerContext otherContext = openScratchContext(realContext, config, 1, security);
         JournalServerRuntime _ =
             JournalServerRuntime.start(
-                config.clusterId(),
-                journal.id(),
+                new JournalMember(config.clusterId(), journal.id(), List.of(journal.id())),
                 journal.getBindAddress(journal.journalPort()),
                 journalDirectory,
                 directory,
@@ -162,8 +165,12 @@ final class StandbyWarmUp {
             ServerSettings.createEmptyStore(context.config(), blocks.getBlockListener()),
             new RetryTable(ServerSettings.getRetryLimits(context.config())));
     blocks.finishLoad(0);
+    var identity =
+        new ClusterIdentity(
+            JournalId.createUnassigned(0, state.getCommittedVersion().digest()),
+            StorageIdentity.deriveFrom(context.config().clusterId()));
     return new NamespaceService(
-        context, state, blocks, _ -> CompletableFuture.completedFuture(state));
+        context, identity, state, blocks, _ -> CompletableFuture.completedFuture(state));
   }
 
   static ClusterConfig createScratchConfig(Path directory) throws IOException {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.qjfs.blocks.BlockManager;
 import io.qjfs.checkpoint.CheckpointRepository;
+import io.qjfs.common.ClusterIdentity;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.common.tls.CertificateAuthority;
@@ -78,7 +79,9 @@ class NamespaceServiceTest {
                 ServerSettings.createEmptyStore(config, blocks.getBlockListener())),
             new RetryTable(ServerSettings.getRetryLimits(config)));
     blocks.finishLoad(0);
-    service = new NamespaceService(context, state, blocks, _ -> new CompletableFuture<>());
+    service =
+        new NamespaceService(
+            context, ClusterIdentity.LEGACY, state, blocks, _ -> new CompletableFuture<>());
     repository = CheckpointRepository.open(directory.resolve("checkpoints"), config.clusterId());
     checkpointer = new Checkpointer(new CheckpointPeers(config, server, repository, null), 1);
   }

@@ -30,6 +30,8 @@ class HealingScenarioTest extends ScenarioTestBase {
             !server.hasLostData()
                 && server.isVoter()
                 && server.getStatus().commitTxid() == ns1.node.getStatus().commitTxid());
+    // One server does not suffice to learn the journal ID.
+    ns2.node.setCheckpointJournalId(ns1.node.getJournalId());
     ns2.node.kill();
     cluster.getJournalNodes().stream()
         .filter(other -> other != server)

@@ -22,6 +22,7 @@ final class ScriptedServer implements JournalListener {
   final NamespaceNode node;
   final List<String> appliedEdits = new ArrayList<>();
   private final NavigableMap<Long, String> uncommittedEdits = new TreeMap<>();
+  long checkpointTxid;
   long activeEpoch;
   long confirmedTicket;
   long purgedTxid;
@@ -38,7 +39,7 @@ final class ScriptedServer implements JournalListener {
     process.addExitHandler(_ -> activeEpoch = 0);
     SimulatedThread sequencer = process.createThread();
     node.createClient(process.createThread(), sequencer, this);
-    node.callClient(client -> client.start(0));
+    node.callClient(client -> client.start(checkpointTxid));
     reportProgress(sequencer);
   }
 

@@ -249,6 +249,18 @@ final class ServerSession implements ReplyHandler {
   private void sendRegistration(ProtoReader versionReply) {
     NamespaceInfoProto namespace =
         parseReply(VersionResponseProto.parser(), versionReply).getInfo();
+    String serverClusterId = namespace.getStorageInfo().getClusterID();
+    String nodeClusterId = context.clusterIdFile.getOrStoreId(serverClusterId);
+    if (!nodeClusterId.equals(serverClusterId)) {
+      LOG.error(
+          "Incompatible clusterIDs: nodeIndex={}, nodeClusterId={}, server={}, serverClusterId={}",
+          node.getIndex(),
+          nodeClusterId,
+          connection.getAddress(),
+          serverClusterId);
+      close();
+      return;
+    }
     node.handleHandshake(this, namespace.getState());
     // As in a stock DataNode, changes made during the registration call are kept.
     if (!node.isActiveSession(this)) {

@@ -21,6 +21,7 @@ final class SimulatorContext implements AutoCloseable {
 
   final SimulatorOptions options;
   final @Nullable SiteModel site;
+  final ClusterIdFile clusterIdFile;
   final int dataPort;
   final int maximumPendingChangesPerSession;
 
@@ -45,6 +46,7 @@ final class SimulatorContext implements AutoCloseable {
   SimulatorContext(SimulatorOptions options, int dataPort, int threadCount) {
     this.options = options;
     this.dataPort = dataPort;
+    clusterIdFile = new ClusterIdFile(options.dataDirectory());
     SiteParameters parameters = options.site();
     site = parameters == null ? null : new SiteModel(parameters);
     maximumPendingChangesPerSession = MAXIMUM_PENDING_CHANGES / options.nodes().hostedCount();

@@ -9,6 +9,7 @@ import io.qjfs.cli.TextTable;
 import io.qjfs.cli.Units;
 import io.qjfs.common.Failures;
 import io.qjfs.journal.protocol.Batch;
+import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.journal.runtime.SegmentInspector;
 import io.qjfs.server.JournalServerProcess;
 import java.io.IOException;
@@ -124,20 +125,28 @@ public final class InspectCommand implements Callable<Integer> {
           Units.formatBytes(segment.validBytes()),
           segment.condition());
     }
-    return "Journal: promised epoch %d, purged through txid %d%n%s"
-        .formatted(journal.state().promisedEpoch(), journal.state().purgedTxid(), table);
+    JournalIdentity identity = journal.state().identity();
+    return "Journal: promised epoch %d, purged through txid %d%n  %s%n%s"
+        .formatted(
+            journal.state().promisedEpoch(),
+            journal.state().purgedTxid(),
+            identity == null
+                ? "no journal ID yet"
+                : "journal ID %s, members %s".formatted(identity.journalId(), identity.memberIds()),
+            table);
   }
 
   private static String formatCheckpoint(CheckpointResult result) {
     CheckpointInfo header = result.header();
     return header == null
         ? "%s: DAMAGED: %s%n".formatted(result.file(), result.error())
-        : "%s: INTACT%n  cluster %s, txid %d, digest %s%n  %s in %d chunks, written %s%n"
+        : "%s: INTACT%n  cluster %s, txid %d, digest %s%n  journal ID %s%n  %s in %d chunks, written %s%n"
             .formatted(
                 result.file(),
                 header.clusterId(),
                 header.txid(),
                 Units.formatDigest(header.digest()),
+                header.identity().journalId(),
                 Units.formatBytes(header.sizeBytes()),
                 header.chunkCount(),
                 Instant.ofEpochMilli(header.createdMillis()));

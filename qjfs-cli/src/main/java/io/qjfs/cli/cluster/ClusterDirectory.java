@@ -5,6 +5,8 @@ import io.qjfs.cli.ConfigOptions;
 import io.qjfs.common.PrivateFiles;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.ConfigException;
+import io.qjfs.common.config.JournalServerConfig;
+import io.qjfs.journal.runtime.JournalServerRuntime;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -16,6 +18,9 @@ import java.util.stream.Stream;
 
 /** The files of a local cluster. {@code path} is absolute. */
 record ClusterDirectory(Path path) {
+  /** Starts the generated cluster ID, after which the default mark directory is named. */
+  static final String CLUSTER_ID_PREFIX = "local-";
+
   private static final String LOCK_FILE = "launcher.lock";
 
   Path getConfigFile() {
@@ -78,6 +83,15 @@ record ClusterDirectory(Path path) {
 
   /** Deletes the journal servers' marks, as a reboot would, so that nothing stays on tmpfs. */
   void deleteMarks() throws IOException {
-    PrivateFiles.deleteTree(getMarkDirectory(loadConfig().clusterId()));
+    ClusterConfig config = loadConfig();
+    Path markDirectory = config.journal().markDirectory();
+    for (JournalServerConfig server : config.journalServers()) {
+      Files.deleteIfExists(
+          JournalServerRuntime.getMarkFile(markDirectory, config.clusterId(), server.id()));
+    }
+    // A directory that the user has chosen may hold other files.
+    if (markDirectory.toString().startsWith(getMarkDirectory(CLUSTER_ID_PREFIX).toString())) {
+      PrivateFiles.deleteTree(markDirectory);
+    }
   }
 }

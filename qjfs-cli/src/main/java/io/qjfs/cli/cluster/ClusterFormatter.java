@@ -70,7 +70,9 @@ final class ClusterFormatter {
 
   private static String createYaml(StartOptions options) {
     LocalPorts ports = new LocalPorts(options.basePort);
-    String clusterId = "local-" + HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+    String clusterId =
+        ClusterDirectory.CLUSTER_ID_PREFIX
+            + HexFormat.of().toHexDigits(new SecureRandom().nextLong());
     StringBuilder yaml = new StringBuilder("cluster-id: " + clusterId + "\nnamespace-servers:\n");
     for (int index = 0; index < options.topology.namespaceServerCount; index++) {
       appendServer(

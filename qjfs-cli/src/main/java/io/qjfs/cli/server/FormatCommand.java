@@ -39,7 +39,7 @@ public final class FormatCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClusterConfig config = options.loadConfig();
-    for (ServerConfig server : options.selectNewServers(config)) {
+    for (ServerConfig server : options.selectNewServers(config, 0)) {
       formatServer(config, server);
       System.out.printf(
           "Formatted %s for server %s of cluster %s%n",

@@ -2,19 +2,24 @@ package io.qjfs.cli.server;
 
 import io.qjfs.cli.ConfigOptions;
 import io.qjfs.common.DataDirectory;
+import io.qjfs.common.JournalId;
 import io.qjfs.common.admin.AdminClient;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.ServerConfig;
 import io.qjfs.common.tls.TlsIdentity;
+import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.journal.runtime.JournalServerRuntime;
+import io.qjfs.server.monitor.ClusterReport;
 import io.qjfs.server.monitor.ClusterReporter;
 import io.qjfs.server.monitor.ServerReport;
 import io.qjfs.server.status.JournalProcessStatus;
+import io.qjfs.server.status.NamespaceServerStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -34,8 +39,12 @@ final class NewServerOptions {
     return configOptions.loadConfig();
   }
 
-  /** Throws if a data directory is not empty, or there is evidence that the cluster is not new. */
-  List<ServerConfig> selectNewServers(ClusterConfig config) throws IOException {
+  /**
+   * Throws if a data directory is not empty, or there is evidence that the cluster is not new.
+   *
+   * @param originTxid the txid of the backup, or 0 for a format
+   */
+  List<ServerConfig> selectNewServers(ClusterConfig config, long originTxid) throws IOException {
     List<ServerConfig> servers = serverIds.stream().map(config::getServer).toList();
     for (ServerConfig server : servers) {
       DataDirectory.checkEmpty(server.dataDirectory());
@@ -48,17 +57,42 @@ final class NewServerOptions {
                 .formatted(server.id(), markFile));
       }
     }
-    // A formatted journal server claims to have lost nothing, which is false for a replacement.
     AdminClient client = new AdminClient(TlsIdentity.load(config, servers.getFirst().id()));
-    for (JournalProcessStatus status :
-        ServerReport.getStatuses(
-            new ClusterReporter(config, client).collectReport().journalServers())) {
-      if (status.journal() != null && status.journal().promisedEpoch() > 0) {
-        throw new IOException(
-            "Cluster %s is already in use: %s has promised epoch %d. Start the server with its empty directory; it copies the data from its peers."
-                .formatted(config.clusterId(), status.id(), status.journal().promisedEpoch()));
+    ClusterReport report = new ClusterReporter(config, client).collectReport();
+    for (JournalProcessStatus status : ServerReport.getStatuses(report.journalServers())) {
+      if (status.journal() != null) {
+        JournalIdentity identity =
+            Objects.requireNonNullElse(status.identity(), JournalIdentity.LEGACY);
+        checkPeer(status.id(), identity.journalId(), status.journal().syncedTxid(), originTxid);
+      }
+    }
+    for (NamespaceServerStatus status : ServerReport.getStatuses(report.namespaceServers())) {
+      if (status.namespace() != null) {
+        checkPeer(
+            status.id(),
+            status.namespace().journal().journalId(),
+            status.namespace().appliedTxid(),
+            originTxid);
       }
     }
     return servers;
+  }
+
+  /** Servers that are not running now are compared when they connect, and keep their data. */
+  private static void checkPeer(String peerId, JournalId journalId, long lastTxid, long originTxid)
+      throws IOException {
+    if (journalId.hasNonce()) {
+      throw new IOException(
+          ("The cluster is already in use: %s holds its data through txid %d. To keep that data,"
+                  + " start this server with its empty directory. To abandon it, first stop every"
+                  + " server.")
+              .formatted(peerId, lastTxid));
+    }
+    if (!journalId.isCompatibleWith(
+        JournalId.createUnassigned(originTxid, JournalId.UNKNOWN_DIGEST))) {
+      throw new IOException(
+          "%s starts from txid %d, and this server would start from txid %d. Format every server, or restore the same file on every server."
+              .formatted(peerId, journalId.originTxid(), originTxid));
+    }
   }
 }

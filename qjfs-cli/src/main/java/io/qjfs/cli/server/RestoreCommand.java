@@ -1,6 +1,7 @@
 package io.qjfs.cli.server;
 
 import io.qjfs.blocks.BlockIds;
+import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.checkpoint.CheckpointReader;
 import io.qjfs.checkpoint.CheckpointWriter;
 import io.qjfs.checkpoint.ProgressListener;
@@ -8,6 +9,7 @@ import io.qjfs.cli.ExitCodes;
 import io.qjfs.cli.OwnershipCheck;
 import io.qjfs.cli.ProgressReporter;
 import io.qjfs.common.DataDirectory;
+import io.qjfs.common.StorageIdentity;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.JournalServerConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
@@ -17,8 +19,10 @@ import io.qjfs.server.ServerResources;
 import io.qjfs.store.BlockIdSkipper;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -45,12 +49,14 @@ public final class RestoreCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClusterConfig config = options.loadConfig();
-    List<ServerConfig> servers = options.selectNewServers(config);
+
     try (CheckpointReader reader = CheckpointReader.open(backupFile);
         ProgressReporter progress = new ProgressReporter("Restoring")) {
+      long txid = reader.getInfo().txid();
+      List<ServerConfig> servers = options.selectNewServers(config, txid);
       // A damaged backup must leave the directories empty, so that another one can be tried.
       reader.verifyChunks(THREAD_COUNT, progress.createListener("Verifying"));
-      long txid = reader.getInfo().txid();
+
       for (ServerConfig server : servers) {
         switch (server) {
           case JournalServerConfig _ -> JournalServerProcess.format(config, server.id(), txid);
@@ -62,8 +68,32 @@ public final class RestoreCommand implements Callable<Integer> {
             "Restored server %s of cluster %s at txid %d%n", server.id(), config.clusterId(), txid);
         OwnershipCheck.warnIfWrittenByRoot(server.dataDirectory(), command);
       }
+      printConsequences(reader.getInfo(), config.clusterId());
     }
     return ExitCodes.SUCCESS;
+  }
+
+  /**
+   * Under another cluster ID the copy is a separate cluster, which must not delete the original's
+   * blocks.
+   */
+  private static @Nullable StorageIdentity findInheritedStorage(
+      CheckpointInfo backup, String clusterId) {
+    return backup.clusterId().equals(clusterId)
+        ? backup.identity().findStorageIdentity(clusterId).orElse(null)
+        : null;
+  }
+
+  private static void printConsequences(CheckpointInfo backup, String clusterId) {
+    System.out.printf(
+        "The restored cluster lacks every change after %s (txid %d).%n",
+        Instant.ofEpochMilli(backup.createdMillis()), backup.txid());
+    System.out.println(
+        findInheritedStorage(backup, clusterId) == null
+            ? "It is a separate cluster, and refuses the DataNodes of cluster "
+                + backup.clusterId()
+                + "."
+            : "DataNodes that connect to it permanently delete the blocks written since then.");
   }
 
   private static void copyCheckpoint(
@@ -73,7 +103,8 @@ public final class RestoreCommand implements Callable<Integer> {
             DataDirectory.format(server.dataDirectory(), clusterId, server.id());
         CheckpointWriter writer =
             ServerResources.openRepository(directory, clusterId)
-                .createWriter(reader.getInfo().txid())) {
+                .createWriter(
+                    reader.getInfo().txid(), findInheritedStorage(reader.getInfo(), clusterId))) {
       var skipper = new BlockIdSkipper(writer, BlockIds::markRestored);
       reader.readChunks(skipper, THREAD_COUNT, progress);
       writer.commit(reader.getInfo().digest() + skipper.getDigestDelta());

@@ -1,5 +1,6 @@
 package io.qjfs.journal.client;
 
+import io.qjfs.journal.JournalBinding;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalListener;
 import io.qjfs.journal.JournalOptions;
@@ -10,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Dispatches events to the current {@link ClientRole}, and makes the transitions that are due. */
@@ -29,7 +31,7 @@ public final class QuorumJournalClient implements JournalClient {
   private JournalStatus.@Nullable Takeover lastTakeover;
 
   public QuorumJournalClient(
-      String clusterId,
+      JournalBinding binding,
       String clientId,
       List<String> serverIds,
       ClientEnvironment environment,
@@ -39,7 +41,7 @@ public final class QuorumJournalClient implements JournalClient {
     Quorums quorums = new Quorums(serverIds.size());
     var contactMonitor = new ClientContactMonitor(clock, options.clientContactTimeout());
     this.listener = listener;
-    links = new ServerLinks(clusterId, clientId, serverIds, environment, clock, new LinkListener());
+    links = new ServerLinks(binding, clientId, serverIds, environment, clock, new LinkListener());
     tailer = new Tailer(links, quorums, clock, environment, listener);
     policy = new ClaimPolicy(clientId, links, tailer, quorums, clock, environment);
     context =
@@ -193,16 +195,30 @@ public final class QuorumJournalClient implements JournalClient {
         };
     String holderId = findLeaseHolder();
     return new JournalStatus(
+        links.getJournalId(),
         roleName,
         epoch,
         commitTxid,
         appliedTxid,
         holderId,
-        policy.describeObstacle(holderId != null),
+        describeObstacle(holderId != null),
         links.getServerStatuses(),
         policy.getOtherStandbys(),
         lastTakeover,
         context.environment().counters().getCounts());
+  }
+
+  /** A server that refuses this client explains an obstacle better than its absence does. */
+  private @Nullable String describeObstacle(boolean leaseHeld) {
+    String obstacle = policy.describeObstacle(leaseHeld);
+    if (obstacle == null) {
+      return null;
+    }
+    return links.getServerStatuses().stream()
+        .map(JournalStatus.Server::refusal)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(obstacle);
   }
 
   private @Nullable String findLeaseHolder() {
@@ -233,6 +249,11 @@ public final class QuorumJournalClient implements JournalClient {
       tailer.handleLinkClosed(link);
       role.handleLinkClosed(link);
       advanceRole();
+    }
+
+    @Override
+    public boolean isWriting() {
+      return role instanceof Recovering || role instanceof Active;
     }
 
     @Override

@@ -33,6 +33,7 @@ final class QuorumWriter {
     log = new WriterLog(epoch, adopted);
     serverValues = new long[context.quorums().serverCount()];
     streamProgressNanos = clock.getNanos();
+    context.links().assignJournalId();
     for (ServerLink link : context.links().getOpenLinks()) {
       ServerStream stream = openStream(link);
       if (claimMembers.contains(link)) {

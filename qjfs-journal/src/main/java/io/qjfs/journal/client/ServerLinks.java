@@ -1,19 +1,30 @@
 package io.qjfs.journal.client;
 
+import io.qjfs.common.JournalId;
+import io.qjfs.journal.JournalBinding;
 import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.journal.io.Connection;
 import io.qjfs.journal.io.ConnectionHandler;
 import io.qjfs.journal.io.Connector;
 import io.qjfs.journal.io.TickClock;
+import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.journal.protocol.Message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Keeps a connection open to every journal server. A link exists from its first status on. */
+/**
+ * Keeps a connection open to every journal server. A link exists from its first status on, and only
+ * to a server that has this client's journal ID or none yet.
+ */
 final class ServerLinks {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerLinks.class);
+
   /** Receives the events of established links. */
   interface Listener {
     void handleMessage(ServerLink link, Message message);
@@ -22,10 +33,15 @@ final class ServerLinks {
 
     /** Returns the heartbeat to send now. */
     Message.Probe createProbe(long probeId);
+
+    /** Returns whether this client has won an epoch and not yet left it. */
+    boolean isWriting();
   }
 
   private final String clusterId;
   private final String clientId;
+  private final JournalIdSelector selector;
+  private final RandomGenerator random;
   private final Connector connector;
   private final JournalOptions options;
   private final TickClock clock;
@@ -36,13 +52,15 @@ final class ServerLinks {
   private long probeNanos;
 
   ServerLinks(
-      String clusterId,
+      JournalBinding binding,
       String clientId,
       List<String> serverIds,
       ClientEnvironment environment,
       TickClock clock,
       Listener listener) {
-    this.clusterId = clusterId;
+    this.clusterId = binding.clusterId();
+    this.selector = new JournalIdSelector(binding, serverIds);
+    this.random = environment.random();
     this.clientId = clientId;
     this.connector = environment.connector();
     this.options = environment.options();
@@ -58,12 +76,19 @@ final class ServerLinks {
     return openLinks;
   }
 
+  JournalId getJournalId() {
+    return selector.getIdentity().journalId();
+  }
+
   List<JournalStatus.Server> getServerStatuses() {
     List<JournalStatus.Server> servers = new ArrayList<>();
     for (Endpoint endpoint : endpoints) {
       ServerLink link = endpoint.link;
       servers.add(
-          new JournalStatus.Server(endpoint.serverId, link == null ? null : link.getStatus()));
+          new JournalStatus.Server(
+              endpoint.serverId,
+              link == null ? null : link.getStatus(),
+              endpoint.describeConflict()));
     }
     return List.copyOf(servers);
   }
@@ -89,6 +114,43 @@ final class ServerLinks {
     }
   }
 
+  /**
+   * Draws the journal's ID if it has none. The caller has won a claim without one, so no member of
+   * its quorum has an ID, and their promises keep every earlier writer from storing one.
+   */
+  void assignJournalId() {
+    if (!selector.hasNonce()) {
+      selector.assignNonce(random);
+      announceIdentity();
+    }
+  }
+
+  private void announceIdentity() {
+    for (Endpoint endpoint : endpoints) {
+      if (endpoint.connection != null) {
+        endpoint.connection.send(new Message.Identity(selector.getIdentity()));
+      }
+    }
+  }
+
+  private void adoptAgreedId() {
+    List<JournalId> answers =
+        endpoints.stream()
+            .map(endpoint -> endpoint.identity)
+            .filter(Objects::nonNull)
+            .map(JournalIdentity::journalId)
+            .toList();
+    boolean hadNonce = selector.hasNonce();
+    if (listener.isWriting() || !selector.adoptAgreedId(answers)) {
+      return;
+    }
+    announceIdentity();
+    if (hadNonce) {
+      reconnectAll();
+    }
+    sendProbes();
+  }
+
   void handleTick() {
     for (Endpoint endpoint : endpoints) {
       endpoint.checkTimeouts();
@@ -112,6 +174,14 @@ final class ServerLinks {
     final String serverId;
     @Nullable Connection connection;
     @Nullable ServerLink link;
+
+    /**
+     * The server's answer on this connection or, until there is one, on the previous connection.
+     */
+    @Nullable JournalIdentity identity;
+
+    boolean hasAnswered;
+    @Nullable String loggedConflict;
     long lastEventNanos;
     long retryDelayNanos;
 
@@ -130,7 +200,7 @@ final class ServerLinks {
     void openConnection() {
       lastEventNanos = clock.getNanos();
       connection = connector.connect(serverId, this);
-      connection.send(new Message.Hello(clusterId, serverId, clientId));
+      connection.send(new Message.Hello(clusterId, serverId, clientId, selector.getIdentity()));
       connection.send(listener.createProbe(probeId));
     }
 
@@ -139,6 +209,8 @@ final class ServerLinks {
       ServerLink closed = link;
       connection = null;
       link = null;
+      identity = hasAnswered ? identity : null;
+      hasAnswered = false;
       lastEventNanos = clock.getNanos();
       if (closed == null) {
         retryDelayNanos =
@@ -152,19 +224,52 @@ final class ServerLinks {
       }
     }
 
+    @Nullable String describeConflict() {
+      return identity == null
+          ? null
+          : identity.describeConflict(serverId, clientId, selector.getIdentity());
+    }
+
+    private void handleIdentity(JournalIdentity answer) {
+      identity = answer;
+      hasAnswered = true;
+      adoptAgreedId();
+      String conflict = describeConflict();
+      if (conflict != null && !conflict.equals(loggedConflict)) {
+        LOG.error("{}", conflict);
+      }
+      loggedConflict = conflict;
+    }
+
+    /** A server accepts a client without an ID, which must not use it before it adopts that ID. */
+    private boolean isUsable() {
+      return hasAnswered
+          && identity != null
+          && (!identity.journalId().hasNonce()
+              || identity.journalId().equals(selector.getIdentity().journalId()));
+    }
+
     @Override
     public void handleMessage(Connection source, Message message) {
       if (!source.equals(connection)) {
         return;
       }
       lastEventNanos = clock.getNanos();
+      if (message instanceof Message.Identity answer) {
+        handleIdentity(answer.identity());
+        return;
+      }
       if (message instanceof Message.Status status) {
-        if (link == null) {
+        if (link != null) {
+          link.updateStatus(status, lastEventNanos);
+        } else if (isUsable()) {
           link = new ServerLink(serverId, source, status, lastEventNanos);
           updateOpenLinks();
-        } else {
-          link.updateStatus(status, lastEventNanos);
         }
+      } else if (link != null
+          && message instanceof Message.Edits edits
+          && !edits.batches().isEmpty()) {
+        selector.finalizeId();
       }
       if (link != null) {
         listener.handleMessage(link, message);

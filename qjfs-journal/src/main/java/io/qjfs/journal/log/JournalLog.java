@@ -6,6 +6,7 @@ import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.protocol.Batch;
 import io.qjfs.journal.protocol.BatchCache;
 import io.qjfs.journal.protocol.EpochHistory;
+import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.storage.LogFiles;
 import io.qjfs.journal.storage.PersistentState;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +41,7 @@ public final class JournalLog {
   private final BatchCache cache = new BatchCache();
   private final NavigableSet<Long> segments;
 
+  private @Nullable JournalIdentity identity;
   private long promisedEpoch;
   private long syncedPromisedEpoch;
   private boolean dataLost;
@@ -67,6 +70,7 @@ public final class JournalLog {
     segments = recovered.segments();
 
     PersistentState state = recovered.state();
+    identity = state.identity();
     dataLost = state.dataLost();
     history = state.history();
     purgedTxid = state.purgedTxid();
@@ -91,6 +95,13 @@ public final class JournalLog {
       promisedEpoch = epoch;
       persistState(onDurable);
     }
+  }
+
+  /** Persists the identity in both state files, so that damage to one cannot remove it. */
+  public void setIdentity(JournalIdentity newIdentity) {
+    identity = newIdentity;
+    refreshState();
+    refreshState();
   }
 
   /** Persists the {@code dataLost} flag. */
@@ -232,7 +243,8 @@ public final class JournalLog {
 
   private void persistState(Runnable onDurable) {
     EpochHistory finalHistory = history.selectRange(purgedTxid, finalTxid);
-    var state = new PersistentState(promisedEpoch, dataLost, purgedTxid, finalTxid, finalHistory);
+    var state =
+        new PersistentState(identity, promisedEpoch, dataLost, purgedTxid, finalTxid, finalHistory);
     queue.submitWrite(
         files -> files.writeState(state),
         () -> {
@@ -332,6 +344,11 @@ public final class JournalLog {
 
   public SegmentRepairer getRepairer() {
     return repairer;
+  }
+
+  /** Returns the identity of the first writer, or null if there has been none. */
+  public @Nullable JournalIdentity getIdentity() {
+    return identity;
   }
 
   public long getPromisedEpoch() {

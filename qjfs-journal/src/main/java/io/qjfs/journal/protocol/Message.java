@@ -17,7 +17,11 @@ public sealed interface Message {
   }
 
   /** First message of a client; {@code serverId} is the server that it expects to reach. */
-  record Hello(String clusterId, String serverId, String clientId) implements Message {}
+  record Hello(String clusterId, String serverId, String clientId, JournalIdentity identity)
+      implements Message {}
+
+  /** A server's answer to {@link Hello}, or a client's notice that it now has a journal ID. */
+  record Identity(JournalIdentity identity) implements Message {}
 
   /** A client's heartbeat, and its question whether a claim would succeed. */
   record Probe(

@@ -18,7 +18,10 @@ public final class MessageCodec {
   /** Largest encoded message: a full read plus the largest batch fit with room to spare. */
   public static final int MAX_MESSAGE_BYTES = 2 * JournalClient.MAX_PAYLOAD_BYTES;
 
-  private static final int VERSION = 1;
+  /** Releases 0.1.0 and 0.2.0: no identity in {@link Message.Hello}, and no answer to it. */
+  private static final int LEGACY_VERSION = 1;
+
+  private static final int VERSION = 2;
   private static final int MAX_STRING_BYTES = 0xFFFF;
 
   private static final int HELLO = 1;
@@ -41,6 +44,7 @@ public final class MessageCodec {
   private static final int RELEASE = 18;
   private static final int TAIL = 19;
   private static final int EDITS = 20;
+  private static final int IDENTITY = 40;
 
   private MessageCodec() {}
 
@@ -52,7 +56,9 @@ public final class MessageCodec {
         writeString(output, hello.clusterId());
         writeString(output, hello.serverId());
         writeString(output, hello.clientId());
+        hello.identity().encode(output);
       }
+      case Message.Identity notice -> notice.identity().encode(output.writeByte(IDENTITY));
       case Message.Probe probe -> {
         output.writeByte(PROBE).writeLong(probe.probeId()).writeBoolean(probe.eligible());
         output.writeLong(probe.appliedTxid()).writeBoolean(probe.hasRetriedCalls());
@@ -136,6 +142,7 @@ public final class MessageCodec {
     int type = input.readUnsignedByte();
     return switch (type) {
       case HELLO -> readHello(input);
+      case IDENTITY -> new Message.Identity(JournalIdentity.decode(input));
       case PROBE ->
           new Message.Probe(
               input.readLong(),
@@ -176,12 +183,16 @@ public final class MessageCodec {
 
   private static Message readHello(ByteBuf input) {
     int version = input.readInt();
-    if (version != VERSION) {
+    if (version != VERSION && version != LEGACY_VERSION) {
       throw new JournalFormatException(
           "Unsupported journal protocol: version=%d, expectedVersion=%d"
               .formatted(version, VERSION));
     }
-    return new Message.Hello(readString(input), readString(input), readString(input));
+    return new Message.Hello(
+        readString(input),
+        readString(input),
+        readString(input),
+        version == LEGACY_VERSION ? JournalIdentity.LEGACY : JournalIdentity.decode(input));
   }
 
   private static void writeServerStatus(ByteBuf output, JournalServerStatus status) {

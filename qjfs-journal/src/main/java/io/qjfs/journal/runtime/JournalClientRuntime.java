@@ -1,6 +1,7 @@
 package io.qjfs.journal.runtime;
 
 import io.netty.handler.ssl.SslContext;
+import io.qjfs.journal.JournalBinding;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalCounters;
 import io.qjfs.journal.JournalListener;
@@ -8,6 +9,7 @@ import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.client.ClientEnvironment;
 import io.qjfs.journal.client.QuorumJournalClient;
 import io.qjfs.journal.io.Connector;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
@@ -24,7 +26,7 @@ public final class JournalClientRuntime implements AutoCloseable {
    * @param fatalErrorHandler receives a violated invariant, after which the client does nothing
    */
   public JournalClientRuntime(
-      String clusterId,
+      JournalBinding binding,
       String clientId,
       List<JournalEndpoint> servers,
       SslContext sslContext,
@@ -36,9 +38,13 @@ public final class JournalClientRuntime implements AutoCloseable {
         new NettyConnector(scheduler, servers, sslContext, options.confirmTimeout());
     var environment =
         new ClientEnvironment(
-            scheduler, connector, new SplittableRandom(), options, new JournalCounters());
+            scheduler,
+            connector,
+            new SplittableRandom(new SecureRandom().nextLong()),
+            options,
+            new JournalCounters());
     List<String> serverIds = servers.stream().map(JournalEndpoint::id).toList();
-    client = new QuorumJournalClient(clusterId, clientId, serverIds, environment, listener);
+    client = new QuorumJournalClient(binding, clientId, serverIds, environment, listener);
     scheduler.execute(client::connectServers);
     scheduler.createWorker("journal-warmup").execute(TakeoverWarmup::runTakeovers);
   }

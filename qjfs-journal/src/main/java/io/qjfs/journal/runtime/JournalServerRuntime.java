@@ -8,12 +8,14 @@ import io.qjfs.common.ThreadScheduling;
 import io.qjfs.common.net.Transport;
 import io.qjfs.journal.JournalCounters;
 import io.qjfs.journal.JournalEvent;
+import io.qjfs.journal.JournalMember;
 import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.JournalServerStatus;
 import io.qjfs.journal.io.Disk;
 import io.qjfs.journal.io.DiskExecutors;
 import io.qjfs.journal.io.MarkStore;
 import io.qjfs.journal.log.LogEnvironment;
+import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.journal.server.JournalServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class JournalServerRuntime implements AutoCloseable {
   private record Snapshot(
       @Nullable JournalServerStatus status,
+      @Nullable JournalIdentity identity,
       @Nullable String diskError,
       Map<JournalEvent, Long> eventCounts) {}
 
@@ -39,7 +42,7 @@ public final class JournalServerRuntime implements AutoCloseable {
     this.scheduler = scheduler;
     this.server = server;
     this.environment = environment;
-    this.snapshot = new Snapshot(null, null, environment.counters().getCounts());
+    this.snapshot = new Snapshot(null, null, null, environment.counters().getCounts());
   }
 
   /**
@@ -50,8 +53,7 @@ public final class JournalServerRuntime implements AutoCloseable {
    *     after which the server does nothing
    */
   public static JournalServerRuntime start(
-      String clusterId,
-      String serverId,
+      JournalMember member,
       InetSocketAddress bindAddress,
       Path directory,
       Path markDirectory,
@@ -60,7 +62,8 @@ public final class JournalServerRuntime implements AutoCloseable {
       Consumer<Throwable> fatalErrorHandler)
       throws IOException {
     Disk disk = DirectoryDisk.create(directory);
-    MarkStore markStore = MappedMarkStore.open(getMarkFile(markDirectory, clusterId, serverId));
+    MarkStore markStore =
+        MappedMarkStore.open(getMarkFile(markDirectory, member.clusterId(), member.serverId()));
     EventLoopScheduler scheduler = new EventLoopScheduler("journal-server", fatalErrorHandler);
     var executors =
         new DiskExecutors(
@@ -70,7 +73,7 @@ public final class JournalServerRuntime implements AutoCloseable {
     executors.writer().execute(ThreadScheduling::setLowLatencyPolicy);
     var environment =
         new LogEnvironment(scheduler, disk, executors, options, new JournalCounters());
-    JournalServer server = new JournalServer(clusterId, serverId, environment, markStore);
+    JournalServer server = new JournalServer(member, environment, markStore);
     JournalServerRuntime runtime = new JournalServerRuntime(scheduler, server, environment);
     runtime.bindPort(bindAddress, sslContext);
     scheduler.execute(server::start);
@@ -101,13 +104,22 @@ public final class JournalServerRuntime implements AutoCloseable {
 
   private void publishSnapshot() {
     snapshot =
-        new Snapshot(server.getStatus(), server.getDiskError(), environment.counters().getCounts());
+        new Snapshot(
+            server.getStatus(),
+            server.getIdentity(),
+            server.getDiskError(),
+            environment.counters().getCounts());
     scheduler.schedule(environment.options().getHeartbeatNanos(), this::publishSnapshot);
   }
 
   /** Returns the status, at most one heartbeat old, or null while the log is being recovered. */
   public @Nullable JournalServerStatus getStatus() {
     return snapshot.status();
+  }
+
+  /** Returns the identity, at most one heartbeat old, or null while the log is being recovered. */
+  public @Nullable JournalIdentity getIdentity() {
+    return snapshot.identity();
   }
 
   /** Returns the disk error that keeps the log closed, or null. */

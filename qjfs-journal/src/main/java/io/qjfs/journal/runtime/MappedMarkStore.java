@@ -17,8 +17,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The mark, in a memory-mapped file on tmpfs: a selector, then two slots of three longs. A write
- * fills the unselected slot and then selects it, so a kill at any instruction leaves a whole mark.
+ * The mark, in a memory-mapped file on tmpfs: a selector, two slots of three longs, and the
+ * journal's nonce. A write fills the unselected slot and then selects it, so a kill at any
+ * instruction leaves a whole mark. The file of release 0.2.0 ends before the nonce, and is extended
+ * with the legacy nonce, 0.
  */
 final class MappedMarkStore implements MarkStore {
   private static final Logger LOG = LoggerFactory.getLogger(MappedMarkStore.class);
@@ -28,7 +30,8 @@ final class MappedMarkStore implements MarkStore {
 
   private static final int FIRST_SLOT = 8;
   private static final int SECOND_SLOT = 32;
-  private static final int FILE_BYTES = 56;
+  private static final int NONCE_OFFSET = 56;
+  private static final int FILE_BYTES = 64;
 
   private final ByteBuffer memory;
 
@@ -71,7 +74,7 @@ final class MappedMarkStore implements MarkStore {
       }
       if (channel.size() < FILE_BYTES) {
         // Allocates the page now: on a full tmpfs a later store would raise SIGBUS.
-        channel.write(ByteBuffer.allocate(FILE_BYTES), 0);
+        channel.write(ByteBuffer.allocate(FILE_BYTES - (int) channel.size()), channel.size());
       }
       return channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES);
     }
@@ -85,11 +88,15 @@ final class MappedMarkStore implements MarkStore {
     }
     var position =
         new LogPosition(memory.getLong(slot + Long.BYTES), memory.getLong(slot + 2 * Long.BYTES));
-    return new Mark(memory.getLong(slot), position);
+    return new Mark(memory.getLong(NONCE_OFFSET), memory.getLong(slot), position);
   }
 
   @Override
   public void writeMark(Mark mark) {
+    if (memory.getLong(NONCE_OFFSET) != mark.journalNonce()) {
+      deleteMark();
+      memory.putLong(NONCE_OFFSET, mark.journalNonce());
+    }
     int slot = memory.getInt(0) == FIRST_SLOT ? SECOND_SLOT : FIRST_SLOT;
     memory.putLong(slot, mark.promisedEpoch());
     memory.putLong(slot + Long.BYTES, mark.position().epoch());

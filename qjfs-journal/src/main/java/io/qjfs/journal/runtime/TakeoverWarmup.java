@@ -2,6 +2,8 @@ package io.qjfs.journal.runtime;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.qjfs.common.JournalId;
+import io.qjfs.journal.JournalBinding;
 import io.qjfs.journal.JournalCounters;
 import io.qjfs.journal.JournalListener;
 import io.qjfs.journal.JournalOptions;
@@ -62,8 +64,9 @@ final class TakeoverWarmup implements Scheduler, JournalListener {
             new SplittableRandom(0),
             JournalOptions.DEFAULTS,
             new JournalCounters());
+    var binding = new JournalBinding("warmup", JournalId.createUnassigned(0, 0), _ -> {});
     var client =
-        new QuorumJournalClient("warmup", "active", List.of("1", "2", "3"), environment, this);
+        new QuorumJournalClient(binding, "active", List.of("1", "2", "3"), environment, this);
     client.setEligible(true);
     client.start(0);
     runTasks();
@@ -98,6 +101,7 @@ final class TakeoverWarmup implements Scheduler, JournalListener {
     @Override
     public void send(Message message) {
       switch (transcodeMessage(message)) {
+        case Message.Hello hello -> sendReply(new Message.Identity(hello.identity()));
         case Message.Probe probe -> sendReply(new Message.Status(probe.probeId(), 0, STATUS));
         case Message.NewEpoch _ ->
             sendReply(

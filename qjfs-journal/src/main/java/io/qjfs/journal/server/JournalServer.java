@@ -1,6 +1,7 @@
 package io.qjfs.journal.server;
 
 import io.qjfs.journal.JournalEvent;
+import io.qjfs.journal.JournalMember;
 import io.qjfs.journal.JournalServerStatus;
 import io.qjfs.journal.io.Connection;
 import io.qjfs.journal.io.ConnectionHandler;
@@ -10,6 +11,7 @@ import io.qjfs.journal.io.TickClock;
 import io.qjfs.journal.log.JournalLog;
 import io.qjfs.journal.log.LogEnvironment;
 import io.qjfs.journal.log.LogListener;
+import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.journal.protocol.Message;
 import io.qjfs.journal.storage.LogFiles;
 import java.io.IOException;
@@ -31,17 +33,14 @@ public final class JournalServer implements ConnectionHandler, LogListener {
 
   private record Serving(LogFiles files, JournalLog log, LogService service) implements State {}
 
-  private final String clusterId;
-  private final String serverId;
+  private final JournalMember member;
   private final LogEnvironment environment;
   private final MarkStore markStore;
   private final TickClock clock;
   private State state = new Opening(null);
 
-  public JournalServer(
-      String clusterId, String serverId, LogEnvironment environment, MarkStore markStore) {
-    this.clusterId = clusterId;
-    this.serverId = serverId;
+  public JournalServer(JournalMember member, LogEnvironment environment, MarkStore markStore) {
+    this.member = member;
     this.environment = environment;
     this.markStore = markStore;
     this.clock = new TickClock(environment.scheduler(), environment.options().getTickNanos());
@@ -60,7 +59,7 @@ public final class JournalServer implements ConnectionHandler, LogListener {
 
   /** Runs on the writer executor. */
   private void recoverLog() {
-    LogFiles files = new LogFiles(environment.disk(), clusterId);
+    LogFiles files = new LogFiles(environment.disk(), member.clusterId());
     try {
       LogFiles.Recovered recovered = files.recoverLog();
       environment.scheduler().execute(() -> serveLog(files, recovered));
@@ -76,7 +75,7 @@ public final class JournalServer implements ConnectionHandler, LogListener {
       environment.counters().countEvent(JournalEvent.TORN_TAIL_TRUNCATED);
     }
     VoterState voterState = new VoterState(log, markStore, environment.counters());
-    state = new Serving(files, log, new LogService(log, voterState, clock, environment));
+    state = new Serving(files, log, new LogService(member, log, voterState, clock, environment));
   }
 
   @Override
@@ -128,10 +127,11 @@ public final class JournalServer implements ConnectionHandler, LogListener {
       connection.close();
     } else if (!(message instanceof Message.Hello hello)) {
       serving.service().handleMessage(connection, message);
-    } else if (hello.clusterId().equals(clusterId) && hello.serverId().equals(serverId)) {
-      serving.service().addPeer(connection, hello.clientId());
+    } else if (hello.clusterId().equals(member.clusterId())
+        && hello.serverId().equals(member.serverId())) {
+      serving.service().addPeer(connection, hello);
     } else {
-      LOG.warn("Refusing {}: this is clusterId={}, serverId={}", hello, clusterId, serverId);
+      LOG.warn("Refusing {}: this is {}", hello, member);
       connection.close();
     }
   }
@@ -146,6 +146,11 @@ public final class JournalServer implements ConnectionHandler, LogListener {
   /** Returns the status, or null while the log is being recovered. */
   public @Nullable JournalServerStatus getStatus() {
     return state instanceof Serving serving ? serving.service().getStatus() : null;
+  }
+
+  /** Returns the journal ID and the member list, or null while the log is being recovered. */
+  public @Nullable JournalIdentity getIdentity() {
+    return state instanceof Serving serving ? serving.service().getIdentity() : null;
   }
 
   /** Returns the error that keeps the log closed, or null. */

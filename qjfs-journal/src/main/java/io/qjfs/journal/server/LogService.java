@@ -2,12 +2,14 @@ package io.qjfs.journal.server;
 
 import io.qjfs.journal.JournalCounters;
 import io.qjfs.journal.JournalEvent;
+import io.qjfs.journal.JournalMember;
 import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.JournalServerStatus;
 import io.qjfs.journal.io.Connection;
 import io.qjfs.journal.io.TickClock;
 import io.qjfs.journal.log.JournalLog;
 import io.qjfs.journal.log.LogEnvironment;
+import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.journal.protocol.Message;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -33,6 +35,7 @@ final class LogService {
   private final Map<Connection, Peer> peers = new LinkedHashMap<>();
   private final JournalLog log;
   private final VoterState voterState;
+  private final IdentityGuard identityGuard;
   private final TickClock clock;
   private final JournalOptions options;
   private final JournalCounters counters;
@@ -41,17 +44,43 @@ final class LogService {
   /** The only connection that may confirm the promised epoch or change the log. */
   private @Nullable WriterSession session;
 
-  LogService(JournalLog log, VoterState voterState, TickClock clock, LogEnvironment environment) {
+  LogService(
+      JournalMember member,
+      JournalLog log,
+      VoterState voterState,
+      TickClock clock,
+      LogEnvironment environment) {
     this.log = log;
     this.voterState = voterState;
+    this.identityGuard = new IdentityGuard(member, log, environment.counters());
     this.clock = clock;
     this.options = environment.options();
     this.counters = environment.counters();
     this.lease = new Lease(clock, options.leaseTimeout());
   }
 
-  void addPeer(Connection connection, String clientId) {
-    peers.putIfAbsent(connection, new Peer(connection, clientId, clock.getNanos()));
+  void addPeer(Connection connection, Message.Hello hello) {
+    Peer peer = new Peer(connection, hello.clientId(), clock.getNanos());
+    if (peers.putIfAbsent(connection, peer) == null) {
+      handleIdentity(peer, hello.identity());
+    }
+  }
+
+  /** Answers also a refused client, so that it can report the reason. */
+  private void handleIdentity(Peer peer, JournalIdentity client) {
+    boolean accepted = identityGuard.acceptClient(peer.clientId, client);
+    if (!client.equals(JournalIdentity.LEGACY)) {
+      peer.connection.send(new Message.Identity(getIdentity()));
+    }
+    if (accepted) {
+      peer.journalId = client.journalId();
+    } else {
+      closePeer(peer);
+    }
+  }
+
+  JournalIdentity getIdentity() {
+    return identityGuard.getIdentity();
   }
 
   void handleMessage(Connection connection, Message message) {
@@ -70,6 +99,7 @@ final class LogService {
       case Message.Probe probe -> handleProbe(peer, probe);
       case Message.NewEpoch request -> handleNewEpoch(peer, request.epoch());
       case Message.OpenStream request -> handleOpenStream(peer, request);
+      case Message.Identity notice -> handleIdentity(peer, notice.identity());
       default -> rejectMessage(peer, message);
     }
     pushEdits();
@@ -101,6 +131,18 @@ final class LogService {
     if (request.epoch() < log.getPromisedEpoch()) {
       rejectEpoch(peer, request.epoch());
       return;
+    }
+    if (!peer.journalId.hasNonce()) {
+      rejectMessage(peer, request);
+      return;
+    }
+    if (identityGuard.bindToWriter(peer.journalId)) {
+      // The others were accepted by a server without an ID, and must compare again.
+      for (Peer other : List.copyOf(peers.values())) {
+        if (!other.journalId.equals(peer.journalId)) {
+          closePeer(other);
+        }
+      }
     }
     startSession(peer, request.epoch(), started -> started.openStream(request.history()));
   }

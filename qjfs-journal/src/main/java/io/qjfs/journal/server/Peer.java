@@ -1,5 +1,6 @@
 package io.qjfs.journal.server;
 
+import io.qjfs.common.JournalId;
 import io.qjfs.journal.io.Connection;
 import io.qjfs.journal.protocol.Message;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class Peer {
   final Connection connection;
   final String clientId;
+  JournalId journalId = JournalId.UNKNOWN;
   long lastMessageNanos;
   Message.Probe lastProbe = new Message.Probe(0, false, 0, false, 0);
 

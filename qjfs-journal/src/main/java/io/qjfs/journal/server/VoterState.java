@@ -4,7 +4,9 @@ import io.qjfs.journal.JournalCounters;
 import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.io.MarkStore;
 import io.qjfs.journal.log.JournalLog;
+import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.journal.protocol.LogPosition;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +29,7 @@ final class VoterState {
     this.log = log;
     this.markStore = markStore;
     this.counters = counters;
-    MarkStore.Mark mark = markStore.readMark();
+    MarkStore.Mark mark = readOwnMark(log, markStore);
     JournalEvent outcome = checkLocalProof(log, mark);
     voter = outcome == JournalEvent.STARTED_AS_VOTER;
     if (!voter && mark != null) {
@@ -42,6 +44,15 @@ final class VoterState {
         log.getPromisedEpoch(),
         log.getSyncedPosition(),
         mark);
+  }
+
+  /** The mark of another journal says nothing about this disk, even if the positions are equal. */
+  private static MarkStore.@Nullable Mark readOwnMark(JournalLog log, MarkStore markStore) {
+    MarkStore.Mark mark = markStore.readMark();
+    JournalIdentity identity = log.getIdentity();
+    boolean isForeign =
+        mark != null && identity != null && mark.journalNonce() != identity.journalId().nonce();
+    return isForeign ? null : mark;
   }
 
   private static JournalEvent checkLocalProof(JournalLog log, MarkStore.@Nullable Mark mark) {
@@ -79,7 +90,8 @@ final class VoterState {
   /** Must precede every reply that reports the promise or the log, and every truncation. */
   void recordMark(LogPosition position) {
     if (voter) {
-      markStore.writeMark(new MarkStore.Mark(log.getSyncedPromisedEpoch(), position));
+      long journalNonce = Objects.requireNonNull(log.getIdentity()).journalId().nonce();
+      markStore.writeMark(new MarkStore.Mark(journalNonce, log.getSyncedPromisedEpoch(), position));
     }
   }
 }

@@ -1,11 +1,14 @@
 package io.qjfs.journal.storage;
 
 import io.qjfs.journal.protocol.EpochHistory;
+import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.journal.protocol.LogPosition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a journal server stores besides its segments.
  *
+ * @param identity that of the first writer, or null if no writer has opened a stream yet
  * @param promisedEpoch older epochs are rejected
  * @param dataLost set from the discovery of an empty or outdated disk until admission
  * @param purgedTxid the log starts after this txid
@@ -14,11 +17,16 @@ import io.qjfs.journal.protocol.LogPosition;
  *     from the batches, so that starting an epoch costs no write of this state
  */
 public record PersistentState(
-    long promisedEpoch, boolean dataLost, long purgedTxid, long finalTxid, EpochHistory history) {
+    @Nullable JournalIdentity identity,
+    long promisedEpoch,
+    boolean dataLost,
+    long purgedTxid,
+    long finalTxid,
+    EpochHistory history) {
 
   /** Returns the state of an empty log that starts after {@code lastTxid}. */
   public static PersistentState createEmpty(long lastTxid, boolean dataLost) {
     return new PersistentState(
-        0, dataLost, lastTxid, lastTxid, EpochHistory.startAt(new LogPosition(0, lastTxid)));
+        null, 0, dataLost, lastTxid, lastTxid, EpochHistory.startAt(new LogPosition(0, lastTxid)));
   }
 }

@@ -6,6 +6,7 @@ import io.qjfs.journal.io.Disk;
 import io.qjfs.journal.io.DiskFile;
 import io.qjfs.journal.protocol.EpochHistory;
 import io.qjfs.journal.protocol.JournalFormatException;
+import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.journal.protocol.MessageCodec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -22,7 +23,10 @@ import org.jspecify.annotations.Nullable;
  * number and the state's fields. Zeros pad the file to a multiple of 4 KiB.
  */
 public final class StateFile {
-  private static final int FORMAT_VERSION = 1;
+  /** Releases 0.1.0 and 0.2.0 stored no identity. */
+  private static final int LEGACY_FORMAT_VERSION = 1;
+
+  private static final int FORMAT_VERSION = 2;
   private static final int PREFIX_BYTES = 8;
   private static final int PAGE_BYTES = 4096;
   private static final int MAX_FILE_BYTES = 16 << 20;
@@ -66,7 +70,9 @@ public final class StateFile {
               .formatted(disk, newest.clusterId(), clusterId));
     }
     // After a failed sync this version may exist in the page cache only, so write it again.
+    // The other file may lack the identity, after a crash between the two writes that store it.
     sequence = newest.sequence() - 1;
+    writeState(newest.state());
     writeState(newest.state());
     return newest.state();
   }
@@ -82,7 +88,12 @@ public final class StateFile {
     sequence++;
     ByteBuf content = Unpooled.buffer(PAGE_BYTES).writeZero(PREFIX_BYTES).writeInt(FORMAT_VERSION);
     MessageCodec.writeString(content, clusterId);
-    content.writeLong(sequence).writeLong(state.promisedEpoch()).writeBoolean(state.dataLost());
+    JournalIdentity identity = state.identity();
+    content.writeLong(sequence).writeBoolean(identity != null);
+    if (identity != null) {
+      identity.encode(content);
+    }
+    content.writeLong(state.promisedEpoch()).writeBoolean(state.dataLost());
     content.writeLong(state.purgedTxid()).writeLong(state.finalTxid());
     state.history().encode(content);
     int bodyBytes = content.writerIndex() - PREFIX_BYTES;
@@ -125,7 +136,7 @@ public final class StateFile {
       return null;
     }
     int formatVersion = content.readInt();
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion != FORMAT_VERSION && formatVersion != LEGACY_FORMAT_VERSION) {
       throw new JournalFormatException(
           "Unsupported journal format in %s: version=%d, expectedVersion=%d"
               .formatted(disk, formatVersion, FORMAT_VERSION));
@@ -134,11 +145,19 @@ public final class StateFile {
         MessageCodec.readString(content),
         content.readLong(),
         new PersistentState(
+            readIdentity(content, formatVersion),
             content.readLong(),
             content.readBoolean(),
             content.readLong(),
             content.readLong(),
             EpochHistory.decode(content)));
+  }
+
+  private static @Nullable JournalIdentity readIdentity(ByteBuf content, int formatVersion) {
+    if (formatVersion == LEGACY_FORMAT_VERSION) {
+      return JournalIdentity.LEGACY;
+    }
+    return content.readBoolean() ? JournalIdentity.decode(content) : null;
   }
 
   private static int computeChecksum(ByteBuf content, int bodyBytes) {

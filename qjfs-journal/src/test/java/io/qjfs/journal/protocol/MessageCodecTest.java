@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.qjfs.common.JournalId;
 import io.qjfs.journal.JournalServerStatus;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -18,9 +19,12 @@ class MessageCodecTest {
   private static final EpochHistory HISTORY =
       EpochHistory.startAt(new LogPosition(1, 4)).withBatch(BATCH);
 
+  private static final JournalIdentity IDENTITY =
+      new JournalIdentity(new JournalId(1, 2, 3), List.of("jn1", "jn2"));
   private static final List<Message> SAMPLES =
       List.of(
-          new Message.Hello("cluster", "jn1", "ns\u00e9"),
+          new Message.Hello("cluster", "jn1", "ns\u00e9", IDENTITY),
+          new Message.Identity(IDENTITY),
           new Message.Probe(1, true, 2, false, 3),
           new Message.Status(1, 2, createStatus(null)),
           new Message.NewEpoch(1),

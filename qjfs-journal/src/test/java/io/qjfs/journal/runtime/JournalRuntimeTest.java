@@ -182,6 +182,7 @@ class JournalRuntimeTest {
         cluster.endpoints.stream()
             .map(endpoint -> new JournalEndpoint(endpoint.id(), first.host(), first.port()))
             .toList();
+    cluster.checkpointJournalId = active.call(JournalClient::getStatus).journalId();
     RecordingClient misconfigured = cluster.addClient("ns2", cluster.authority, targets);
     long lastTxid = commitEdits(active, 100);
     cluster.waitUntil(() -> misconfigured.commitTxid == lastTxid);

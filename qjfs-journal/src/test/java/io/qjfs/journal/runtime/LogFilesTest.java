@@ -3,8 +3,10 @@ package io.qjfs.journal.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.qjfs.common.JournalId;
 import io.qjfs.journal.io.Disk;
 import io.qjfs.journal.protocol.Batch;
+import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.journal.storage.LogFiles;
 import io.qjfs.journal.storage.PersistentState;
 import io.qjfs.journal.storage.SegmentFormat;
@@ -98,13 +100,20 @@ class LogFilesTest {
     Disk disk = new DirectoryDisk(directory);
     LogFiles files = new LogFiles(disk, CLUSTER_ID);
     PersistentState older = files.recoverLog().state();
-    var newer = new PersistentState(7, false, 0, 0, older.history());
+    var newer =
+        new PersistentState(
+            new JournalIdentity(new JournalId(1, 0, 2), List.of("jn1")),
+            7,
+            false,
+            0,
+            0,
+            older.history());
     files.writeState(newer);
-    for (int offset = 0; offset < 74; offset++) {
+    for (int offset = 0; offset < 106; offset++) {
       assertThat(StateFile.readState(disk)).isEqualTo(newer);
-      flipBit("state-1", offset);
+      flipBit("state-0", offset);
       assertThat(StateFile.readState(disk)).isEqualTo(older);
-      flipBit("state-1", offset);
+      flipBit("state-0", offset);
     }
   }
 

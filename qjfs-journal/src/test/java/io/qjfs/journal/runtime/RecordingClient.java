@@ -1,6 +1,7 @@
 package io.qjfs.journal.runtime;
 
 import io.netty.handler.ssl.SslContext;
+import io.qjfs.journal.JournalBinding;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalListener;
 import io.qjfs.journal.protocol.Batch;
@@ -32,7 +33,7 @@ final class RecordingClient implements JournalListener, AutoCloseable {
       List<JournalEndpoint> targets) {
     runtime =
         new JournalClientRuntime(
-            cluster.clusterId,
+            new JournalBinding(cluster.clusterId, cluster.checkpointJournalId, _ -> {}),
             clientId,
             targets,
             sslContext,

@@ -2,7 +2,9 @@ package io.qjfs.journal.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.qjfs.common.JournalId;
 import io.qjfs.common.tls.CertificateAuthority;
+import io.qjfs.journal.JournalMember;
 import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.JournalServerStatus;
 import java.io.IOException;
@@ -32,6 +34,10 @@ final class RuntimeCluster implements AutoCloseable {
   final List<JournalEndpoint> endpoints = new ArrayList<>();
   final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
   final JournalOptions options;
+
+  /** The journal ID with which the next client starts. */
+  JournalId checkpointJournalId = JournalId.createUnassigned(0, 1);
+
   private final Path directory;
   private final Path markDirectory = Files.createTempDirectory(Path.of("/dev/shm"), "qjfs-test");
   private final JournalServerRuntime[] servers = new JournalServerRuntime[SERVER_COUNT];
@@ -63,8 +69,7 @@ final class RuntimeCluster implements AutoCloseable {
     JournalEndpoint endpoint = endpoints.get(index);
     servers[index] =
         JournalServerRuntime.start(
-            clusterId,
-            endpoint.id(),
+            new JournalMember(clusterId, endpoint.id(), List.of("jn0", "jn1", "jn2")),
             new InetSocketAddress(endpoint.host(), endpoint.port()),
             getDirectory(index),
             markDirectory,

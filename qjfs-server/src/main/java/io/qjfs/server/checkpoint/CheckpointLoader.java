@@ -4,7 +4,9 @@ import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.checkpoint.CheckpointReader;
 import io.qjfs.checkpoint.DamagedCheckpointException;
 import io.qjfs.checkpoint.ProgressListener;
+import io.qjfs.common.ClusterIdentity;
 import io.qjfs.common.Failures;
+import io.qjfs.common.JournalId;
 import io.qjfs.common.config.ServerConfig;
 import io.qjfs.server.retry.RetryLimits;
 import io.qjfs.server.state.ReplicatedState;
@@ -16,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,14 +28,21 @@ public final class CheckpointLoader {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointLoader.class);
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** A loaded checkpoint. */
+  public record Loaded(ClusterIdentity identity, ReplicatedState state) {}
+
   private record Source(ServerConfig server, CheckpointInfo checkpoint) {}
 
   private final CheckpointPeers peers;
+  private final Supplier<List<JournalId>> journalIdSource;
   private final int threadCount;
   private volatile @Nullable LoadProgress progress;
   private long lastLogNanos;
 
-  public CheckpointLoader(CheckpointPeers peers, int threadCount) {
+  /** {@code journalIdSource} returns the ID of each reachable journal server. */
+  public CheckpointLoader(
+      CheckpointPeers peers, Supplier<List<JournalId>> journalIdSource, int threadCount) {
+    this.journalIdSource = journalIdSource;
     this.peers = peers;
     this.threadCount = threadCount;
   }
@@ -43,7 +53,7 @@ public final class CheckpointLoader {
   }
 
   /** Makes one attempt. A damaged local checkpoint is discarded, so the next attempt downloads. */
-  public ReplicatedState loadState(StateLoader loader, long minimumTxid, RetryLimits limits)
+  public Loaded loadState(StateLoader loader, long minimumTxid, RetryLimits limits)
       throws IOException {
     Source source = findSource(minimumTxid);
     long txid = source.checkpoint().txid();
@@ -77,7 +87,7 @@ public final class CheckpointLoader {
           source.checkpoint().sizeBytes(),
           TimeUnit.NANOSECONDS.toMillis(readNanos),
           TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
-      return state;
+      return new Loaded(source.checkpoint().identity(), state);
     } catch (DamagedCheckpointException e) {
       peers.repository().discardCheckpoint(txid, Failures.describeFailure(e));
       if (!source.server().equals(peers.localServer())) {
@@ -95,6 +105,7 @@ public final class CheckpointLoader {
     if (local.isPresent() && local.get().txid() >= minimumTxid) {
       return new Source(peers.localServer(), local.get());
     }
+    JournalId journalId = findJournalId(local);
     List<Source> sources = new ArrayList<>();
     List<String> unreachableIds = new ArrayList<>();
     for (ServerConfig server : peers.config().getServers()) {
@@ -108,13 +119,35 @@ public final class CheckpointLoader {
       }
     }
     return sources.stream()
+        .filter(source -> source.checkpoint().identity().journalId().isCompatibleWith(journalId))
         .filter(source -> source.checkpoint().txid() >= minimumTxid)
         .max(Comparator.comparingLong(source -> source.checkpoint().txid()))
         .orElseThrow(
             () ->
                 new IOException(
-                    "No server has a checkpoint at or above txid=%d; unreachable servers: %s"
-                        .formatted(minimumTxid, unreachableIds)));
+                    "No server has a checkpoint at or above txid=%d of journalId=%s; unreachable servers: %s"
+                        .formatted(minimumTxid, journalId, unreachableIds)));
+  }
+
+  /** Returns the journal whose checkpoints this server may download. */
+  private JournalId findJournalId(Optional<CheckpointInfo> local) throws IOException {
+    JournalId localId = local.map(info -> info.identity().journalId()).orElse(JournalId.UNKNOWN);
+    if (localId.hasNonce()) {
+      return localId;
+    }
+    List<JournalId> answers = journalIdSource.get();
+    int serverCount = peers.config().journalServers().size();
+    if (answers.size() > serverCount / 2 && answers.stream().allMatch(JournalId.UNKNOWN::equals)) {
+      // The journal is lost, and a forced claim continues from any surviving checkpoint.
+      return localId;
+    }
+    return JournalId.findAgreedId(answers, serverCount)
+        .filter(localId::isCompatibleWith)
+        .orElseThrow(
+            () ->
+                new IOException(
+                    "Waiting for a majority of journal servers to name their journal: answers="
+                        + answers));
   }
 
   private void reportProgress(

@@ -117,7 +117,10 @@ public final class Checkpointer {
     try (CheckpointWriter writer =
         peers
             .repository()
-            .createWriter(snapshot.journaledVersion().txid(), DiskPriority.BACKGROUND)) {
+            .createWriter(
+                snapshot.journaledVersion().txid(),
+                snapshots.getIdentity(),
+                DiskPriority.BACKGROUND)) {
       VerifyReply digests = writeChunks(snapshots, snapshot, writer);
       if (digests.recomputedDigest() != digests.journaledDigest()) {
         throw new IOException("Discarded a checkpoint whose digest differs: " + digests);

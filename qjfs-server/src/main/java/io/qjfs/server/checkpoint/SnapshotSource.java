@@ -1,5 +1,6 @@
 package io.qjfs.server.checkpoint;
 
+import io.qjfs.common.ClusterIdentity;
 import io.qjfs.server.pipeline.RequestPipeline;
 import io.qjfs.server.state.StateSnapshot;
 import io.qjfs.server.state.StateVersion;
@@ -8,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** The snapshots of one loaded namespace. None of them outlives it. Thread-safe. */
 public final class SnapshotSource implements AutoCloseable {
@@ -19,11 +21,18 @@ public final class SnapshotSource implements AutoCloseable {
   }
 
   private final RequestPipeline pipeline;
+  private final Supplier<ClusterIdentity> identity;
   private final Map<Thread, CompletableFuture<StateSnapshot>> requestsByThread = new HashMap<>();
   private boolean isClosed;
 
-  public SnapshotSource(RequestPipeline pipeline) {
+  public SnapshotSource(RequestPipeline pipeline, Supplier<ClusterIdentity> identity) {
     this.pipeline = pipeline;
+    this.identity = identity;
+  }
+
+  /** Returns the identity of the snapshots that are already pinned. */
+  ClusterIdentity getIdentity() {
+    return identity.get();
   }
 
   /** Pins the committed version while reader runs on the calling thread. */

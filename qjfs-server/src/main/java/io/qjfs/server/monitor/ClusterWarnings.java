@@ -3,12 +3,14 @@ package io.qjfs.server.monitor;
 import io.qjfs.blocks.BlockStatistics;
 import io.qjfs.common.tls.TlsIdentity;
 import io.qjfs.journal.JournalServerStatus;
+import io.qjfs.journal.JournalStatus;
 import io.qjfs.server.status.JournalProcessStatus;
 import io.qjfs.server.status.NamespaceServerStatus;
 import io.qjfs.server.status.ProcessStatus;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** Finds conditions that need an operator's attention. The alert rules use the same thresholds. */
 final class ClusterWarnings {
@@ -53,6 +55,10 @@ final class ClusterWarnings {
     if (namespace == null) {
       return;
     }
+    namespace.journal().servers().stream()
+        .map(JournalStatus.Server::refusal)
+        .filter(Objects::nonNull)
+        .forEach(warnings::add);
     BlockStatistics blocks = namespace.blocks();
     long memoryPercent =
         100 * (namespace.storeBytes() + blocks.indexBytes()) / namespace.memoryLimitBytes();

@@ -2,6 +2,7 @@ package io.qjfs.server.status;
 
 import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.JournalServerStatus;
+import io.qjfs.journal.protocol.JournalIdentity;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -9,11 +10,13 @@ import org.jspecify.annotations.Nullable;
  * Reply of a journal server's {@code /status}.
  *
  * @param journal null while the log is being recovered
+ * @param identity null while the log is being recovered
  * @param diskError the error that keeps the log closed, or null
  */
 public record JournalProcessStatus(
     String id,
     @Nullable JournalServerStatus journal,
+    @Nullable JournalIdentity identity,
     @Nullable String diskError,
     Map<JournalEvent, Long> eventCounts,
     ProcessStatus process) {}

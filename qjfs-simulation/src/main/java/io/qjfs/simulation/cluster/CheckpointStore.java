@@ -1,5 +1,6 @@
 package io.qjfs.simulation.cluster;
 
+import io.qjfs.common.JournalId;
 import io.qjfs.simulation.environment.World;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.TreeMap;
 public final class CheckpointStore<T> {
   private final NavigableMap<Long, T> checkpointsByTxid = new TreeMap<>();
   private final Map<NamespaceNode, Long> localTxids = new HashMap<>();
+  private final Map<Long, JournalId> journalIdsByTxid = new HashMap<>();
   private final World world;
   private final double writeProbability;
 
@@ -33,6 +35,8 @@ public final class CheckpointStore<T> {
     world.countPath("checkpoint.written");
     checkpointsByTxid.put(txid, checkpoint);
     localTxids.put(writer, txid);
+    journalIdsByTxid.put(txid, writer.getJournalId());
+    writer.setCheckpointJournalId(writer.getJournalId());
     long purgeTxid = txid - world.getRandom().nextLong(20);
     writer.callClient(client -> client.purge(purgeTxid));
   }
@@ -44,6 +48,7 @@ public final class CheckpointStore<T> {
       throw new AssertionError("P1: no checkpoint covers purgedTxid=" + purgedTxid);
     }
     localTxids.put(node, txid);
+    node.setCheckpointJournalId(Objects.requireNonNull(journalIdsByTxid.get(txid)));
   }
 
   /** Returns the txid and content of the checkpoint from which {@code node} starts. */
@@ -54,5 +59,6 @@ public final class CheckpointStore<T> {
   /** Leaves {@code node} with only the initial checkpoint. */
   public void deleteLocalCheckpoint(NamespaceNode node) {
     localTxids.remove(node);
+    node.setCheckpointJournalId(NamespaceNode.FORMATTED_ID);
   }
 }

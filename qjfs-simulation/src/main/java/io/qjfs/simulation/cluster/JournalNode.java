@@ -1,5 +1,6 @@
 package io.qjfs.simulation.cluster;
 
+import io.qjfs.journal.JournalMember;
 import io.qjfs.journal.JournalServerStatus;
 import io.qjfs.journal.io.DiskExecutors;
 import io.qjfs.journal.io.MarkStore;
@@ -34,8 +35,12 @@ public final class JournalNode extends Node implements MarkStore {
     world = cluster.getWorld();
     this.maxDiskLatencyNanos = maxDiskLatencyNanos;
     disk = new SimulatedDisk(world);
+    formatDisk(disk, 0);
+  }
+
+  private static void formatDisk(SimulatedDisk disk, long lastTxid) {
     try {
-      StateFile.formatDisk(disk, SimulatedCluster.CLUSTER_ID, 0);
+      StateFile.formatDisk(disk, SimulatedCluster.CLUSTER_ID, lastTxid);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -52,7 +57,10 @@ public final class JournalNode extends Node implements MarkStore {
     var environment =
         new LogEnvironment(thread, disk, executors, cluster.getOptions(), cluster.getCounters());
     JournalServer server =
-        new JournalServer(SimulatedCluster.CLUSTER_ID, getId(), environment, this);
+        new JournalServer(
+            new JournalMember(SimulatedCluster.CLUSTER_ID, getId(), getJournalServerIds()),
+            environment,
+            this);
     instance = new Instance(server, thread);
     process.addExitHandler(_ -> instance = null);
     thread.execute(server::start);
@@ -80,6 +88,13 @@ public final class JournalNode extends Node implements MarkStore {
     kill();
     disk = replacement;
     dataLost = true;
+  }
+
+  /** Reboots with a disk that was formatted or, above txid 0, restored at {@code lastTxid}. */
+  public void reformatDisk(long lastTxid) {
+    cutPower();
+    replaceDisk(new SimulatedDisk(world));
+    formatDisk(disk, lastTxid);
   }
 
   /** Flips a bit on the disk, whether or not the server is running. */

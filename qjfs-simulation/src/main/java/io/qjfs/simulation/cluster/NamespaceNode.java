@@ -1,5 +1,7 @@
 package io.qjfs.simulation.cluster;
 
+import io.qjfs.common.JournalId;
+import io.qjfs.journal.JournalBinding;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalListener;
 import io.qjfs.journal.JournalStatus;
@@ -8,7 +10,6 @@ import io.qjfs.journal.client.QuorumJournalClient;
 import io.qjfs.journal.io.Connector;
 import io.qjfs.simulation.environment.SimulatedProcess;
 import io.qjfs.simulation.environment.SimulatedThread;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,13 @@ public final class NamespaceNode extends Node {
   private record Instance(
       JournalClient client, SimulatedThread journalThread, SimulatedThread sequencerThread) {}
 
+  /** The ID in the checkpoint that format writes. */
+  public static final JournalId FORMATTED_ID = JournalId.createUnassigned(0, 1);
+
   private @Nullable Instance instance;
+  private JournalId checkpointJournalId = FORMATTED_ID;
+  private JournalId journalId = FORMATTED_ID;
+  private Consumer<JournalId> journalIdListener = _ -> {};
 
   NamespaceNode(String id, SimulatedCluster cluster) {
     super(id, cluster);
@@ -42,18 +49,40 @@ public final class NamespaceNode extends Node {
             cluster.getWorld().getRandom(),
             cluster.getOptions(),
             cluster.getCounters());
-    List<String> serverIds = cluster.getJournalNodes().stream().map(Node::getId).toList();
+    journalId = checkpointJournalId;
+    var binding = new JournalBinding(SimulatedCluster.CLUSTER_ID, journalId, this::handleFinalId);
     JournalClient client =
         new ObservedClient(
             cluster,
             new QuorumJournalClient(
-                SimulatedCluster.CLUSTER_ID,
+                binding,
                 getId(),
-                serverIds,
+                getJournalServerIds(),
                 environment,
                 new ObservedListener(this, listener)));
     instance = new Instance(client, journalThread, sequencerThread);
     return client;
+  }
+
+  private void handleFinalId(JournalId finalId) {
+    journalId = finalId;
+    journalIdListener.accept(finalId);
+  }
+
+  /** Passes the journal ID of the running server to {@code listener}, now and once it is final. */
+  public void watchJournalId(Consumer<JournalId> listener) {
+    journalIdListener = listener;
+    listener.accept(journalId);
+  }
+
+  /** Returns the journal ID of the state in memory. */
+  public JournalId getJournalId() {
+    return journalId;
+  }
+
+  /** Sets the journal ID in the header of the checkpoint that the next start loads. */
+  public void setCheckpointJournalId(JournalId id) {
+    checkpointJournalId = id;
   }
 
   /** Calls the journal client on its thread, if the server is running. */

@@ -1,6 +1,7 @@
 package io.qjfs.simulation.cluster;
 
 import io.qjfs.simulation.environment.SimulatedProcess;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A machine that runs at most one server process at a time. */
@@ -8,6 +9,7 @@ public abstract class Node {
   private final String id;
   final SimulatedCluster cluster;
   private @Nullable SimulatedProcess process;
+  private @Nullable List<String> configuredJournalIds;
 
   Node(String id, SimulatedCluster cluster) {
     this.id = id;
@@ -16,6 +18,17 @@ public abstract class Node {
 
   public String getId() {
     return id;
+  }
+
+  /** Edits {@code journal-servers} in this machine's configuration file, for the next start. */
+  public void setJournalServerIds(List<String> ids) {
+    configuredJournalIds = ids;
+  }
+
+  List<String> getJournalServerIds() {
+    return configuredJournalIds != null
+        ? configuredJournalIds
+        : cluster.getJournalNodes().stream().map(Node::getId).toList();
   }
 
   /** Returns the running process, or null. */

@@ -71,6 +71,11 @@ public final class SimulatedCluster implements AutoCloseable {
     observers.add(observer);
   }
 
+  /** Removes the invariants and interceptors, whose records a format or restore invalidates. */
+  public void clearObservers() {
+    observers.clear();
+  }
+
   void notifyObservers(Consumer<ClusterObserver> notification) {
     observers.forEach(notification);
   }

@@ -124,6 +124,7 @@ public final class FaultInjector {
     switch (type) {
       case EMPTY_DISK -> node.replaceDisk(new SimulatedDisk(world));
       case OLD_DISK -> node.replaceDisk(Objects.requireNonNull(diskCopies.get(node)).copyDurable());
+      case FORMATTED_DISK -> node.reformatDisk(0);
       case FLIPPED_BIT -> node.damageDisk();
       case DELETED_SEGMENT -> node.deleteSegmentFile();
       default -> {

@@ -18,6 +18,7 @@ enum FaultType {
   EMPTY_DISK,
 
   // Journal servers only.
+  FORMATTED_DISK,
   OLD_DISK,
   FLIPPED_BIT,
   DELETED_SEGMENT,

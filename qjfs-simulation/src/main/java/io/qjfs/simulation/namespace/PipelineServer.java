@@ -2,6 +2,7 @@ package io.qjfs.simulation.namespace;
 
 import io.qjfs.blocks.BlockManager;
 import io.qjfs.blocks.BlockOptions;
+import io.qjfs.common.ClusterIdentity;
 import io.qjfs.namespace.ClientMethods;
 import io.qjfs.namespace.NamespaceOptions;
 import io.qjfs.protocol.Protocols;
@@ -112,7 +113,7 @@ final class PipelineServer implements PipelineListener {
   }
 
   private BlockOptions drawBlockOptions() {
-    return BlockOptions.newBuilder(SimulatedCluster.CLUSTER_ID)
+    return BlockOptions.newBuilder()
         .setHeartbeatInterval(StorageSession.HEARTBEAT_INTERVAL)
         .setStaleTimeout(STALE_TIMEOUT)
         .setDeadTimeout(Duration.ofSeconds(5))
@@ -139,6 +140,11 @@ final class PipelineServer implements PipelineListener {
     }
     SimulatedThread journalThread = process.createThread();
     pipeline.start(node.createClient(journalThread, sequencer, pipeline), journalThread);
+    node.watchJournalId(
+        id ->
+            new ClusterIdentity(id, null)
+                .findStorageIdentity(SimulatedCluster.CLUSTER_ID)
+                .ifPresent(blocks::setStorageIdentity));
     new BackgroundChanges(
             new ThreadAdapter(maintenance, () -> {}),
             pipeline,
