@@ -3,6 +3,8 @@ package io.qjfs.checkpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.qjfs.common.ClusterIdentity;
+import io.qjfs.common.StorageIdentity;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -100,6 +102,34 @@ class CheckpointRepositoryTest {
     Files.write(repository.getPath(1), file.array());
     assertThatThrownBy(repository::listCheckpoints).hasMessageContaining("formatVersion=99");
     assertThat(repository.getPath(1)).exists();
+  }
+
+  @Test
+  void legacyIdentityKeepsItsBlockPoolAndTheHeaderVersionOfItsRelease() throws IOException {
+    try (CheckpointWriter writer =
+        repository.createWriter(1, ClusterIdentity.LEGACY, DiskPriority.FOREGROUND)) {
+      writer.commit(0);
+    }
+    assertThat(ByteBuffer.wrap(Files.readAllBytes(repository.getPath(1))).getInt(12)).isOne();
+    assertThat(repository.verifyCheckpoint(1).identity().findStorageIdentity("cluster"))
+        .map(StorageIdentity::clusterId)
+        .contains("cluster");
+  }
+
+  @Test
+  void firstCheckpointIsItsOwnOriginAndKeepsInheritedStorage() throws IOException {
+    StorageIdentity storage = TestChunks.IDENTITY.inheritedStorage();
+    try (CheckpointWriter writer = repository.createWriter(3, storage)) {
+      writer.commit(4);
+    }
+    ClusterIdentity identity = repository.verifyCheckpoint(3).identity();
+    assertThat(identity.journalId().hasNonce()).isFalse();
+    assertThat(identity.journalId().originTxid()).isEqualTo(3);
+    assertThat(
+            identity
+                .withJournalId(identity.journalId().assignNonce(new Random(1)))
+                .findStorageIdentity("cluster"))
+        .contains(storage);
   }
 
   @Test

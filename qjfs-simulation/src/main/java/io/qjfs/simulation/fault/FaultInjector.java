@@ -8,10 +8,12 @@ import io.qjfs.simulation.environment.SimulatedDisk;
 import io.qjfs.simulation.environment.SimulatedProcess;
 import io.qjfs.simulation.environment.World;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** Applies single faults, and keeps the number of journal servers with lost data at most f. */
 public final class FaultInjector {
@@ -24,6 +26,8 @@ public final class FaultInjector {
   private final SimulatedCluster cluster;
   private final World world;
   private final Map<JournalNode, SimulatedDisk> diskCopies = new HashMap<>();
+
+  private final Set<JournalNode> foreignNodes = new HashSet<>();
 
   FaultInjector(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -46,7 +50,9 @@ public final class FaultInjector {
       world.countPath("fault." + type.name().toLowerCase(Locale.ROOT));
     }
     JournalNode copied = world.drawElement(cluster.getJournalNodes());
-    diskCopies.put(copied, copied.getDisk().copyDurable());
+    if (!foreignNodes.contains(copied)) {
+      diskCopies.put(copied, copied.getDisk().copyDurable());
+    }
   }
 
   /** Cancels pending crashes and starts every node. */
@@ -117,7 +123,7 @@ public final class FaultInjector {
         cluster.getJournalNodes().stream()
             .filter(other -> !other.equals(node) && other.hasLostData())
             .count();
-    return otherCount + 1 < cluster.getMajority();
+    return !foreignNodes.contains(node) && otherCount + 1 < cluster.getMajority();
   }
 
   private boolean injectDataLoss(FaultType type, JournalNode node, long durationNanos) {
@@ -125,6 +131,13 @@ public final class FaultInjector {
       case EMPTY_DISK -> node.replaceDisk(new SimulatedDisk(world));
       case OLD_DISK -> node.replaceDisk(Objects.requireNonNull(diskCopies.get(node)).copyDurable());
       case FORMATTED_DISK -> node.reformatDisk(0);
+      case FOREIGN_DISK -> {
+        if (!cluster.getJournalNodes().stream().allMatch(JournalNode::isVoter)) {
+          return false;
+        }
+        attachForeignDisk(node, durationNanos);
+        return true;
+      }
       case FLIPPED_BIT -> node.damageDisk();
       case DELETED_SEGMENT -> node.deleteSegmentFile();
       default -> {
@@ -135,6 +148,20 @@ public final class FaultInjector {
       restartNode(node, world.drawBoolean(0.5), durationNanos);
     }
     return true;
+  }
+
+  /** The server is refused until the operator empties its disk, after {@code durationNanos}. */
+  private void attachForeignDisk(JournalNode node, long durationNanos) {
+    foreignNodes.add(node);
+    node.replaceDisk(ForeignDisks.createDisk(cluster));
+    node.start();
+    world.schedule(
+        durationNanos,
+        () -> {
+          foreignNodes.remove(node);
+          node.replaceDisk(new SimulatedDisk(world));
+          node.start();
+        });
   }
 
   private boolean injectNamespaceFault(FaultType type, NamespaceNode node, long durationNanos) {

@@ -19,6 +19,7 @@ enum FaultType {
 
   // Journal servers only.
   FORMATTED_DISK,
+  FOREIGN_DISK,
   OLD_DISK,
   FLIPPED_BIT,
   DELETED_SEGMENT,
