@@ -32,6 +32,7 @@ final class BlockTable implements RowTable, AutoCloseable {
 
   private static final int GROUP_SLOTS = 3;
   private static final int GROUP_BYTES = 32;
+  static final int MIN_ROW_BYTES = GROUP_BYTES / GROUP_SLOTS;
   private static final int EXTENSIONS_OFFSET = 24;
   private static final long MIN_PARALLEL_PAGE_COUNT = 1024;
 

@@ -69,6 +69,15 @@ final class EditQueue implements BlockListener, AutoCloseable {
     removalRing.pretouchPages();
   }
 
+  @Override
+  public int getIndexBytesPerBlock(int replication) {
+    return BlockTable.MIN_ROW_BYTES
+        + (replication > BlockRecord.INLINE_REPLICA_COUNT
+            ? RecordFormat.getPlainSizeBytes(replication, 0)
+            : 0);
+  }
+
+  @Override
   public void onBlocksLoaded(
       long[] blockIds, long[] generationStamps, long[] lengths, int[] replications, int count) {
     LOAD_PREFETCHERS.get().prefetchBlocks(context.index, blockIds, count);
@@ -141,8 +150,9 @@ final class EditQueue implements BlockListener, AutoCloseable {
 
   /** Returns an upper bound on the memory that a queued change needs. */
   private long getCostBytes(long position) {
-    return BlockIndexCosts.getMaxCompleteBlockBytes(
-        (int) (changeRing.getElement(position + 2) >>> REPLICATION_SHIFT));
+    int replication = (int) (changeRing.getElement(position + 2) >>> REPLICATION_SHIFT);
+    return (long) BlockTable.MIN_ROW_BYTES
+        + RecordFormat.getPlainSizeBytes(replication, 2 * Long.BYTES);
   }
 
   /** Returns an upper bound on the memory that the queued changes will add to the index. */

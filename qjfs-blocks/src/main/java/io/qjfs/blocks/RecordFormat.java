@@ -70,7 +70,13 @@ final class RecordFormat {
     return ((int) (word >>> REPLICATION_SHIFT) & (MAX_PLAIN_REPLICATION - 1)) + 1;
   }
 
-  static int getMaxSizeBytes(int replicaCount) {
+  /** Returns an upper bound on the size of a plain record without excess replicas. */
+  static int getPlainSizeBytes(int replication, int codesOffset) {
+    int codeCount = Math.max(replication, BlockRecord.INLINE_REPLICA_COUNT);
+    return SlabAllocator.getMaxRoundedSize(codesOffset + codeCount * Character.BYTES);
+  }
+
+  private static int getMaxSizeBytes(int replicaCount) {
     return MAX_BLOCK_BYTES + MAX_REPLICA_BYTES * replicaCount;
   }
 

@@ -73,7 +73,7 @@ final class ReplicaBatch {
   }
 
   /** Returns whether the entry is finalized and has the initial generation stamp. */
-  private boolean isStandard(int index) {
+  boolean isStandard(int index) {
     return isFinalized(index) && generationStamps[index] == INITIAL_GENERATION_STAMP;
   }
 

@@ -67,6 +67,11 @@ final class SlabAllocator implements AutoCloseable {
     return CLASS_SIZES[getSizeClass(sizeBytes)];
   }
 
+  /** Returns an upper bound on {@link #roundUpSize} for an even size, without a search. */
+  static int getMaxRoundedSize(int sizeBytes) {
+    return Math.max(MIN_RECORD_BYTES, sizeBytes + sizeBytes / 32 * 2);
+  }
+
   private static int getSizeClass(int sizeBytes) {
     int index = Arrays.binarySearch(CLASS_SIZES, sizeBytes);
     return index < 0 ? -index - 1 : index;

@@ -38,15 +38,22 @@ final class SparseTable implements RowTable, AutoCloseable {
   private static final int STATE_OFFSET = 8;
   private static final long VERSION_INCREMENT = 1L << Integer.SIZE;
 
-  // The table grows when less than one in this many positions of some segment is free.
-  private static final int LOADING_FREE_DIVISOR = 16;
-  private static final int SERVING_FREE_DIVISOR = 128;
+  /**
+   * The table grows by one in {@code growthDivisor} positions when less than one in {@code
+   * freeDivisor} positions of some segment is free.
+   */
+  private record GrowthPolicy(int freeDivisor, int growthDivisor) {}
+
+  private static final GrowthPolicy LOADING_GROWTH = new GrowthPolicy(16, 12);
+
+  /** Small steps, because the first segment to grow takes a page fault in every new layer. */
+  private static final GrowthPolicy SERVING_GROWTH = new GrowthPolicy(128, 256);
 
   /** After shrinking, one in this many positions of the fullest segment is free. */
   private static final int SHRUNK_FREE_DIVISOR = 64;
 
-  /** The capacity changes by at least one in this many positions. */
-  private static final int RESIZE_DIVISOR = 12;
+  /** The table shrinks once one in this many rows has been removed. */
+  private static final int SHRINK_DIVISOR = 12;
 
   private static final int SHRINK_STEP_POSITIONS = 1 << 18;
   private static final int MIN_PARALLEL_ROW_COUNT = 1 << 20;
@@ -61,7 +68,7 @@ final class SparseTable implements RowTable, AutoCloseable {
       NativeRegion.reserve((long) SEGMENT_COUNT * HEADER_BYTES);
   private final long headersAddress = headerRegion.getAddress();
   private final LongAdder rowCount = new LongAdder();
-  private volatile int freeDivisor = LOADING_FREE_DIVISOR;
+  private volatile GrowthPolicy growthPolicy = LOADING_GROWTH;
 
   // Written under this object's monitor, which a thread may acquire while it holds a segment's
   // lock.
@@ -291,7 +298,7 @@ final class SparseTable implements RowTable, AutoCloseable {
 
   private void ensureFreePosition(int segment) {
     int segmentRowCount = getSegmentRowCount(segment);
-    resizeSegment(segment, segmentRowCount + segmentRowCount / freeDivisor + 1);
+    resizeSegment(segment, segmentRowCount + segmentRowCount / growthPolicy.freeDivisor() + 1);
   }
 
   private synchronized void raiseTargetCapacity(int minCapacity) {
@@ -299,7 +306,7 @@ final class SparseTable implements RowTable, AutoCloseable {
       throw new IllegalStateException("The sparse block table is full: rowCount=" + getRowCount());
     }
     if (minCapacity > targetCapacity) {
-      int capacity = roundUpCapacity(minCapacity + minCapacity / RESIZE_DIVISOR);
+      int capacity = roundUpCapacity(minCapacity + minCapacity / growthPolicy.growthDivisor());
       residentCapacity = Math.max(residentCapacity, capacity);
       targetCapacity = capacity;
     }
@@ -353,7 +360,7 @@ final class SparseTable implements RowTable, AutoCloseable {
 
   /** Releases the spare capacity that made the insertions of the load fast. */
   void finishLoad() {
-    freeDivisor = SERVING_FREE_DIVISOR;
+    growthPolicy = SERVING_GROWTH;
     if (mayHaveRows()) {
       lowerTargetCapacity();
       streamSegments().forEach(this::shrinkSegment);
@@ -375,7 +382,7 @@ final class SparseTable implements RowTable, AutoCloseable {
     } else if (mayHaveRows()) {
       long currentRowCount = getRowCount();
       peakRowCount = Math.max(peakRowCount, currentRowCount);
-      if (currentRowCount == 0 || currentRowCount < peakRowCount - peakRowCount / RESIZE_DIVISOR) {
+      if (currentRowCount == 0 || currentRowCount < peakRowCount - peakRowCount / SHRINK_DIVISOR) {
         lowerTargetCapacity();
         nextShrunkSegment = 0;
       }

@@ -129,12 +129,13 @@ final class StandardRows {
     int[] oldCodes = batch.oldCodes;
     int nodeIndex = node.getIndex();
     int code = getFinalizedCode(node);
-    for (int i = 0; i < batch.count; i++) {
+    int count = batch.count;
+    for (int i = 0; i < count; i++) {
       long word = BlockTable.getWord(rowAddresses[i]);
       long extension = BlockTable.getExtension(rowAddresses[i]);
       int position = RowFormat.findOwnOrFreePosition(word, nodeIndex);
       if (position < RowFormat.getReplication(word)
-          && batch.generationStamps[i] == INITIAL_GENERATION_STAMP
+          && batch.isStandard(i)
           && RowFormat.matchesLowBits(
               word, extension, BlockIds.getLap(blockIds[i]), RowFormat.encodeLength(lengths[i]))
           && table.matchesHighLap(blockIds[i])) {
@@ -159,28 +160,37 @@ final class StandardRows {
   int markFinalizedReplicas(
       StorageNode node, ReplicaBatch batch, int startIndex, long lastBlockId) {
     int code = getFinalizedCode(node);
-    int endIndex = startIndex;
+    int endIndex = storeWords(batch, startIndex, lastBlockId);
     while (endIndex < batch.count
         && batch.blockIds[endIndex] <= lastBlockId
         && batch.isFinalized(endIndex)
-        && (tryStoreWord(batch, endIndex) || tryStoreCode(batch, endIndex, code))) {
-      endIndex++;
+        && tryStoreCode(batch, endIndex, code)) {
+      endIndex = storeWords(batch, endIndex + 1, lastBlockId);
     }
     updateNodeCounters(node, batch, startIndex, endIndex, code);
     return endIndex;
   }
 
-  /** Declines if {@link #computeWords} has no result, or if the row has changed since. */
-  private static boolean tryStoreWord(ReplicaBatch batch, int entryIndex) {
-    long rowAddress = batch.prefetcher.rowAddresses[entryIndex];
-    long oldWord = batch.oldWords[entryIndex];
-    long newWord = batch.newWords[entryIndex];
-    return oldWord != 0
-        && (oldWord == newWord
-            ? BlockTable.getWord(rowAddress) == oldWord
-                && BlockTable.getExtension(rowAddress) == batch.extensions[entryIndex]
+  /** Stops where {@link #computeWords} has no result, or where the row has changed since. */
+  private static int storeWords(ReplicaBatch batch, int startIndex, long lastBlockId) {
+    long[] blockIds = batch.blockIds;
+    long[] rowAddresses = batch.prefetcher.rowAddresses;
+    long[] extensions = batch.extensions;
+    long[] oldWords = batch.oldWords;
+    long[] newWords = batch.newWords;
+    int count = batch.count;
+    int i = startIndex;
+    while (i < count
+        && oldWords[i] != 0
+        && blockIds[i] <= lastBlockId
+        && (oldWords[i] == newWords[i]
+            ? BlockTable.getWord(rowAddresses[i]) == oldWords[i]
+                && BlockTable.getExtension(rowAddresses[i]) == extensions[i]
             : BlockTable.tryReplaceWord(
-                rowAddress, oldWord, batch.extensions[entryIndex], newWord));
+                rowAddresses[i], oldWords[i], extensions[i], newWords[i]))) {
+      i++;
+    }
+    return i;
   }
 
   private boolean tryStoreCode(ReplicaBatch batch, int entryIndex, int code) {
@@ -201,6 +211,8 @@ final class StandardRows {
     int[] oldCodes = batch.oldCodes;
     int addedCount = 0;
     int remarkedCount = 0;
+    ReplicaChecksums checksums = index.getChecksums();
+    int nodeIndex = node.getIndex();
     for (int runStart = startIndex; runStart < endIndex; ) {
       int runEnd = ReplicaChecksums.findRangeEnd(blockIds, runStart, endIndex);
       long addedSum = 0;
@@ -211,10 +223,8 @@ final class StandardRows {
         remarkedCount += RowFormat.getMark(oldCode ^ code) & ~addedBit;
         addedSum += hashes[i] & ((oldCode & RowFormat.FINALIZED_FLAG) - 1L);
       }
-      index
-          .getChecksums()
-          .addToChecksum(
-              node.getIndex(), ReplicaChecksums.getRangeIndex(blockIds[runStart]), addedSum);
+      checksums.addToChecksum(
+          nodeIndex, ReplicaChecksums.getRangeIndex(blockIds[runStart]), addedSum);
       runStart = runEnd;
     }
     int mark = RowFormat.getMark(code);

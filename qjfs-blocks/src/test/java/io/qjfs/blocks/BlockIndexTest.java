@@ -199,12 +199,7 @@ class BlockIndexTest {
       server.manager.finishLoad(population.getLastBlockId(blockCount));
       List<TestNode> nodes = TestNode.createNodes(10, 10);
       for (int number = 0; number < blockCount; number++) {
-        var replica =
-            new StoredReplica(
-                population.getBlockId(number),
-                population.getGenerationStamp(number),
-                population.getLength(number),
-                ReplicaState.FINALIZED);
+        StoredReplica replica = population.createReplica(number);
         nodes
             .subList(0, population.getReplication(number))
             .forEach(node -> node.storeReplica(replica));

@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.agrona.collections.LongArrayList;
 
 /**
  * Measures the block manager without sockets. Arguments: block count, node count, thread count,
@@ -67,7 +68,7 @@ final class BlockManagerBenchmark {
       benchmark.measureCalls();
       benchmark.measureReplay();
     }
-    benchmark.measureReplicationChange();
+    benchmark.measureSingleEdits();
   }
 
   private void runInParallel(long taskCount, LongConsumer task) {
@@ -121,8 +122,8 @@ final class BlockManagerBenchmark {
   /**
    * In every range of nodeCount blocks, each node holds one first replica, one second and so on.
    */
-  private List<StoredReplica> generateReplicas(int nodeIndex) {
-    List<StoredReplica> replicas = new ArrayList<>();
+  private Iterable<StoredReplica> generateReplicas(int nodeIndex) {
+    LongArrayList numbers = new LongArrayList();
     int nodeCount = nodes.size();
     int maxReplication = population.getMaxReplication();
     for (long range = 0; range < blockCount / nodeCount; range++) {
@@ -130,41 +131,60 @@ final class BlockManagerBenchmark {
         long offset = computeHash(range) / 2 + nodeIndex + rank * (nodeCount / maxReplication);
         long number = range * nodeCount + offset % nodeCount;
         if (rank < population.getReplication(number)) {
-          replicas.add(
-              new StoredReplica(
-                  population.getBlockId(number),
-                  population.getGenerationStamp(number),
-                  population.getLength(number),
-                  ReplicaState.FINALIZED));
+          numbers.addLong(number);
         }
       }
     }
-    Collections.shuffle(replicas, new SplittableRandom(nodeIndex));
-    return replicas;
+    var random = new SplittableRandom(nodeIndex);
+    for (int i = 1; i < numbers.size(); i++) {
+      numbers.setLong(i, numbers.setLong(random.nextInt(i + 1), numbers.getLong(i)));
+    }
+    return () ->
+        Arrays.stream(numbers.toLongArray()).mapToObj(population::createReplica).iterator();
   }
 
-  /** Raises the replication of up to 20 million blocks to 4, and times each block. */
-  private void measureReplicationChange() {
-    long changeCount = Math.min(blockCount, 20_000_000);
-    EditQueue edits = server.manager.getContext().edits;
+  private void measureSingleEdits() {
+    long editCount = Math.min(blockCount / 4, 10_000_000);
+    // Skips the slots that the earlier measurements have allocated.
+    long firstNewNumber = blockCount + 10 * CALL_COUNT;
+    measureEachEdit(
+        "insertion",
+        firstNewNumber,
+        editCount,
+        number ->
+            server.listener.onBlockAdded(
+                population.getBlockId(number),
+                population.getGenerationStamp(number),
+                population.getLength(number),
+                population.getReplication(number),
+                null));
+    measureEachEdit(
+        "change to replication 4",
+        0,
+        editCount,
+        number ->
+            server.listener.onBlockChanged(
+                population.getBlockId(number),
+                population.getGenerationStamp(number),
+                population.getLength(number),
+                4,
+                null));
+  }
+
+  private void measureEachEdit(String label, long firstNumber, long editCount, LongConsumer edit) {
     long startNanos = System.nanoTime();
     long previousNanos = startNanos;
     long maxNanos = 0;
-    for (long number = 0; number < changeCount; number++) {
-      edits.onBlockChanged(
-          population.getBlockId(number),
-          population.getGenerationStamp(number),
-          population.getLength(number),
-          4,
-          null);
-      edits.applyChanges();
+    for (long number = firstNumber; number < firstNumber + editCount; number++) {
+      edit.accept(number);
+      server.manager.getContext().edits.applyChanges();
       long nowNanos = System.nanoTime();
       maxNanos = Math.max(maxNanos, nowNanos - previousNanos);
       previousNanos = nowNanos;
     }
     System.out.printf(
-        "replication change: %d ns per block, longest %.2f ms%n",
-        (previousNanos - startNanos) / changeCount, maxNanos / 1e6);
+        "%s: %d ns per block, longest %.2f ms%n",
+        label, (previousNanos - startNanos) / editCount, maxNanos / 1e6);
   }
 
   private void measureFullReports(String label) {

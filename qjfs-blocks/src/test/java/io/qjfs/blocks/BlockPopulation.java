@@ -2,6 +2,7 @@ package io.qjfs.blocks;
 
 import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
 
+import io.qjfs.blocks.TestNode.StoredReplica;
 import io.qjfs.store.BlockListener;
 import java.util.SplittableRandom;
 import java.util.function.LongUnaryOperator;
@@ -85,6 +86,11 @@ enum BlockPopulation {
     };
   }
 
+  StoredReplica createReplica(long number) {
+    return new StoredReplica(
+        getBlockId(number), getGenerationStamp(number), getLength(number), ReplicaState.FINALIZED);
+  }
+
   /** Loads the blocks whose numbers {@code order} gives for a range of positions. */
   void loadBlocks(
       BlockListener listener, long startPosition, long endPosition, LongUnaryOperator order) {
@@ -101,7 +107,7 @@ enum BlockPopulation {
         lengths[i] = getLength(number);
         replications[i] = getReplication(number);
       }
-      ((EditQueue) listener).onBlocksLoaded(blockIds, stamps, lengths, replications, count);
+      listener.onBlocksLoaded(blockIds, stamps, lengths, replications, count);
     }
   }
 }

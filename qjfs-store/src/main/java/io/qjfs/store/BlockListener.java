@@ -22,11 +22,11 @@ public interface BlockListener {
     return 0;
   }
 
-  /** Adds complete blocks with the initial generation stamp from a checkpoint. */
-  default void onBlocksLoaded(long[] blockIds, long[] lengths, int[] replications, int count) {
+  /** Adds complete blocks from a checkpoint. */
+  default void onBlocksLoaded(
+      long[] blockIds, long[] generationStamps, long[] lengths, int[] replications, int count) {
     for (int i = 0; i < count; i++) {
-      onBlockAdded(
-          blockIds[i], NamespaceView.INITIAL_GENERATION_STAMP, lengths[i], replications[i], null);
+      onBlockAdded(blockIds[i], generationStamps[i], lengths[i], replications[i], null);
     }
   }
 

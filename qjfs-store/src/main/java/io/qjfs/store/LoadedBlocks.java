@@ -4,6 +4,7 @@ package io.qjfs.store;
 final class LoadedBlocks {
   private final BlockListener listener;
   private final long[] blockIds = new long[BlockListener.MAX_LOADED_BLOCK_COUNT];
+  private final long[] generationStamps = new long[blockIds.length];
   private final long[] lengths = new long[blockIds.length];
   private final int[] replications = new int[blockIds.length];
   private int count;
@@ -18,8 +19,8 @@ final class LoadedBlocks {
     for (int i = 0; i < blockCount; i++) {
       BlockConstruction construction = i == blockCount - 1 ? file.getConstruction() : null;
       long generationStamp = file.getBlockGenerationStamp(i);
-      if (construction == null && generationStamp == NamespaceView.INITIAL_GENERATION_STAMP) {
-        addBlock(file.getBlockId(i), file.getBlockLength(i), replication);
+      if (construction == null) {
+        addBlock(file.getBlockId(i), generationStamp, file.getBlockLength(i), replication);
       } else {
         listener.onBlockAdded(
             file.getBlockId(i), generationStamp, file.getBlockLength(i), replication, construction);
@@ -28,12 +29,13 @@ final class LoadedBlocks {
   }
 
   void flushBlocks() {
-    listener.onBlocksLoaded(blockIds, lengths, replications, count);
+    listener.onBlocksLoaded(blockIds, generationStamps, lengths, replications, count);
     count = 0;
   }
 
-  private void addBlock(long blockId, long length, int replication) {
+  private void addBlock(long blockId, long generationStamp, long length, int replication) {
     blockIds[count] = blockId;
+    generationStamps[count] = generationStamp;
     lengths[count] = length;
     replications[count] = replication;
     if (++count == blockIds.length) {
