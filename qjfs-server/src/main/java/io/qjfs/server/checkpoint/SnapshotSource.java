@@ -31,7 +31,7 @@ public final class SnapshotSource implements AutoCloseable {
   }
 
   /** Returns the identity of the snapshots that are already pinned. */
-  ClusterIdentity getIdentity() {
+  public ClusterIdentity getIdentity() {
     return identity.get();
   }
 
