@@ -22,6 +22,9 @@ final class NodeRegistry {
   private static final int INITIAL_CAPACITY = 16;
   private static final int HASH_SLOTS_PER_NODE = 8;
 
+  /** Nodes that only an edit or a heartbeat names leave the other indexes to registrations. */
+  private static final int MAX_UNREGISTERED_INDEX = RowFormat.MAX_NODE_INDEX / 4 * 3;
+
   private final BlockOptions options;
   private final ServiceClock clock;
   private final Map<String, StorageNode> nodesByUuid = new ConcurrentHashMap<>();
@@ -90,16 +93,16 @@ final class NodeRegistry {
   /** Returns the node, adding it as unregistered if necessary, or null if no index is free. */
   @Nullable StorageNode findOrAddNode(long key) {
     StorageNode node = findNode(key);
-    return node != null ? node : addNode(key);
+    return node != null ? node : addNode(key, MAX_UNREGISTERED_INDEX);
   }
 
-  private synchronized @Nullable StorageNode addNode(long key) {
+  private synchronized @Nullable StorageNode addNode(long key, int maxNewIndex) {
     StorageNode node = findNode(key);
     if (node != null) {
       return node;
     }
     int count = nodeCount;
-    if (count == RowFormat.MAX_NODE_INDEX) {
+    if (count >= maxNewIndex) {
       return reuseNode(key);
     }
     if (count == nodes.length) {
@@ -123,9 +126,11 @@ final class NodeRegistry {
           nodesByEndpoint.remove(getEndpoint(node.getLocation()), node);
         }
         node.setLiveness(StorageNode.Liveness.UNREGISTERED);
-        node.setKey(key);
+        // A new object, so that the new node inherits neither the address nor the report state.
+        var newNode = new StorageNode(node.getIndex(), key, entryCounts, locationTable);
+        nodes[node.getIndex() - 1] = newNode;
         rebuildKeyTable();
-        return node;
+        return newNode;
       }
     }
     return null;
@@ -150,7 +155,7 @@ final class NodeRegistry {
   synchronized void registerNode(DatanodeIDProto id, Caller caller) throws RemoteError {
     NodeLocation location = NodeLocation.resolveLocation(id, caller, options.topology());
     checkNoConflict(id.getDatanodeUuid(), location, caller);
-    StorageNode node = addNode(NodeKeys.computeKey(id.getDatanodeUuid()));
+    StorageNode node = addNode(NodeKeys.computeKey(id.getDatanodeUuid()), RowFormat.MAX_NODE_INDEX);
     if (node == null) {
       throw new RemoteError(
           ErrorType.IO, "Too many storage nodes: limit=" + RowFormat.MAX_NODE_INDEX);
