@@ -320,6 +320,9 @@ final class BlockIndex implements AutoCloseable {
       sparseTable.streamSegments().forEach(segment -> moveBlocksToSlots(sparseTable, segment));
       sparseTable.finishLoad();
     }
+    if (!narrowTable.mayHaveRows()) {
+      stampBases.clearBases();
+    }
     slotPolicy.finishLoad();
     raiseLastBlockId(loadedLastBlockId);
   }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxQueuedReportBytes size of queued reports above which further reports are refused
  * @param maxDeferredReplicas reported replicas kept until the edit of their block arrives
  * @param maxQueuedDeletions replicas of deleted blocks kept until their node's next heartbeat
+ * @param minSurplusBytes index memory for excess and invalid replicas, apart from a share per block
  * @param minReusableSlots free table slots required before the allocator starts a new lap
  * @param minChecksumReplicas known replicas from which a node's reports are compared by checksum
  * @param topology rack by IP address or host name
@@ -37,6 +38,7 @@ public record BlockOptions(
     long maxQueuedReportBytes,
     long maxDeferredReplicas,
     long maxQueuedDeletions,
+    long minSurplusBytes,
     long minReusableSlots,
     long minChecksumReplicas,
     Map<String, String> topology,
@@ -64,6 +66,7 @@ public record BlockOptions(
     private long maxQueuedReportBytes = 512L << 20;
     private long maxDeferredReplicas = 1 << 23;
     private long maxQueuedDeletions = 1 << 24;
+    private long minSurplusBytes = 64 << 20;
     private long minReusableSlots = 1 << 22;
     private long minChecksumReplicas = 1 << 14;
     private Map<String, String> topology = Map.of();
@@ -129,6 +132,11 @@ public record BlockOptions(
       return this;
     }
 
+    Builder setMinSurplusBytes(long minSurplusBytes) {
+      this.minSurplusBytes = minSurplusBytes;
+      return this;
+    }
+
     public Builder setMinChecksumReplicas(long minChecksumReplicas) {
       this.minChecksumReplicas = minChecksumReplicas;
       return this;
@@ -162,6 +170,7 @@ public record BlockOptions(
           maxQueuedReportBytes,
           maxDeferredReplicas,
           maxQueuedDeletions,
+          minSurplusBytes,
           minReusableSlots,
           minChecksumReplicas,
           Map.copyOf(topology),

@@ -49,8 +49,12 @@ final class OverflowRecords implements AutoCloseable {
   void copyRecord(Row row) {
     if (RecordFormat.hasRecord(row.word)) {
       row.recordSize = getSizeBytes(row.word);
-      NativeMemory.getBytes(
-          getAddress(row.word), row.ensureRecordCapacity(row.recordSize), 0, row.recordSize);
+      byte[] bytes = row.ensureRecordCapacity(row.recordSize);
+      long address = getAddress(row.word);
+      // Each code is read atomically.
+      for (int offset = 0; offset < row.recordSize; offset += Character.BYTES) {
+        RecordFormat.setChar(bytes, offset, NativeMemory.getUnsignedShort(address + offset));
+      }
     }
   }
 

@@ -110,6 +110,10 @@ final class RecordFormat {
     return offset < row.recordSize ? (char) CHAR.get(row.recordBytes, offset) : 0;
   }
 
+  static void setChar(byte[] bytes, int offset, int value) {
+    CHAR.set(bytes, offset, (char) value);
+  }
+
   /**
    * Encodes a block into the record buffer of {@code row}. Returns the word, without the handle and
    * the lap.
@@ -129,12 +133,12 @@ final class RecordFormat {
     LONG.set(bytes, getStampBytes(word), block.length);
     int size = getCodesOffset(word);
     if (isDetailed(word)) {
-      CHAR.set(bytes, size, (char) codeCount);
+      setChar(bytes, size, codeCount);
       size += Character.BYTES;
     }
     for (int i = 0; i < codeCount; i++, size += Character.BYTES) {
       int code = i < block.getReplicaCount() ? RowFormat.encodeReplica(block.getReplica(i)) : 0;
-      CHAR.set(bytes, size, (char) code);
+      setChar(bytes, size, code);
     }
     if (isDetailed(word)) {
       size = encodeDetails(block, bytes, size);

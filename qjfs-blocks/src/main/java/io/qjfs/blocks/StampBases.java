@@ -65,6 +65,12 @@ final class StampBases implements AutoCloseable {
     return NativeMemory.getLong(baseAddress + getOffset(blockId, baseIndex));
   }
 
+  /** Requires that no code is in use and that no other thread encodes a stamp. */
+  void clearBases() {
+    region.releasePages(0, region.getSizeBytes());
+    usedBytes.set(0);
+  }
+
   long getUsedBytes() {
     return usedBytes.get();
   }
