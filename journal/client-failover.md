@@ -8,11 +8,38 @@ it, `ClientRetryTest.closeOutlastsTheShippedTimeout` fails with "Unable to close
 
 In the 3.3.6 and 3.5.0 jars, those uses call `Client.getRpcTimeout`, while the HDFS proxy calls
 `Client.getTimeout`, which falls back to the ping interval when the timeout is 0 and pings are off.
-We ship that combination: the same one-second timeout without the side effects.
+`--fast-failover` writes that combination: the same one-second timeout without the side effects.
 
 The cost is that these clients do not ping, so a server that holds their calls cannot tell when their
 timeout is near. It uses a timer instead: every 600 ms, on a connection with a retried call, it answers
 one held call with `RetriableException`, which restarts the client's timeout.
+
+## Why that timeout is not the default
+
+Release 0.2.0 shipped it to everyone. It failed `saveNamespace` and every call to another HDFS cluster that paused
+for 2 s, and it left DataNodes and YARN clients with neither pings nor a timeout.
+
+| Option | Finding, from Hadoop's source |
+|---|---|
+| A timeout per nameservice | None exists. `NameNodeProxiesClient` passes `Client.getTimeout` of the whole configuration, and the stock providers override only the connection retries. |
+| A global timeout of 10 or 30 s | Still shorter than a NameNode's pauses, and too slow to be useful here. |
+| Hadoop's timeouts with 1,200 attempts | A client would retry an unreachable cluster for hours, longer than the retry table keeps its record. |
+| Hadoop's timeouts with nine more attempts (chosen) | With a base of 1 ms, attempts 10 to 24 have Hadoop's default sleeps, so no cluster loses time to recover. 24 timeouts of 2 minutes stay below the hour. |
+
+A killed server is left at once with any of these. For a silent one, users choose `--fast-failover` or the provider.
+
+## Long calls
+
+| What a server could send to a waiting client | Finding |
+|---|---|
+| A reply with an unknown call ID, or an empty frame | The client closes the connection. |
+| `RetriableException` | `dfsadmin` calls each server through a proxy that does not retry. |
+| The leading zero bytes of the frame length | Extends the wait only three times. |
+| A header that repeats one field, sent byte by byte (chosen) | Works, also inside SASL. |
+
+The lengths of the frame and of its header come first, and the client rejects an error reply that has a body. So a
+reply that has begun cannot become an error: the server logs the failure and closes the connection. Other calls of
+that connection wait. Both costs are acceptable only for `saveNamespace`, the one method that uses this.
 
 ## The provider
 

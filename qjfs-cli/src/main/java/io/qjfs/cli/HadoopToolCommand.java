@@ -1,5 +1,6 @@
 package io.qjfs.cli;
 
+import io.qjfs.client.QjfsFailoverProxyProvider;
 import io.qjfs.common.Failures;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
@@ -41,8 +42,13 @@ abstract class HadoopToolCommand implements Callable<Integer> {
     // The client retries silently for minutes, which looks like a hang.
     Thread.ofPlatform().daemon().start(() -> warnIfUnreachable(config));
     Configuration configuration = new HdfsConfiguration();
-    ClientConfigFiles.getCoreProperties(config).forEach(configuration::set);
-    ClientConfigFiles.getHdfsProperties(config).forEach(configuration::set);
+    HadoopSiteFiles files = HadoopSettings.createClientFiles(config);
+    files.core().forEach(configuration::set);
+    files.hdfs().forEach(configuration::set);
+    // Leaves a silent server quickly, without a timeout for other clusters in the arguments.
+    configuration.set(
+        "dfs.client.failover.proxy.provider." + config.nameservice(),
+        QjfsFailoverProxyProvider.class.getName());
     UserGroupInformation.setConfiguration(configuration);
     return ToolRunner.run(
         configuration, createTool(configuration), arguments.toArray(String[]::new));

@@ -7,7 +7,7 @@ import java.util.UUID;
 /**
  * The identifiers under which storage nodes keep this cluster's blocks.
  *
- * @param clusterId HDFS's {@code clusterID}; an Apache DataNode that has stored another one exits
+ * @param clusterId HDFS's cluster ID; an Apache DataNode that has stored another one exits
  * @param creationTimeMillis HDFS's {@code cTime}
  */
 public record StorageIdentity(

@@ -44,6 +44,7 @@ public final class TcpProxy implements AutoCloseable {
   private final ServerSocket listener;
   private final Supplier<InetSocketAddress> target;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+  private final Set<Socket> silencedSockets = ConcurrentHashMap.newKeySet();
   private final Set<Direction> blockedDirections = EnumSet.noneOf(Direction.class);
   private volatile @Nullable Duration delay;
 
@@ -77,7 +78,16 @@ public final class TcpProxy implements AutoCloseable {
 
   /** Closes both ends of every connection, and discards the bytes that are in transit. */
   public void resetConnections() {
+    silencedSockets.clear();
     sockets.forEach(this::closeSocket);
+  }
+
+  /**
+   * Discards all further bytes of the open connections and never closes them, as after the loss of
+   * a machine. New connections are forwarded.
+   */
+  public void silenceConnections() {
+    silencedSockets.addAll(sockets);
   }
 
   @Override
@@ -165,9 +175,11 @@ public final class TcpProxy implements AutoCloseable {
     }
   }
 
-  private static boolean writeBytes(Socket socket, byte[] buffer, int length) {
+  private boolean writeBytes(Socket socket, byte[] buffer, int length) {
     try {
-      socket.getOutputStream().write(buffer, 0, length);
+      if (!silencedSockets.contains(socket)) {
+        socket.getOutputStream().write(buffer, 0, length);
+      }
       return true;
     } catch (IOException e) {
       return false;
@@ -185,8 +197,10 @@ public final class TcpProxy implements AutoCloseable {
   }
 
   private void closeSocket(Socket socket) {
-    sockets.remove(socket);
-    CloseHelper.quietClose(socket);
+    if (!silencedSockets.contains(socket)) {
+      sockets.remove(socket);
+      CloseHelper.quietClose(socket);
+    }
   }
 
   private static void startThread(Runnable task) {

@@ -71,6 +71,13 @@ public interface RpcCall {
   /** Completes the call with an exception. The connection stays open. */
   void sendError(RemoteError error);
 
+  /**
+   * Keeps the client from timing out during a long call whose only possible response message is
+   * {@code response}. Later calls of the connection may wait for this one, and {@link #sendError}
+   * may close the connection instead of reporting the error.
+   */
+  default void keepAliveUntilReply(byte[] response) {}
+
   default void closeConnection() {
     getConnection().close();
   }

@@ -19,6 +19,7 @@ final class ServerCall implements RpcCall {
   /** Replaces {@code request} if not null. */
   private final @Nullable PooledRequest pooledRequest;
 
+  private @Nullable PaddedReply paddedReply;
   private boolean completed;
 
   ServerCall(
@@ -104,13 +105,30 @@ final class ServerCall implements RpcCall {
   @Override
   public void sendReply() {
     markCompleted();
-    connection.completeCall(getRequestLength(), connection.getEncoder().encodeSuccess(callId));
+    ByteBuf remainder = stopPadding();
+    connection.completeCall(
+        getRequestLength(),
+        remainder != null ? remainder : connection.getEncoder().encodeSuccess(callId));
   }
 
   @Override
   public void sendError(RemoteError error) {
     markCompleted();
-    connection.completeCall(getRequestLength(), connection.getEncoder().encodeError(callId, error));
+    if (stopPadding() == null) {
+      connection.completeCall(
+          getRequestLength(), connection.getEncoder().encodeError(callId, error));
+    } else if (connection.isOpen()) {
+      connection.abortReply(error);
+    }
+  }
+
+  @Override
+  public void keepAliveUntilReply(byte[] response) {
+    paddedReply = connection.startPadding(callId, response);
+  }
+
+  private @Nullable ByteBuf stopPadding() {
+    return paddedReply == null ? null : paddedReply.stopPadding();
   }
 
   private void markCompleted() {

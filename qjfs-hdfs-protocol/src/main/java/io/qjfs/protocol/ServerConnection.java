@@ -49,6 +49,10 @@ final class ServerConnection implements RpcConnection, SocketHandler {
   /** Whether buffered input waits for the server, not for more bytes from the client. */
   private boolean inputBlocked;
 
+  /** Whether the only outstanding call has sent a part of its reply. */
+  private boolean outputReserved;
+
+  private int writeCount;
   private int outstandingCalls;
   private int outstandingWeight;
   private int outputSizeHint = MIN_OUTPUT_BYTES;
@@ -164,6 +168,9 @@ final class ServerConnection implements RpcConnection, SocketHandler {
     if (quota == null) {
       return true;
     }
+    if (outputReserved) {
+      return false;
+    }
     if (!isWritable()) {
       resumeWhenWritable();
       return false;
@@ -264,7 +271,28 @@ final class ServerConnection implements RpcConnection, SocketHandler {
     return loop.encoder;
   }
 
+  PaddedReply startPadding(int callId, byte[] response) {
+    return new PaddedReply(this, loop.eventLoop, callId, response);
+  }
+
+  int getWriteCount() {
+    return writeCount;
+  }
+
+  /** If exactly one call is outstanding, admits no other until that one completes. */
+  boolean tryReserveOutput() {
+    outputReserved = outstandingCalls == 1;
+    return outputReserved;
+  }
+
+  /** Closes the connection, because a reply that has begun cannot become an error. */
+  void abortReply(RemoteError error) {
+    loop.logClose(this, "its long call failed: " + error.getMessage());
+    close();
+  }
+
   void completeCall(int requestBytes, ByteBuf frame) {
+    outputReserved = false;
     if (open) {
       countCall(requestBytes, -1);
       writeFrame(frame);
@@ -285,6 +313,7 @@ final class ServerConnection implements RpcConnection, SocketHandler {
     }
     output.writeBytes(frame.array(), frame.readerIndex(), length);
     unsentBytes += length;
+    writeCount++;
     if (quota != null) {
       quota.unflushedBytes += length;
     }

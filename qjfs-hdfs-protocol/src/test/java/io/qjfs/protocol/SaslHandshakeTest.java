@@ -7,11 +7,14 @@ import static io.qjfs.protocol.TestClient.encodeContext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.KerberosConfig;
 import io.qjfs.common.config.KerberosConfig.Protection;
 import io.qjfs.protocol.TokenVerifier.VerifiedToken;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
@@ -229,5 +232,40 @@ class SaslHandshakeTest {
     session.sendToken(session.wrapFrame(CALL));
     server.waitUntil(
         statistics -> statistics.authenticationFailures() == 2 && statistics.receivedCalls() == 0);
+  }
+
+  @Test
+  void acceptsOnlyTheDataNodePrincipalOnAServicePort() throws Exception {
+    KerberosConfig kerberos =
+        ClusterConfig.parse(
+                """
+                cluster-id: test
+                namespace-servers: [{id: ns1, host: 127.0.0.1}]
+                journal-servers: [{id: jn1, host: 127.0.0.1}]
+                security:
+                  authentication: kerberos
+                  kerberos: {principal: qjfs/_HOST@REALM, keytab: keytab}
+                """,
+                Path.of(""))
+            .security()
+            .findStorageKerberos()
+            .orElseThrow();
+    var authentication =
+        Authentication.createForServices(
+            TestServer.GROUPS, acceptor, kerberos::isDataNodePrincipal);
+    InetAddress address = InetAddress.getLoopbackAddress();
+    assertThat(authentication.authorizeService("dn/a-1.example@REALM", address).user())
+        .isEqualTo("dn/a-1.example@REALM");
+    for (String principal :
+        List.of(
+            "dn@REALM",
+            "dn/a@OTHER",
+            "dn/a@REALM.OTHER",
+            "xdn/a@REALM",
+            "dn/a/b@REALM",
+            "qjfs/a@REALM")) {
+      assertThatThrownBy(() -> authentication.authorizeService(principal, address))
+          .hasMessageContaining(principal);
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.qjfs.namespace;
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.RemoteError;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A method that changes no replicated state and replies when a background task finishes. */
 @FunctionalInterface
@@ -10,4 +11,9 @@ public non-sealed interface AsyncMethod extends ClientMethod {
   /** Runs like a {@link ReadMethod}. The future yields the response message, on any thread. */
   CompletableFuture<byte[]> start(CallContext context, Caller caller, byte[] request)
       throws RemoteError;
+
+  /** Returns the response message if every successful call has the same one. */
+  default byte @Nullable [] getFixedResponse() {
+    return null;
+  }
 }

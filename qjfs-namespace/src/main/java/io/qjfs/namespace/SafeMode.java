@@ -33,9 +33,18 @@ final class SafeMode {
                 caller, parseMessage(SetSafeModeRequestProto.parser(), request).getAction()));
     // A checkpoint does not stop changes, so unlike in HDFS it does not require safe mode.
     AsyncMethod saveNamespace =
-        (context, caller, _) -> {
-          Permissions.checkSuperuser(context, caller);
-          return saveCheckpoint.get().thenApply(_ -> Outcomes.TRUE);
+        new AsyncMethod() {
+          @Override
+          public CompletableFuture<byte[]> start(CallContext context, Caller caller, byte[] request)
+              throws RemoteError {
+            Permissions.checkSuperuser(context, caller);
+            return saveCheckpoint.get().thenApply(_ -> getFixedResponse());
+          }
+
+          @Override
+          public byte[] getFixedResponse() {
+            return Outcomes.TRUE;
+          }
         };
     methods.register(Protocols.CLIENT, "saveNamespace", saveNamespace);
   }

@@ -3,7 +3,6 @@ package io.qjfs.storagesim;
 import io.netty.channel.EventLoop;
 import io.qjfs.protocol.ProtoReader;
 import io.qjfs.protocol.client.RpcClient;
-import io.qjfs.protocol.client.RpcTimeouts;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,7 +35,7 @@ final class NodeShard implements Closeable {
       CompletableFuture<PeerOperations> peers)
       throws IOException {
     this.peers = peers;
-    rpcClient = new RpcClient(eventLoop, RpcTimeouts.STOCK_DEFAULTS);
+    rpcClient = new RpcClient(eventLoop, context.options.timeouts());
     SimulatorOptions options = context.options;
     Map<Integer, NodeReplicas> replicasByNode = new HashMap<>();
     for (int index = shardIndex; index < options.nodes().totalCount(); index += SHARD_COUNT) {

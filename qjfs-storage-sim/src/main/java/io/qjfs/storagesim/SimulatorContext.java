@@ -5,7 +5,6 @@ import io.netty.channel.EventLoopGroup;
 import io.qjfs.common.ThreadScheduling;
 import io.qjfs.common.net.Transport;
 import io.qjfs.protocol.client.RpcClient;
-import io.qjfs.protocol.client.RpcTimeouts;
 import io.qjfs.storagesim.site.SiteModel;
 import io.qjfs.storagesim.site.SiteParameters;
 import java.util.ArrayList;
@@ -56,7 +55,7 @@ final class SimulatorContext implements AutoCloseable {
     for (int index = 0; index < threadCount; index++) {
       EventLoop eventLoop = reportLoops.next();
       eventLoop.execute(ThreadScheduling::setBackgroundPolicy);
-      reportClients.add(new RpcClient(eventLoop, RpcTimeouts.STOCK_DEFAULTS));
+      reportClients.add(new RpcClient(eventLoop, options.timeouts()));
     }
   }
 

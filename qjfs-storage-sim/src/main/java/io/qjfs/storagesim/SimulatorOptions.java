@@ -1,6 +1,7 @@
 package io.qjfs.storagesim;
 
 import io.qjfs.common.config.Subnet;
+import io.qjfs.protocol.client.RpcTimeouts;
 import io.qjfs.storagesim.site.SiteParameters;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -20,6 +21,7 @@ public record SimulatorOptions(
     NodeRange nodes,
     @Nullable SiteParameters site,
     Duration heartbeatInterval,
+    RpcTimeouts timeouts,
     Duration fullReportInterval) {
 
   public SimulatorOptions {

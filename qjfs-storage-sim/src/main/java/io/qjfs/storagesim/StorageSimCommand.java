@@ -1,6 +1,7 @@
 package io.qjfs.storagesim;
 
 import io.qjfs.common.config.Subnet;
+import io.qjfs.protocol.client.RpcTimeouts;
 import io.qjfs.storagesim.site.SiteParameters;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -22,7 +23,7 @@ import picocli.CommandLine.Option;
         "Run simulated storage nodes, which send heartbeats and block reports but hold no data.",
     footer =
         "%nExample:%n  qjfs storage-sim --dir sim --nodes 40 --control-address localhost:8030 \\%n "
-            + "   --namespace-server localhost:8021 --namespace-server localhost:8121")
+            + "   --data-node-config datanode-conf")
 @SuppressWarnings("NullAway.Init") // picocli assigns the required options.
 public final class StorageSimCommand implements Callable<Integer> {
   @Option(
@@ -33,12 +34,19 @@ public final class StorageSimCommand implements Callable<Integer> {
   Path dataDirectory;
 
   @Option(
+      names = "--data-node-config",
+      paramLabel = "DIR",
+      description =
+          "Output directory of 'qjfs data-node-config': servers, heartbeat interval and timeouts.")
+  @Nullable Path configDirectory;
+
+  @Option(
       names = "--namespace-server",
-      required = true,
       paramLabel = "HOST:PORT",
       converter = AddressConverter.class,
-      description = "Storage port of a namespace server. Repeat for each server.")
-  List<InetSocketAddress> namespaceServers;
+      description =
+          "Instead of --data-node-config: storage port of a namespace server. Repeat for each.")
+  List<InetSocketAddress> namespaceServers = new ArrayList<>();
 
   @Option(
       names = "--nodes",
@@ -114,7 +122,7 @@ public final class StorageSimCommand implements Callable<Integer> {
   @Option(
       names = "--heartbeat-millis",
       paramLabel = "N",
-      description = "Heartbeat interval (default: 3000).")
+      description = "With --namespace-server: heartbeat interval (default: 3000).")
   long heartbeatMillis = 3000;
 
   @Option(
@@ -123,13 +131,24 @@ public final class StorageSimCommand implements Callable<Integer> {
       description = "Interval between periodic full reports (default: 21600).")
   long fullReportSeconds = 21_600;
 
+  private DataNodeSettings getNodeSettings() throws IOException {
+    if (namespaceServers.isEmpty() == (configDirectory == null)) {
+      throw new IllegalArgumentException("Specify either --data-node-config or --namespace-server");
+    }
+    return configDirectory != null
+        ? DataNodeSettings.readFiles(configDirectory)
+        : new DataNodeSettings(
+            namespaceServers, Duration.ofMillis(heartbeatMillis), RpcTimeouts.STOCK_DEFAULTS);
+  }
+
   @Override
   public Integer call() throws IOException, InterruptedException {
+    DataNodeSettings settings = getNodeSettings();
     var options =
         new SimulatorOptions(
             dataDirectory,
             new SimulatorOptions.Addresses(
-                namespaceServers,
+                settings.namespaceServers(),
                 controlAddress,
                 dataPort,
                 peers,
@@ -140,7 +159,8 @@ public final class StorageSimCommand implements Callable<Integer> {
                 firstNodeIndex,
                 Objects.requireNonNullElse(hostedNodeCount, nodeCount - firstNodeIndex)),
             scale == null ? null : new SiteParameters(scale, seed, nodeCount, emptyFiles),
-            Duration.ofMillis(heartbeatMillis),
+            settings.heartbeatInterval(),
+            settings.timeouts(),
             Duration.ofSeconds(fullReportSeconds));
     try (var simulator = new StorageSimulator(options)) {
       LoggerFactory.getLogger(StorageSimCommand.class)

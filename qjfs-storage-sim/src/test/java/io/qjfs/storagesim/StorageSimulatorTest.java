@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.qjfs.common.config.Subnet;
+import io.qjfs.protocol.client.RpcTimeouts;
 import io.qjfs.storagesim.site.NodeTopology;
 import io.qjfs.storagesim.site.SiteModel;
 import io.qjfs.storagesim.site.SiteParameters;
@@ -223,6 +224,7 @@ class StorageSimulatorTest {
         new SimulatorOptions.NodeRange(HOSTED_NODES, firstNode, nodeCount),
         SITE,
         Duration.ofMillis(20),
+        RpcTimeouts.STOCK_DEFAULTS,
         Duration.ofDays(10_000));
   }
 

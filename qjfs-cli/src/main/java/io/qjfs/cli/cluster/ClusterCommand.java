@@ -52,7 +52,7 @@ public final class ClusterCommand {
       }
       nodes = LocalTopology.loadNodes(directory);
       for (LocalNode node : nodes) {
-        node.process().startIfStopped(node.arguments());
+        LocalTopology.startIfStopped(directory, node);
       }
     }
     ClusterStartup.waitUntilServing(nodes);
@@ -97,7 +97,7 @@ public final class ClusterCommand {
                             .formatted(id, nodes.stream().map(LocalNode::id).toList())));
     try (Closeable _ = option.getDirectory().acquireLock()) {
       System.out.println(
-          node.process().startIfStopped(node.arguments())
+          LocalTopology.startIfStopped(option.getDirectory(), node)
               ? "Started " + id
               : id + " is already running");
     }

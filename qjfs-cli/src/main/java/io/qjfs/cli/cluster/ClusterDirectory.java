@@ -1,7 +1,7 @@
 package io.qjfs.cli.cluster;
 
-import io.qjfs.cli.ClientConfigFiles;
 import io.qjfs.cli.ConfigOptions;
+import io.qjfs.cli.HadoopSettings;
 import io.qjfs.common.PrivateFiles;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.ConfigException;
@@ -64,7 +64,7 @@ record ClusterDirectory(Path path) {
   ClusterConfig writeConfig(String yaml, List<String> overrides) throws IOException {
     PrivateFiles.writeFile(getConfigFile(), ClusterConfig.applyOverrides(yaml, overrides));
     ClusterConfig config = loadConfig();
-    ClientConfigFiles.writeFiles(config, getClientDirectory());
+    HadoopSettings.createFastFailoverFiles(config).writeFiles(getClientDirectory());
     return config;
   }
 

@@ -4,14 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.qjfs.harness.StockClients;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
@@ -25,8 +24,7 @@ import picocli.CommandLine.Option;
     name = "data-node",
     hidden = true,
     description = "Run one Apache DataNode of a local cluster in the foreground.",
-    footer =
-        "%nExample:%n  qjfs data-node --dir /tmp/dn1 --port 9060 --namespace-server 127.0.0.1:9031")
+    footer = "%nExample:%n  qjfs data-node --dir /tmp/dn1 --port 9060 --data-node-config conf")
 public final class DataNodeCommand implements Callable<Integer> {
   @Option(names = "--dir", required = true, description = "Directory of the replicas.")
   private Path dataDirectory = Path.of("");
@@ -38,14 +36,11 @@ public final class DataNodeCommand implements Callable<Integer> {
   private int firstPort;
 
   @Option(
-      names = "--namespace-server",
+      names = "--data-node-config",
       required = true,
-      paramLabel = "HOST:PORT",
-      description = "Storage address of a namespace server. Repeatable.")
-  private List<String> serverAddresses = new ArrayList<>();
-
-  @Option(names = "--heartbeat-millis", description = "Heartbeat interval (default: 3000).")
-  private long heartbeatMillis = 3000;
+      paramLabel = "DIR",
+      description = "Output directory of 'qjfs data-node-config'.")
+  private Path configDirectory = Path.of("");
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -65,22 +60,20 @@ public final class DataNodeCommand implements Callable<Integer> {
   }
 
   private Configuration createConfiguration() {
-    Configuration configuration = new HdfsConfiguration();
-    configuration.set("fs.defaultFS", "hdfs://qjfs");
-    configuration.set("dfs.nameservices", "qjfs");
-    List<String> serverIds = new ArrayList<>();
-    for (String address : serverAddresses) {
-      serverIds.add("ns" + (serverIds.size() + 1));
-      configuration.set("dfs.namenode.rpc-address.qjfs." + serverIds.getLast(), address);
-    }
-    configuration.set("dfs.ha.namenodes.qjfs", String.join(",", serverIds));
+    Configuration configuration =
+        new HdfsConfiguration(StockClients.loadConfiguration(configDirectory));
     configuration.set("dfs.datanode.data.dir", dataDirectory.toAbsolutePath().toString());
-    configuration.set("dfs.datanode.hostname", LocalTopology.HOST);
+    // Other DataNodes expect the canonical name in this node's principal.
+    configuration.set(
+        "dfs.datanode.hostname",
+        configuration.get("dfs.datanode.keytab.file") == null
+            ? LocalTopology.HOST
+            : InetAddress.ofLiteral(LocalTopology.HOST).getCanonicalHostName());
     configuration.set("dfs.datanode.address", LocalTopology.HOST + ":" + firstPort);
     configuration.set("dfs.datanode.ipc.address", LocalTopology.HOST + ":" + (firstPort + 1));
     configuration.set("dfs.datanode.http.address", LocalTopology.HOST + ":" + (firstPort + 2));
     configuration.setInt("dfs.datanode.http.internal-proxy.port", firstPort + 3);
-    configuration.set("dfs.heartbeat.interval", heartbeatMillis + "ms");
+
     return configuration;
   }
 

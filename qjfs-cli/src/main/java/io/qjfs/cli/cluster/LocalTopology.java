@@ -1,6 +1,8 @@
 package io.qjfs.cli.cluster;
 
+import io.qjfs.cli.HadoopSettings;
 import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.ConfigException;
 import io.qjfs.common.config.JournalServerConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.common.config.ServerConfig;
@@ -38,7 +40,23 @@ final class LocalTopology {
     return new LocalTopology(directory).createNodes();
   }
 
+  /** Returns false if the node is running. A storage node first gets its Hadoop configuration. */
+  static boolean startIfStopped(ClusterDirectory directory, LocalNode node)
+      throws IOException, InterruptedException {
+    if (List.of(LocalNode.STORAGE_ROLE, LocalNode.DATA_NODE_ROLE).contains(node.role())) {
+      HadoopSettings.createDataNodeFiles(
+              ClusterConfig.load(directory.getConfigFile(), readOverrides(directory, node.id())))
+          .writeFiles(getHadoopDirectory(directory, node.id()));
+    }
+    return node.process().startIfStopped(node.arguments());
+  }
+
   private List<LocalNode> createNodes() throws IOException {
+    if (settings.simulatorCount() > 0 && config.security().findStorageKerberos().isPresent()) {
+      throw new ConfigException(
+          "Simulated storage nodes cannot use Kerberos; create the cluster with --data-nodes, or"
+              + " pass --set security.kerberos.secure-storage=false");
+    }
     List<LocalNode> nodes = new ArrayList<>();
     for (NamespaceServerConfig server : config.namespaceServers()) {
       nodes.add(createServerNode(server, LocalNode.NAMESPACE_ROLE, server.clientPort()));
@@ -55,7 +73,7 @@ final class LocalTopology {
     return nodes;
   }
 
-  private LocalNode createDataNode(int index) throws IOException {
+  private LocalNode createDataNode(int index) {
     String id = "dn" + (index + 1);
     int port = new LocalPorts(settings.basePort()).getDataNodePort(index);
     List<String> arguments = new ArrayList<>(List.of("data-node", "--port=" + port));
@@ -70,15 +88,14 @@ final class LocalTopology {
   }
 
   /** Returns the arguments that DataNodes and simulators share. */
-  private List<String> getStorageArguments(String id) throws IOException {
-    ClusterConfig nodeConfig = ClusterConfig.load(directory.getConfigFile(), readOverrides(id));
-    List<String> arguments = new ArrayList<>();
-    arguments.add("--dir=" + directory.path().resolve(id).resolve("data"));
-    arguments.add("--heartbeat-millis=" + nodeConfig.storage().heartbeatInterval().toMillis());
-    for (NamespaceServerConfig server : nodeConfig.namespaceServers()) {
-      arguments.add("--namespace-server=" + server.host() + ":" + server.storagePort());
-    }
-    return arguments;
+  private List<String> getStorageArguments(String id) {
+    return List.of(
+        "--dir=" + directory.path().resolve(id).resolve("data"),
+        "--data-node-config=" + getHadoopDirectory(directory, id));
+  }
+
+  private static Path getHadoopDirectory(ClusterDirectory directory, String id) {
+    return directory.path().resolve(id).resolve("hadoop-conf");
   }
 
   private LocalNode createServerNode(ServerConfig server, String role, int port)
@@ -87,7 +104,7 @@ final class LocalTopology {
         new ArrayList<>(
             List.of(
                 role + "-server", "--config=" + directory.getConfigFile(), "--id=" + server.id()));
-    readOverrides(server.id()).forEach(override -> arguments.add("--set=" + override));
+    readOverrides(directory, server.id()).forEach(override -> arguments.add("--set=" + override));
     return new LocalNode(
         server.id(),
         role,
@@ -97,7 +114,7 @@ final class LocalTopology {
         directory.getProcess(server.id()));
   }
 
-  private LocalNode createSimulatorNode(int index) throws IOException {
+  private LocalNode createSimulatorNode(int index) {
     String id = index == 0 ? "storage" : "storage" + (index + 1);
     LocalPorts ports = new LocalPorts(settings.basePort());
     int port = ports.getSimulatorPort(index);
@@ -122,7 +139,8 @@ final class LocalTopology {
         id, LocalNode.STORAGE_ROLE, port, OptionalInt.empty(), arguments, directory.getProcess(id));
   }
 
-  private List<String> readOverrides(String id) throws IOException {
+  private static List<String> readOverrides(ClusterDirectory directory, String id)
+      throws IOException {
     Path file = directory.path().resolve(id).resolve("overrides");
     return Files.exists(file)
         ? Files.readAllLines(file).stream().filter(line -> !line.isBlank()).toList()

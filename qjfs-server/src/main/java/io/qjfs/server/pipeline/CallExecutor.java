@@ -13,6 +13,8 @@ import io.qjfs.store.NamespaceReader;
 import io.qjfs.store.PathHint;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -68,11 +70,13 @@ final class CallExecutor {
           method.execute(context, rpc.getCaller(), rpc.getRequest(), rpc.beginReply());
           sendReply(call, null);
         }
-        case AsyncMethod method ->
-            method
-                .start(context, rpc.getCaller(), rpc.getRequest())
-                .whenCompleteAsync(
-                    (reply, failure) -> sendAsyncResult(call, reply, failure), eventLoop);
+        case AsyncMethod method -> {
+          CompletableFuture<byte[]> result =
+              method.start(context, rpc.getCaller(), rpc.getRequest());
+          Optional.ofNullable(method.getFixedResponse()).ifPresent(rpc::keepAliveUntilReply);
+          result.whenCompleteAsync(
+              (reply, failure) -> sendAsyncResult(call, reply, failure), eventLoop);
+        }
         case ChangeMethod _ ->
             throw new IllegalArgumentException("Not a read: method=" + rpc.getMethod());
       }

@@ -1,15 +1,25 @@
 package io.qjfs.systemtests.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.qjfs.cli.HadoopSettings;
 import io.qjfs.client.QjfsFailoverProxyProvider;
 import io.qjfs.harness.StockClients;
+import io.qjfs.protocol.Authentication;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.ProtoWriter;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.protocol.RpcCall;
+import java.io.EOFException;
+import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
@@ -72,6 +82,56 @@ class ClientRetryTest {
         });
     createDirectory(servers.createConfiguration(directory));
     assertThat(attempts).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void defaultFilesWaitForAnotherClusterThatPauses() throws Exception {
+    servers.startServer(this::recordAttempt);
+    Configuration configuration =
+        servers.createConfiguration(directory, HadoopSettings::createClientFiles);
+    assertThat(configuration.getPropsWithPrefix("ipc."))
+        .isEqualTo(new Configuration().getPropsWithPrefix("ipc."));
+    InetSocketAddress otherCluster =
+        servers.startServer(
+            call -> {
+              recordAttempt(call);
+              servers.runLater(2000, () -> MockServers.sendTrue(call));
+            },
+            Authentication.createSimple(MockServers.GROUPS));
+    configuration.set("fs.defaultFS", "hdfs://127.0.0.1:" + otherCluster.getPort());
+    createDirectory(configuration);
+  }
+
+  @Test
+  void longCallOutlastsTheFastTimeout() throws Exception {
+    BlockingQueue<RpcCall> longCalls = new LinkedBlockingQueue<>();
+    InetSocketAddress address =
+        servers.startServer(
+            call -> {
+              if (call.getMethod().equals("saveNamespace")) {
+                call.keepAliveUntilReply(MockServers.TRUE);
+                servers.runLater(1500, () -> longCalls.add(call));
+              } else {
+                sendBoolean(call, false);
+              }
+            },
+            Authentication.createSimple(MockServers.GROUPS));
+    // Like dfsadmin, this client does not retry.
+    Configuration configuration = servers.createConfiguration(directory);
+    configuration.set("fs.defaultFS", "hdfs://127.0.0.1:" + address.getPort());
+    try (var fileSystem = StockClients.openFileSystem(configuration, "alice");
+        ExecutorService threads = Executors.newCachedThreadPool()) {
+      Future<Boolean> result = threads.submit(() -> fileSystem.saveNamespace(0, 0));
+      RpcCall succeeding = longCalls.take();
+      servers.runLater(500, () -> MockServers.sendTrue(succeeding));
+      assertThat(fileSystem.mkdirs(new Path("/shares-the-connection"))).isFalse();
+      assertThat(result.get()).isTrue();
+
+      result = threads.submit(() -> fileSystem.saveNamespace(0, 0));
+      RpcCall failing = longCalls.take();
+      servers.runLater(0, () -> failing.sendError(new RemoteError(ErrorType.IO, "disk full")));
+      assertThatThrownBy(result::get).hasCauseInstanceOf(EOFException.class);
+    }
   }
 
   /** The third reply arrives after 1.2 s, where ipc.client.rpc-timeout.ms=1000 fails close(). */

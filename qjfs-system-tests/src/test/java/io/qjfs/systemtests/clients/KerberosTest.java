@@ -53,11 +53,8 @@ class KerberosTest {
   static void startCluster(@TempDir java.nio.file.Path directory) throws Exception {
     realm = new KerberosRealm(directory);
     cluster =
-        LocalCluster.newBuilder(directory.resolve("cluster"))
-            .setConfig("namespace.superuser", "admin")
-            .setConfig("security.authentication", "kerberos")
-            .setConfig("security.kerberos.principal", "qjfs/_HOST@EXAMPLE.COM")
-            .setConfig("security.kerberos.keytab", realm.keytab)
+        realm
+            .configureCluster(LocalCluster.newBuilder(directory.resolve("cluster")))
             .setConfig("security.kerberos.secure-storage", false)
             .setConfig(
                 "security.kerberos.principal-rules", "['RULE:[2:$1](rm)s/.*/yarn/', DEFAULT]")
@@ -234,18 +231,24 @@ class KerberosTest {
             protection,
             MAPPER,
             _ -> new VerifiedToken("alice", "", token.getPassword()));
-    RpcHandler echo =
-        call -> {
-          call.beginReply().writeBytes(call.getRequest());
-          call.sendReply();
-        };
     try (MockServers servers = new MockServers()) {
+      RpcHandler echo =
+          call -> {
+            if (call.getMethod().equals("saveNamespace")) {
+              call.keepAliveUntilReply(MockServers.TRUE);
+              servers.runLater(500, () -> MockServers.sendTrue(call));
+            } else {
+              call.beginReply().writeBytes(call.getRequest());
+              call.sendReply();
+            }
+          };
       InetSocketAddress address =
           servers.startServer(
               echo, new Authentication(MockServers.GROUPS, _ -> false, acceptor, Map.of()));
       SecurityUtil.setTokenService(token, address);
       for (UserGroupInformation user : List.of(realm.logIn("alice"), createTokenUser(token))) {
         ClientProtocol protocol = openProtocol(user, address, protection.name());
+        assertThat(protocol.saveNamespace(0, 0)).isTrue();
         for (int length : new int[] {1, 70_000, 1_000_000, 2}) {
           assertThat(protocol.getLinkTarget("x".repeat(length))).isEqualTo("x".repeat(length));
         }

@@ -1,12 +1,14 @@
 package io.qjfs.systemtests.clients;
 
 import io.netty.channel.EventLoopGroup;
-import io.qjfs.cli.ClientConfigFiles;
+import io.qjfs.cli.HadoopSettings;
+import io.qjfs.cli.HadoopSiteFiles;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.net.Transport;
 import io.qjfs.harness.StockClients;
 import io.qjfs.protocol.Authentication;
 import io.qjfs.protocol.GroupResolver;
+import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.RpcHandler;
 import io.qjfs.protocol.RpcLimits;
 import io.qjfs.protocol.RpcServer;
@@ -16,11 +18,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.apache.hadoop.conf.Configuration;
 
 /** RPC servers with scripted handlers, which form one nameservice. */
 final class MockServers implements AutoCloseable {
   static final GroupResolver GROUPS = new GroupResolver(Map.of());
+
+  static final byte[] TRUE = {1 << 3, 1};
 
   private final EventLoopGroup group = Transport.newEventLoopGroup("mock", 1);
   private final List<RpcServer> servers = new ArrayList<>();
@@ -36,8 +42,22 @@ final class MockServers implements AutoCloseable {
     return servers.getLast().getAddress();
   }
 
-  /** Returns the shipped client configuration, except that clients try the servers in order. */
+  static void sendTrue(RpcCall call) {
+    call.beginReply().writeBytes(TRUE);
+    call.sendReply();
+  }
+
+  void runLater(long delayMillis, Runnable task) {
+    group.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
+  }
+
   Configuration createConfiguration(Path directory) throws Exception {
+    return createConfiguration(directory, HadoopSettings::createFastFailoverFiles);
+  }
+
+  /** Returns a shipped client configuration, except that clients try the servers in order. */
+  Configuration createConfiguration(
+      Path directory, Function<ClusterConfig, HadoopSiteFiles> generator) throws Exception {
     StringBuilder yaml =
         new StringBuilder(
             "cluster-id: mock\n"
@@ -49,7 +69,7 @@ final class MockServers implements AutoCloseable {
                   + " storage-port: 1%1$d, admin-port: 2%1$d, http-port: 3%1$d}\n")
               .formatted(index, servers.get(index - 1).getAddress().getPort()));
     }
-    ClientConfigFiles.writeFiles(ClusterConfig.parse(yaml.toString(), directory), directory);
+    generator.apply(ClusterConfig.parse(yaml.toString(), directory)).writeFiles(directory);
     var configuration = StockClients.loadConfiguration(directory);
     configuration.setBoolean(
         "dfs.client.failover.random.order." + configuration.get("dfs.nameservices"), false);
