@@ -29,6 +29,7 @@ final class BlockContext {
   final ReportLeases leases;
   final EditApplier editApplier;
   final EditQueue edits;
+  final ReportedIds reportedIds = new ReportedIds();
   final ReportWaiters reportWaiters = new ReportWaiters();
   final DeletionPolicy deletionPolicy = new DeletionPolicy(this);
 

@@ -116,6 +116,10 @@ public final class BlockManager implements BlockService, AutoCloseable {
     return context.edits;
   }
 
+  public ReportedIds getReportedIds() {
+    return context.reportedIds;
+  }
+
   /** Returns the off-heap memory of the index, in constant time. */
   public long getIndexBytes() {
     return context.index.getUsedBytes();

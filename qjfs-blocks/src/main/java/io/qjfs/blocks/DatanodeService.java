@@ -2,6 +2,7 @@ package io.qjfs.blocks;
 
 import io.netty.buffer.ByteBuf;
 import io.qjfs.blocks.token.BlockTokens;
+import io.qjfs.common.Epochs;
 import io.qjfs.common.StorageIdentity;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.MalformedMessageException;
@@ -267,7 +268,9 @@ final class DatanodeService {
   private void sendHeartbeatReply(
       RpcCall call, long epoch, long leaseId, Consumer<ByteBuf> commandWriter) {
     boolean isActive = epoch != StorageNode.NO_EPOCH;
-    long txid = epoch << EPOCH_SHIFT;
+    // Increases with the epoch. The shift would overflow after a rollback.
+    long shiftedPart = Math.min(epoch, Epochs.getFirstEpoch(1));
+    long txid = (shiftedPart << EPOCH_SHIFT) + (epoch - shiftedPart);
     NNHAStatusHeartbeatProto.Builder status =
         NNHAStatusHeartbeatProto.newBuilder()
             .setState(

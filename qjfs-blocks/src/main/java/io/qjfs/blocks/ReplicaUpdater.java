@@ -53,6 +53,7 @@ final class ReplicaUpdater {
         // This file system never allocates such an ID, so it does not own the replica.
         continue;
       }
+      context.reportedIds.recordReplica(batch.blockIds[i], batch.generationStamps[i]);
       if (batch.blockIds[i] > lastBlockId) {
         if (deferredCount.get() + newDeferredCount < context.options.maxDeferredReplicas()) {
           node.getReports().deferredReplicas.addReplica(batch, i);

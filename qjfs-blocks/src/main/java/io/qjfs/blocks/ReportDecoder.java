@@ -183,10 +183,16 @@ final class ReportDecoder {
       if (getVarintSize(idBytes) != idSize) {
         // This branch is predictable, so the load of the length need not wait for that of the ID.
         idSize = getVarintSize(idBytes);
-        if (idSize > Long.BYTES) {
+        continue;
+      }
+      long idValue = getVarintValue(idBytes);
+      if (idSize > Long.BYTES) {
+        // The IDs after a rollback can have a ninth byte.
+        long lastByte = bytes[position + Long.BYTES];
+        if (lastByte < 0) {
           break;
         }
-        continue;
+        idValue |= lastByte << Long.bitCount(~CONTINUATION_BITS);
       }
       long lengthBytes = (long) LITTLE_ENDIAN_LONG.get(bytes, position + idSize);
       int lengthSize = getVarintSize(lengthBytes);
@@ -206,7 +212,7 @@ final class ReportDecoder {
         generationStamps[index] = getVarintValue(stampBytes);
         position = stampPosition + stampSize + 1;
       }
-      blockIds[index] = decodeZigZag(getVarintValue(idBytes));
+      blockIds[index] = decodeZigZag(idValue);
       lengths[index++] = getVarintValue(lengthBytes) & LENGTH_MASK;
     }
     windowPosition = position;

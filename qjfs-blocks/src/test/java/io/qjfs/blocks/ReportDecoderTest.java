@@ -26,7 +26,7 @@ class ReportDecoderTest {
             () ->
                 new StoredReplica(
                     random.nextLong() >> random.nextInt(64),
-                    random.nextLong() >>> random.nextInt(64),
+                    random.nextBoolean() ? 1001 : random.nextLong() >>> random.nextInt(64),
                     random.nextLong() >>> random.nextInt(16, 64),
                     random.nextBoolean() ? ReplicaState.FINALIZED : ReplicaState.UNFINALIZED))
         .limit(count)

@@ -22,6 +22,7 @@ import java.util.zip.CRC32C;
  *         cluster ID length (1), cluster ID, journal ID (3 x 8), inherited storage identity (1), and
  *         if that is 1: cluster ID and block pool ID (2 + length each), namespace ID (4),
  *         creation time (8)
+ *         then, in both versions, epoch (8)
  * chunks  in the order of the index
  * index   per chunk: type (4), length (4), checksum (4)
  * </pre>
@@ -84,6 +85,7 @@ final class CheckpointFormat {
     if (version == VERSION) {
       putIdentity(header, info.identity());
     }
+    header.putLong(info.epoch());
     return header.putInt(CHECKSUM_OFFSET, computeHeaderChecksum(header)).clear();
   }
 
@@ -165,9 +167,11 @@ final class CheckpointFormat {
     try {
       ClusterIdentity identity =
           version == LEGACY_VERSION ? ClusterIdentity.LEGACY : readIdentity(header);
+      // Files of earlier releases have padding here, which reads as epoch 0.
+      long epoch = header.getLong();
       return new Header(
           new CheckpointInfo(
-              clusterId, identity, txid, digest, createdMillis, sizeBytes, chunkCount),
+              clusterId, identity, epoch, txid, digest, createdMillis, sizeBytes, chunkCount),
           indexChecksum);
     } catch (BufferUnderflowException | IllegalArgumentException e) {
       throw new DamagedCheckpointException(source, "invalid cluster identity: " + e);

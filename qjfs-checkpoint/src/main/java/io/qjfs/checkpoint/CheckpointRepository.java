@@ -3,6 +3,7 @@ package io.qjfs.checkpoint;
 import static java.util.Objects.requireNonNull;
 
 import io.qjfs.common.ClusterIdentity;
+import io.qjfs.common.Epochs;
 import io.qjfs.common.JournalId;
 import io.qjfs.common.PrivateFiles;
 import io.qjfs.common.StorageIdentity;
@@ -25,6 +26,11 @@ import org.slf4j.LoggerFactory;
 
 /** A directory of files named {@code checkpoint-TXID}, owned by one process. Thread-safe. */
 public final class CheckpointRepository {
+  /** Oldest first. A rollback sets txids back, so the incarnation decides first. */
+  public static final Comparator<CheckpointInfo> AGE_ORDER =
+      Comparator.<CheckpointInfo>comparingLong(info -> Epochs.getIncarnation(info.epoch()))
+          .thenComparingLong(CheckpointInfo::txid);
+
   /** Threads for copying and verifying: enough for several GB/s. */
   static final int COPY_THREAD_COUNT = 4;
 
@@ -32,6 +38,7 @@ public final class CheckpointRepository {
   private static final String PREFIX = "checkpoint-";
   private static final Pattern FILE_NAME = Pattern.compile(PREFIX + "(0|[1-9][0-9]{0,17})");
   private static final String DAMAGED_FILE_NAME = "damaged-checkpoint";
+  private static final String ROLLBACK_PREFIX = "before-rollback-";
 
   private final Path directory;
   private final String clusterId;
@@ -72,7 +79,7 @@ public final class CheckpointRepository {
         }
       }
     }
-    checkpoints.sort(Comparator.comparingLong(CheckpointInfo::txid).reversed());
+    checkpoints.sort(AGE_ORDER.reversed());
     return checkpoints;
   }
 
@@ -169,14 +176,46 @@ public final class CheckpointRepository {
     }
   }
 
-  /** Deletes all but the newest {@code count} checkpoints. Open readers are not affected. */
+  /**
+   * Renames the checkpoints whose last edit was rolled back, given that {@code txid} is committed
+   * in {@code epoch}. They may be the only copy of the lost changes.
+   */
+  public synchronized void archiveRolledBack(long epoch, long txid) throws IOException {
+    for (CheckpointInfo checkpoint : listCheckpoints()) {
+      if (precedesIncarnation(checkpoint, epoch) && checkpoint.txid() >= txid) {
+        archiveCheckpoint(checkpoint, epoch);
+      }
+    }
+  }
+
+  private static boolean precedesIncarnation(CheckpointInfo checkpoint, long epoch) {
+    return Epochs.getIncarnation(checkpoint.epoch()) < Epochs.getIncarnation(epoch);
+  }
+
+  private void archiveCheckpoint(CheckpointInfo checkpoint, long epoch) throws IOException {
+    Path copy = directory.resolve(ROLLBACK_PREFIX + epoch + "-" + PREFIX + checkpoint.txid());
+    LOG.warn("Keeping a checkpoint from before a rollback as {}", copy);
+    Files.move(getPath(checkpoint.txid()), copy, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /**
+   * Deletes all but the newest {@code count} checkpoints. One from before a rollback may hold lost
+   * changes, so it is renamed instead. Open readers are not affected.
+   */
   public synchronized void retainLatest(int count) throws IOException {
     if (count < 1) {
       throw new IllegalArgumentException("count=" + count + " would delete every checkpoint");
     }
     List<CheckpointInfo> checkpoints = listCheckpoints();
     for (int index = count; index < checkpoints.size(); index++) {
-      PacedDeletion.deleteFile(getPath(checkpoints.get(index).txid()));
+      CheckpointInfo checkpoint = checkpoints.get(index);
+      long latestEpoch = checkpoints.getFirst().epoch();
+      // A restored backup has epoch 0.
+      if (checkpoint.epoch() > 0 && precedesIncarnation(checkpoint, latestEpoch)) {
+        archiveCheckpoint(checkpoint, latestEpoch);
+      } else {
+        PacedDeletion.deleteFile(getPath(checkpoint.txid()));
+      }
     }
   }
 

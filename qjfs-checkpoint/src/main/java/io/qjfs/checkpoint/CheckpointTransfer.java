@@ -36,7 +36,12 @@ public final class CheckpointTransfer {
 
   /** An earlier release sends no {@code journalId}. */
   record FetchRequest(
-      @Nullable JournalId journalId, long txid, long digest, String sourceHost, int sourcePort) {}
+      @Nullable JournalId journalId,
+      long epoch,
+      long txid,
+      long digest,
+      String sourceHost,
+      int sourcePort) {}
 
   private final CheckpointRepository repository;
   private final AdminClient client;
@@ -128,6 +133,7 @@ public final class CheckpointTransfer {
         FETCH_PATH,
         new FetchRequest(
             checkpoint.identity().journalId(),
+            checkpoint.epoch(),
             checkpoint.txid(),
             checkpoint.digest(),
             source.getHostString(),
@@ -162,6 +168,8 @@ public final class CheckpointTransfer {
   private synchronized CheckpointInfo handleFetch(FetchRequest request, int retainedCount)
       throws IOException {
     checkJournalId(Objects.requireNonNullElse(request.journalId(), JournalId.LEGACY));
+    // Such a file must neither conflict with the requested one nor count as a newer one.
+    repository.archiveRolledBack(request.epoch(), request.txid());
     CheckpointInfo info;
     try {
       info = repository.verifyCheckpoint(request.txid());
@@ -187,11 +195,8 @@ public final class CheckpointTransfer {
               .formatted(info.txid(), info.digest(), request.digest()));
     }
     // The confirmed file must remain, because newer ones have not just been verified.
-    long newerCount =
-        repository.listCheckpoints().stream()
-            .filter(other -> other.txid() > request.txid())
-            .count();
-    repository.retainLatest(Math.max(retainedCount, (int) newerCount + 1));
+    int newerCount = repository.listCheckpoints().indexOf(info);
+    repository.retainLatest(Math.max(retainedCount, newerCount + 1));
     return info;
   }
 

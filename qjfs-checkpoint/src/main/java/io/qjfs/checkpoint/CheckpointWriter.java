@@ -32,6 +32,7 @@ public final class CheckpointWriter implements ChunkSink, Closeable {
   private final DirectFile output;
   private final List<Chunk> chunks = new ArrayList<>();
   private long nextOffset = CheckpointFormat.HEADER_BYTES;
+  private long epoch;
   private int writtenChunks;
   private boolean sealed;
 
@@ -71,6 +72,11 @@ public final class CheckpointWriter implements ChunkSink, Closeable {
     return chunk.offset();
   }
 
+  /** Records the epoch of the last edit. A checkpoint that starts a journal has none. */
+  public synchronized void setEpoch(long lastEditEpoch) {
+    epoch = lastEditEpoch;
+  }
+
   /** Makes the checkpoint durable and visible. Call it after every acceptChunk has returned. */
   public CheckpointInfo commit(long digest) throws IOException {
     return commit(digest, System.currentTimeMillis());
@@ -90,6 +96,7 @@ public final class CheckpointWriter implements ChunkSink, Closeable {
         new CheckpointInfo(
             clusterId,
             identity.resolveOrigin(txid, digest),
+            epoch,
             txid,
             digest,
             createdMillis,
@@ -115,6 +122,7 @@ public final class CheckpointWriter implements ChunkSink, Closeable {
         },
         threadCount,
         progress);
+    setEpoch(source.getInfo().epoch());
     return commit(source.getInfo().digest(), source.getInfo().createdMillis());
   }
 

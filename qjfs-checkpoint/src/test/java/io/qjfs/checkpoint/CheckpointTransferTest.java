@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.qjfs.common.ClusterIdentity;
+import io.qjfs.common.Epochs;
 import io.qjfs.common.JournalId;
 import io.qjfs.common.admin.AdminClient;
 import io.qjfs.common.admin.AdminServer;
@@ -17,6 +18,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CheckpointTransferTest {
   private static final TestChunks CHUNKS =
@@ -103,6 +106,28 @@ class CheckpointTransferTest {
 
     TestChunks.invertByte(target.repository.getPath(9), 5000);
     assertThatThrownBy(() -> replicateCheckpoint(replaced)).hasMessageContaining("wrong checksum");
+  }
+
+  private static CheckpointInfo writeCheckpoint(Peer peer, long epoch, long txid)
+      throws IOException {
+    try (CheckpointWriter writer =
+        peer.repository.createWriter(txid, TestChunks.IDENTITY, DiskPriority.FOREGROUND)) {
+      writer.setEpoch(epoch);
+      return writer.commit(epoch);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {4, 5, 6})
+  void checkpointOfALaterIncarnationSupersedesAnyTxidAndKeepsItsFile(long earlierTxid)
+      throws IOException {
+    writeCheckpoint(target, 3, earlierTxid);
+    long epoch = Epochs.getFirstEpoch(Epochs.MIN_STRIDE);
+    CheckpointInfo info = writeCheckpoint(source, epoch, 5);
+    replicateCheckpoint(info);
+    assertThat(target.repository.listCheckpoints()).containsExactly(info);
+    assertThat(targetDirectory.resolve("before-rollback-" + epoch + "-checkpoint-" + earlierTxid))
+        .exists();
   }
 
   @Test

@@ -1,6 +1,8 @@
 package io.qjfs.journal;
 
+import io.qjfs.journal.protocol.LogPosition;
 import java.nio.ByteBuffer;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,11 +20,11 @@ public interface JournalClient {
   int MAX_PAYLOAD_BYTES = 16 << 20;
 
   /**
-   * Starts tailing after {@code appliedTxid}, which must be the last txid of a batch or the txid at
-   * which the journal was formatted. May be called again after a checkpoint load; an active steps
-   * down first.
+   * Starts tailing after {@code applied}, which must be the end of a batch or the position at which
+   * the journal was formatted. May be called again after a checkpoint load; an active steps down
+   * first.
    */
-  void start(long appliedTxid);
+  void start(LogPosition applied);
 
   /**
    * Appends one batch. Ignored unless this client is active in {@code epoch} and is not draining
@@ -76,12 +78,22 @@ public interface JournalClient {
   void purge(long txid);
 
   /**
-   * Operator override: lets the next claim succeed on any majority of journal servers, including
-   * those that are recovering or have lost data. Acknowledged edits may be lost.
+   * Operator override: lets the next claim succeed on journal servers that are recovering or have
+   * lost data. It adopts their best log and starts an incarnation. Acknowledged edits may be lost.
    *
-   * @return false, with no effect, unless a majority is reachable and forms no claim quorum
+   * @param excludedIds journal servers that the claim may omit while they are unreachable; it needs
+   *     the promises of all others, and of a majority
+   * @param checkpointTxid the txid of a checkpoint of the local state that has f + 1 copies, or -1;
+   *     needed if that state is ahead of every log
+   * @return false, with no effect, if a claim quorum exists or the claim could not succeed
    */
-  boolean forceClaim();
+  boolean forceClaim(Set<String> excludedIds, long checkpointTxid);
+
+  /** Reports that IDs of {@code incarnation} are in use, so that a new one starts above it. */
+  void reportUsedIncarnation(long incarnation);
+
+  /** Makes this client, as an active, claim again in a higher incarnation than {@code epoch}'s. */
+  void endIncarnation(long epoch);
 
   /** Returns an immutable snapshot of this client's state and its view of the journal servers. */
   JournalStatus getStatus();

@@ -1,6 +1,7 @@
 package io.qjfs.journal;
 
 import io.qjfs.journal.protocol.Batch;
+import io.qjfs.journal.protocol.LogPosition;
 import java.util.List;
 
 /** Events of a {@link JournalClient}, delivered in order on its executor. Must not block. */
@@ -43,4 +44,11 @@ public interface JournalListener {
    * with the txid of a checkpoint at or above {@code purgedTxid}.
    */
   void onEditsPurged(long purgedTxid);
+
+  /**
+   * The applied edits include some that a forced claim has dropped. The client is suspended until
+   * {@link JournalClient#start} is called with a position that is not rolled back by {@code
+   * rollback}.
+   */
+  void onRolledBack(LogPosition rollback);
 }

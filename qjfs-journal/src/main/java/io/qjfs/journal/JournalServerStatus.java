@@ -1,5 +1,7 @@
 package io.qjfs.journal;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.qjfs.journal.protocol.LogPosition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,11 @@ public record JournalServerStatus(
     long syncLatencyMicros,
     @Nullable String leaseHolderId,
     List<Standby> standbys) {
+
+  @JsonIgnore
+  public LogPosition getLogEnd() {
+    return new LogPosition(lastLogEpoch, syncedTxid);
+  }
 
   /** An eligible standby, as described by its last heartbeat. */
   public record Standby(String id, long appliedTxid, boolean hasRetriedCalls) {}

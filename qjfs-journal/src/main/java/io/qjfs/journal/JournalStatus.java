@@ -1,6 +1,8 @@
 package io.qjfs.journal;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.qjfs.common.JournalId;
+import io.qjfs.journal.protocol.LogPosition;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param epoch the epoch that it writes, or else the highest promised epoch that it has seen
  * @param commitTxid highest txid known to be committed
  * @param appliedTxid highest txid applied here; the lag is {@code commitTxid - appliedTxid}
+ * @param appliedEpoch epoch of the last edit that was received or written here
  * @param leaseHolderId namespace server that holds the lease on a majority, or null
  * @param claimObstacle what a claim would wait for if the lease were free, or null if nothing
  * @param servers every configured journal server, in configuration order
@@ -27,6 +30,7 @@ public record JournalStatus(
     long epoch,
     long commitTxid,
     long appliedTxid,
+    long appliedEpoch,
     @Nullable String leaseHolderId,
     @Nullable String claimObstacle,
     List<Server> servers,
@@ -36,6 +40,11 @@ public record JournalStatus(
 
   public JournalStatus {
     journalId = Objects.requireNonNullElse(journalId, JournalId.LEGACY);
+  }
+
+  @JsonIgnore
+  public LogPosition getAppliedPosition() {
+    return new LogPosition(appliedEpoch, appliedTxid);
   }
 
   /** Roles in the order of a takeover. */

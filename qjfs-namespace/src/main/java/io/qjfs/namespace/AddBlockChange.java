@@ -3,7 +3,6 @@ package io.qjfs.namespace;
 import static io.qjfs.protocol.ProtoMessages.parseMessage;
 
 import io.netty.buffer.ByteBuf;
-import io.qjfs.blocks.BlockIds;
 import io.qjfs.blocks.BlockService;
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.ErrorType;
@@ -110,9 +109,7 @@ final class AddBlockChange extends BlockCommitChange {
       // As in HDFS, the previous block is committed although no new one is allocated.
       return Outcomes.encodeError(error);
     }
-    long blockId =
-        context.blocks.allocateBlockId(
-            BlockIds.skipLostIds(context.getView().getLastBlockId(), timeMillis));
+    long blockId = context.blocks.allocateBlockId(context.getView().getLastBlockId());
     long generationStamp = NamespaceView.INITIAL_GENERATION_STAMP;
     edit.appendBlock(
         file.getId(), blockId, generationStamp, 0, BlockConstruction.ofTargets(targetKeys));

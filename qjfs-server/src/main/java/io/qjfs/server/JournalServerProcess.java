@@ -9,6 +9,7 @@ import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.journal.runtime.JournalFormatter;
 import io.qjfs.journal.runtime.JournalServerRuntime;
+import io.qjfs.journal.storage.PersistentState;
 import io.qjfs.server.status.AdminApi;
 import io.qjfs.server.status.JournalProcessStatus;
 import java.io.IOException;
@@ -49,15 +50,20 @@ public final class JournalServerProcess implements AutoCloseable {
 
   /** Creates the data directory of a new cluster's journal server. Refuses to overwrite data. */
   public static void format(ClusterConfig config, String id) throws IOException {
-    format(config, id, 0);
+    createDirectory(config, id, PersistentState.createEmpty(0, false));
   }
 
   /** Like {@link #format(ClusterConfig, String)}, to continue a checkpoint at lastTxid. */
-  public static void format(ClusterConfig config, String id, long lastTxid) throws IOException {
+  public static void restore(ClusterConfig config, String id, long lastTxid) throws IOException {
+    createDirectory(config, id, PersistentState.createRestored(lastTxid));
+  }
+
+  private static void createDirectory(ClusterConfig config, String id, PersistentState state)
+      throws IOException {
     try (DataDirectory directory =
         DataDirectory.format(config.getJournalServer(id).dataDirectory(), config.clusterId(), id)) {
       JournalFormatter.format(
-          directory.getPath().resolve(JOURNAL_DIRECTORY), config.clusterId(), lastTxid);
+          directory.getPath().resolve(JOURNAL_DIRECTORY), config.clusterId(), state);
     }
   }
 

@@ -12,6 +12,7 @@ import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.server.checkpoint.CheckpointLoader;
+import io.qjfs.server.checkpoint.CheckpointRequirement;
 import io.qjfs.server.checkpoint.Checkpointer;
 import io.qjfs.server.checkpoint.JournalPurger;
 import io.qjfs.server.monitor.ClusterReporter;
@@ -70,7 +71,9 @@ public final class NamespaceServer implements AutoCloseable {
             resources.checkpoints(), this::requestJournalIds, ServerSettings.LOAD_THREAD_COUNT);
     checkpointer =
         new Checkpointer(resources.checkpoints(), ServerSettings.CHECKPOINT_THREAD_COUNT);
-    purger = new JournalPurger(resources.checkpoints());
+    purger =
+        new JournalPurger(
+            resources.checkpoints(), config.checkpoint().retainedEdits(), System::nanoTime);
     preparation = new TakeoverPreparation(context);
     addAdminHandlers(resources.adminServer());
     backgroundThreads.scheduleAtFixedRate(
@@ -187,11 +190,15 @@ public final class NamespaceServer implements AutoCloseable {
         AdminApi.CHECKPOINT_PATH, () -> checkpointer.writeCheckpoint(getService().getSnapshots()));
     admin.addHandler(
         AdminApi.VERIFY_PATH, () -> checkpointer.verifyState(getService().getSnapshots()));
+    var forcedClaims =
+        new ForcedClaims(loader, checkpointer, resources.checkpoints(), context.rebuildRequests());
     admin.addHandler(
         AdminApi.FORCE_CLAIM_PATH,
-        () ->
+        AdminApi.OverrideRequest.class,
+        request ->
             new AdminApi.OverrideReply(
-                getService().ignoreDigestMismatch(), getService().forceClaim()));
+                getService().ignoreDigestMismatch(),
+                forcedClaims.forceClaim(getService(), request.excludedIds())));
   }
 
   private NamespaceService getService() throws AdminException {
@@ -206,12 +213,12 @@ public final class NamespaceServer implements AutoCloseable {
 
   private void superviseService() {
     try {
-      long minimumTxid = 0;
+      CheckpointRequirement requirement = CheckpointRequirement.NONE;
       while (true) {
-        try (NamespaceService current = loadService(minimumTxid)) {
+        try (NamespaceService current = loadService(requirement)) {
           service = current;
           try {
-            minimumTxid = context.rebuildRequests().awaitRequest();
+            requirement = context.rebuildRequests().awaitRequest();
           } finally {
             service = null;
           }
@@ -224,8 +231,9 @@ public final class NamespaceServer implements AutoCloseable {
     }
   }
 
-  /** Repeats until a checkpoint at or above minimumTxid is loaded. */
-  private NamespaceService loadService(long minimumTxid) throws IOException, InterruptedException {
+  /** Repeats until a checkpoint that meets the requirement is loaded. */
+  private NamespaceService loadService(CheckpointRequirement requirement)
+      throws IOException, InterruptedException {
     ClusterConfig config = context.config();
     while (!backgroundThreads.isShutdown()) {
       loadObstacle = "it is loading a checkpoint";
@@ -235,7 +243,7 @@ public final class NamespaceServer implements AutoCloseable {
           new StateLoader(
               NamespaceStore.newLoader(
                   ServerSettings.getMemoryLimitBytes(config), blocks.getBlockListener()))) {
-        loaded = loader.loadState(stateLoader, minimumTxid, ServerSettings.getRetryLimits(config));
+        loaded = loader.loadState(stateLoader, requirement, ServerSettings.getRetryLimits(config));
       } catch (IOException e) {
         blocks.close();
         loadObstacle = Failures.describeFailure(e);
@@ -269,7 +277,9 @@ public final class NamespaceServer implements AutoCloseable {
     }
     try {
       checkpointer.runPeriodicWork(
-          current.getJournalStatus().appliedTxid(), current.isActive(), current.getSnapshots());
+          current.getJournalStatus().getAppliedPosition(),
+          current.isActive(),
+          current.getSnapshots());
       CheckpointInfo checkpoint = checkpointer.getLatestCheckpoint();
       if (checkpoint != null && current.isActive()) {
         purger.purgeJournal(checkpoint, current.getJournalStatus(), current::purgeJournal);

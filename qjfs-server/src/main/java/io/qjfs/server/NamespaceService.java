@@ -7,6 +7,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutorGroup;
 import io.qjfs.blocks.BlockManager;
+import io.qjfs.blocks.ReportedIds;
 import io.qjfs.common.ClusterIdentity;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.net.Transport;
@@ -15,6 +16,7 @@ import io.qjfs.journal.JournalBinding;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.JournalStatus;
+import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.runtime.JournalClientRuntime;
 import io.qjfs.journal.runtime.JournalEndpoint;
 import io.qjfs.namespace.ClientMethods;
@@ -177,19 +179,6 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
     return true;
   }
 
-  /** Operator override of the claim quorum. Returns whether it was needed. */
-  boolean forceClaim() {
-    return callJournal(
-        client -> {
-          boolean isForced = client.forceClaim();
-          if (isForced) {
-            // On the journal client's thread, so this reaches the sequencer before the promotion.
-            pipeline.skipBlockIdsAtPromotion();
-          }
-          return isForced;
-        });
-  }
-
   /** Returns the journal client's status, at most STATUS_PERIOD_MILLIS old. */
   JournalStatus getJournalStatus() {
     return journalStatus;
@@ -278,6 +267,11 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
   }
 
   @Override
+  public void onRolledBack(LogPosition rollback) {
+    context.rebuildRequests().reportRollback(rollback);
+  }
+
+  @Override
   public void close() {
     clientServer.close();
     storageServer.close();
@@ -361,6 +355,10 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
   }
 
   private void refreshStatus(NamespaceReader reader) {
+    if (role instanceof ServerRole.Active(long epoch)) {
+      ReportedIds reported = blocks.getReportedIds();
+      pipeline.checkReportedIds(epoch, reported.getBlockId(), reported.getGenerationStamp());
+    }
     journal.getExecutor().execute(() -> journalStatus = journal.getClient().getStatus());
     blockIndexBytes = blocks.getIndexBytes();
     NamespaceView view = reader.begin();

@@ -1,5 +1,7 @@
 package io.qjfs.server;
 
+import io.qjfs.journal.protocol.LogPosition;
+import io.qjfs.server.checkpoint.CheckpointRequirement;
 import io.qjfs.server.state.StateVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -9,7 +11,7 @@ final class RebuildRequests {
   private static final Logger LOG = LoggerFactory.getLogger(RebuildRequests.class);
 
   private boolean isRebuildRequested;
-  private long minimumCheckpointTxid;
+  private CheckpointRequirement requirement = CheckpointRequirement.NONE;
   private int digestMismatchCount;
 
   /** The first mismatch may be damaged memory, which a rebuild repairs. Later ones only alarm. */
@@ -27,17 +29,29 @@ final class RebuildRequests {
 
   synchronized void reportPurgedEdits(long purgedTxid) {
     LOG.warn("The next edits are purged; rebuilding from a checkpoint: purgedTxid={}", purgedTxid);
-    minimumCheckpointTxid = purgedTxid;
+    requirement = requirement.withPurgedTxid(purgedTxid);
     requestRebuild();
   }
 
-  /** Waits for the next request and returns the lowest usable checkpoint txid. */
-  synchronized long awaitRequest() throws InterruptedException {
+  synchronized void reportRollback(LogPosition rollback) {
+    LOG.warn("A forced claim has dropped applied edits; rebuilding: rollback={}", rollback);
+    requirement = CheckpointRequirement.createAfterRollback(rollback);
+    requestRebuild();
+  }
+
+  /** Requests the checkpoint at {@code position}, or a newer one. */
+  synchronized void requestCheckpoint(LogPosition position) {
+    requirement = new CheckpointRequirement(position.txid(), position);
+    requestRebuild();
+  }
+
+  /** Waits for the next request and returns which checkpoints are usable. */
+  synchronized CheckpointRequirement awaitRequest() throws InterruptedException {
     while (!isRebuildRequested) {
       wait();
     }
     isRebuildRequested = false;
-    return minimumCheckpointTxid;
+    return requirement;
   }
 
   synchronized int getDigestMismatchCount() {

@@ -4,6 +4,7 @@ import io.qjfs.simulation.cluster.ClusterSettings;
 import io.qjfs.simulation.cluster.SimulatedCluster;
 import io.qjfs.simulation.environment.World;
 import io.qjfs.simulation.fault.FaultSchedule;
+import io.qjfs.simulation.fault.QuorumLoss;
 import io.qjfs.simulation.invariant.Invariants;
 import io.qjfs.simulation.invariant.Progress;
 import io.qjfs.simulation.journal.JournalWorkload;
@@ -39,6 +40,9 @@ public final class Simulation {
               : NamespaceWorkload.start(cluster, invariants));
       FaultSchedule.runWithFaults(
           cluster, world.getRandom().nextLong(3 * World.SECOND, 20 * World.SECOND));
+      if (world.drawBoolean(0.3)) {
+        loseQuorum(cluster, invariants);
+      }
       Progress.checkRecovery(cluster);
       return collectCounts(cluster);
     } catch (Error | RuntimeException e) {
@@ -46,6 +50,17 @@ public final class Simulation {
           "Seed %d failed at %d ms: %s"
               .formatted(seed, world.getTimeNanos() / World.MILLISECOND, e.getMessage()),
           e);
+    }
+  }
+
+  /** The clients of the namespace workload assume that no acknowledged change is lost. */
+  private static void loseQuorum(SimulatedCluster cluster, Invariants invariants) {
+    var loss = new QuorumLoss(cluster, invariants.durability());
+    if (cluster.getWorkload() instanceof JournalWorkload workload) {
+      loss.runWithDataLoss(workload::writeCheckpoint);
+    }
+    if (cluster.getWorld().drawBoolean(0.3)) {
+      loss.runWithSurvivingLog();
     }
   }
 

@@ -10,7 +10,6 @@ import io.qjfs.simulation.cluster.Node;
 import io.qjfs.simulation.environment.SimulatedDisk;
 import io.qjfs.simulation.environment.World;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,11 +39,11 @@ class HealingScenarioTest extends ScenarioTestBase {
     runUntil(() -> ns2.appliedEdits.equals(edits));
   }
 
-  private void forceClaimAfterWaiting(String expectedObstacle) {
+  private void forceClaimAfterWaiting(String expectedObstacle, String... excludedIds) {
     runMillis(10_000);
     assertThat(ns1.isActive() || ns2.isActive()).isFalse();
     assertThat(ns1.node.getStatus().claimObstacle()).contains(expectedObstacle);
-    ns1.node.callClient(client -> assertThat(client.forceClaim()).isTrue());
+    assertThat(forceClaim(ns1, excludedIds)).isTrue();
     runUntil(ns1::isActive);
     commitEdits(ns1, 1);
   }
@@ -119,7 +118,7 @@ class HealingScenarioTest extends ScenarioTestBase {
     commitEdits(ns1, 10);
     cluster.getJournalNodes().forEach(Node::cutPower);
     List.of(jn1, jn2).forEach(Node::start);
-    forceClaimAfterWaiting("all must be running");
+    forceClaimAfterWaiting("all must be running", "jn3");
     jn3.start();
     assertServesAllEdits(jn3);
   }
@@ -151,9 +150,6 @@ class HealingScenarioTest extends ScenarioTestBase {
     ns2.setEligible(false);
     ns1.node.kill();
     runMillis(100);
-    AtomicReference<Boolean> accepted = new AtomicReference<>();
-    ns2.node.callClient(client -> accepted.set(client.forceClaim()));
-    runMillis(1);
-    assertThat(accepted).hasValue(false);
+    assertThat(forceClaim(ns2)).isFalse();
   }
 }

@@ -3,7 +3,6 @@ package io.qjfs.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.common.JournalId;
-import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.protocol.Message;
 import io.qjfs.simulation.cluster.ClusterObserver;
@@ -68,7 +67,7 @@ class IdentityScenarioTest extends ScenarioTestBase {
     startStoppedNodes();
     assertNoActive("lost data");
     cluster.clearObservers();
-    ns1.node.callClient(JournalClient::forceClaim);
+    ns1.node.callClient(client -> client.forceClaim(Set.of(), client.getStatus().appliedTxid()));
     runUntil(ns1::isActive);
     assertThat(ns1.appliedEdits).isEqualTo(edits);
     assertThat(ns1.node.getStatus().journalId()).isEqualTo(journalId);

@@ -19,6 +19,7 @@ import io.qjfs.simulation.invariant.Invariants;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -37,6 +38,7 @@ abstract class ScenarioTestBase implements Workload {
   final JournalNode jn3;
   final ScriptedServer ns1;
   final ScriptedServer ns2;
+  Invariants invariants;
 
   ScenarioTestBase(Duration quorumTimeout) {
     JournalOptions defaults = JournalOptions.DEFAULTS;
@@ -65,7 +67,7 @@ abstract class ScenarioTestBase implements Workload {
 
   @BeforeEach
   void startCluster() {
-    Invariants.install(cluster);
+    invariants = Invariants.install(cluster);
     cluster.startNodes(this);
     ns1.setEligible(true);
     runMillis(300);
@@ -107,6 +109,12 @@ abstract class ScenarioTestBase implements Workload {
       cluster.getNetwork().unblockRoute(client.node.getId(), server.getId());
       cluster.getNetwork().unblockRoute(server.getId(), client.node.getId());
     }
+  }
+
+  boolean forceClaim(ScriptedServer claimant, String... excludedIds) {
+    CompletableFuture<Boolean> accepted = claimant.forceClaim(excludedIds);
+    runMillis(1);
+    return accepted.resultNow();
   }
 
   void rebootWithEmptyDisk(JournalNode server) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalListener;
 import io.qjfs.journal.protocol.Batch;
+import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.simulation.cluster.NamespaceNode;
 import io.qjfs.simulation.environment.SimulatedProcess;
 import io.qjfs.simulation.environment.SimulatedThread;
@@ -15,7 +16,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /** A namespace server that appends only when a test tells it to, and records what it applies. */
 final class ScriptedServer implements JournalListener {
@@ -26,6 +29,7 @@ final class ScriptedServer implements JournalListener {
   long activeEpoch;
   long confirmedTicket;
   long purgedTxid;
+  LogPosition rollback;
   boolean activeSuspected;
   private long lastTxid;
 
@@ -39,7 +43,7 @@ final class ScriptedServer implements JournalListener {
     process.addExitHandler(_ -> activeEpoch = 0);
     SimulatedThread sequencer = process.createThread();
     node.createClient(process.createThread(), sequencer, this);
-    node.callClient(client -> client.start(checkpointTxid));
+    node.callClient(client -> client.start(new LogPosition(0, checkpointTxid)));
     reportProgress(sequencer);
   }
 
@@ -50,6 +54,20 @@ final class ScriptedServer implements JournalListener {
 
   void setEligible(boolean eligible) {
     node.callClient(client -> client.setEligible(eligible));
+  }
+
+  /** Forces a claim, as if the applied state were in a checkpoint. Completes with the answer. */
+  CompletableFuture<Boolean> forceClaim(String... excludedIds) {
+    CompletableFuture<Boolean> accepted = new CompletableFuture<>();
+    node.callClient(
+        client ->
+            accepted.complete(client.forceClaim(Set.of(excludedIds), getReceivedTxid(client))));
+    return accepted;
+  }
+
+  private long getReceivedTxid(JournalClient client) {
+    client.reportApplied(Long.MAX_VALUE);
+    return client.getStatus().appliedTxid();
   }
 
   void appendEdit(String edit) {
@@ -104,6 +122,11 @@ final class ScriptedServer implements JournalListener {
   @Override
   public void onActiveSuspected(boolean suspected) {
     activeSuspected = suspected;
+  }
+
+  @Override
+  public void onRolledBack(LogPosition position) {
+    rollback = position;
   }
 
   @Override

@@ -21,14 +21,14 @@ class SimulationTest {
     }
     Map<String, Long> counts = new TreeMap<>(result.counts());
     counts.remove("run.failed_seeds");
-    // Only an operator or a digest mismatch causes these two.
-    counts.remove("journal.claim_forced");
+    // Only a digest mismatch causes this.
     counts.remove("journal.step_down_restarted");
     assertThat(counts)
         .doesNotContainValue(0L)
         .containsEntry("run.seeds", (long) SEED_COUNT)
         .containsKeys(
             "client.read_checked",
+            "checkpoint.purge_checked",
             "method.getQuotaUsage",
             "client.outcome_evicted",
             "storage.replica_deleted",

@@ -13,7 +13,6 @@ import io.qjfs.server.monitor.FailoverReadiness;
 import io.qjfs.server.status.AdminApi;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -29,7 +28,7 @@ import picocli.CommandLine.Option;
     name = "admin",
     description = "Show the status of a running cluster, and control it.",
     footer = "%nExample:%n  qjfs admin status",
-    subcommands = VerifyCommand.class)
+    subcommands = {VerifyCommand.class, ForceClaimCommand.class})
 public final class AdminCommand {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
@@ -120,52 +119,5 @@ public final class AdminCommand {
         checkpoint,
         "%s has a checkpoint at txid %d (%s)"
             .formatted(id, checkpoint.txid(), Units.formatBytes(checkpoint.sizeBytes())));
-  }
-
-  @Command(
-      name = "force-claim",
-      description = "Make a server active although the safety rules forbid it. Can lose data.",
-      footer = "%nExample:%n  qjfs admin force-claim --id ns1 --accept-data-loss")
-  int forceClaim(
-      @Mixin ConfigOptions configOptions,
-      @Mixin OutputOptions output,
-      @Option(
-              names = "--id",
-              required = true,
-              paramLabel = "ID",
-              description = "The namespace server to promote.")
-          String id,
-      @Option(
-              names = "--accept-data-loss",
-              description = "Proceed. Without it, the command only states the risk.")
-          boolean isConfirmed)
-      throws IOException {
-    AdminSession session = AdminSession.open(configOptions);
-    if (!isConfirmed) {
-      System.err.println(StatusText.formatReadiness(session.collectReport().readiness()));
-      System.err.print(
-          """
-
-          A forced claim continues from the best log among the reachable journal servers.
-          Acknowledged changes that only the other journal servers hold are lost permanently.
-          A server with a digest mismatch serves its own, possibly wrong, namespace.
-          If the missing journal servers still have their disks, start them instead.
-          Nothing was changed. To proceed, repeat the command with --accept-data-loss.
-          """);
-      return ExitCodes.USAGE;
-    }
-    var reply =
-        session.callServer(id, AdminApi.FORCE_CLAIM_PATH, Map.of(), AdminApi.OverrideReply.class);
-    if (!reply.forcedClaimQuorum() && !reply.ignoredDigestMismatch()) {
-      throw new IOException(
-          id
-              + " has nothing that it can override. "
-              + StatusText.formatReadiness(session.collectReport().readiness()));
-    }
-    output.printResult(
-        reply,
-        "%s overrides the %s"
-            .formatted(id, reply.forcedClaimQuorum() ? "claim quorum" : "digest mismatch"));
-    return ExitCodes.SUCCESS;
   }
 }

@@ -1,6 +1,5 @@
 package io.qjfs.cli.server;
 
-import io.qjfs.blocks.BlockIds;
 import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.checkpoint.CheckpointReader;
 import io.qjfs.checkpoint.CheckpointWriter;
@@ -16,7 +15,6 @@ import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.common.config.ServerConfig;
 import io.qjfs.server.JournalServerProcess;
 import io.qjfs.server.ServerResources;
-import io.qjfs.store.BlockIdSkipper;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -59,7 +57,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
       for (ServerConfig server : servers) {
         switch (server) {
-          case JournalServerConfig _ -> JournalServerProcess.format(config, server.id(), txid);
+          case JournalServerConfig _ -> JournalServerProcess.restore(config, server.id(), txid);
           case NamespaceServerConfig _ ->
               copyCheckpoint(
                   reader, config.clusterId(), server, progress.createListener("Copying"));
@@ -105,9 +103,8 @@ public final class RestoreCommand implements Callable<Integer> {
             ServerResources.openRepository(directory, clusterId)
                 .createWriter(
                     reader.getInfo().txid(), findInheritedStorage(reader.getInfo(), clusterId))) {
-      var skipper = new BlockIdSkipper(writer, BlockIds::markRestored);
-      reader.readChunks(skipper, THREAD_COUNT, progress);
-      writer.commit(reader.getInfo().digest() + skipper.getDigestDelta());
+      reader.readChunks(writer, THREAD_COUNT, progress);
+      writer.commit(reader.getInfo().digest());
     }
   }
 }

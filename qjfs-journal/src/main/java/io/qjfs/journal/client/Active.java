@@ -4,6 +4,7 @@ import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.JournalServerStatus;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.journal.protocol.Batch;
+import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Message;
 import java.nio.ByteBuffer;
 import java.util.function.Predicate;
@@ -97,7 +98,10 @@ final class Active implements ClientRole {
       return;
     }
     // Otherwise one failed claim would exclude the server that promised it for good.
-    reclaiming = writer.countHigherPromises() > 0 && context.claimPolicy().wouldClaimSucceed(0);
+    boolean needsEpoch =
+        writer.countHigherPromises() > 0
+            || context.claimPolicy().getEpochSelector().isIncarnationEnded(writer.getEpoch());
+    reclaiming = needsEpoch && context.claimPolicy().wouldClaimSucceed(0);
     if (context.contactMonitor().isTimedOut()
         && startHandover(JournalServerStatus.Standby::hasRetriedCalls)) {
       LOG.warn("No client has reached this active, and a standby receives retried calls");
@@ -154,7 +158,7 @@ final class Active implements ClientRole {
   }
 
   private void stepDown() {
-    context.tailer().startAfter(writer.getCommitTxid());
+    context.tailer().startAfter(new LogPosition(writer.getEpoch(), writer.getCommitTxid()));
     context.listener().onStepDown(writer.getEpoch(), writer.getCommitTxid(), writer.getLastTxid());
   }
 

@@ -18,20 +18,25 @@ record AdoptedLog(EpochHistory history, long lastTxid, long commitTxid, long pur
   /** Takes the log with the highest {@code (lastLogEpoch, lastTxid)} of a claim quorum. */
   static AdoptedLog chooseBest(Collection<Message.Promise> promises) {
     Message.Promise best = promises.iterator().next();
-    long commitTxid = 0;
-    long purgedTxid = 0;
     for (Message.Promise promise : promises) {
       if (getLogEnd(promise).compareTo(getLogEnd(best)) > 0) {
         best = promise;
       }
-      commitTxid = Math.max(commitTxid, promise.server().commitTxid());
-      purgedTxid = Math.max(purgedTxid, promise.server().purgedTxid());
+    }
+    long commitTxid = 0;
+    long purgedTxid = 0;
+    for (Message.Promise promise : promises) {
+      // The txids of an earlier incarnation may denote edits that were rolled back.
+      if (getLogEnd(promise).getIncarnation() == getLogEnd(best).getIncarnation()) {
+        commitTxid = Math.max(commitTxid, promise.server().commitTxid());
+        purgedTxid = Math.max(purgedTxid, promise.server().purgedTxid());
+      }
     }
     return new AdoptedLog(best.history(), best.server().syncedTxid(), commitTxid, purgedTxid);
   }
 
   private static LogPosition getLogEnd(Message.Promise promise) {
-    return new LogPosition(promise.server().lastLogEpoch(), promise.server().syncedTxid());
+    return promise.server().getLogEnd();
   }
 
   /**
@@ -39,9 +44,12 @@ record AdoptedLog(EpochHistory history, long lastTxid, long commitTxid, long pur
    * log continues after them as if they had been purged.
    */
   AdoptedLog extendThrough(LogPosition applied) {
+    LogPosition end = history.getPositionAt(lastTxid);
+    if (!applied.isAheadOf(end)) {
+      return this;
+    }
     long txid = applied.txid();
-    return txid <= lastTxid
-        ? this
-        : new AdoptedLog(EpochHistory.startAt(applied), txid, txid, txid);
+    var start = new LogPosition(Math.max(applied.epoch(), end.epoch()), txid);
+    return new AdoptedLog(EpochHistory.startAt(start), txid, txid, txid);
   }
 }

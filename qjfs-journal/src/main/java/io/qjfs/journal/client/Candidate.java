@@ -2,7 +2,6 @@ package io.qjfs.journal.client;
 
 import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.JournalServerStatus;
-import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Message;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,9 +16,6 @@ import org.slf4j.LoggerFactory;
 /** Claims an epoch in three rounds: probe, promise and confirm. It changes no log. */
 final class Candidate implements ClientRole {
   private static final Logger LOG = LoggerFactory.getLogger(Candidate.class);
-
-  /** A forced claim cannot know the absent servers' promises, so it skips far beyond them. */
-  private static final long FORCED_EPOCH_INCREMENT = 1_000;
 
   /** Writers number their confirm rounds from 1. */
   private static final long CLAIM_ROUND = 0;
@@ -43,6 +39,9 @@ final class Candidate implements ClientRole {
   private long deadlineNanos;
   private long epoch;
   private boolean memberLost;
+
+  /** Decided with the epoch, so that only a new incarnation can lose edits. */
+  private boolean forced;
 
   /** Sends the probe; {@code holdsLease} is true for an active that claims a higher epoch. */
   Candidate(ClientContext context, boolean holdsLease) {
@@ -107,17 +106,19 @@ final class Candidate implements ClientRole {
       return majorityAnswered && !policy.wouldClaimSucceed(0) ? abandon() : this;
     }
     List<JournalServerStatus> servers = new ArrayList<>();
+    long highestEpoch = context.tailer().getReceivedPosition().epoch();
     for (ServerLink link : context.links().getOpenLinks()) {
       servers.add(link.getStatus());
-      epoch = Math.max(epoch, link.getStatus().promisedEpoch());
+      highestEpoch = Math.max(highestEpoch, link.getStatus().promisedEpoch());
     }
-    epoch += policy.isSafe(servers) ? 1 : FORCED_EPOCH_INCREMENT;
+    forced = !policy.isSafe(servers);
+    epoch = policy.getEpochSelector().selectEpoch(highestEpoch, forced);
     startPhase(Phase.PROMISING, context.links().getOpenLinks(), new Message.NewEpoch(epoch));
     return this;
   }
 
   private ClientRole advancePromises() {
-    if (context.claimPolicy().isSufficient(getMembers())) {
+    if (hasSufficientPromises()) {
       // Shows that all promises existed at one instant: a server may have lost its disk since.
       startPhase(Phase.CONFIRMING, promises.keySet(), new Message.Confirm(epoch, CLAIM_ROUND, 0));
       return this;
@@ -143,10 +144,17 @@ final class Candidate implements ClientRole {
     return members;
   }
 
+  private boolean hasSufficientPromises() {
+    Map<ServerLink, JournalServerStatus> members = new LinkedHashMap<>();
+    promises.forEach((link, promise) -> members.put(link, promise.server()));
+    ClaimPolicy policy = context.claimPolicy();
+    return forced ? policy.isSufficient(members) : policy.isSafe(getMembers());
+  }
+
   private ClientRole adoptBestLog() {
     List<JournalServerStatus> members = getMembers();
     // The tailer may meanwhile have received edits of a later epoch.
-    if (!context.claimPolicy().isSufficient(members)) {
+    if (!hasSufficientPromises()) {
       return abandon();
     }
     AdoptedLog log = AdoptedLog.chooseBest(promises.values());
@@ -154,7 +162,7 @@ final class Candidate implements ClientRole {
       LOG.warn(
           "Forced claim; acknowledged edits may be lost: epoch={}, members={}", epoch, members);
       context.countEvent(JournalEvent.CLAIM_FORCED);
-      log = log.extendThrough(new LogPosition(epoch, context.tailer().getReceivedTxid()));
+      log = log.extendThrough(context.tailer().getReceivedPosition());
     } else if (context.quorums().hasVoterMajority(members)) {
       context.countEvent(JournalEvent.CLAIM_WON_ON_MAJORITY);
     } else {

@@ -4,7 +4,7 @@ import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.JournalServerStatus;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.journal.io.TickClock;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,9 +23,10 @@ final class ClaimPolicy {
   private final TickClock clock;
   private final JournalOptions options;
   private final RandomGenerator random;
+  private final EpochSelector epochSelector;
 
   private boolean eligible;
-  private boolean forced;
+  private @Nullable ClaimOverride override;
   private long progressNanos;
   private long backoffNanos;
   private long retryNanos;
@@ -44,6 +45,11 @@ final class ClaimPolicy {
     this.clock = clock;
     this.options = environment.options();
     this.random = environment.random();
+    this.epochSelector = new EpochSelector(random);
+  }
+
+  EpochSelector getEpochSelector() {
+    return epochSelector;
   }
 
   void setEligible(boolean newEligible) {
@@ -65,20 +71,24 @@ final class ClaimPolicy {
 
   /** Returns whether servers that have answered {@code minProbeId} would accept a claim. */
   boolean wouldClaimSucceed(long minProbeId) {
-    List<JournalServerStatus> members = new ArrayList<>();
+    Map<ServerLink, JournalServerStatus> members = new LinkedHashMap<>();
     for (ServerLink link : links.getOpenLinks()) {
       String holderId = link.getStatus().leaseHolderId();
       if (link.getAnsweredProbeId() >= minProbeId
           && (holderId == null || holderId.equals(clientId))) {
-        members.add(link.getStatus());
+        members.put(link, link.getStatus());
       }
     }
     return isSufficient(members);
   }
 
   /** Returns whether promises from {@code members} win a claim. */
-  boolean isSufficient(List<JournalServerStatus> members) {
-    return isSafe(members) || (forced && members.size() >= quorums.getMajority());
+  boolean isSufficient(Map<ServerLink, JournalServerStatus> members) {
+    return isSafe(List.copyOf(members.values()))
+        || (override != null
+            && members.size() >= quorums.getMajority()
+            && override.permitsClaim(
+                members, links.getServerStatuses(), tailer.getReceivedPosition()));
   }
 
   /** Returns whether {@code members} win a claim without the operator's override. */
@@ -86,7 +96,7 @@ final class ClaimPolicy {
     // Within the fault model a quorum has every received edit. This also detects the restoration
     // of old disks on all servers, as long as a namespace server remembers more.
     for (JournalServerStatus member : members) {
-      if (member.syncedTxid() >= tailer.getReceivedTxid()) {
+      if (!tailer.getReceivedPosition().isAheadOf(member.getLogEnd())) {
         return quorums.isClaimQuorum(members);
       }
     }
@@ -94,19 +104,22 @@ final class ClaimPolicy {
   }
 
   /** Enables the override if it is what a claim waits for. */
-  boolean forceClaim() {
-    forced = isOverrideNeeded();
-    return forced;
+  boolean forceClaim(ClaimOverride newOverride) {
+    override = newOverride;
+    expireOverride();
+    return override != null;
   }
 
   /** Withdraws the override when its cause is gone, so that it cannot apply to a later failure. */
   void expireOverride() {
-    forced = forced && isOverrideNeeded();
-  }
-
-  private boolean isOverrideNeeded() {
-    List<JournalServerStatus> reachable = getReachableServers();
-    return reachable.size() >= quorums.getMajority() && !isSafe(reachable);
+    if (override == null) {
+      return;
+    }
+    Map<ServerLink, JournalServerStatus> reachable = new LinkedHashMap<>();
+    links.getOpenLinks().forEach(link -> reachable.put(link, link.getStatus()));
+    if (isSafe(getReachableServers()) || !isSufficient(reachable)) {
+      override = null;
+    }
   }
 
   /** Describes why the reachable servers form no claim quorum, or returns null if they do. */

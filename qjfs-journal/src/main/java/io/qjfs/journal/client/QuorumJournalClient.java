@@ -6,12 +6,14 @@ import io.qjfs.journal.JournalListener;
 import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.journal.io.TickClock;
+import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Message;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Dispatches events to the current {@link ClientRole}, and makes the transitions that are due. */
@@ -60,9 +62,10 @@ public final class QuorumJournalClient implements JournalClient {
   }
 
   @Override
-  public void start(long appliedTxid) {
+  public void start(LogPosition applied) {
     role = role.abandon();
-    tailer.startAfter(appliedTxid);
+    tailer.startAfter(applied);
+    purgeTxid = 0;
     policy.reportProgress();
     connectServers();
     advanceRole();
@@ -127,8 +130,20 @@ public final class QuorumJournalClient implements JournalClient {
   }
 
   @Override
-  public boolean forceClaim() {
-    return role instanceof Standby && findLeaseHolder() == null && policy.forceClaim();
+  public boolean forceClaim(Set<String> excludedIds, long checkpointTxid) {
+    return role instanceof Standby
+        && findLeaseHolder() == null
+        && policy.forceClaim(new ClaimOverride(excludedIds, checkpointTxid));
+  }
+
+  @Override
+  public void reportUsedIncarnation(long incarnation) {
+    policy.getEpochSelector().reportUsedIncarnation(incarnation);
+  }
+
+  @Override
+  public void endIncarnation(long epoch) {
+    policy.getEpochSelector().endIncarnation(epoch);
   }
 
   private void handleTick() {
@@ -200,6 +215,7 @@ public final class QuorumJournalClient implements JournalClient {
         epoch,
         commitTxid,
         appliedTxid,
+        tailer.getReceivedPosition().epoch(),
         holderId,
         describeObstacle(holderId != null),
         links.getServerStatuses(),
@@ -238,6 +254,8 @@ public final class QuorumJournalClient implements JournalClient {
     public void handleMessage(ServerLink link, Message message) {
       if (message instanceof Message.Edits edits) {
         tailer.handleEdits(link, edits);
+      } else if (message instanceof Message.RolledBack(LogPosition rollback)) {
+        tailer.handleRolledBack(link, rollback);
       } else {
         role.handleMessage(link, message);
       }
@@ -263,7 +281,8 @@ public final class QuorumJournalClient implements JournalClient {
           isEligibleStandby(),
           tailer.getAppliedTxid(),
           context.contactMonitor().hasRetriedCalls(),
-          purgeTxid);
+          purgeTxid,
+          tailer.getReceivedPosition().getIncarnation());
     }
   }
 }

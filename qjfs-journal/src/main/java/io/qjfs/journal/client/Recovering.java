@@ -46,11 +46,12 @@ final class Recovering implements ClientRole {
     }
     // Recovering servers confirm nothing while they catch up, so until then only a stall counts.
     boolean timedOut = committed ? writer.isConfirmTimedOut() : writer.isStalled();
-    boolean superseded = writer.isFenced() || tailer.getReceivedTxid() > epochStartTxid;
+    long receivedEpoch = tailer.getReceivedPosition().epoch();
+    boolean superseded = writer.isFenced() || receivedEpoch > writer.getEpoch();
     if (timedOut || superseded || !context.claimPolicy().isEligible()) {
       return abandon();
     }
-    if (!committed || tailer.getReceivedTxid() < epochStartTxid) {
+    if (!committed || receivedEpoch < writer.getEpoch()) {
       return this;
     }
     return new Active(context, writer, timer.finishReplay(writer.getEpoch(), epochStartTxid));

@@ -23,6 +23,11 @@ final class ServerLink {
   }
 
   void updateStatus(Message.Status newStatus, long nowNanos) {
+    if (newStatus.server().getLogEnd().getIncarnation()
+        != getStatus().getLogEnd().getIncarnation()) {
+      // A rollback may have removed committed batches.
+      commitTxid = 0;
+    }
     status = newStatus;
     statusNanos = nowNanos;
     advanceCommit(newStatus.server().commitTxid());

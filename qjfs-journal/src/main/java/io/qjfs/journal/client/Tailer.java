@@ -1,9 +1,11 @@
 package io.qjfs.journal.client;
 
+import io.qjfs.common.Epochs;
 import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.JournalListener;
 import io.qjfs.journal.io.TickClock;
 import io.qjfs.journal.protocol.Batch;
+import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Message;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -40,6 +42,7 @@ final class Tailer {
   private boolean running;
   private boolean pacing;
   private boolean urgent;
+  private long receivedEpoch;
   private long receivedTxid;
   private long appliedTxid;
   private long unappliedBytes;
@@ -58,10 +61,11 @@ final class Tailer {
     this.listener = listener;
   }
 
-  void startAfter(long txid) {
+  void startAfter(LogPosition position) {
     running = true;
-    receivedTxid = txid;
-    appliedTxid = txid;
+    receivedEpoch = position.epoch();
+    receivedTxid = position.txid();
+    appliedTxid = position.txid();
     unapplied.clear();
     unappliedBytes = 0;
   }
@@ -83,6 +87,10 @@ final class Tailer {
     return receivedTxid;
   }
 
+  LogPosition getReceivedPosition() {
+    return new LogPosition(receivedEpoch, receivedTxid);
+  }
+
   long getAppliedTxid() {
     return appliedTxid;
   }
@@ -90,9 +98,21 @@ final class Tailer {
   long getKnownCommitTxid() {
     long commitTxid = receivedTxid;
     for (ServerLink link : links.getOpenLinks()) {
-      commitTxid = Math.max(commitTxid, link.getCommitTxid());
+      if (!isOutdated(link)) {
+        commitTxid = Math.max(commitTxid, link.getCommitTxid());
+      }
     }
     return commitTxid;
+  }
+
+  /** Returns whether the server has missed a rollback, so that its txids may denote other edits. */
+  private boolean isOutdated(ServerLink link) {
+    long highestEpoch = receivedEpoch;
+    for (ServerLink other : links.getOpenLinks()) {
+      highestEpoch = Math.max(highestEpoch, other.getStatus().lastLogEpoch());
+    }
+    return Epochs.getIncarnation(link.getStatus().lastLogEpoch())
+        < Epochs.getIncarnation(highestEpoch);
   }
 
   void reportApplied(long txid) {
@@ -105,6 +125,15 @@ final class Tailer {
   void handleLinkClosed(ServerLink link) {
     pendingRequests.remove(link);
     failedRequests.remove(link);
+  }
+
+  void handleRolledBack(ServerLink link, LogPosition rollback) {
+    pendingRequests.remove(link);
+    if (running && getReceivedPosition().isRolledBackBy(rollback)) {
+      environment.counters().countEvent(JournalEvent.STATE_ROLLED_BACK);
+      stop();
+      listener.onRolledBack(rollback);
+    }
   }
 
   void handleEdits(ServerLink link, Message.Edits edits) {
@@ -122,6 +151,10 @@ final class Tailer {
     List<Batch> newBatches = new ArrayList<>(edits.batches().size());
     long sizeBytes = 0;
     for (Batch batch : edits.batches()) {
+      if (!belongsToReceivedLog(batch)) {
+        failedRequests.put(link, new Request(receivedTxid, clock.getNanos()));
+        break;
+      }
       if (batch.getLastTxid() > receivedTxid) {
         advanceOver(batch);
         newBatches.add(batch);
@@ -147,11 +180,23 @@ final class Tailer {
     }
   }
 
+  /**
+   * A reply may predate what another source has delivered since. The log can enter a later
+   * incarnation only through the next batch, if that is an epoch-start record.
+   */
+  private boolean belongsToReceivedLog(Batch batch) {
+    if (Epochs.getIncarnation(batch.getEpoch()) > Epochs.getIncarnation(receivedEpoch)) {
+      return batch.getFirstTxid() == receivedTxid + 1 && !batch.getPayload().hasRemaining();
+    }
+    return batch.getEpoch() >= receivedEpoch || batch.getLastTxid() <= receivedTxid;
+  }
+
   private void advanceOver(Batch batch) {
     if (batch.getFirstTxid() != receivedTxid + 1) {
       throw new IllegalStateException(
           "Non-contiguous %s: receivedTxid=%d".formatted(batch, receivedTxid));
     }
+    receivedEpoch = batch.getEpoch();
     receivedTxid = batch.getLastTxid();
   }
 
@@ -162,6 +207,8 @@ final class Tailer {
         || unappliedBytes >= environment.options().getMaxUnappliedBytes()) {
       return;
     }
+    // Only a current server can tell that the local state was rolled back.
+    pendingRequests.keySet().removeIf(this::isOutdated);
     boolean requested = false;
     for (Request request : pendingRequests.values()) {
       if (request.afterTxid() == receivedTxid) {
@@ -196,7 +243,7 @@ final class Tailer {
 
   private void sendRequest(ServerLink link) {
     pendingRequests.put(link, new Request(receivedTxid, clock.getNanos()));
-    link.connection.send(new Message.Tail(receivedTxid));
+    link.connection.send(new Message.Tail(receivedTxid, Epochs.getIncarnation(receivedEpoch)));
   }
 
   /** Prefers a server that is known to have the next batch, and then the previous source. */
@@ -220,7 +267,8 @@ final class Tailer {
 
   private boolean mayHoldNextBatch(ServerLink link) {
     Request failed = failedRequests.get(link);
-    return link.getStatus().purgedTxid() <= receivedTxid
+    return !isOutdated(link)
+        && link.getStatus().purgedTxid() <= receivedTxid
         && (failed == null
             || failed.afterTxid() != receivedTxid
             || clock.hasElapsed(failed.sentNanos(), environment.options().leaseTimeout()));
@@ -230,7 +278,7 @@ final class Tailer {
   private void checkPurged() {
     long purgedTxid = Long.MAX_VALUE;
     for (ServerLink link : links.getOpenLinks()) {
-      if (link.getStatus().purgedTxid() > receivedTxid) {
+      if (link.getStatus().purgedTxid() > receivedTxid && !isOutdated(link)) {
         purgedTxid = Math.min(purgedTxid, link.getStatus().purgedTxid());
       } else if (mayHoldNextBatch(link) && link.getCommitTxid() > receivedTxid) {
         return;

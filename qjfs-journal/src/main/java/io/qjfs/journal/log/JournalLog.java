@@ -10,12 +10,14 @@ import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.storage.LogFiles;
 import io.qjfs.journal.storage.PersistentState;
+import io.qjfs.journal.storage.RollbackCopies;
 import io.qjfs.journal.storage.SegmentRange;
 import io.qjfs.journal.storage.SegmentReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -152,10 +154,48 @@ public final class JournalLog {
       removed.forEach(segments::remove);
       queue.submitWrite(files -> files.deleteSegments(removed), () -> {});
     }
-    if (txid > finalTxid && !removed.contains(txid + 1)) {
+    if (txid > purgedTxid && !removed.contains(txid + 1)) {
       long segmentTxid = segments.last();
       queue.submitWrite(files -> files.truncateSegment(segmentTxid, txid), () -> {});
     }
+  }
+
+  /**
+   * Removes the batches after {@code end}, committed or not, and keeps a copy of them. All batches
+   * must be synced, and {@code end} must be in the log or be {@link LogPosition#ORIGIN}.
+   */
+  public void rollBackTo(LogPosition end) {
+    long txid = end.txid();
+    LOG.warn(
+        "Rolling back the log, with a copy in {}{}-*: txid={}, commitTxid={}, lastTxid={}",
+        RollbackCopies.NAME_PREFIX,
+        promisedEpoch,
+        txid,
+        commitTxid,
+        lastTxid);
+    counters.countEvent(JournalEvent.LOG_ROLLED_BACK);
+    boolean becomesEmpty = txid <= purgedTxid;
+    NavigableSet<Long> affected =
+        new TreeSet<>(
+            becomesEmpty ? segments : segments.tailSet(getSegmentRange(txid + 1).segmentTxid()));
+    long epoch = promisedEpoch;
+    queue.submitWrite(
+        files -> files.saveSegments(affected, becomesEmpty ? 0 : txid, epoch), () -> {});
+    repairer.handlePurge(List.copyOf(becomesEmpty ? segments : segments.tailSet(txid, false)));
+    if (becomesEmpty) {
+      segments.clear();
+      purgedTxid = txid;
+      history = EpochHistory.startAt(end);
+    }
+    commitTxid = Math.min(commitTxid, txid);
+    finalTxid = Math.min(finalTxid, txid);
+    persistState(() -> {});
+    truncateAfter(txid);
+  }
+
+  /** Runs {@code task} once the background operations submitted so far have ended. */
+  public void runAfterMaintenance(Runnable task) {
+    tasks.submitMaintenance(_ -> {}, task, _ -> {});
   }
 
   /** Records the commit txid of a writer whose log contains this one. */

@@ -62,7 +62,8 @@ public final class SegmentRepairer {
       log.refreshState();
     }
     verifiedTxid = Math.max(verifiedTxid, log.getPurgedTxid());
-    if (verifiedTxid >= passEndTxid) {
+    // A rollback lowers finalTxid.
+    if (verifiedTxid >= Math.min(passEndTxid, log.getFinalTxid())) {
       passEndTxid = -1;
       nextVerificationNanos = nowNanos + options.scrubInterval().toNanos();
       return;

@@ -23,9 +23,18 @@ public sealed interface Message {
   /** A server's answer to {@link Hello}, or a client's notice that it now has a journal ID. */
   record Identity(JournalIdentity identity) implements Message {}
 
-  /** A client's heartbeat, and its question whether a claim would succeed. */
+  /**
+   * A client's heartbeat, and its question whether a claim would succeed.
+   *
+   * @param incarnation that of the client's state, to which {@code purgeTxid} refers
+   */
   record Probe(
-      long probeId, boolean eligible, long appliedTxid, boolean hasRetriedCalls, long purgeTxid)
+      long probeId,
+      boolean eligible,
+      long appliedTxid,
+      boolean hasRetriedCalls,
+      long purgeTxid,
+      long incarnation)
       implements Message {}
 
   /**
@@ -85,7 +94,10 @@ public sealed interface Message {
   record Release(long epoch, long commitTxid, String successorId) implements WriterRequest {}
 
   /** Lets the server push a bounded run of {@link Edits}, once it has committed batches. */
-  record Tail(long afterTxid) implements Message {}
+  record Tail(long afterTxid, long incarnation) implements Message {}
+
+  /** Answers a {@link Tail} from a state that the committed record at {@code rollback} replaces. */
+  record RolledBack(LogPosition rollback) implements Message {}
 
   /**
    * Committed batches after {@code afterTxid}; empty if they are purged or damaged.

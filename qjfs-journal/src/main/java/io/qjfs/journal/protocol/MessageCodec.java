@@ -46,6 +46,12 @@ public final class MessageCodec {
   private static final int EDITS = 20;
   private static final int IDENTITY = 40;
 
+  // Sent only after a rollback, so a server that predates incarnations stops instead of
+  // misapplying.
+  private static final int INCARNATION_PROBE = 45;
+  private static final int INCARNATION_TAIL = 46;
+  private static final int ROLLED_BACK = 47;
+
   private MessageCodec() {}
 
   /** Appends the encoding of {@code message} to {@code output}. */
@@ -60,7 +66,8 @@ public final class MessageCodec {
       }
       case Message.Identity notice -> notice.identity().encode(output.writeByte(IDENTITY));
       case Message.Probe probe -> {
-        output.writeByte(PROBE).writeLong(probe.probeId()).writeBoolean(probe.eligible());
+        writeType(output, PROBE, INCARNATION_PROBE, probe.incarnation());
+        output.writeLong(probe.probeId()).writeBoolean(probe.eligible());
         output.writeLong(probe.appliedTxid()).writeBoolean(probe.hasRetriedCalls());
         output.writeLong(probe.purgeTxid());
       }
@@ -112,12 +119,22 @@ public final class MessageCodec {
         output.writeByte(RELEASE).writeLong(release.epoch()).writeLong(release.commitTxid());
         writeString(output, release.successorId());
       }
-      case Message.Tail tail -> output.writeByte(TAIL).writeLong(tail.afterTxid());
+      case Message.Tail tail ->
+          writeType(output, TAIL, INCARNATION_TAIL, tail.incarnation()).writeLong(tail.afterTxid());
+      case Message.RolledBack(LogPosition rollback) ->
+          output.writeByte(ROLLED_BACK).writeLong(rollback.epoch()).writeLong(rollback.txid());
       case Message.Edits edits -> {
         output.writeByte(EDITS).writeLong(edits.afterTxid()).writeLong(edits.commitTxid());
         writeBatches(output.writeBoolean(edits.continued()), edits.batches());
       }
     }
+  }
+
+  private static ByteBuf writeType(
+      ByteBuf output, int type, int incarnationType, long incarnation) {
+    return incarnation == 0
+        ? output.writeByte(type)
+        : output.writeByte(incarnationType).writeLong(incarnation);
   }
 
   /**
@@ -143,13 +160,8 @@ public final class MessageCodec {
     return switch (type) {
       case HELLO -> readHello(input);
       case IDENTITY -> new Message.Identity(JournalIdentity.decode(input));
-      case PROBE ->
-          new Message.Probe(
-              input.readLong(),
-              input.readBoolean(),
-              input.readLong(),
-              input.readBoolean(),
-              input.readLong());
+      case PROBE -> readProbe(input, 0);
+      case INCARNATION_PROBE -> readProbe(input, input.readLong());
       case STATUS ->
           new Message.Status(input.readLong(), input.readLong(), readServerStatus(input));
       case NEW_EPOCH -> new Message.NewEpoch(input.readLong());
@@ -173,12 +185,29 @@ public final class MessageCodec {
       case REPAIR_NEEDED -> new Message.RepairNeeded(input.readLong(), input.readLong());
       case REPAIR -> new Message.Repair(input.readLong(), readBatches(input));
       case RELEASE -> new Message.Release(input.readLong(), input.readLong(), readString(input));
-      case TAIL -> new Message.Tail(input.readLong());
+      case TAIL -> readTail(input, 0);
+      case INCARNATION_TAIL -> readTail(input, input.readLong());
+      case ROLLED_BACK ->
+          new Message.RolledBack(new LogPosition(input.readLong(), input.readLong()));
       case EDITS ->
           new Message.Edits(
               input.readLong(), input.readLong(), input.readBoolean(), readBatches(input));
       default -> throw new JournalFormatException("Unknown journal message: type=" + type);
     };
+  }
+
+  private static Message readProbe(ByteBuf input, long incarnation) {
+    return new Message.Probe(
+        input.readLong(),
+        input.readBoolean(),
+        input.readLong(),
+        input.readBoolean(),
+        input.readLong(),
+        incarnation);
+  }
+
+  private static Message readTail(ByteBuf input, long incarnation) {
+    return new Message.Tail(input.readLong(), incarnation);
   }
 
   private static Message readHello(ByteBuf input) {

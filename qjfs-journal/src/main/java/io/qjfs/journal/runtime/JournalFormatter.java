@@ -1,5 +1,6 @@
 package io.qjfs.journal.runtime;
 
+import io.qjfs.journal.storage.PersistentState;
 import io.qjfs.journal.storage.StateFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,11 +11,12 @@ public final class JournalFormatter {
 
   /** Creates an empty log that starts after txid 0. Refuses to overwrite a journal. */
   public static void format(Path directory, String clusterId) throws IOException {
-    format(directory, clusterId, 0);
+    format(directory, clusterId, PersistentState.createEmpty(0, false));
   }
 
-  /** Creates an empty log that continues a restored checkpoint at {@code lastTxid}. */
-  public static void format(Path directory, String clusterId, long lastTxid) throws IOException {
-    StateFile.formatDisk(DirectoryDisk.create(directory), clusterId, lastTxid);
+  /** Creates an empty log with the given state. */
+  public static void format(Path directory, String clusterId, PersistentState state)
+      throws IOException {
+    StateFile.formatDisk(DirectoryDisk.create(directory), clusterId, state);
   }
 }

@@ -68,7 +68,7 @@ final class TakeoverWarmup implements Scheduler, JournalListener {
     var client =
         new QuorumJournalClient(binding, "active", List.of("1", "2", "3"), environment, this);
     client.setEligible(true);
-    client.start(0);
+    client.start(LogPosition.ORIGIN);
     runTasks();
     client.append(EPOCH, 2, 1, ByteBuffer.allocate(1));
     client.confirm(EPOCH, 1);
@@ -155,6 +155,9 @@ final class TakeoverWarmup implements Scheduler, JournalListener {
 
   @Override
   public void onActiveSuspected(boolean suspected) {}
+
+  @Override
+  public void onRolledBack(LogPosition rollback) {}
 
   @Override
   public void onEditsPurged(long purgedTxid) {}

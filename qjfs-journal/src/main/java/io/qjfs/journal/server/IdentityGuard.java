@@ -1,5 +1,6 @@
 package io.qjfs.journal.server;
 
+import io.qjfs.common.Epochs;
 import io.qjfs.common.JournalId;
 import io.qjfs.journal.JournalCounters;
 import io.qjfs.journal.JournalEvent;
@@ -79,8 +80,8 @@ final class IdentityGuard {
    * promise has lost one if a client knows an ID.
    */
   private boolean isLateFormat(JournalIdentity client) {
-    boolean isUnused =
-        log.getIdentity() == null && log.getPromisedEpoch() == 0 && !log.isDataLost();
+    boolean hasPromised = log.getPromisedEpoch() != 0 && log.getPromisedEpoch() != Epochs.RESTORED;
+    boolean isUnused = log.getIdentity() == null && !hasPromised && !log.isDataLost();
     // A log that was restored at another txid cannot continue the client's, and is refused.
     boolean isPrefix =
         log.getPurgedTxid() == 0 || log.getPurgedTxid() == client.journalId().originTxid();

@@ -9,7 +9,10 @@ import io.qjfs.journal.io.Connection;
 import io.qjfs.journal.io.TickClock;
 import io.qjfs.journal.log.JournalLog;
 import io.qjfs.journal.log.LogEnvironment;
+import io.qjfs.journal.protocol.Batch;
+import io.qjfs.journal.protocol.EpochHistory;
 import io.qjfs.journal.protocol.JournalIdentity;
+import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Message;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -108,7 +111,10 @@ final class LogService {
   private void handleProbe(Peer peer, Message.Probe probe) {
     boolean eligibilityChanged = probe.eligible() != peer.lastProbe.eligible();
     peer.lastProbe = probe;
-    log.purgeSegments(probe.purgeTxid());
+    // The checkpoints of another incarnation do not cover this log.
+    if (probe.incarnation() == log.getSyncedPosition().getIncarnation()) {
+      log.purgeSegments(probe.purgeTxid());
+    }
     sendStatus(eligibilityChanged ? peers.values() : List.of(peer));
   }
 
@@ -144,7 +150,22 @@ final class LogService {
         }
       }
     }
-    startSession(peer, request.epoch(), started -> started.openStream(request.history()));
+    startSession(peer, request.epoch(), started -> openStream(started, request.history()));
+  }
+
+  private void openStream(WriterSession started, EpochHistory writerHistory) {
+    if (!started.startsIncarnation()) {
+      started.openStream(writerHistory);
+      return;
+    }
+    // A pending repair or deletion must not affect a new segment with the same name.
+    log.runAfterMaintenance(
+        () -> {
+          if (started.equals(session)) {
+            started.openStream(writerHistory);
+            started.reportProgress();
+          }
+        });
   }
 
   private void rejectEpoch(Peer peer, long epoch) {
@@ -193,10 +214,17 @@ final class LogService {
   private void pushEdits() {
     long commitTxid = log.getCommitTxid();
     for (Peer peer : peers.values()) {
-      if (peer.pendingTail != null && peer.pendingTail.afterTxid() < commitTxid) {
-        long afterTxid = peer.pendingTail.afterTxid();
+      Message.Tail tail = peer.pendingTail;
+      if (tail == null) {
+        continue;
+      }
+      LogPosition rollback = log.getHistory().findRollbackAfter(tail.incarnation());
+      if (rollback != null && rollback.txid() <= Math.min(tail.afterTxid(), commitTxid)) {
         peer.pendingTail = null;
-        sendEdits(peer.connection, afterTxid, commitTxid, MESSAGES_PER_TAIL_REQUEST);
+        peer.connection.send(new Message.RolledBack(rollback));
+      } else if (tail.afterTxid() < commitTxid) {
+        peer.pendingTail = null;
+        sendEdits(peer.connection, tail.afterTxid(), commitTxid, MESSAGES_PER_TAIL_REQUEST);
       }
     }
   }
@@ -206,10 +234,13 @@ final class LogService {
         afterTxid,
         limitTxid,
         options.readBytes(),
-        batches -> {
+        read -> {
+          // After a rollback during the read, the range may hold uncommitted batches.
+          List<Batch> batches = log.getCommitTxid() < limitTxid ? List.of() : read;
           long lastTxid = batches.isEmpty() ? limitTxid : batches.getLast().getLastTxid();
           boolean continued = lastTxid < limitTxid && messageLimit > 1;
-          connection.send(new Message.Edits(afterTxid, limitTxid, continued, batches));
+          long commitTxid = Math.min(limitTxid, log.getCommitTxid());
+          connection.send(new Message.Edits(afterTxid, commitTxid, continued, batches));
           if (continued) {
             sendEdits(connection, lastTxid, limitTxid, messageLimit - 1);
           }

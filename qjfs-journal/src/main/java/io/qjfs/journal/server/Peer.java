@@ -11,7 +11,7 @@ final class Peer {
   final String clientId;
   JournalId journalId = JournalId.UNKNOWN;
   long lastMessageNanos;
-  Message.Probe lastProbe = new Message.Probe(0, false, 0, false, 0);
+  Message.Probe lastProbe = new Message.Probe(0, false, 0, false, 0, 0);
 
   /** The request that waits for committed batches. */
   Message.@Nullable Tail pendingTail;

@@ -1,5 +1,6 @@
 package io.qjfs.journal.server;
 
+import io.qjfs.common.Epochs;
 import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.io.TickClock;
 import io.qjfs.journal.log.JournalLog;
@@ -47,21 +48,43 @@ final class WriterSession {
   /** Truncates the records that contradict the writer's history. The log must be synced. */
   void openStream(EpochHistory writerHistory) {
     long matchTxid = log.getHistory().findMatchTxid(log.getLastTxid(), writerHistory);
-    if (matchTxid < 0 && log.getCommitTxid() < writerHistory.getFirstTxid()) {
+    if (startsIncarnation()) {
+      rollBackAfter(matchTxid);
+    } else if (matchTxid < 0 && log.getCommitTxid() < writerHistory.getFirstTxid()) {
       // The writer's history starts at a purge point beyond everything known to be committed here.
-      matchTxid = log.getCommitTxid();
+      truncateAfter(log.getCommitTxid());
+    } else {
+      truncateAfter(matchTxid);
     }
+    streaming = true;
+  }
+
+  /** Returns whether a rollback separates this server's log from the writer's. */
+  boolean startsIncarnation() {
+    return Epochs.getIncarnation(epoch) > log.getSyncedPosition().getIncarnation();
+  }
+
+  private void rollBackAfter(long matchTxid) {
+    LogPosition end =
+        matchTxid < log.getPurgedTxid()
+            ? LogPosition.ORIGIN
+            : log.getHistory().getPositionAt(matchTxid);
+    if (end.txid() < log.getLastTxid()) {
+      voterState.recordMark(end);
+      log.rollBackTo(end);
+    }
+  }
+
+  private void truncateAfter(long matchTxid) {
     if (matchTxid < log.getCommitTxid()) {
       throw new IllegalStateException(
-          ("The writer's log contradicts committed edits; after a forced claim, empty this server's"
-                  + " data directory: epoch=%d, matchTxid=%d, commitTxid=%d")
+          "The writer's log contradicts committed edits: epoch=%d, matchTxid=%d, commitTxid=%d"
               .formatted(epoch, matchTxid, log.getCommitTxid()));
     }
     if (matchTxid < log.getLastTxid()) {
       voterState.recordMark(log.getHistory().getPositionAt(matchTxid));
       log.truncateAfter(matchTxid);
     }
-    streaming = true;
   }
 
   /** Executes {@code request}, or returns false if it is invalid in the current state. */

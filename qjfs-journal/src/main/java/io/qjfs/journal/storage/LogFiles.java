@@ -129,6 +129,12 @@ public final class LogFiles implements Closeable {
     disk.syncDirectory();
   }
 
+  /** Keeps the segments that the writer of {@code epoch} rolls back to {@code lastTxid}. */
+  public void saveSegments(NavigableSet<Long> firstTxids, long lastTxid, long epoch)
+      throws IOException {
+    RollbackCopies.saveSegments(disk, firstTxids, lastTxid, epoch);
+  }
+
   /** Shortens a synced segment so that it ends at {@code lastTxid}. It gets no further appends. */
   public void truncateSegment(long firstTxid, long lastTxid) throws IOException {
     String name = SegmentFormat.getFileName(firstTxid);

@@ -1,5 +1,6 @@
 package io.qjfs.journal.storage;
 
+import io.qjfs.common.Epochs;
 import io.qjfs.journal.protocol.EpochHistory;
 import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.journal.protocol.LogPosition;
@@ -28,5 +29,18 @@ public record PersistentState(
   public static PersistentState createEmpty(long lastTxid, boolean dataLost) {
     return new PersistentState(
         null, 0, dataLost, lastTxid, lastTxid, EpochHistory.startAt(new LogPosition(0, lastTxid)));
+  }
+
+  /**
+   * Returns the state of a log that continues a backup, so its first claim starts an incarnation.
+   */
+  public static PersistentState createRestored(long lastTxid) {
+    return new PersistentState(
+        null,
+        Epochs.RESTORED,
+        false,
+        lastTxid,
+        lastTxid,
+        EpochHistory.startAt(new LogPosition(0, lastTxid)));
   }
 }

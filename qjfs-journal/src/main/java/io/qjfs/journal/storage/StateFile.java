@@ -43,11 +43,12 @@ public final class StateFile {
   }
 
   /** Creates the empty log of a new cluster: the only empty log that has not lost data. */
-  public static void formatDisk(Disk disk, String clusterId, long lastTxid) throws IOException {
+  public static void formatDisk(Disk disk, String clusterId, PersistentState state)
+      throws IOException {
     if (readNewestVersion(disk) != null || !SegmentFormat.listSegments(disk).isEmpty()) {
       throw new IOException("Refusing to format: a journal already exists in " + disk);
     }
-    new StateFile(disk, clusterId).createFiles(PersistentState.createEmpty(lastTxid, false));
+    new StateFile(disk, clusterId).createFiles(state);
   }
 
   /** Returns the stored state without modifying the disk, or null if there is no valid one. */

@@ -25,7 +25,8 @@ class MessageCodecTest {
       List.of(
           new Message.Hello("cluster", "jn1", "ns\u00e9", IDENTITY),
           new Message.Identity(IDENTITY),
-          new Message.Probe(1, true, 2, false, 3),
+          new Message.Probe(1, true, 2, false, 3, 0),
+          new Message.Probe(1, true, 2, false, 3, 4),
           new Message.Status(1, 2, createStatus(null)),
           new Message.NewEpoch(1),
           new Message.Promise(1, createStatus("ns1"), HISTORY),
@@ -42,7 +43,9 @@ class MessageCodecTest {
           new Message.RepairNeeded(1, 2),
           new Message.Repair(1, List.of(BATCH)),
           new Message.Release(1, 2, "ns2"),
-          new Message.Tail(1),
+          new Message.Tail(1, 0),
+          new Message.Tail(1, 2),
+          new Message.RolledBack(new LogPosition(1, 2)),
           new Message.Edits(1, 2, true, List.of(BATCH, BATCH)));
 
   private static JournalServerStatus createStatus(String leaseHolderId) {

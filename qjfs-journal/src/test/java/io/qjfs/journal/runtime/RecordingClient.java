@@ -5,6 +5,7 @@ import io.qjfs.journal.JournalBinding;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalListener;
 import io.qjfs.journal.protocol.Batch;
+import io.qjfs.journal.protocol.LogPosition;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,7 +44,7 @@ final class RecordingClient implements JournalListener, AutoCloseable {
     submit(
         client -> {
           client.setEligible(true);
-          client.start(0);
+          client.start(LogPosition.ORIGIN);
         });
     progressThread =
         Thread.ofPlatform()
@@ -117,6 +118,9 @@ final class RecordingClient implements JournalListener, AutoCloseable {
 
   @Override
   public void onActiveSuspected(boolean suspected) {}
+
+  @Override
+  public void onRolledBack(LogPosition rollback) {}
 
   @Override
   public void onEditsPurged(long txid) {

@@ -2,12 +2,14 @@ package io.qjfs.server.checkpoint;
 
 import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.checkpoint.CheckpointReader;
+import io.qjfs.checkpoint.CheckpointRepository;
 import io.qjfs.checkpoint.DamagedCheckpointException;
 import io.qjfs.checkpoint.ProgressListener;
 import io.qjfs.common.ClusterIdentity;
 import io.qjfs.common.Failures;
 import io.qjfs.common.JournalId;
 import io.qjfs.common.config.ServerConfig;
+import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.server.retry.RetryLimits;
 import io.qjfs.server.state.ReplicatedState;
 import io.qjfs.server.state.StateLoader;
@@ -17,8 +19,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,9 +57,9 @@ public final class CheckpointLoader {
   }
 
   /** Makes one attempt. A damaged local checkpoint is discarded, so the next attempt downloads. */
-  public Loaded loadState(StateLoader loader, long minimumTxid, RetryLimits limits)
+  public Loaded loadState(StateLoader loader, CheckpointRequirement requirement, RetryLimits limits)
       throws IOException {
-    Source source = findSource(minimumTxid);
+    Source source = findSource(requirement);
     long txid = source.checkpoint().txid();
     long startNanos = System.nanoTime();
     lastLogNanos = startNanos;
@@ -79,6 +83,7 @@ public final class CheckpointLoader {
         throw new DamagedCheckpointException(
             source.checkpoint(), "the loaded state is " + state.getCommittedVersion());
       }
+      state.setCheckpointEpoch(source.checkpoint().epoch());
       LOG.info(
           "Loaded the checkpoint: txid={}, source={}, sizeBytes={}, readMillis={},"
               + " durationMillis={}",
@@ -100,14 +105,37 @@ public final class CheckpointLoader {
     }
   }
 
-  private Source findSource(long minimumTxid) throws IOException {
+  /** Returns the newest checkpoint of this journal on a reachable server that is not excluded. */
+  public Optional<LogPosition> findNewestCheckpoint(Set<String> excludedIds) throws IOException {
+    return listSources(findJournalId(peers.repository().findLatest()), new ArrayList<>())
+        .filter(source -> !excludedIds.contains(source.server().id()))
+        .findFirst()
+        .map(source -> getPosition(source.checkpoint()));
+  }
+
+  private Source findSource(CheckpointRequirement requirement) throws IOException {
+    peers
+        .repository()
+        .archiveRolledBack(requirement.rollback().epoch(), requirement.rollback().txid());
     Optional<CheckpointInfo> local = peers.repository().findLatest();
-    if (local.isPresent() && local.get().txid() >= minimumTxid) {
+    if (local.isPresent() && requirement.isMetBy(getPosition(local.get()))) {
       return new Source(peers.localServer(), local.get());
     }
     JournalId journalId = findJournalId(local);
-    List<Source> sources = new ArrayList<>();
     List<String> unreachableIds = new ArrayList<>();
+    return listSources(journalId, unreachableIds)
+        .filter(source -> requirement.isMetBy(getPosition(source.checkpoint())))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IOException(
+                    "No server has a checkpoint at or above txid=%d of journalId=%s; unreachable servers: %s"
+                        .formatted(requirement.minimumTxid(), journalId, unreachableIds)));
+  }
+
+  /** Returns all servers' checkpoints of {@code journalId}, newest first. */
+  private Stream<Source> listSources(JournalId journalId, List<String> unreachableIds) {
+    List<Source> sources = new ArrayList<>();
     for (ServerConfig server : peers.config().getServers()) {
       try {
         peers
@@ -120,13 +148,12 @@ public final class CheckpointLoader {
     }
     return sources.stream()
         .filter(source -> source.checkpoint().identity().journalId().isCompatibleWith(journalId))
-        .filter(source -> source.checkpoint().txid() >= minimumTxid)
-        .max(Comparator.comparingLong(source -> source.checkpoint().txid()))
-        .orElseThrow(
-            () ->
-                new IOException(
-                    "No server has a checkpoint at or above txid=%d of journalId=%s; unreachable servers: %s"
-                        .formatted(minimumTxid, journalId, unreachableIds)));
+        .sorted(
+            Comparator.comparing(Source::checkpoint, CheckpointRepository.AGE_ORDER.reversed()));
+  }
+
+  private static LogPosition getPosition(CheckpointInfo checkpoint) {
+    return new LogPosition(checkpoint.epoch(), checkpoint.txid());
   }
 
   /** Returns the journal whose checkpoints this server may download. */

@@ -7,6 +7,8 @@ import io.qjfs.common.Failures;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.ServerConfig;
 import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,11 +17,29 @@ public record CheckpointPeers(
     ClusterConfig config,
     ServerConfig localServer,
     CheckpointRepository repository,
-    CheckpointTransfer transfer) {
+    CheckpointTransfer transfer)
+    implements CopyTargets {
   /** The journal is purged up to the newest checkpoint, so an older one could not be used. */
   public static final int RETAINED_CHECKPOINT_COUNT = 1;
 
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointPeers.class);
+
+  @Override
+  public String getLocalId() {
+    return localServer.id();
+  }
+
+  @Override
+  public List<String> getServerIds() {
+    return config.getServers().stream().map(ServerConfig::id).toList();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> requestCopy(CheckpointInfo checkpoint, String serverId) {
+    return CompletableFuture.supplyAsync(
+        () -> confirmCopy(checkpoint, config.getServer(serverId)),
+        Thread.ofVirtual().name("checkpoint-copy-" + serverId)::start);
+  }
 
   /** Returns whether server has just confirmed a synced, verified copy of a local checkpoint. */
   boolean confirmCopy(CheckpointInfo checkpoint, ServerConfig server) {
@@ -27,7 +47,7 @@ public record CheckpointPeers(
       transfer.replicateCheckpoint(
           checkpoint, localServer.getAdminAddress(), server.getAdminAddress());
       return true;
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
       LOG.warn(
           "{} did not confirm the checkpoint at txid={}: {}",
           server.id(),

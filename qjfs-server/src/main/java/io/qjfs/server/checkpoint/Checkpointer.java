@@ -4,7 +4,9 @@ import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.checkpoint.CheckpointWriter;
 import io.qjfs.checkpoint.DiskPriority;
 import io.qjfs.common.ChunkSink;
+import io.qjfs.common.Epochs;
 import io.qjfs.common.config.CheckpointConfig;
+import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.server.state.StateSnapshot;
 import io.qjfs.server.state.StateVersion;
 import io.qjfs.server.status.AdminApi.VerifyReply;
@@ -49,12 +51,14 @@ public final class Checkpointer {
     return latestCheckpoint;
   }
 
-  /** Writes a checkpoint if one is due, and copies a new one to the other namespace servers. */
-  public void runPeriodicWork(long appliedTxid, boolean isActive, SnapshotSource snapshots)
+  /**
+   * Writes a checkpoint if one is due, and starts to copy a new one to the other namespace servers.
+   */
+  public void runPeriodicWork(LogPosition applied, boolean isActive, SnapshotSource snapshots)
       throws IOException {
     CheckpointInfo latest = peers.repository().findLatest().orElse(null);
     latestCheckpoint = latest;
-    if (latest == null || isCheckpointDue(latest, appliedTxid, isActive)) {
+    if (latest == null || isCheckpointDue(latest, applied, isActive)) {
       writeCheckpoint(snapshots);
     }
     CheckpointInfo written = uncopiedCheckpoint;
@@ -62,7 +66,7 @@ public final class Checkpointer {
       uncopiedCheckpoint = null;
       peers.config().namespaceServers().stream()
           .filter(server -> !server.equals(peers.localServer()))
-          .forEach(server -> peers.confirmCopy(written, server));
+          .forEach(server -> peers.requestCopy(written, server.id()));
     }
   }
 
@@ -125,6 +129,7 @@ public final class Checkpointer {
       if (digests.recomputedDigest() != digests.journaledDigest()) {
         throw new IOException("Discarded a checkpoint whose digest differs: " + digests);
       }
+      writer.setEpoch(snapshot.epoch());
       return writer.commit(digests.journaledDigest());
     }
   }
@@ -139,7 +144,7 @@ public final class Checkpointer {
     return new VerifyReply(journaled.txid(), journaled.digest(), recomputedDigest);
   }
 
-  private boolean isCheckpointDue(CheckpointInfo latest, long appliedTxid, boolean isActive) {
+  private boolean isCheckpointDue(CheckpointInfo latest, LogPosition applied, boolean isActive) {
     CheckpointConfig config = peers.config().checkpoint();
     double factor = 1;
     for (int index = 0;
@@ -149,9 +154,13 @@ public final class Checkpointer {
     }
     factor *= isActive ? ACTIVE_INTERVAL_FACTOR : 1;
     long ageMillis = System.currentTimeMillis() - latest.createdMillis();
-    return appliedTxid > latest.txid()
-        && System.nanoTime() - earliestStartNanos >= 0
-        && (appliedTxid - latest.txid() >= factor * config.intervalEdits()
-            || ageMillis >= factor * config.interval().toMillis());
+    long editCount = applied.txid() - latest.txid();
+    boolean isIntervalOver =
+        editCount >= factor * config.intervalEdits()
+            || ageMillis >= factor * config.interval().toMillis();
+    // Only a checkpoint of the current incarnation supersedes those that were rolled back.
+    boolean precedesRollback = Epochs.getIncarnation(latest.epoch()) < applied.getIncarnation();
+    return System.nanoTime() - earliestStartNanos >= 0
+        && (precedesRollback || (editCount > 0 && isIntervalOver));
   }
 }

@@ -1,12 +1,14 @@
 package io.qjfs.server.checkpoint;
 
 import io.qjfs.checkpoint.CheckpointInfo;
-import io.qjfs.common.config.ServerConfig;
+import io.qjfs.common.Epochs;
 import io.qjfs.journal.JournalServerStatus;
 import io.qjfs.journal.JournalStatus;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,53 +27,88 @@ public final class JournalPurger {
 
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private final CheckpointPeers peers;
-  private long confirmedTxid = -1;
-  private long nextAttemptNanos = System.nanoTime();
+  private final CopyTargets targets;
+  private final long retainedEdits;
+  private final LongSupplier nanoClock;
+  private @Nullable CopyRound round;
 
-  public JournalPurger(CheckpointPeers peers) {
-    this.peers = peers;
+  /** A round ends with its epoch, so that no old confirmation counts after a promotion. */
+  private long roundEpoch;
+
+  private long roundStartNanos;
+  private @Nullable CheckpointInfo confirmedCheckpoint;
+
+  public JournalPurger(CopyTargets targets, long retainedEdits, LongSupplier nanoClock) {
+    this.targets = targets;
+    this.retainedEdits = retainedEdits;
+    this.nanoClock = nanoClock;
   }
 
   /**
    * Passes to purgeAction the txid through which the journal may be purged, once per checkpoint.
+   * Never blocks; call it periodically with the latest local checkpoint.
    */
-  public void purgeJournal(
-      CheckpointInfo checkpoint, JournalStatus journal, LongConsumer purgeAction) {
-    long retainedEdits = peers.config().checkpoint().retainedEdits();
-    long purgeTxid = Math.min(checkpoint.txid(), journal.commitTxid() - retainedEdits);
-    boolean isSmall = checkpoint.sizeBytes() <= SMALL_CHECKPOINT_BYTES;
-    if (checkpoint.txid() == confirmedTxid
-        || System.nanoTime() - nextAttemptNanos < 0
-        || (!isSmall && purgeTxid - getPurgedTxid(journal) <= retainedEdits * MIN_PURGE_FRACTION)) {
+  public void purgeJournal(CheckpointInfo latest, JournalStatus journal, LongConsumer purgeAction) {
+    if (round == null || roundEpoch != journal.epoch()) {
+      round = isRoundDue(latest, journal) ? startRound(latest, journal) : null;
+    }
+    if (round == null) {
       return;
     }
-    int requiredCount = peers.config().journalServers().size() / 2 + 1;
-    int confirmedCount = 0;
-    for (ServerConfig server : peers.config().getServers()) {
-      if ((isSmall || confirmedCount < requiredCount) && peers.confirmCopy(checkpoint, server)) {
-        confirmedCount++;
+    CopyRound.Result result = round.advanceRound(journal);
+    if (result == CopyRound.Result.CONFIRMED) {
+      confirmedCheckpoint = round.getCheckpoint();
+      round = null;
+      long purgeTxid = getPurgeTxid(confirmedCheckpoint, journal);
+      if (purgeTxid > 0) {
+        LOG.info(
+            "Purging the journal: txid={}, checkpointTxid={}",
+            purgeTxid,
+            confirmedCheckpoint.txid());
+        purgeAction.accept(purgeTxid);
       }
+    } else if (result == CopyRound.Result.EXHAUSTED
+        && nanoClock.getAsLong() - roundStartNanos >= RETRY_DELAY_NANOS) {
+      round = null;
     }
-    if (confirmedCount < requiredCount) {
-      nextAttemptNanos = System.nanoTime() + RETRY_DELAY_NANOS;
-      return;
+  }
+
+  private boolean isRoundDue(CheckpointInfo checkpoint, JournalStatus journal) {
+    // A checkpoint of an earlier incarnation may hold edits that were rolled back.
+    if (checkpoint.equals(confirmedCheckpoint) || !isInIncarnation(checkpoint.epoch(), journal)) {
+      return false;
     }
-    confirmedTxid = checkpoint.txid();
-    if (purgeTxid > 0) {
-      LOG.info(
-          "Purging the journal: txid={}, checkpointTxid={}, copyCount={}",
-          purgeTxid,
-          confirmedTxid,
-          confirmedCount);
-      purgeAction.accept(purgeTxid);
+    long purgeableEdits = getPurgeTxid(checkpoint, journal) - getPurgedTxid(journal);
+    return isSmall(checkpoint) || purgeableEdits > retainedEdits * MIN_PURGE_FRACTION;
+  }
+
+  private CopyRound startRound(CheckpointInfo checkpoint, JournalStatus journal) {
+    roundEpoch = journal.epoch();
+    roundStartNanos = nanoClock.getAsLong();
+    CopyRound started = new CopyRound(targets, checkpoint);
+    if (isSmall(checkpoint)) {
+      started.requestAllCopies();
     }
+    return started;
+  }
+
+  private static boolean isSmall(CheckpointInfo checkpoint) {
+    return checkpoint.sizeBytes() <= SMALL_CHECKPOINT_BYTES;
+  }
+
+  private static boolean isInIncarnation(long epoch, JournalStatus journal) {
+    return Epochs.getIncarnation(epoch) == Epochs.getIncarnation(journal.epoch());
+  }
+
+  private long getPurgeTxid(CheckpointInfo checkpoint, JournalStatus journal) {
+    return Math.min(checkpoint.txid(), journal.commitTxid() - retainedEdits);
   }
 
   private static long getPurgedTxid(JournalStatus journal) {
     return journal.servers().stream()
         .map(JournalStatus.Server::status)
         .filter(Objects::nonNull)
+        .filter(status -> isInIncarnation(status.lastLogEpoch(), journal))
         .mapToLong(JournalServerStatus::purgedTxid)
         .max()
         .orElse(0);

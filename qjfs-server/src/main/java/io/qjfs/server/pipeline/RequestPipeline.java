@@ -1,8 +1,10 @@
 package io.qjfs.server.pipeline;
 
+import io.qjfs.common.Epochs;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalListener;
 import io.qjfs.journal.protocol.Batch;
+import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.namespace.Change;
 import io.qjfs.namespace.ClientMethods;
 import io.qjfs.protocol.RpcHandler;
@@ -10,6 +12,7 @@ import io.qjfs.server.state.ReplayGroup;
 import io.qjfs.server.state.ReplicatedState;
 import io.qjfs.server.state.StateSnapshot;
 import io.qjfs.server.state.StateVersion;
+import io.qjfs.store.NamespaceView;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -68,11 +71,13 @@ public final class RequestPipeline implements JournalListener {
 
   /** Starts tailing after the loaded state, and permits claims. */
   public void start(JournalClient journalClient, Executor journalExecutor) {
-    long appliedTxid = state.getCommittedVersion().txid();
+    LogPosition applied = state.getJournaledPosition();
+    long usedIncarnation = IdFloors.findUsedIncarnation(state.getStore().getLatestView());
     journal.bindClient(journalClient, journalExecutor);
     journal.submitCall(
         client -> {
-          client.start(appliedTxid);
+          client.reportUsedIncarnation(usedIncarnation);
+          client.start(applied);
           client.setEligible(true);
         });
     sequencerThread.execute(this::handleTick);
@@ -117,9 +122,38 @@ public final class RequestPipeline implements JournalListener {
     sequencerThread.execute(sequencer::ignoreDigestMismatch);
   }
 
-  /** Makes the next epoch skip the block IDs of lost edits, whose replicas may still exist. */
-  public void skipBlockIdsAtPromotion() {
-    sequencerThread.execute(sequencer::skipBlockIdsAtPromotion);
+  /**
+   * Starts a higher incarnation if storage nodes have reported a block ID or stamp that was never
+   * allocated in this one. It stems from a rollback of which nothing else is left, such as an
+   * earlier restore of the same backup. The confirm round excludes that a successor allocated it.
+   */
+  public void checkReportedIds(long epoch, long blockId, long generationStamp) {
+    if (Epochs.getIncarnation(epoch) == 0) {
+      return;
+    }
+    sequencerThread.execute(
+        () -> {
+          NamespaceView view = state.getStore().getLatestView();
+          if (new IdFloors(Epochs.getIncarnation(epoch)).areReachedIn(view)
+              && (blockId > view.getLastBlockId()
+                  || generationStamp > view.getLastGenerationStamp())) {
+            endIncarnationIfActive(epoch, IdFloors.findIncarnation(blockId, generationStamp));
+          }
+        });
+  }
+
+  private void endIncarnationIfActive(long epoch, long usedIncarnation) {
+    journal.submitConfirm(
+        epoch,
+        isConfirmed -> {
+          if (isConfirmed) {
+            journal.submitCall(
+                client -> {
+                  client.reportUsedIncarnation(usedIncarnation);
+                  client.endIncarnation(epoch);
+                });
+          }
+        });
   }
 
   @Override
@@ -165,6 +199,11 @@ public final class RequestPipeline implements JournalListener {
     sequencerThread.execute(() -> listener.onEditsPurged(purgedTxid));
   }
 
+  @Override
+  public void onRolledBack(LogPosition rollback) {
+    sequencerThread.execute(() -> listener.onRolledBack(rollback));
+  }
+
   private void submitChanges(List<? extends PendingChange> changes) {
     sequencerThread.execute(() -> sequencer.addChanges(changes));
   }
@@ -173,6 +212,8 @@ public final class RequestPipeline implements JournalListener {
   private void handleTick() {
     sequencer.addServiceTime(TICK_MILLIS);
     journal.submitCall(activity::reportTo);
+    long usedIncarnation = IdFloors.findUsedIncarnation(state.getStore().getLatestView());
+    journal.submitCall(client -> client.reportUsedIncarnation(usedIncarnation));
     if (pendingProbeCount.compareAndSet(0, eventLoops.size())) {
       eventLoops.forEach(eventLoop -> eventLoop.execute(this::completeProbe));
     }

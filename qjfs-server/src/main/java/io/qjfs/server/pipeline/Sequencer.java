@@ -1,5 +1,7 @@
 package io.qjfs.server.pipeline;
 
+import io.qjfs.common.Epochs;
+import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.namespace.ClientMethods;
 import io.qjfs.server.state.ReplayGroup;
 import io.qjfs.server.state.ReplicatedState;
@@ -33,7 +35,6 @@ final class Sequencer {
 
   private boolean isActiveSuspected;
   private boolean hasDigestMismatch;
-  private boolean mustSkipBlockIds;
   private boolean isFlushScheduled;
 
   Sequencer(
@@ -64,8 +65,6 @@ final class Sequencer {
 
   void commitBatches(long txid) {
     Objects.requireNonNull(changeQueue).commitBatches(txid);
-    // A pending skip was the first edit of the epoch.
-    mustSkipBlockIds = false;
     scheduleFlush();
   }
 
@@ -93,7 +92,7 @@ final class Sequencer {
     }
     if (hasDigestMismatch) {
       // The mismatch was found after the claim. Restarting the client releases the lease.
-      journal.submitCall(client -> client.start(lastTxid));
+      journal.submitCall(client -> client.start(new LogPosition(epoch, lastTxid)));
       return;
     }
     changeQueue =
@@ -108,8 +107,11 @@ final class Sequencer {
                         client.append(
                             epoch, batch.firstTxid(), batch.editCount(), batch.payload())));
     methods.becomeActive(state.getStore().getLatestView());
-    if (mustSkipBlockIds) {
-      addChanges(List.of(new PendingChange.Background(new SkipBlockIdsChange())));
+    // Every active checks this, because the first one of the incarnation may have committed
+    // nothing.
+    IdFloors floors = new IdFloors(Epochs.getIncarnation(epoch));
+    if (!floors.areReachedIn(state.getStore().getLatestView())) {
+      addChanges(List.of(new PendingChange.Background(floors)));
     }
     setRole(new ServerRole.Active(epoch));
   }
@@ -149,10 +151,6 @@ final class Sequencer {
     state.acceptLocalDigest();
     hasDigestMismatch = false;
     journal.submitCall(client -> client.setEligible(true));
-  }
-
-  void skipBlockIdsAtPromotion() {
-    mustSkipBlockIds = true;
   }
 
   StateSnapshot pinSnapshot() {

@@ -64,6 +64,10 @@ public final class ReplayGroup {
     return batches.getLast().getLastTxid();
   }
 
+  long getLastEpoch() {
+    return batches.getLast().getEpoch();
+  }
+
   /** Returns the digest that the writer journaled last. An epoch-start record has none. */
   long getLastDigest(long previousDigest) {
     for (Batch batch : batches.reversed()) {

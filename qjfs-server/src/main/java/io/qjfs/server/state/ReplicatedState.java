@@ -1,6 +1,7 @@
 package io.qjfs.server.state;
 
 import io.qjfs.journal.protocol.Batch;
+import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.server.retry.RetryTable;
 import io.qjfs.store.NamespaceStore;
 import java.util.ArrayDeque;
@@ -19,6 +20,9 @@ public final class ReplicatedState implements AutoCloseable {
 
   /** End of the batches replayed so far, with the digest that their writer journaled. */
   private StateVersion journaledVersion;
+
+  /** The epoch at journaledVersion. An active has replayed its own epoch-start record. */
+  private long journaledEpoch;
 
   public ReplicatedState(NamespaceStore store, RetryTable retryTable) {
     this.store = store;
@@ -42,6 +46,15 @@ public final class ReplicatedState implements AutoCloseable {
     return committedVersion;
   }
 
+  /** Records the epoch in the header of the loaded checkpoint. */
+  public void setCheckpointEpoch(long epoch) {
+    journaledEpoch = epoch;
+  }
+
+  public LogPosition getJournaledPosition() {
+    return new LogPosition(journaledEpoch, journaledVersion.txid());
+  }
+
   /** Starts to prepare consecutive committed batches for {@link #replayBatches}. Any thread. */
   public ReplayGroup prepareReplay(List<Batch> batches) {
     ReplayGroup group = new ReplayGroup(store);
@@ -58,6 +71,7 @@ public final class ReplicatedState implements AutoCloseable {
               .formatted(group.getFirstTxid(), journaledVersion.txid(), uncommittedVersions));
     }
     group.applyEdits(retryTable);
+    journaledEpoch = group.getLastEpoch();
     journaledVersion =
         new StateVersion(group.getLastTxid(), group.getLastDigest(journaledVersion.digest()));
   }
@@ -94,7 +108,8 @@ public final class ReplicatedState implements AutoCloseable {
 
   /** Pins the committed version. Replayed batches must be published first. */
   public StateSnapshot pinSnapshot() {
-    return new StateSnapshot(journaledVersion, store.pinSnapshot(), retryTable.pinSnapshot());
+    return new StateSnapshot(
+        journaledEpoch, journaledVersion, store.pinSnapshot(), retryTable.pinSnapshot());
   }
 
   /** Any thread, once the sequencer has stopped. */

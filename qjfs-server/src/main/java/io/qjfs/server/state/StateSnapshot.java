@@ -8,10 +8,14 @@ import java.io.IOException;
 /**
  * A pinned committed version, usable on any thread.
  *
+ * @param epoch the epoch of the last edit
  * @param journaledVersion the txid, with the digest that the journal records for it
  */
 public record StateSnapshot(
-    StateVersion journaledVersion, NamespaceSnapshot namespace, RetrySnapshot retryTable)
+    long epoch,
+    StateVersion journaledVersion,
+    NamespaceSnapshot namespace,
+    RetrySnapshot retryTable)
     implements AutoCloseable {
   /** Writes every checkpoint chunk and returns the digest recomputed from the written records. */
   public long writeChunks(ChunkSink sink, int threadCount) throws IOException {

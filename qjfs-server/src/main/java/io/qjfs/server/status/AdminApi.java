@@ -1,5 +1,7 @@
 package io.qjfs.server.status;
 
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Paths and messages of the administration endpoints. Journal servers serve only the status. */
@@ -21,7 +23,10 @@ public final class AdminApi {
   /** Recomputes the digest and replies with a {@link VerifyReply}. */
   public static final String VERIFY_PATH = "/verify";
 
-  /** Overrides a digest mismatch and a missing claim quorum; replies with {@link OverrideReply}. */
+  /**
+   * Overrides a digest mismatch and a missing claim quorum. Takes an {@link OverrideRequest}, and
+   * replies with an {@link OverrideReply}.
+   */
   public static final String FORCE_CLAIM_PATH = "/force-claim";
 
   /** A null target selects the most caught-up standby. */
@@ -32,6 +37,13 @@ public final class AdminApi {
 
   /** The server's state is intact if both digests are equal. */
   public record VerifyReply(long txid, long journaledDigest, long recomputedDigest) {}
+
+  /** Names the servers whose data the operator gives up. */
+  public record OverrideRequest(Set<String> excludedIds) {
+    public OverrideRequest {
+      excludedIds = Objects.requireNonNullElse(excludedIds, Set.of());
+    }
+  }
 
   /** Lists the conditions that existed and were overridden. */
   public record OverrideReply(boolean ignoredDigestMismatch, boolean forcedClaimQuorum) {}

@@ -4,6 +4,7 @@ import io.qjfs.blocks.BlockManager;
 import io.qjfs.blocks.BlockOptions;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.protocol.Batch;
+import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.namespace.ClientMethods;
 import io.qjfs.namespace.NamespaceOptions;
 import io.qjfs.protocol.FakeCall;
@@ -41,6 +42,8 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
   final RpcHandler handler = pipeline.createHandler(this, (_, _, _, _) -> {});
   final List<EditBatch> appendedBatches = new ArrayList<>();
   long lastTicket;
+  long usedIncarnation;
+  long endedEpoch;
   long timeNanos;
   boolean isEligible;
   int mismatchCount;
@@ -59,6 +62,9 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
                         new EditBatch(
                             (long) arguments[1], (int) arguments[2], (ByteBuffer) arguments[3]));
                 case "confirm" -> lastTicket = (long) arguments[1];
+                case "reportUsedIncarnation" ->
+                    usedIncarnation = Math.max(usedIncarnation, (long) arguments[0]);
+                case "endIncarnation" -> endedEpoch = (long) arguments[0];
                 case "setEligible" -> isEligible = (boolean) arguments[0];
                 case "handOver" -> {
                   handoverCount++;
@@ -143,6 +149,11 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
   @Override
   public void onEditsPurged(long purgedTxid) {
     throw new AssertionError("Unexpected purge");
+  }
+
+  @Override
+  public void onRolledBack(LogPosition rollback) {
+    throw new AssertionError("Unexpected rollback");
   }
 
   @Override

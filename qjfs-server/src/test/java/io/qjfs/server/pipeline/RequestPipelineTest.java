@@ -3,7 +3,6 @@ package io.qjfs.server.pipeline;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.qjfs.blocks.BlockIds;
 import io.qjfs.journal.protocol.Batch;
 import io.qjfs.namespace.CallContext;
 import io.qjfs.namespace.Change;
@@ -59,19 +58,6 @@ class RequestPipelineTest {
     active.commitAppendedBatches();
     assertThat(mkdirs.reply).isNotNull();
     assertThat(pathExists(active, "/a")).isTrue();
-  }
-
-  @Test
-  void forcedClaimSkipsBlockIdsOnceEvenIfItsFirstEpochCommitsNothing() {
-    standby.pipeline.skipBlockIdsAtPromotion();
-    standby.becomeActive(1);
-    standby.pipeline.onStepDown(1, 1, 1);
-    standby.becomeActive(2);
-    standby.commitAppendedBatches();
-    standby.pipeline.onStepDown(2, 3, 3);
-    standby.becomeActive(3);
-    assertThat(standby.state.getStore().getLatestView().getLastBlockId())
-        .isEqualTo(BlockIds.FORCED_CLAIM_GAP);
   }
 
   @Test

@@ -1,7 +1,10 @@
 package io.qjfs.simulation.cluster;
 
 import io.qjfs.common.JournalId;
+import io.qjfs.journal.protocol.LogPosition;
+import io.qjfs.server.checkpoint.CheckpointRequirement;
 import io.qjfs.simulation.environment.World;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -9,20 +12,28 @@ import java.util.Objects;
 import java.util.TreeMap;
 
 /**
- * The checkpoints of a run. It stands in for checkpoint files and their transfer: a checkpoint is
- * available to every server and is never lost, which is what f + 1 confirmed copies provide.
+ * The checkpoints of a run. It stands in for checkpoint files and their download: a checkpoint is
+ * available to every server and is never lost. {@link CheckpointCopies} checks that a purge relies
+ * on this only after f + 1 servers have stored one.
  */
 public final class CheckpointStore<T> {
-  private final NavigableMap<Long, T> checkpointsByTxid = new TreeMap<>();
-  private final Map<NamespaceNode, Long> localTxids = new HashMap<>();
-  private final Map<Long, JournalId> journalIdsByTxid = new HashMap<>();
+  static final Comparator<LogPosition> AGE_ORDER =
+      Comparator.comparingLong(LogPosition::getIncarnation).thenComparingLong(LogPosition::txid);
+
+  private final NavigableMap<LogPosition, T> checkpoints = new TreeMap<>(AGE_ORDER);
+  private final Map<LogPosition, JournalId> journalIds = new TreeMap<>(AGE_ORDER);
+  private final Map<NamespaceNode, LogPosition> localPositions = new HashMap<>();
+  private final Map<NamespaceNode, CheckpointRequirement> requirements = new HashMap<>();
   private final World world;
+  private final CheckpointCopies copies;
   private final double writeProbability;
 
-  public CheckpointStore(World world, T initialCheckpoint) {
-    this.world = world;
-    this.writeProbability = world.drawBoolean(0.6) ? world.getRandom().nextDouble(0.1) : 0;
-    checkpointsByTxid.put(0L, initialCheckpoint);
+  public CheckpointStore(SimulatedCluster cluster, T initialCheckpoint) {
+    world = cluster.getWorld();
+    copies = new CheckpointCopies(cluster);
+    writeProbability = world.drawBoolean(0.6) ? world.getRandom().nextDouble(0.1) : 0;
+    checkpoints.put(LogPosition.ORIGIN, initialCheckpoint);
+    journalIds.put(LogPosition.ORIGIN, NamespaceNode.FORMATTED_ID);
   }
 
   /** Draws whether a server writes a checkpoint now. Some runs write none. */
@@ -30,35 +41,52 @@ public final class CheckpointStore<T> {
     return world.drawBoolean(writeProbability);
   }
 
-  /** Stores a checkpoint that {@code writer} has written, and lets it purge the journal. */
-  public void addCheckpoint(NamespaceNode writer, long txid, T checkpoint) {
+  /** Stores a checkpoint that {@code writer} has written. */
+  public void addCheckpoint(NamespaceNode writer, LogPosition position, T checkpoint) {
     world.countPath("checkpoint.written");
-    checkpointsByTxid.put(txid, checkpoint);
-    localTxids.put(writer, txid);
-    journalIdsByTxid.put(txid, writer.getJournalId());
-    writer.setCheckpointJournalId(writer.getJournalId());
-    long purgeTxid = txid - world.getRandom().nextLong(20);
-    writer.callClient(client -> client.purge(purgeTxid));
+    checkpoints.put(position, checkpoint);
+    journalIds.put(position, writer.getJournalId());
+    setLocalCheckpoint(writer, position);
+    copies.distributeCheckpoint(writer, position);
+  }
+
+  /** Runs the production purge rule on {@code node}, if it is the active. */
+  public void purgeJournal(NamespaceNode node) {
+    copies.purgeJournal(node);
   }
 
   /** Gives {@code node} the oldest checkpoint from which it can resume tailing. */
   public void fetchCheckpoint(NamespaceNode node, long purgedTxid) {
-    Long txid = checkpointsByTxid.ceilingKey(purgedTxid);
-    if (txid == null) {
-      throw new AssertionError("P1: no checkpoint covers purgedTxid=" + purgedTxid);
-    }
-    localTxids.put(node, txid);
-    node.setCheckpointJournalId(Objects.requireNonNull(journalIdsByTxid.get(txid)));
+    fetchCheckpoint(
+        node,
+        requirements.getOrDefault(node, CheckpointRequirement.NONE).withPurgedTxid(purgedTxid));
   }
 
-  /** Returns the txid and content of the checkpoint from which {@code node} starts. */
-  public Map.Entry<Long, T> getLocalCheckpoint(NamespaceNode node) {
-    return Objects.requireNonNull(checkpointsByTxid.floorEntry(localTxids.getOrDefault(node, 0L)));
+  public void fetchCheckpoint(NamespaceNode node, CheckpointRequirement requirement) {
+    requirements.put(node, requirement);
+    setLocalCheckpoint(
+        node,
+        checkpoints.keySet().stream()
+            .filter(requirement::isMetBy)
+            .findFirst()
+            .orElseThrow(() -> new AssertionError("P1: no checkpoint meets " + requirement)));
+  }
+
+  private void setLocalCheckpoint(NamespaceNode node, LogPosition position) {
+    localPositions.put(node, position);
+    node.setCheckpointJournalId(Objects.requireNonNull(journalIds.get(position)));
+  }
+
+  /** Returns the position and content of the checkpoint from which {@code node} starts. */
+  public Map.Entry<LogPosition, T> getLocalCheckpoint(NamespaceNode node) {
+    return Objects.requireNonNull(
+        checkpoints.floorEntry(localPositions.getOrDefault(node, LogPosition.ORIGIN)));
   }
 
   /** Leaves {@code node} with only the initial checkpoint. */
   public void deleteLocalCheckpoint(NamespaceNode node) {
-    localTxids.remove(node);
+    localPositions.remove(node);
+    copies.deleteLatestCopy(node);
     node.setCheckpointJournalId(NamespaceNode.FORMATTED_ID);
   }
 }

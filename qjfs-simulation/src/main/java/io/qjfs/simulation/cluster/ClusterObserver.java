@@ -1,5 +1,6 @@
 package io.qjfs.simulation.cluster;
 
+import io.qjfs.journal.protocol.Batch;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Message;
 import java.nio.ByteBuffer;
@@ -19,7 +20,7 @@ public interface ClusterObserver {
   default void onCommit(NamespaceNode writer, LogPosition position) {}
 
   /** A journal client has delivered a tailed batch. */
-  default void onEdits(NamespaceNode reader, long firstTxid, long lastTxid, ByteBuffer payload) {}
+  default void onEdits(NamespaceNode reader, Batch batch) {}
 
   /** A namespace server has requested a confirm round. */
   default void onConfirmRequest(long epoch, long ticket) {}

@@ -7,6 +7,7 @@ import io.qjfs.journal.io.MarkStore;
 import io.qjfs.journal.log.LogEnvironment;
 import io.qjfs.journal.runtime.SegmentInspector;
 import io.qjfs.journal.server.JournalServer;
+import io.qjfs.journal.storage.PersistentState;
 import io.qjfs.journal.storage.StateFile;
 import io.qjfs.simulation.environment.SimulatedDisk;
 import io.qjfs.simulation.environment.SimulatedProcess;
@@ -40,7 +41,12 @@ public final class JournalNode extends Node implements MarkStore {
 
   private static void formatDisk(SimulatedDisk disk, long lastTxid) {
     try {
-      StateFile.formatDisk(disk, SimulatedCluster.CLUSTER_ID, lastTxid);
+      StateFile.formatDisk(
+          disk,
+          SimulatedCluster.CLUSTER_ID,
+          lastTxid == 0
+              ? PersistentState.createEmpty(0, false)
+              : PersistentState.createRestored(lastTxid));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

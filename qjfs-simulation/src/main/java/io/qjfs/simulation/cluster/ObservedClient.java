@@ -2,7 +2,9 @@ package io.qjfs.simulation.cluster;
 
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalStatus;
+import io.qjfs.journal.protocol.LogPosition;
 import java.nio.ByteBuffer;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Shows a namespace server's appends and confirm requests to the invariants. */
@@ -22,8 +24,8 @@ record ObservedClient(SimulatedCluster cluster, JournalClient client) implements
   }
 
   @Override
-  public void start(long appliedTxid) {
-    client.start(appliedTxid);
+  public void start(LogPosition applied) {
+    client.start(applied);
   }
 
   @Override
@@ -62,8 +64,18 @@ record ObservedClient(SimulatedCluster cluster, JournalClient client) implements
   }
 
   @Override
-  public boolean forceClaim() {
-    return client.forceClaim();
+  public boolean forceClaim(Set<String> excludedIds, long checkpointTxid) {
+    return client.forceClaim(excludedIds, checkpointTxid);
+  }
+
+  @Override
+  public void reportUsedIncarnation(long incarnation) {
+    client.reportUsedIncarnation(incarnation);
+  }
+
+  @Override
+  public void endIncarnation(long epoch) {
+    client.endIncarnation(epoch);
   }
 
   @Override

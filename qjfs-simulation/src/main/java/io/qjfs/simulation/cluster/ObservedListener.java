@@ -10,10 +10,7 @@ record ObservedListener(NamespaceNode node, JournalListener listener) implements
   @Override
   public void onEdits(List<Batch> batches) {
     for (Batch batch : batches) {
-      node.cluster.notifyObservers(
-          observer ->
-              observer.onEdits(
-                  node, batch.getFirstTxid(), batch.getLastTxid(), batch.getPayload()));
+      node.cluster.notifyObservers(observer -> observer.onEdits(node, batch));
     }
     listener.onEdits(batches);
   }
@@ -56,5 +53,10 @@ record ObservedListener(NamespaceNode node, JournalListener listener) implements
   @Override
   public void onEditsPurged(long purgedTxid) {
     listener.onEditsPurged(purgedTxid);
+  }
+
+  @Override
+  public void onRolledBack(LogPosition rollback) {
+    listener.onRolledBack(rollback);
   }
 }

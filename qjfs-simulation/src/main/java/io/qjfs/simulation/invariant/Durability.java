@@ -1,5 +1,6 @@
 package io.qjfs.simulation.invariant;
 
+import io.qjfs.common.Epochs;
 import io.qjfs.journal.JournalServerStatus;
 import io.qjfs.journal.io.DiskFile;
 import io.qjfs.journal.protocol.Batch;
@@ -19,21 +20,67 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * P1: an acknowledged change is synced on a majority, and every possible claim quorum recovers it.
- * Durability is judged by the bytes on the simulated medium, not by what servers report.
+ * Durability is judged by the bytes on the simulated medium, not by what servers report. A forced
+ * claim may lose only what no surviving log holds.
  */
-final class Durability implements ClusterObserver {
+public final class Durability implements ClusterObserver {
   private final SimulatedCluster cluster;
-  private LogPosition committed = new LogPosition(0, 0);
+  private LogPosition committed = LogPosition.ORIGIN;
+  private @Nullable LogPosition surviving;
+  private long lossIncarnation;
+  private long wonIncarnation;
 
   Durability(SimulatedCluster cluster) {
     this.cluster = cluster;
   }
 
+  /**
+   * Lets a forced claim lose the commits of the current incarnation beyond {@code survivingEnd}.
+   */
+  public void permitLossAfter(LogPosition survivingEnd) {
+    surviving = survivingEnd;
+    lossIncarnation = committed.getIncarnation();
+  }
+
+  public LogPosition getCommitted() {
+    return committed;
+  }
+
+  /** Every log that a later incarnation adopts must contain the surviving commits. */
+  private void checkAdoptedLog(Message.OpenStream open) {
+    long incarnation = Epochs.getIncarnation(open.epoch());
+    if (incarnation <= wonIncarnation) {
+      return;
+    }
+    wonIncarnation = incarnation;
+    if (surviving != null
+        && committed.getIncarnation() == lossIncarnation
+        && surviving.compareTo(committed) < 0) {
+      committed = surviving;
+    }
+    LogPosition adopted =
+        open.history().getPositionAt(open.history().entries().getLast().firstTxid() - 1);
+    if (adopted.compareTo(committed) < 0) {
+      throw new AssertionError(
+          "P1: epoch=%d adopted %s, although %s survived"
+              .formatted(open.epoch(), adopted, committed));
+    }
+    // The surviving end may be an uncommitted record that a later epoch has replaced.
+    committed = new LogPosition(committed.epoch(), Math.min(committed.txid(), adopted.txid()));
+  }
+
   @Override
   public void onCommit(NamespaceNode writer, LogPosition position) {
+    if (surviving != null
+        && position.getIncarnation() <= lossIncarnation
+        && position.getIncarnation() < wonIncarnation) {
+      // The writer has counted acknowledgements from before the loss.
+      return;
+    }
     // The first test is much cheaper and nearly always suffices.
     if (!hasMajority(server -> isInSegment(server, position))
         && !hasMajority(server -> isDurable(server, 0, position) || server.hasLostData())) {
@@ -52,6 +99,9 @@ final class Durability implements ClusterObserver {
 
   @Override
   public void onMessage(JournalConnection connection, Message message) {
+    if (message instanceof Message.OpenStream open) {
+      checkAdoptedLog(open);
+    }
     if (!(connection.getSender() instanceof JournalNode server)) {
       return;
     }

@@ -4,6 +4,7 @@ import io.qjfs.simulation.cluster.SimulatedCluster;
 
 /** The invariants to which a workload reports what clients and storage nodes see. */
 public record Invariants(
+    Durability durability,
     FreshReads freshReads,
     ExactlyOnce exactlyOnce,
     SameNamespace sameNamespace,
@@ -13,10 +14,15 @@ public record Invariants(
   public static Invariants install(SimulatedCluster cluster) {
     var invariants =
         new Invariants(
-            new FreshReads(), new ExactlyOnce(), new SameNamespace(), new StorageFencing());
+            new Durability(cluster),
+            new FreshReads(),
+            new ExactlyOnce(),
+            new SameNamespace(),
+            new StorageFencing());
     cluster.addObserver(new Fencing());
     cluster.addObserver(new NoQuorumNoWrites(cluster.getMajority()));
-    cluster.addObserver(new Durability(cluster));
+    cluster.addObserver(invariants.durability());
+    cluster.addObserver(new RetainedCopies());
     cluster.addObserver(invariants.freshReads());
     cluster.addObserver(invariants.sameNamespace());
     return invariants;

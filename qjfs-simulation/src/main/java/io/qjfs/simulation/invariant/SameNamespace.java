@@ -1,5 +1,7 @@
 package io.qjfs.simulation.invariant;
 
+import io.qjfs.common.Epochs;
+import io.qjfs.journal.protocol.Batch;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.simulation.cluster.ClusterObserver;
 import io.qjfs.simulation.cluster.NamespaceNode;
@@ -12,16 +14,16 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * P6: at equal txid every namespace server has the same state. Each applies the same batches,
- * whether it wrote or tailed them, and only batches that some writer sent.
+ * P6: at equal txid in one incarnation, every namespace server has the same state. Each applies the
+ * same batches, whether it wrote or tailed them, and only batches that some writer sent.
  */
 public final class SameNamespace implements ClusterObserver {
   private record Entry(long firstTxid, long lastTxid, ByteBuffer payload) {}
 
-  private final NavigableMap<Long, Entry> appliedByLastTxid = new TreeMap<>();
+  private final Map<Long, NavigableMap<Long, Entry>> appliedByIncarnation = new HashMap<>();
   private final Map<Long, Deque<Entry>> uncommittedByEpoch = new HashMap<>();
   private final Map<Entry, Integer> sendCounts = new HashMap<>();
-  private final Map<Long, Long> digestsByTxid = new HashMap<>();
+  private final Map<Long, Map<Long, Long>> digestsByIncarnation = new HashMap<>();
 
   @Override
   public void onAppend(long epoch, long firstTxid, long lastTxid, ByteBuffer payload) {
@@ -45,20 +47,22 @@ public final class SameNamespace implements ClusterObserver {
   public void onCommit(NamespaceNode writer, LogPosition position) {
     Deque<Entry> uncommitted = getUncommitted(position.epoch());
     while (!uncommitted.isEmpty() && uncommitted.element().lastTxid() <= position.txid()) {
-      checkEntry(writer, uncommitted.remove());
+      checkEntry(writer, position.getIncarnation(), uncommitted.remove());
     }
   }
 
   @Override
-  public void onEdits(NamespaceNode reader, long firstTxid, long lastTxid, ByteBuffer payload) {
-    Entry entry = new Entry(firstTxid, lastTxid, payload);
-    if (payload.hasRemaining() && sendCounts.getOrDefault(entry, 0) == 0) {
+  public void onEdits(NamespaceNode reader, Batch batch) {
+    Entry entry = new Entry(batch.getFirstTxid(), batch.getLastTxid(), batch.getPayload());
+    if (entry.payload().hasRemaining() && sendCounts.getOrDefault(entry, 0) == 0) {
       throw new AssertionError("P6: %s received %s, which no writer sent".formatted(reader, entry));
     }
-    checkEntry(reader, entry);
+    checkEntry(reader, Epochs.getIncarnation(batch.getEpoch()), entry);
   }
 
-  private void checkEntry(NamespaceNode server, Entry entry) {
+  private void checkEntry(NamespaceNode server, long incarnation, Entry entry) {
+    NavigableMap<Long, Entry> appliedByLastTxid =
+        appliedByIncarnation.computeIfAbsent(incarnation, _ -> new TreeMap<>());
     Map.Entry<Long, Entry> applied = appliedByLastTxid.ceilingEntry(entry.firstTxid());
     if (applied == null) {
       appliedByLastTxid.put(entry.lastTxid(), entry);
@@ -69,9 +73,13 @@ public final class SameNamespace implements ClusterObserver {
     }
   }
 
-  /** Compares the digest of a server's committed state at {@code txid} with all other servers'. */
-  public void checkDigest(NamespaceNode server, long txid, long digest) {
-    long expected = digestsByTxid.computeIfAbsent(txid, _ -> digest);
+  /** Compares the digest of a server's committed state with all other servers'. */
+  public void checkDigest(NamespaceNode server, LogPosition position, long digest) {
+    long txid = position.txid();
+    long expected =
+        digestsByIncarnation
+            .computeIfAbsent(position.getIncarnation(), _ -> new HashMap<>())
+            .computeIfAbsent(txid, _ -> digest);
     if (digest != expected) {
       throw new AssertionError(
           "P6: %s has digest=%x at txid=%d, expected=%x".formatted(server, digest, txid, expected));

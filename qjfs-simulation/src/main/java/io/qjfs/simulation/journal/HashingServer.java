@@ -3,6 +3,8 @@ package io.qjfs.simulation.journal;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalListener;
 import io.qjfs.journal.protocol.Batch;
+import io.qjfs.journal.protocol.LogPosition;
+import io.qjfs.server.checkpoint.CheckpointRequirement;
 import io.qjfs.simulation.cluster.NamespaceNode;
 import io.qjfs.simulation.environment.SimulatedProcess;
 import io.qjfs.simulation.environment.SimulatedThread;
@@ -30,6 +32,7 @@ final class HashingServer implements JournalListener {
   private final SimulatedThread journalThread;
   private final Deque<Version> uncommitted = new ArrayDeque<>();
   private Version committed = new Version(0, 0);
+  private long committedEpoch;
   private long activeEpoch;
   private long lastTicket;
 
@@ -49,8 +52,9 @@ final class HashingServer implements JournalListener {
   }
 
   private void loadCheckpoint() {
-    Map.Entry<Long, Long> checkpoint = workload.checkpoints.getLocalCheckpoint(node);
-    committed = new Version(checkpoint.getKey(), checkpoint.getValue());
+    Map.Entry<LogPosition, Long> checkpoint = workload.checkpoints.getLocalCheckpoint(node);
+    committedEpoch = checkpoint.getKey().epoch();
+    committed = new Version(checkpoint.getKey().txid(), checkpoint.getValue());
     node.callClient(client -> client.start(checkpoint.getKey()));
   }
 
@@ -62,8 +66,9 @@ final class HashingServer implements JournalListener {
       return;
     }
     if (workload.checkpoints.isCheckpointDue()) {
-      workload.checkpoints.addCheckpoint(node, committed.txid(), committed.digest());
+      writeCheckpoint();
     }
+    workload.checkpoints.purgeJournal(node);
     long epoch = activeEpoch;
     if (epoch > 0) {
       for (long remaining = world.drawLogUniform(1, 6); remaining > 0; remaining--) {
@@ -72,6 +77,15 @@ final class HashingServer implements JournalListener {
       long ticket = ++lastTicket;
       node.callClient(client -> client.confirm(epoch, ticket));
     }
+  }
+
+  long writeCheckpoint() {
+    workload.checkpoints.addCheckpoint(node, getPosition(), committed.digest());
+    return committed.txid();
+  }
+
+  private LogPosition getPosition() {
+    return new LogPosition(committedEpoch, committed.txid());
   }
 
   private void appendBatch(long epoch) {
@@ -88,7 +102,7 @@ final class HashingServer implements JournalListener {
 
   private void publishVersion(Version version) {
     committed = version;
-    workload.sameNamespace.checkDigest(node, version.txid(), version.digest());
+    workload.sameNamespace.checkDigest(node, getPosition(), version.digest());
   }
 
   private void checkCommitTxid(long expectedTxid) {
@@ -100,16 +114,16 @@ final class HashingServer implements JournalListener {
 
   @Override
   public void onEdits(List<Batch> batches) {
-    batches.forEach(
-        batch -> applyBatch(batch.getFirstTxid(), batch.getLastTxid(), batch.getPayload()));
+    batches.forEach(this::applyBatch);
   }
 
-  private void applyBatch(long firstTxid, long lastTxid, ByteBuffer payload) {
+  private void applyBatch(Batch batch) {
     sequencer.execute(
         () -> {
-          checkCommitTxid(firstTxid - 1);
-          publishVersion(committed.applyBatch(lastTxid, payload));
-          node.callClient(client -> client.reportApplied(lastTxid));
+          checkCommitTxid(batch.getFirstTxid() - 1);
+          committedEpoch = batch.getEpoch();
+          publishVersion(committed.applyBatch(batch.getLastTxid(), batch.getPayload()));
+          node.callClient(client -> client.reportApplied(batch.getLastTxid()));
         });
   }
 
@@ -147,6 +161,12 @@ final class HashingServer implements JournalListener {
   @Override
   public void onEditsPurged(long purgedTxid) {
     workload.checkpoints.fetchCheckpoint(node, purgedTxid);
+    sequencer.execute(this::loadCheckpoint);
+  }
+
+  @Override
+  public void onRolledBack(LogPosition rollback) {
+    workload.checkpoints.fetchCheckpoint(node, CheckpointRequirement.createAfterRollback(rollback));
     sequencer.execute(this::loadCheckpoint);
   }
 

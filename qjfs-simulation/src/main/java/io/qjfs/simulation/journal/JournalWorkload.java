@@ -8,6 +8,9 @@ import io.qjfs.simulation.environment.SimulatedProcess;
 import io.qjfs.simulation.environment.World;
 import io.qjfs.simulation.invariant.Invariants;
 import io.qjfs.simulation.invariant.SameNamespace;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link HashingServer} on each namespace server. */
@@ -19,6 +22,7 @@ public final class JournalWorkload implements Workload {
   /** A checkpoint is the digest at its txid. */
   final CheckpointStore<Long> checkpoints;
 
+  private final Map<NamespaceNode, HashingServer> servers = new HashMap<>();
   boolean loadRunning = true;
   long acknowledgedCount;
 
@@ -26,12 +30,19 @@ public final class JournalWorkload implements Workload {
     world = cluster.getWorld();
     sameNamespace = invariants.sameNamespace();
     maxCallIntervalNanos = world.drawLogUniform(20 * World.MILLISECOND, 300 * World.MILLISECOND);
-    checkpoints = new CheckpointStore<>(world, 0L);
+    checkpoints = new CheckpointStore<>(cluster, 0L);
   }
 
   @Override
   public void startServer(NamespaceNode node, SimulatedProcess process) {
-    new HashingServer(this, node, process).start();
+    HashingServer server = new HashingServer(this, node, process);
+    servers.put(node, server);
+    server.start();
+  }
+
+  /** Makes the running server {@code node} write a checkpoint now, and returns its txid. */
+  public long writeCheckpoint(NamespaceNode node) {
+    return Objects.requireNonNull(servers.get(node)).writeCheckpoint();
   }
 
   @Override

@@ -47,7 +47,7 @@ public final class NamespaceWorkload implements Workload {
     this.cluster = cluster;
     this.world = cluster.getWorld();
     this.invariants = invariants;
-    checkpoints = new CheckpointStore<>(world, EMPTY_CHECKPOINT);
+    checkpoints = new CheckpointStore<>(cluster, EMPTY_CHECKPOINT);
     retryLimits =
         new RetryLimits(
             (int) world.drawLogUniform(8, 1024), 64, RetryLimits.DEFAULT.clientExpiryMillis());

@@ -3,6 +3,7 @@ package io.qjfs.simulation.namespace;
 import io.qjfs.blocks.BlockManager;
 import io.qjfs.blocks.BlockOptions;
 import io.qjfs.common.ClusterIdentity;
+import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.namespace.ClientMethods;
 import io.qjfs.namespace.NamespaceOptions;
 import io.qjfs.protocol.Protocols;
@@ -89,13 +90,14 @@ final class PipelineServer implements PipelineListener {
     blocks =
         new BlockManager(
             drawBlockOptions(), process::getClockNanos, createThread(), world::getRandom);
-    Map.Entry<Long, Checkpoint> checkpoint = workload.checkpoints.getLocalCheckpoint(node);
+    Map.Entry<LogPosition, Checkpoint> checkpoint = workload.checkpoints.getLocalCheckpoint(node);
     var loader =
         new StateLoader(NamespaceStore.newLoader(MEMORY_LIMIT_BYTES, blocks.getBlockListener()));
     state =
         checkpoint
             .getValue()
-            .loadState(loader, checkpoint.getKey(), workload.retryLimits, world.getRandom());
+            .loadState(loader, checkpoint.getKey().txid(), workload.retryLimits, world.getRandom());
+    state.setCheckpointEpoch(checkpoint.getKey().epoch());
     blocks.finishLoad(state.getStore().getLatestView().getLastBlockId());
     methods =
         new ClientMethods(
@@ -186,12 +188,17 @@ final class PipelineServer implements PipelineListener {
 
   private void checkDigest() {
     StateVersion version = state.getCommittedVersion();
-    workload.invariants.sameNamespace().checkDigest(node, version.txid(), version.digest());
+    // This workload loses no edit, so a txid denotes the same state in every incarnation.
+    workload
+        .invariants
+        .sameNamespace()
+        .checkDigest(node, new LogPosition(0, version.txid()), version.digest());
   }
 
   private void runMaintenance() {
     maintenance.schedule(MAINTENANCE_NANOS, this::runMaintenance);
     blocks.runMaintenance();
+    workload.checkpoints.purgeJournal(node);
     if (workload.checkpoints.isCheckpointDue()) {
       // The snapshot stays pinned while edits, step-downs and takeovers go on.
       CompletableFuture<StateSnapshot> snapshot = pipeline.pinSnapshot();
@@ -205,7 +212,9 @@ final class PipelineServer implements PipelineListener {
   private void writeCheckpoint(StateSnapshot snapshot) {
     pinnedSnapshots.remove(snapshot);
     workload.checkpoints.addCheckpoint(
-        node, snapshot.journaledVersion().txid(), Checkpoint.writeSnapshot(snapshot));
+        node,
+        new LogPosition(snapshot.epoch(), snapshot.journaledVersion().txid()),
+        Checkpoint.writeSnapshot(snapshot));
   }
 
   @Override
@@ -222,6 +231,11 @@ final class PipelineServer implements PipelineListener {
   public void onDigestMismatch(StateVersion localVersion) {
     throw new AssertionError(
         "P6: %s differs from the journaled digest: %s".formatted(node, localVersion));
+  }
+
+  @Override
+  public void onRolledBack(LogPosition rollback) {
+    throw new AssertionError("P1: %s lost edits at %s".formatted(node, rollback));
   }
 
   @Override

@@ -3,14 +3,15 @@ package io.qjfs.systemtests.datanodes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.qjfs.blocks.BlockIds;
 import io.qjfs.common.admin.Json;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.junit.jupiter.api.AutoClose;
@@ -20,12 +21,16 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Rolls the namespace back while an Apache DataNode keeps the replicas of the lost edits. */
-@Timeout(300)
+@Timeout(400)
 class RollbackTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Path OPEN_PATH = new Path("/open");
+  private static final List<String> SERVER_IDS = List.of("ns1", "jn1");
 
   @TempDir private java.nio.file.Path directory;
   @AutoClose private LocalCluster cluster;
+
+  private record FileIds(long inodeId, long blockId) {}
 
   @BeforeEach
   void startCluster() {
@@ -37,72 +42,129 @@ class RollbackTest {
   }
 
   @Test
-  void forcedClaimDoesNotReuseBlockIds() throws IOException {
-    long lostBlockId = writeFile("/lost");
-    cluster.killNodes(List.of("ns1", "jn1"));
+  void forcedClaimRepeatsNoIdAndRecoversAFileWithALostAppend() throws IOException {
+    appendAfterBackup();
+    FileIds lost = writeFile("/lost");
+    cluster.killNodes(SERVER_IDS);
     cluster.wipeNode("jn1");
-    List.of("ns1", "jn1").forEach(cluster::startNode);
-    Polling.waitUntil(
+    SERVER_IDS.forEach(cluster::startNode);
+    forceClaim();
+
+    FileIds next = writeFile("/next");
+    assertThat(next.blockId()).isGreaterThan(lost.blockId());
+    assertThat(next.inodeId()).isGreaterThan(lost.inodeId());
+    recoverOpenFile();
+  }
+
+  @Test
+  void forcedClaimMakesAStateThatIsInNoLogDurable() throws IOException {
+    writeFile("/applied");
+    cluster.killNode("jn1");
+    cluster.wipeNode("jn1");
+    cluster.startNode("jn1");
+    forceClaim();
+    cluster.waitForActive();
+    cluster.killNode("ns1");
+    cluster.startNode("ns1");
+    cluster.waitForActive();
+    assertThat(readFile(new Path("/applied"))).isEqualTo("/applied");
+  }
+
+  @Test
+  void restoringOneBackupTwiceRepeatsNoIdAndDeletesLaterReplicas() throws IOException {
+    writeFile("/saved");
+    String backupFile = appendAfterBackup();
+    List<FileIds> allocated = new ArrayList<>(List.of(writeFile("/lost0")));
+    for (int restoreCount = 1; restoreCount <= 2; restoreCount++) {
+      cluster.killNodes(List.of("ns1", "jn1", "dn1"));
+      java.nio.file.Path lostReplica = findReplica(allocated.getLast().blockId());
+      cluster.stopAllNodes();
+      SERVER_IDS.forEach(cluster::wipeNode);
+      LocalCluster.runQjfs("restore", "--dir=" + directory, "--id=ns1", "--id=jn1", backupFile)
+          .getOutputOrThrow();
+      cluster.startAllNodes();
+
+      Polling.waitUntil(
+          "the deletion of " + lostReplica, TIMEOUT, () -> Files.notExists(lostReplica));
+      String path = "/lost" + restoreCount;
+      allocated.add(writeFile(path));
+      assertThat(readFile(new Path(path))).isEqualTo(path);
+      assertThat(readFile(new Path("/saved"))).isEqualTo("/saved");
+      recoverOpenFile();
+    }
+    assertThat(allocated).extracting(FileIds::blockId).isSorted().doesNotHaveDuplicates();
+    assertThat(allocated).extracting(FileIds::inodeId).isSorted().doesNotHaveDuplicates();
+  }
+
+  /**
+   * Returns a backup in which the file is open. Its replica then gets more bytes and higher stamps.
+   */
+  private String appendAfterBackup() throws IOException {
+    String backup;
+    try (DistributedFileSystem fileSystem = cluster.openFileSystem()) {
+      try (FSDataOutputStream output = fileSystem.create(OPEN_PATH, (short) 1)) {
+        output.write("saved".getBytes(UTF_8));
+        output.hsync();
+        backup =
+            LocalCluster.runQjfs(
+                    "backup",
+                    "--dir=" + directory,
+                    "--json",
+                    "--output=" + directory.resolve("backup"))
+                .getOutputOrThrow();
+      }
+      for (String suffix : List.of(" first", " second")) {
+        try (FSDataOutputStream output = fileSystem.append(OPEN_PATH)) {
+          output.write(suffix.getBytes(UTF_8));
+        }
+      }
+    }
+    return Json.MAPPER.readTree(backup).get("file").asString();
+  }
+
+  private void recoverOpenFile() throws IOException {
+    try (DistributedFileSystem fileSystem = cluster.openFileSystem()) {
+      assertThat(fileSystem.recoverLease(OPEN_PATH)).isFalse();
+      Polling.waitUntil("the lease recovery", TIMEOUT, () -> fileSystem.isFileClosed(OPEN_PATH));
+    }
+    assertThat(readFile(OPEN_PATH)).isEqualTo("saved first second");
+    assertThat(cluster.readLog("dn1")).doesNotContain(">= recoveryId");
+  }
+
+  private void forceClaim() {
+    Polling.waitForValue(
         "the forced claim",
         TIMEOUT,
         () ->
             LocalCluster.runQjfs(
-                        "admin",
-                        "force-claim",
-                        "--dir=" + directory,
-                        "--id=ns1",
-                        "--accept-data-loss")
-                    .exitCode()
-                == 0);
+                "admin", "force-claim", "--dir=" + directory, "--id=ns1", "--accept-data-loss"),
+        result -> result.exitCode() == 0);
+  }
+
+  private java.nio.file.Path findReplica(long blockId) throws IOException {
+    try (var paths = Files.walk(cluster.getDataDirectory("dn1"))) {
+      return paths.filter(path -> path.endsWith("blk_" + blockId)).findAny().orElseThrow();
+    }
+  }
+
+  private String readFile(Path path) throws IOException {
+    try (DistributedFileSystem fileSystem = cluster.openFileSystem();
+        var input = fileSystem.open(path)) {
+      return new String(input.readAllBytes(), UTF_8);
+    }
+  }
+
+  /** Writes a file that contains its own path. */
+  private FileIds writeFile(String path) throws IOException {
     try (DistributedFileSystem fileSystem = cluster.openFileSystem()) {
       Polling.waitUntil(
           "a heartbeat of the DataNode", TIMEOUT, () -> fileSystem.getStatus().getRemaining() > 0);
-    }
-
-    assertThat(writeFile("/next")).isGreaterThan(lostBlockId);
-  }
-
-  @Test
-  void restoreDoesNotReuseBlockIdsAndDeletesReplicasFromAfterTheBackup() throws IOException {
-    writeFile("/saved");
-    String backup =
-        LocalCluster.runQjfs(
-                "backup", "--dir=" + directory, "--json", "--output=" + directory.resolve("backup"))
-            .getOutputOrThrow();
-    long lostBlockId = writeFile("/lost");
-    cluster.stopAllNodes();
-    java.nio.file.Path lostReplica;
-    try (var paths = Files.walk(cluster.getDataDirectory("dn1"))) {
-      lostReplica =
-          paths.filter(path -> path.endsWith("blk_" + lostBlockId)).findAny().orElseThrow();
-    }
-
-    List.of("ns1", "jn1").forEach(cluster::wipeNode);
-    String backupFile = Json.MAPPER.readTree(backup).get("file").asString();
-    LocalCluster.runQjfs("restore", "--dir=" + directory, "--id=ns1", "--id=jn1", backupFile)
-        .getOutputOrThrow();
-    long clockBlockId = BlockIds.skipLostIds(BlockIds.markRestored(0), System.currentTimeMillis());
-    cluster.startAllNodes();
-
-    assertThat(writeFile("/next")).isGreaterThan(lostBlockId).isGreaterThan(clockBlockId);
-    try (DistributedFileSystem fileSystem = cluster.openFileSystem()) {
-      for (String path : List.of("/saved", "/next")) {
-        try (var input = fileSystem.open(new Path(path))) {
-          assertThat(input.readAllBytes()).asString(UTF_8).isEqualTo(path);
-        }
-      }
-    }
-    Polling.waitUntil(
-        "the deletion of " + lostReplica, TIMEOUT, () -> Files.notExists(lostReplica));
-  }
-
-  /** Writes a file that contains its own path, and returns its block ID. */
-  private long writeFile(String path) throws IOException {
-    try (DistributedFileSystem fileSystem = cluster.openFileSystem()) {
       try (var output = fileSystem.create(new Path(path), (short) 1)) {
         output.write(path.getBytes(UTF_8));
       }
-      return fileSystem.getClient().getLocatedBlocks(path, 0).get(0).getBlock().getBlockId();
+      return new FileIds(
+          fileSystem.getClient().getFileInfo(path).getFileId(),
+          fileSystem.getClient().getLocatedBlocks(path, 0).get(0).getBlock().getBlockId());
     }
   }
 }

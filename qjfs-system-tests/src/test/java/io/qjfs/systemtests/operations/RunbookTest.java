@@ -164,9 +164,13 @@ class RunbookTest {
             result -> result.output().contains("all must be running"));
     assertThat(status.exitCode()).isEqualTo(ExitCodes.CHECK_FAILED);
     assertThat(tryCommand("admin", "force-claim", "--id=ns1").errorOutput())
-        .contains("No server is active", "lost permanently");
+        .contains("No server is active", "lost permanently", "Plan: continue after txid");
+    assertThat(tryCommand("admin", "force-claim", "--id=ns1", "--accept-data-loss").errorOutput())
+        .contains("Nothing was changed", "--exclude jn3", "--exclude ns2");
+    assertThat(tryCommand("admin", "force-claim", "--id=ns1", "--exclude=jn3,ns2").errorOutput())
+        .contains("repeat the command with --accept-data-loss");
     assertThat(cluster.getStatus().active()).isNull();
-    runCommand("admin", "force-claim", "--id=ns1", "--accept-data-loss");
+    runCommand("admin", "force-claim", "--id=ns1", "--exclude=jn3,ns2", "--accept-data-loss");
     assertThat(cluster.waitForActive()).isEqualTo("ns1");
 
     String backupFile =

@@ -3,19 +3,16 @@ package io.qjfs.systemtests.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.qjfs.blocks.BlockIds;
 import io.qjfs.checkpoint.CheckpointReader;
 import io.qjfs.common.PrivateFiles;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.PortRange;
-import io.qjfs.store.BlockIdSkipper;
 import io.qjfs.systemtests.clients.KerberosRealm;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
-import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.apache.hadoop.fs.FileUtil;
@@ -89,7 +86,7 @@ class ReleasedDataTest {
 
   @Test
   void loadsCheckpointAndReplaysJournal() throws IOException {
-    startAndCheckCluster(LongUnaryOperator.identity());
+    startAndCheckCluster(false);
   }
 
   @Test
@@ -107,17 +104,33 @@ class ReleasedDataTest {
             "--id=jn3",
             directory.resolve(ReleaseFixture.BACKUP_FILE).toString())
         .getOutputOrThrow();
-    startAndCheckCluster(BlockIds::markRestored);
+    // A server loads a checkpoint only if the loaded state has the digest in its header.
+    try (var files = Files.walk(directory.resolve("ns1"))) {
+      Path restored =
+          files
+              .filter(file -> file.getFileName().toString().startsWith("checkpoint-"))
+              .findAny()
+              .orElseThrow();
+      assertThat(readDigest(restored))
+          .isEqualTo(readDigest(directory.resolve(ReleaseFixture.BACKUP_FILE)));
+    }
+    startAndCheckCluster(true);
   }
 
-  private void startAndCheckCluster(LongUnaryOperator counterUpdate) throws IOException {
+  private static long readDigest(Path checkpointFile) throws IOException {
+    try (var reader = CheckpointReader.open(checkpointFile)) {
+      return reader.getInfo().digest();
+    }
+  }
+
+  private void startAndCheckCluster(boolean hasRaisedCounters) throws IOException {
     try (LocalCluster cluster = LocalCluster.newBuilder(directory).start();
-        var fixture = new ReleaseFixture(cluster);
-        var backup = CheckpointReader.open(directory.resolve(ReleaseFixture.BACKUP_FILE))) {
-      var skipper = new BlockIdSkipper((_, _) -> {}, counterUpdate);
-      backup.readChunks(skipper, 1, (_, _) -> {});
-      assertThat(fixture.probe.getStatus(fixture.activeId).requiredAt("/namespace/digest").asLong())
-          .isEqualTo(backup.getInfo().digest() + skipper.getDigestDelta());
+        var fixture = new ReleaseFixture(cluster)) {
+      if (!hasRaisedCounters) {
+        assertThat(
+                fixture.probe.getStatus(fixture.activeId).requiredAt("/namespace/digest").asLong())
+            .isEqualTo(readDigest(directory.resolve(ReleaseFixture.BACKUP_FILE)));
+      }
       assertThat(fixture.listState())
           .containsExactlyElementsOf(
               Files.readAllLines(directory.resolve(ReleaseFixture.LISTING_FILE)));

@@ -1,0 +1,85 @@
+package io.qjfs.server.checkpoint;
+
+import io.qjfs.checkpoint.CheckpointInfo;
+import io.qjfs.journal.JournalStatus;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One attempt to have f + 1 different servers confirm a checkpoint. It never blocks, and it
+ * replaces a server that the journal reports as silent instead of waiting for it. Not thread-safe.
+ */
+public final class CopyRound {
+  /** The state of a round. */
+  public enum Result {
+    CONFIRMED,
+    PENDING,
+    /** Every server was asked, and too few of those that respond can still confirm. */
+    EXHAUSTED
+  }
+
+  private final CopyTargets targets;
+  private final CheckpointInfo checkpoint;
+  private final Map<String, CompletableFuture<Boolean>> repliesByServerId = new HashMap<>();
+
+  public CopyRound(CopyTargets targets, CheckpointInfo checkpoint) {
+    this.targets = targets;
+    this.checkpoint = checkpoint;
+  }
+
+  CheckpointInfo getCheckpoint() {
+    return checkpoint;
+  }
+
+  void requestAllCopies() {
+    targets.getServerIds().forEach(this::requestCopy);
+  }
+
+  /** Counts the replies so far, and asks further servers if they are needed. */
+  public Result advanceRound(JournalStatus journal) {
+    int requiredCount = journal.servers().size() / 2 + 1;
+    Set<String> responsiveIds = findResponsiveIds(journal);
+    List<String> remainingIds =
+        targets.getServerIds().stream()
+            .filter(id -> !repliesByServerId.containsKey(id))
+            .sorted(Comparator.comparing(id -> !responsiveIds.contains(id)))
+            .toList();
+    for (String serverId : remainingIds) {
+      if (countCopies(responsiveIds) < requiredCount) {
+        requestCopy(serverId);
+      }
+    }
+    if (countCopies(Set.of()) >= requiredCount) {
+      return Result.CONFIRMED;
+    }
+    boolean areAllAsked = repliesByServerId.size() == targets.getServerIds().size();
+    return areAllAsked && countCopies(responsiveIds) < requiredCount
+        ? Result.EXHAUSTED
+        : Result.PENDING;
+  }
+
+  private void requestCopy(String serverId) {
+    repliesByServerId.put(serverId, targets.requestCopy(checkpoint, serverId));
+  }
+
+  /** Counts the confirmed copies, and the outstanding replies of {@code awaitedIds}. */
+  private long countCopies(Set<String> awaitedIds) {
+    return repliesByServerId.entrySet().stream()
+        .filter(reply -> reply.getValue().getNow(awaitedIds.contains(reply.getKey())))
+        .count();
+  }
+
+  private Set<String> findResponsiveIds(JournalStatus journal) {
+    Set<String> ids = new HashSet<>(Set.of(targets.getLocalId()));
+    journal.standbys().forEach(standby -> ids.add(standby.id()));
+    journal.servers().stream()
+        .filter(server -> server.status() != null)
+        .forEach(server -> ids.add(server.id()));
+    return ids;
+  }
+}

@@ -1,0 +1,61 @@
+package io.qjfs.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.qjfs.common.Epochs;
+import io.qjfs.journal.protocol.LogPosition;
+import io.qjfs.server.status.ForcedClaimPlan;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class ForcedClaimPlanTest {
+  private static final LogPosition EMPTY = LogPosition.ORIGIN;
+
+  private LogPosition[] logEnds = {EMPTY, new LogPosition(2, 90), new LogPosition(3, 80)};
+  private LogPosition claimant = EMPTY;
+  private LogPosition peer = EMPTY;
+
+  private ForcedClaimPlan createPlan(String... excludedIds) {
+    return ForcedClaimPlan.createPlan(
+        "ns1",
+        JournalStatuses.createStatus(claimant, List.of(), logEnds),
+        Map.of(
+            "ns2",
+            Optional.ofNullable(peer)
+                .map(applied -> JournalStatuses.createStatus(applied, List.of()))),
+        Set.of(excludedIds));
+  }
+
+  @Test
+  void continuesFromTheLogWithTheHighestEpochUnlessTheClaimantHasAppliedMore() {
+    assertThat(createPlan().sourceId()).isEqualTo("jn3");
+    assertThat(createPlan().obstacles()).isEmpty();
+    claimant = new LogPosition(3, 85);
+    assertThat(createPlan().position()).isEqualTo(claimant);
+  }
+
+  @Test
+  void requiresTheExclusionOfEveryUnreachableServer() {
+    logEnds[2] = null;
+    peer = null;
+    assertThat(createPlan("ns2").obstacles()).singleElement().asString().contains("--exclude jn3");
+    assertThat(createPlan("jn3").obstacles()).singleElement().asString().contains("--exclude ns2");
+    assertThat(createPlan("jn3", "ns2").obstacles()).isEmpty();
+    logEnds[1] = null;
+    assertThat(createPlan("jn2", "jn3", "ns2").obstacles())
+        .singleElement()
+        .asString()
+        .contains("no majority");
+  }
+
+  @Test
+  void refusesWhileAnotherNamespaceServerHasAppliedMoreOfThisIncarnation() {
+    peer = new LogPosition(3, 85);
+    assertThat(createPlan().obstacles()).singleElement().asString().contains("--id ns2");
+    logEnds = new LogPosition[] {EMPTY, EMPTY, new LogPosition(Epochs.getFirstEpoch(1), 10)};
+    assertThat(createPlan().obstacles()).isEmpty();
+  }
+}

@@ -1,0 +1,82 @@
+package io.qjfs.server.pipeline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.qjfs.blocks.BlockIds;
+import io.qjfs.common.Epochs;
+import io.qjfs.store.NamespaceView;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class IdFloorsTest {
+  private static final long INCARNATION = 70_000;
+  private static final long EPOCH = Epochs.getFirstEpoch(INCARNATION);
+  private static final long LATER_BLOCK_ID = BlockIds.composeId(90_000, 5);
+
+  @AutoClose private final PipelineFixture server = new PipelineFixture();
+
+  private void confirmEpoch(long epoch) {
+    server.runTasks();
+    server.pipeline.onConfirm(epoch, server.lastTicket);
+    server.runTasks();
+  }
+
+  @Test
+  void formattedClusterKeepsItsCounters() {
+    server.becomeActive(1);
+    server.pipeline.checkReportedIds(1, LATER_BLOCK_ID, 0);
+    confirmEpoch(1);
+    assertThat(server.appendedBatches).isEmpty();
+    assertThat(server.endedEpoch).isZero();
+  }
+
+  @Test
+  void everyActiveRaisesTheCountersUntilOneCommitsThat() {
+    server.becomeActive(EPOCH + 1);
+    server.pipeline.onStepDown(EPOCH + 1, 1, 1);
+    server.becomeActive(EPOCH + 2);
+    server.commitAppendedBatches();
+    server.pipeline.onStepDown(EPOCH + 2, 3, 3);
+    server.becomeActive(EPOCH + 3);
+    server.runTimers();
+
+    NamespaceView view = server.state.getStore().getLatestView();
+    assertThat(view.getLastBlockId()).isEqualTo(BlockIds.composeId(INCARNATION, 0));
+    assertThat(view.getLastGenerationStamp()).isEqualTo(EPOCH);
+    assertThat(view.getLastInodeId()).isEqualTo(EPOCH);
+    assertThat(server.appendedBatches).hasSize(2);
+    assertThat(server.usedIncarnation).isEqualTo(INCARNATION);
+  }
+
+  @Test
+  void unknownBlockIdEndsTheIncarnationOnceTheEpochIsConfirmed() {
+    server.becomeActive(EPOCH);
+    server.pipeline.checkReportedIds(EPOCH, BlockIds.composeId(INCARNATION, 0), EPOCH);
+    confirmEpoch(EPOCH);
+    server.pipeline.checkReportedIds(EPOCH, LATER_BLOCK_ID, 0);
+    server.runTasks();
+    assertThat(server.endedEpoch).isZero();
+    confirmEpoch(EPOCH);
+    assertThat(server.endedEpoch).isEqualTo(EPOCH);
+    assertThat(server.usedIncarnation).isEqualTo(90_000);
+  }
+
+  @Test
+  void unknownGenerationStampEndsTheIncarnation() {
+    server.becomeActive(EPOCH);
+    server.pipeline.checkReportedIds(EPOCH, 0, Epochs.getFirstEpoch(80_000) + 1);
+    confirmEpoch(EPOCH);
+    assertThat(server.endedEpoch).isEqualTo(EPOCH);
+    assertThat(server.usedIncarnation).isEqualTo(80_000);
+  }
+
+  @Test
+  void deposedActiveIgnoresTheIdsOfItsSuccessor() {
+    server.becomeActive(EPOCH);
+    server.pipeline.checkReportedIds(EPOCH, BlockIds.composeId(INCARNATION, 1), 0);
+    server.runTasks();
+    server.pipeline.onStepDown(EPOCH, 1, 2);
+    server.runTasks();
+    assertThat(server.endedEpoch).isZero();
+  }
+}
