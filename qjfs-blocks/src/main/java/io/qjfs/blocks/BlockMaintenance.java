@@ -24,6 +24,7 @@ final class BlockMaintenance {
   private volatile boolean hasMostLocations;
   private volatile long loadEndMillis;
   private volatile boolean isWarm;
+  private volatile StorageReach reach = new StorageReach(0, 0, 0, 0);
 
   /** The last epoch of this server in which the nodes have had time to send delayed reports. */
   private volatile long caughtUpEpoch = StorageNode.NO_EPOCH;
@@ -65,6 +66,10 @@ final class BlockMaintenance {
         && isWarm;
   }
 
+  StorageReach getReach() {
+    return reach;
+  }
+
   String describeReportProgress() {
     return reportProgress.describeProgress();
   }
@@ -92,6 +97,11 @@ final class BlockMaintenance {
     if (!isWarm || context.clock.getTimeMillis() >= nextNodeCheckMillis) {
       nextNodeCheckMillis = context.clock.getTimeMillis() + NODE_CHECK_INTERVAL_MILLIS;
       checkNodes();
+      reach =
+          StorageReach.measure(
+              context.registry.getNodes(),
+              editApplier.getRequiredReplicaCount(),
+              context.clock.getTimeMillis());
       updateWarmState();
       if (scheduler != null
           && scheduler.getEpoch() != caughtUpEpoch

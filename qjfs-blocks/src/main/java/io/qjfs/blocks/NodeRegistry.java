@@ -171,6 +171,7 @@ final class NodeRegistry {
       declareDead(replacedNode);
     }
     node.getReports().recordRegistration();
+    node.getHeartbeats().recordArrival(clock.getTimeMillis(), options);
     node.getRegisterBackoff().recordRegistration();
     node.setLocation(location);
     node.setLastContactMillis(clock.getTimeMillis());

@@ -35,6 +35,7 @@ final class StorageNode {
   private final LocationTable locationTable;
   private final int index;
   private final NodeReportState reports = new NodeReportState();
+  private final HeartbeatSchedule heartbeats = new HeartbeatSchedule();
   private final DeletionQueue deletions = new DeletionQueue();
   private final RegisterCommandBackoff registerBackoff = new RegisterCommandBackoff();
   private volatile long key;
@@ -72,6 +73,10 @@ final class StorageNode {
 
   NodeReportState getReports() {
     return reports;
+  }
+
+  HeartbeatSchedule getHeartbeats() {
+    return heartbeats;
   }
 
   DeletionQueue getDeletions() {

@@ -16,9 +16,12 @@ public final class SimulatedNetwork {
     long blockedUntilNanos;
   }
 
+  private record Delay(long delayNanos, long untilNanos) {}
+
   private final World world;
   private final long maxLatencyNanos;
   private final Map<List<String>, Route> routes = new HashMap<>();
+  private final Map<String, Delay> hostDelays = new HashMap<>();
 
   public SimulatedNetwork(World world, long maxLatencyNanos) {
     this.world = world;
@@ -36,9 +39,14 @@ public final class SimulatedNetwork {
     getRoute(source, target).blockedUntilNanos = 0;
   }
 
+  /** Adds {@code delayNanos} to the latency of everything that {@code source} sends. */
+  public void delayHost(String source, long delayNanos, long untilNanos) {
+    hostDelays.put(source, new Delay(delayNanos, untilNanos));
+  }
+
   /** Creates one direction of a connection, which delivers on {@code receiver}. */
   public Executor createPipe(String source, String target, SimulatedThread receiver) {
-    return new Pipe(getRoute(source, target), receiver);
+    return new Pipe(source, getRoute(source, target), receiver);
   }
 
   private Route getRoute(String source, String target) {
@@ -49,11 +57,13 @@ public final class SimulatedNetwork {
 
   /** Ordered within itself, but not relative to other pipes on the same route. */
   private final class Pipe implements Executor {
+    private final String source;
     private final Route route;
     private final SimulatedThread receiver;
     private final Deque<Packet> packets = new ArrayDeque<>();
 
-    Pipe(Route route, SimulatedThread receiver) {
+    Pipe(String source, Route route, SimulatedThread receiver) {
+      this.source = source;
       this.route = route;
       this.receiver = receiver;
     }
@@ -61,6 +71,10 @@ public final class SimulatedNetwork {
     @Override
     public void execute(Runnable delivery) {
       long latencyNanos = world.getRandom().nextLong(maxLatencyNanos / 4, maxLatencyNanos);
+      Delay delay = hostDelays.get(source);
+      if (delay != null && world.getTimeNanos() < delay.untilNanos()) {
+        latencyNanos += delay.delayNanos();
+      }
       packets.add(new Packet(world.getTimeNanos() + latencyNanos, delivery));
       if (packets.size() == 1) {
         world.schedule(latencyNanos, this::deliverPacket);
