@@ -145,7 +145,8 @@ class SecureDataNodeTest {
     InetSocketAddress storageAddress = getStorageAddress("ns1");
     UserGroupInformation dataNode = realm.logIn(KerberosRealm.DATA_NODE_NAME);
     assertThat(requestPoolId(dataNode, storageAddress)).startsWith("BP-");
-    assertThatThrownBy(() -> requestPoolId(dataNode, getServer("ns1").getClientAddress()))
+    assertThatThrownBy(
+            () -> requestPoolId(realm.logIn("admin"), getServer("ns1").getClientAddress()))
         .hasMessageContaining("client port does not serve");
     for (String name : List.of("admin", "rm/host")) {
       assertThatThrownBy(() -> requestPoolId(realm.logIn(name), storageAddress))
