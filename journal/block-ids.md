@@ -41,4 +41,4 @@ claim that loses edits sets the counter back in the same way.
 The fixed gap came first. A second restore of one backup then gave the same IDs as the first, unless the operator counted
 restores with an option, which is no safe default.
 
-One gap remains: only the forced server knows that it must skip. Closing it needs a flag in the epoch-start record.
+Release 0.2.0 shipped both, with one gap: only the forced server knew that it must skip. [Incarnations](rollback.md) replaced them.

@@ -2,6 +2,7 @@ package io.qjfs.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.qjfs.common.Epochs;
 import io.qjfs.common.JournalId;
 import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.protocol.Message;
@@ -108,6 +109,18 @@ class IdentityScenarioTest extends ScenarioTestBase {
     assertThat(ns1.appliedEdits).isEqualTo(edits);
     assertThat(ns1.node.getStatus().servers().getFirst().refusal()).contains("different formats");
     assertThat(jn1.getStatus().syncedTxid()).isEqualTo(oldLastTxid);
+  }
+
+  @Test
+  void eachRestoreOfOneBackupStartsAnotherIncarnation() {
+    recreateCluster(BACKUP_TXID);
+    startStoppedNodes();
+    long firstIncarnation = Epochs.getIncarnation(getActive().activeEpoch);
+    recreateCluster(BACKUP_TXID);
+    startStoppedNodes();
+    assertThat(List.of(firstIncarnation, Epochs.getIncarnation(getActive().activeEpoch)))
+        .doesNotHaveDuplicates()
+        .allMatch(incarnation -> incarnation >= Epochs.MIN_STRIDE);
   }
 
   @Test
