@@ -128,6 +128,7 @@ final class Handshake {
           sendSasl(reply);
           if (reply.getState() == SaslState.SUCCESS) {
             state = State.CONTEXT;
+            connection.setTokenMonitor(current.createTokenMonitor());
             current.createSecurityLayer().ifPresent(connection::enableSecurityLayer);
           }
         });

@@ -28,6 +28,7 @@ final class SaslExchange {
   private @Nullable SaslServer server;
   private @Nullable AuthenticationMethod method;
   private @Nullable VerifiedToken token;
+  private byte[] tokenIdentifier = {};
 
   SaslExchange(SaslAcceptor acceptor, boolean simpleAllowed) {
     this.acceptor = acceptor;
@@ -106,10 +107,8 @@ final class SaslExchange {
     for (Callback callback : callbacks) {
       if (callback instanceof NameCallback name) {
         try {
-          token =
-              acceptor
-                  .getTokenVerifier()
-                  .verifyToken(Base64.getDecoder().decode(name.getDefaultName()));
+          tokenIdentifier = Base64.getDecoder().decode(name.getDefaultName());
+          token = acceptor.getTokenVerifier().verifyToken(tokenIdentifier);
         } catch (RemoteError e) {
           throw new SaslException("The token was refused", e);
         }
@@ -130,6 +129,11 @@ final class SaslExchange {
   /** Returns the client's principal, or null for a token. Requires a successful exchange. */
   @Nullable String findPrincipal() {
     return method == KERBEROS ? requireNonNull(server).getAuthorizationID() : null;
+  }
+
+  /** Returns null unless the client has used a token. Requires a successful exchange. */
+  @Nullable TokenMonitor createTokenMonitor() {
+    return method == TOKEN ? new TokenMonitor(acceptor, tokenIdentifier) : null;
   }
 
   /** Returns the layer for auth-int and auth-conf. Requires a successful exchange. */

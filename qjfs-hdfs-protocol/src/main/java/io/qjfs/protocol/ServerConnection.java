@@ -39,6 +39,7 @@ final class ServerConnection implements RpcConnection, SocketHandler {
   private @Nullable Handshake handshake;
   private @Nullable SaslSecurityLayer securityLayer;
   private @Nullable Caller caller;
+  private @Nullable TokenMonitor tokenMonitor;
   private @Nullable UserQuota quota;
   private @Nullable ByteBuf output;
   private @Nullable ArrayDeque<Runnable> deferredTasks;
@@ -430,6 +431,10 @@ final class ServerConnection implements RpcConnection, SocketHandler {
     bufferedBytes = currentBytes;
   }
 
+  void setTokenMonitor(@Nullable TokenMonitor monitor) {
+    tokenMonitor = monitor;
+  }
+
   void handleTick() {
     long inputAgeMillis = loop.getTimeMillis() - lastFrameMillis;
     long outputAgeMillis = loop.getTimeMillis() - lastWriteMillis;
@@ -441,6 +446,9 @@ final class ServerConnection implements RpcConnection, SocketHandler {
       closeForLimit("it has not read its replies for stallTimeoutMs=" + stallMillis);
     } else if (outstandingCalls == 0
         && Math.min(inputAgeMillis, outputAgeMillis) > loop.limits.idleTimeout().toMillis()) {
+      close();
+    } else if (tokenMonitor != null && tokenMonitor.pollRefusal()) {
+      // The client authenticates again, with a newer token if it has one.
       close();
     } else if (caller != null) {
       caller = loop.authentication.refreshGroups(caller);

@@ -46,6 +46,7 @@ class SaslHandshakeTest {
   @AutoClose private TestServer server;
   private SaslAcceptor acceptor;
   private volatile String realUser = "";
+  private volatile boolean isTokenCancelled;
 
   @BeforeEach
   void startServer(@TempDir Path directory) throws IOException {
@@ -55,7 +56,12 @@ class SaslHandshakeTest {
             Files.write(directory.resolve("keytab"), encodeKeytab()),
             Protection.PRIVACY,
             PrincipalMapper.FIRST_COMPONENT,
-            _ -> new VerifiedToken("alice", realUser, PASSWORD));
+            _ -> {
+              if (isTokenCancelled) {
+                throw new RemoteError(ErrorType.INVALID_TOKEN, "cancelled");
+              }
+              return new VerifiedToken("alice", realUser, PASSWORD);
+            });
     server =
         new TestServer(
             RpcLimits.DEFAULT,
@@ -267,5 +273,16 @@ class SaslHandshakeTest {
       assertThatThrownBy(() -> authentication.authorizeService(principal, address))
           .hasMessageContaining(principal);
     }
+  }
+
+  @Test
+  void closesAConnectionWhoseTokenIsCancelled() throws Exception {
+    Session session = authenticateWithToken("");
+    session.sendToken(session.wrapFrame(CALL));
+    server.takeHeldCall();
+
+    isTokenCancelled = true;
+
+    server.waitUntil(statistics -> statistics.openConnections() == 0);
   }
 }
