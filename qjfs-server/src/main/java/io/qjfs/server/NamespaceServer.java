@@ -14,6 +14,7 @@ import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.server.checkpoint.CheckpointLoader;
 import io.qjfs.server.checkpoint.CheckpointRequirement;
 import io.qjfs.server.checkpoint.Checkpointer;
+import io.qjfs.server.checkpoint.JournalIdFile;
 import io.qjfs.server.checkpoint.JournalPurger;
 import io.qjfs.server.monitor.ClusterReporter;
 import io.qjfs.server.monitor.ServerReport;
@@ -55,6 +56,7 @@ public final class NamespaceServer implements AutoCloseable {
   private final CheckpointLoader loader;
   private final Checkpointer checkpointer;
   private final JournalPurger purger;
+  private final JournalIdFile journalIdFile;
   private final TakeoverPreparation preparation;
   private final ScheduledExecutorService backgroundThreads =
       Executors.newScheduledThreadPool(
@@ -74,6 +76,7 @@ public final class NamespaceServer implements AutoCloseable {
     purger =
         new JournalPurger(
             resources.checkpoints(), config.checkpoint().retainedEdits(), System::nanoTime);
+    journalIdFile = new JournalIdFile(resources.dataDirectory().getPath());
     preparation = new TakeoverPreparation(context);
     addAdminHandlers(resources.adminServer());
     backgroundThreads.scheduleAtFixedRate(
@@ -253,7 +256,11 @@ public final class NamespaceServer implements AutoCloseable {
       }
       blocks.finishLoad(loaded.state().getStore().getLatestView().getLastBlockId());
       return new NamespaceService(
-          context, loaded.identity(), loaded.state(), blocks, this::startCheckpoint);
+          context,
+          journalIdFile.completeIdentity(loaded.identity()),
+          loaded.state(),
+          blocks,
+          this::startCheckpoint);
     }
     throw new InterruptedException();
   }
@@ -272,6 +279,7 @@ public final class NamespaceServer implements AutoCloseable {
   }
 
   private void maintainCheckpoints(NamespaceService current) {
+    journalIdFile.storeId(current.getSnapshots().getIdentity().journalId());
     if (current.hasDigestMismatch()) {
       return;
     }

@@ -80,7 +80,8 @@ public final class DataNodeCommand implements Callable<Integer> {
   /** The node is up once an active has answered one of its heartbeats. */
   private static void sendReadiness(HttpExchange exchange, DataNode dataNode) throws IOException {
     try (exchange) {
-      boolean isUp = dataNode.isDatanodeFullyStarted(true);
+      // A DataNode that has rejected its only block pool also counts as fully started.
+      boolean isUp = dataNode.isDatanodeFullyStarted(true) && dataNode.isDatanodeUp();
       byte[] body = (isUp ? "up" : "connecting").getBytes(UTF_8);
       exchange.getResponseHeaders().set("Qjfs-Pid", Long.toString(ProcessHandle.current().pid()));
       exchange.sendResponseHeaders(
