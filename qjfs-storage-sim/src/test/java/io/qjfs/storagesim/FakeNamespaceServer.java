@@ -45,6 +45,7 @@ final class FakeNamespaceServer implements AutoCloseable {
   final AtomicInteger remainingDroppedReports = new AtomicInteger();
   final List<CommitBlockSynchronizationRequestProto> recoveries = new CopyOnWriteArrayList<>();
   volatile boolean grantLeases = true;
+  volatile String clusterId = "test";
 
   private final EventLoopGroup eventLoops = Transport.newEventLoopGroup("fake-server", 1);
   private final Map<Integer, Map<Long, Replica>> replicasByNode = new HashMap<>();
@@ -123,7 +124,7 @@ final class FakeNamespaceServer implements AutoCloseable {
                     StorageInfoProto.newBuilder()
                         .setLayoutVersion(-67)
                         .setNamespceID(1)
-                        .setClusterID("test")
+                        .setClusterID(clusterId)
                         .setCTime(0)))
         .build();
   }

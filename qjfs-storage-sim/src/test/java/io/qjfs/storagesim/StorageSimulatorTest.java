@@ -129,6 +129,18 @@ class StorageSimulatorTest {
   }
 
   @Test
+  void neverRegistersWithAServerOfAnotherFormat() throws Exception {
+    startSimulator();
+    CloseHelper.closeAll(control, simulator);
+    active.clusterId = "reformatted";
+    active.clearRegistrations();
+    standby.heartbeatCount.set(0);
+    simulator = new StorageSimulator(createOptions(0, HOSTED_NODES, List.of()));
+    waitUntil(() -> standby.heartbeatCount.get() > 10 * HOSTED_NODES);
+    assertThat(active.getReplicas(0)).isNullOrEmpty();
+  }
+
+  @Test
   void keepsReplicaListsAcrossRestarts() throws Exception {
     startSimulator();
     List<Long> generatedIds = List.copyOf(active.getReplicas(0).keySet());
