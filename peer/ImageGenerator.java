@@ -1,3 +1,4 @@
+import io.qjfs.storagesim.site.SiteAge;
 import io.qjfs.storagesim.site.SiteInode;
 import io.qjfs.storagesim.site.SiteModel;
 import io.qjfs.storagesim.site.SiteParameters;
@@ -7,14 +8,18 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.hadoop.fs.permission.AclEntryType;
+import org.apache.hadoop.fs.permission.FsAction;
 import org.apache.hadoop.hdfs.server.namenode.FSImageUtil;
 import org.apache.hadoop.hdfs.server.namenode.FsImageProto.FileSummary;
 import org.apache.hadoop.hdfs.server.namenode.FsImageProto.INodeDirectorySection.DirEntry;
 import org.apache.hadoop.hdfs.server.namenode.FsImageProto.INodeSection;
+import org.apache.hadoop.hdfs.server.namenode.FsImageProto.INodeSection.AclFeatureProto;
 import org.apache.hadoop.hdfs.server.namenode.FsImageProto.INodeSection.INode;
 import org.apache.hadoop.hdfs.server.namenode.FsImageProto.StringTableSection;
 import org.apache.hadoop.hdfs.util.MD5FileUtils;
@@ -23,13 +28,14 @@ import org.apache.hadoop.thirdparty.protobuf.Message;
 
 /**
  * Puts the benchmark's namespace, with empty files, into the fsimage of a newly formatted NameNode.
- * Arguments: FSIMAGE SCALE SEED.
+ * Arguments: FSIMAGE SCALE SEED SITE.
  */
 public final class ImageGenerator {
   /** The value of dfs.image.parallel.target.sections in the tuned profile. */
   private static final int SUBSECTION_COUNT = 24;
 
   private static final int MESSAGES_PER_TASK = 2048;
+  private static final int DEFAULT_SCOPE = 1 << 5;
 
   private final SiteModel model;
   private final RandomAccessFile image;
@@ -45,7 +51,8 @@ public final class ImageGenerator {
     var file = new File(arguments[0]);
     double scale = Double.parseDouble(arguments[1]);
     int nodeCount = SiteParameters.getDefaultNodeCount(scale);
-    var parameters = new SiteParameters(scale, Long.parseLong(arguments[2]), nodeCount, true);
+    SiteAge age = SiteAge.valueOf(arguments[3].toUpperCase(Locale.ROOT));
+    var parameters = new SiteParameters(scale, Long.parseLong(arguments[2]), nodeCount, true, age);
     try (var image = new RandomAccessFile(file, "rw")) {
       new ImageGenerator(new SiteModel(parameters), image).appendNamespace();
     }
@@ -70,11 +77,14 @@ public final class ImageGenerator {
 
     offset = image.getFilePointer();
     long inodeCount = model.getInodeCount();
+    long lastInodeId =
+        LongStream.range(0, inodeCount)
+            .parallel()
+            .map(index -> model.newInode().selectInode(index).getInodeId())
+            .max()
+            .orElseThrow();
     writeMessage(
-        INodeSection.newBuilder()
-            .setLastInodeId(SiteModel.ROOT_INODE_ID + inodeCount)
-            .setNumInodes(inodeCount)
-            .build());
+        INodeSection.newBuilder().setLastInodeId(lastInodeId).setNumInodes(inodeCount).build());
     writeSection("INODE", offset, inodeCount, this::createInode);
     writeSection("INODE_DIR", image.getFilePointer(), model.getDirectoryCount(), this::createEntry);
 
@@ -98,21 +108,50 @@ public final class ImageGenerator {
           .setDirectory(
               INodeSection.INodeDirectory.newBuilder()
                   .setModificationTime(inode.getModificationTime())
-                  .setNsQuota(inodeIndex == SiteModel.ROOT_INDEX ? Long.MAX_VALUE : -1)
-                  .setDsQuota(-1)
+                  .setNsQuota(
+                      inodeIndex == SiteModel.ROOT_INDEX ? Long.MAX_VALUE : inode.getNameQuota())
+                  .setDsQuota(inode.getSpaceQuota())
                   .setPermission(permission));
     } else {
       message
           .setType(INode.Type.FILE)
           .setFile(
               INodeSection.INodeFile.newBuilder()
-                  .setReplication(SiteModel.REPLICATION)
+                  .setReplication(inode.getReplication())
                   .setModificationTime(inode.getModificationTime())
                   .setAccessTime(inode.getAccessTime())
                   .setPreferredBlockSize(SiteModel.BLOCK_SIZE)
                   .setPermission(permission));
     }
+    if (inode.hasAcl() && inode.isDirectory()) {
+      message.getDirectoryBuilder().setAcl(createAcl(inode));
+    } else if (inode.hasAcl()) {
+      message.getFileBuilder().setAcl(createAcl(inode));
+    }
     return message.build();
+  }
+
+  /** Returns the entries that the mode does not hold. */
+  private static AclFeatureProto createAcl(SiteInode inode) {
+    List<Integer> groupEntries =
+        IntStream.concat(
+                IntStream.of(0),
+                inode.getAclGroupIndexes().map(index -> 1 + SiteModel.OWNER_COUNT + index))
+            .mapToObj(nameId -> encodeAclEntry(AclEntryType.GROUP, nameId, FsAction.READ_EXECUTE))
+            .toList();
+    AclFeatureProto.Builder acl = AclFeatureProto.newBuilder().addAllEntries(groupEntries);
+    if (inode.isDirectory()) {
+      acl.addEntries(DEFAULT_SCOPE | encodeAclEntry(AclEntryType.USER, 0, FsAction.ALL));
+      groupEntries.forEach(entry -> acl.addEntries(DEFAULT_SCOPE | entry));
+      acl.addEntries(DEFAULT_SCOPE | encodeAclEntry(AclEntryType.MASK, 0, FsAction.READ_EXECUTE));
+      acl.addEntries(DEFAULT_SCOPE | encodeAclEntry(AclEntryType.OTHER, 0, FsAction.NONE));
+    }
+    return acl.build();
+  }
+
+  /** An entry has, from the lowest bit: access (3), type (2), scope (1) and the name's ID. */
+  private static int encodeAclEntry(AclEntryType type, int nameId, FsAction access) {
+    return nameId << 6 | type.ordinal() << 3 | access.ordinal();
   }
 
   private Message createEntry(long directoryIndex) {

@@ -13,8 +13,10 @@ import io.qjfs.bench.workload.Mix;
 import io.qjfs.bench.workload.SiteLoad;
 import io.qjfs.bench.workload.SiteNamespace;
 import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.placement.CpuPlacement;
 import io.qjfs.harness.ClusterNetwork;
 import io.qjfs.harness.LocalCluster;
+import io.qjfs.storagesim.site.SiteAge;
 import io.qjfs.storagesim.site.SiteModel;
 import io.qjfs.storagesim.site.SiteParameters;
 import java.io.IOException;
@@ -47,6 +49,9 @@ public final class BenchCommand implements Callable<Integer> {
   /** The exit code of every qjfs command whose check has found a problem. */
   static final int CHECK_FAILED = 3;
 
+  private static final int MINIMUM_SIMULATOR_HEAP_MIB = 512;
+  private static final int MAXIMUM_SIMULATOR_HEAP_MIB = 4096;
+
   @Parameters(
       arity = "1..*",
       paramLabel = "SCENARIO",
@@ -59,6 +64,12 @@ public final class BenchCommand implements Callable<Integer> {
       description =
           "Size of the namespace; 1 is 400 million inodes on 4,000 storage nodes (default: 0.01).")
   double scale = 0.01;
+
+  @Option(
+      names = "--site",
+      paramLabel = "AGE",
+      description = "Variant of the namespace and the traffic: aged or fresh (default: aged).")
+  SiteAge siteAge = SiteAge.AGED;
 
   @Option(
       names = "--load",
@@ -164,14 +175,17 @@ public final class BenchCommand implements Callable<Integer> {
     return passed ? 0 : CHECK_FAILED;
   }
 
-  /** Returns whether every scenario finished without a wrong answer or a failed call. */
+  /** Returns false if {@link ScenarioRunner#hasFailed}. */
   boolean runScenarios(ProgressLog log, Consumer<ScenarioResult> output) throws IOException {
     checkOptions();
+    // Real clients neither reserve CPUs nor pause the placement of the servers.
+    CpuPlacement.disablePolicy();
     driverWarmup = CompletableFuture.runAsync(() -> SiteLoad.warmUpDriver(getConnectionCount()));
     int nodeCount =
         Objects.requireNonNullElse(storageNodeCount, SiteParameters.getDefaultNodeCount(scale));
     boolean qjfs = clusterOptions.isQjfs();
-    var model = new SiteModel(new SiteParameters(scale, seed, nodeCount, emptyFiles || !qjfs));
+    var model =
+        new SiteModel(new SiteParameters(scale, seed, nodeCount, emptyFiles || !qjfs, siteAge));
     var namespace = new SiteNamespace(model, (qjfs || generateNamespace) && !writeNamespace);
     if (clusterOptions.clientDirectory != null) {
       List<InetSocketAddress> simulators =
@@ -280,11 +294,22 @@ public final class BenchCommand implements Callable<Integer> {
       builder.setLauncher(clusterOptions.getLauncherCommand());
     }
     if (namespace.isGenerated()) {
-      builder.addArguments("--generate-scale=" + scale, "--generate-seed=" + seed);
+      builder.addArguments(
+          "--generate-scale=" + scale, "--generate-seed=" + seed, "--site=" + siteAge);
       if (site.emptyFiles()) {
         builder.addArguments("--generate-empty-files");
       }
     }
+    // A growing heap blocks the simulator's event loops in page faults, which delays reports.
+    long heapMebibytes =
+        Math.min(
+            MAXIMUM_SIMULATOR_HEAP_MIB,
+            MINIMUM_SIMULATOR_HEAP_MIB + Math.round(2048 * scale + 512 * load));
+    String simulatorVariable = "QJFS_STORAGE_SIM_OPTS";
+    builder.setEnvironment(
+        simulatorVariable,
+        "-Xms%1$dm -XX:SoftMaxHeapSize=%1$dm -XX:+AlwaysPreTouch %2$s"
+            .formatted(heapMebibytes, System.getenv().getOrDefault(simulatorVariable, "")));
     if (clusterOptions.activeCoreCount != null) {
       // Either server can become the active, so both size their thread pools for these cores.
       String variable = "QJFS_NAMESPACE_SERVER_OPTS";

@@ -1,5 +1,7 @@
 package io.qjfs.storagesim;
 
+import static org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.StorageBlockReportProto.BLOCKSBUFFERS_FIELD_NUMBER;
+
 import io.netty.buffer.ByteBuf;
 import io.qjfs.protocol.ProtoWriter;
 import io.qjfs.storagesim.site.ReplicaCursor;
@@ -7,97 +9,127 @@ import io.qjfs.storagesim.site.SiteModel;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
 
-/** Writes the {@code numberOfBlocks} and {@code blocksBuffers} fields of one storage's report. */
+/** Writes the {@code blocksBuffers} fields of each storage's full report. */
 final class FullReportEncoder {
-  private static final int BLOCK_COUNT_FIELD = 3;
-  private static final int BUFFERS_FIELD = 4;
-
   /** The size of a stock DataNode's buffers. Replicas span them. */
   private static final int CHUNK_BYTES = 64 << 10;
 
   private static final int BATCH_SIZE = 768;
-  private static final int TYPICAL_REPLICA_BYTES = 13;
+  private static final int TYPICAL_REPLICA_BYTES = 16;
   private static final int MAXIMUM_REPLICA_BYTES = 40;
   private static final long VARINT_PAYLOAD_BITS = 0x7F7F_7F7F_7F7F_7F7FL;
-
-  /** The two-byte varint of the generated stamp, followed by the state 0. */
-  private static final long GENERATED_SUFFIX =
-      Long.expand(SiteModel.GENERATION_STAMP, VARINT_PAYLOAD_BITS) | 0x80;
-
-  private static final int GENERATED_SUFFIX_BYTES = 3;
-
-  /** Generated IDs are between 2^34 and 2^35, so their zigzag varints have one size. */
-  private static final int GENERATED_ID_BYTES = 6;
-
-  private static final long GENERATED_ID_CONTINUATION_BITS = 0x80_8080_8080L;
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  /** The replicas of one storage, as a range of the output. */
+  record EncodedStorage(int storageIndex, int replicaCount, int offset, int length) {}
+
   private final ByteBuf output;
-  private final ReplicaList written;
+  private final boolean sorted;
   private final byte[] chunk = new byte[CHUNK_BYTES + BATCH_SIZE * MAXIMUM_REPLICA_BYTES];
+  private final long[] blockIds = new long[BATCH_SIZE];
+  private final int[] lengths = new int[BATCH_SIZE];
+  private final long[] stamps = new long[BATCH_SIZE];
   private int chunkLength;
   private int writtenIndex;
 
-  private FullReportEncoder(ByteBuf output, ReplicaList written) {
+  private FullReportEncoder(ByteBuf output, boolean sorted) {
     this.output = output;
-    this.written = written;
+    this.sorted = sorted;
   }
 
-  /** Appends the replicas in block ID order. */
-  static void encodeReplicas(NodeReplicas.Snapshot snapshot, ByteBuf output) {
-    output.ensureWritable(Math.toIntExact(snapshot.replicaCount() * TYPICAL_REPLICA_BYTES));
-    ProtoWriter.writeVarintField(output, BLOCK_COUNT_FIELD, snapshot.replicaCount());
-    var encoder = new FullReportEncoder(output, snapshot.written());
-    ReplicaCursor generated = snapshot.generated();
-    if (generated != null) {
-      encoder.encodeGenerated(generated, snapshot.removedGenerated());
+  /** Appends the replicas of every storage. */
+  static List<EncodedStorage> encodeStorages(
+      StorageLayout layout, NodeReplicas.Snapshot snapshot, ByteBuf output) {
+    SiteModel site = layout.site();
+    int nodeIndex = snapshot.nodeIndex();
+    long maximumCount =
+        snapshot.written().getSize()
+            + (site == null ? 0 : site.getBlocks().getReplicaCount(nodeIndex));
+    output.ensureWritable(Math.toIntExact(maximumCount * TYPICAL_REPLICA_BYTES));
+    List<ReplicaList> writtenByStorage =
+        layout.hasSortedReports()
+            ? List.of(snapshot.written())
+            : divideInHashOrder(snapshot.written(), maximumCount, layout);
+    var encoder = new FullReportEncoder(output, layout.hasSortedReports());
+    List<EncodedStorage> storages = new ArrayList<>();
+    for (int index = 0; index < layout.getStorageCount(); index++) {
+      ReplicaCursor generated =
+          site == null
+              ? (_, _, _) -> 0
+              : site.getBlocks().newReplicaCursor(nodeIndex, index, snapshot.removedGenerated());
+      storages.add(encoder.encodeStorage(index, generated, writtenByStorage.get(index)));
     }
-    encoder.encodeWrittenThrough(Long.MAX_VALUE);
-    if (encoder.chunkLength > 0) {
-      ProtoWriter.writeBytesField(output, BUFFERS_FIELD, encoder.chunk, 0, encoder.chunkLength);
-    }
+    return storages;
   }
 
-  private void encodeGenerated(ReplicaCursor cursor, BitSet removed) {
-    long[] blockIds = new long[BATCH_SIZE];
-    int[] lengths = new int[BATCH_SIZE];
-    int batchPosition = 0;
-    int removedPosition = removed.nextSetBit(0);
-    int count;
-    while ((count = cursor.readReplicas(blockIds, lengths)) > 0) {
-      int start = 0;
-      while (removedPosition >= 0 && removedPosition < batchPosition + count) {
-        encodeGeneratedRange(blockIds, lengths, start, removedPosition - batchPosition);
-        start = removedPosition - batchPosition + 1;
-        removedPosition = removed.nextSetBit(removedPosition + 1);
+  /** Orders replicas by their bucket in a DataNode's hash table of {@code entryCount} entries. */
+  private static List<ReplicaList> divideInHashOrder(
+      ReplicaList replicas, long entryCount, StorageLayout layout) {
+    long bucketMask = 2 * Long.highestOneBit(entryCount * 4 / 3) - 1;
+    long[] keys = new long[replicas.getSize()];
+    Arrays.setAll(
+        keys, index -> (Long.hashCode(replicas.getBlockId(index)) & bucketMask) << 32 | index);
+    Arrays.sort(keys);
+    List<ReplicaList> lists =
+        Stream.generate(ReplicaList::new).limit(layout.getStorageCount()).toList();
+    for (long key : keys) {
+      int index = (int) key;
+      long blockId = replicas.getBlockId(index);
+      lists
+          .get(layout.getStorageIndex(blockId))
+          .appendEntry(
+              blockId, replicas.getStamp(index), replicas.getLength(index), replicas.getTag(index));
+    }
+    return lists;
+  }
+
+  private EncodedStorage encodeStorage(
+      int storageIndex, ReplicaCursor generated, ReplicaList written) {
+    int offset = output.writerIndex();
+    int replicaCount = written.getSize();
+    writtenIndex = 0;
+    for (int count; (count = generated.readReplicas(blockIds, lengths, stamps)) > 0; ) {
+      encodeBatch(count, written);
+      replicaCount += count;
+    }
+    encodeWrittenThrough(Long.MAX_VALUE, written);
+    if (chunkLength > 0) {
+      ProtoWriter.writeBytesField(output, BLOCKSBUFFERS_FIELD_NUMBER, chunk, 0, chunkLength);
+      chunkLength = 0;
+    }
+    return new EncodedStorage(storageIndex, replicaCount, offset, output.writerIndex() - offset);
+  }
+
+  /** In a sorted report, merges the written replicas into the generated ones. */
+  private void encodeBatch(int count, ReplicaList written) {
+    int runStart = 0;
+    while (runStart < count) {
+      int runEnd = count;
+      if (sorted) {
+        encodeWrittenThrough(blockIds[runStart], written);
+        // A written replica never has the ID of a remaining generated one.
+        runEnd = -Arrays.binarySearch(blockIds, runStart, count, getNextWrittenId(written)) - 1;
       }
-      encodeGeneratedRange(blockIds, lengths, start, count);
-      batchPosition += count;
-    }
-  }
-
-  private void encodeGeneratedRange(long[] blockIds, int[] lengths, int start, int end) {
-    int runStart = start;
-    while (runStart < end) {
-      encodeWrittenThrough(blockIds[runStart]);
-      // A written replica never has the ID of a remaining generated one.
-      int runEnd = -Arrays.binarySearch(blockIds, runStart, end, getNextWrittenId()) - 1;
-      chunkLength = putGeneratedReplicas(blockIds, lengths, runStart, runEnd, chunk, chunkLength);
+      putGeneratedReplicas(runStart, runEnd);
       flushFullChunk();
       runStart = runEnd;
     }
   }
 
-  private long getNextWrittenId() {
+  private long getNextWrittenId(ReplicaList written) {
     return writtenIndex < written.getSize() ? written.getBlockId(writtenIndex) : Long.MAX_VALUE;
   }
 
-  private void encodeWrittenThrough(long lastBlockId) {
-    for (; writtenIndex < written.getSize() && getNextWrittenId() <= lastBlockId; writtenIndex++) {
+  private void encodeWrittenThrough(long lastBlockId, ReplicaList written) {
+    for (;
+        writtenIndex < written.getSize() && getNextWrittenId(written) <= lastBlockId;
+        writtenIndex++) {
       long encodedId = ProtoWriter.encodeZigZag(written.getBlockId(writtenIndex));
       int offset = ProtoWriter.putVarint(chunk, chunkLength, encodedId);
       offset = ProtoWriter.putVarint(chunk, offset, written.getLength(writtenIndex));
@@ -107,30 +139,31 @@ final class FullReportEncoder {
     }
   }
 
-  /** Stores each replica with two 8-byte writes and no branch. Returns the end offset. */
-  private static int putGeneratedReplicas(
-      long[] blockIds, int[] lengths, int start, int end, byte[] chunk, int startOffset) {
-    int offset = startOffset;
+  private void putGeneratedReplicas(int start, int end) {
+    int offset = chunkLength;
     for (int index = start; index < end; index++) {
-      LONGS.set(
-          chunk,
-          offset,
-          Long.expand(blockIds[index] << 1, VARINT_PAYLOAD_BITS) | GENERATED_ID_CONTINUATION_BITS);
-      long groups = Long.expand(lengths[index], VARINT_PAYLOAD_BITS);
-      int lastByteShift = (Long.SIZE - 1 - Long.numberOfLeadingZeros(groups)) & -Byte.SIZE;
-      long length = groups | (~VARINT_PAYLOAD_BITS & ((1L << lastByteShift) - 1));
-      LONGS.set(
-          chunk,
-          offset + GENERATED_ID_BYTES,
-          length | (GENERATED_SUFFIX << (lastByteShift + Byte.SIZE)));
-      offset += GENERATED_ID_BYTES + (lastByteShift >>> 3) + 1 + GENERATED_SUFFIX_BYTES;
+      offset = putPositiveVarint(chunk, offset, blockIds[index] << 1);
+      offset = putPositiveVarint(chunk, offset, lengths[index]);
+      // The zero byte that follows the stamp is the state FINALIZED.
+      offset = putPositiveVarint(chunk, offset, stamps[index]) + 1;
     }
-    return offset;
+    chunkLength = offset;
+  }
+
+  /**
+   * Stores a value below 2^56 with one zero-padded write of 8 bytes and no branch. Returns the end
+   * offset.
+   */
+  private static int putPositiveVarint(byte[] output, int offset, long value) {
+    long groups = Long.expand(value, VARINT_PAYLOAD_BITS);
+    int lastByteShift = (Long.SIZE - 1 - Long.numberOfLeadingZeros(groups)) & -Byte.SIZE;
+    LONGS.set(output, offset, groups | (~VARINT_PAYLOAD_BITS & ((1L << lastByteShift) - 1)));
+    return offset + (lastByteShift >>> 3) + 1;
   }
 
   private void flushFullChunk() {
     if (chunkLength >= CHUNK_BYTES) {
-      ProtoWriter.writeBytesField(output, BUFFERS_FIELD, chunk, 0, CHUNK_BYTES);
+      ProtoWriter.writeBytesField(output, BLOCKSBUFFERS_FIELD_NUMBER, chunk, 0, CHUNK_BYTES);
       chunkLength -= CHUNK_BYTES;
       System.arraycopy(chunk, CHUNK_BYTES, chunk, 0, chunkLength);
     }

@@ -1,6 +1,6 @@
 package io.qjfs.storagesim;
 
-import io.qjfs.storagesim.site.ReplicaCursor;
+import io.qjfs.storagesim.site.SiteBlocks;
 import io.qjfs.storagesim.site.SiteModel;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -16,14 +16,10 @@ final class NodeReplicas {
   /**
    * A copy for another thread.
    *
-   * @param removedGenerated positions in {@code generated} of replicas that no longer exist
+   * @param removedGenerated positions of generated replicas that no longer exist
    * @param written sorted by block ID and tagged with the {@link ReplicaState} ordinal
    */
-  record Snapshot(
-      long replicaCount,
-      @Nullable ReplicaCursor generated,
-      BitSet removedGenerated,
-      ReplicaList written) {}
+  record Snapshot(int nodeIndex, BitSet removedGenerated, ReplicaList written) {}
 
   private final int nodeIndex;
   private final @Nullable SiteModel site;
@@ -37,7 +33,7 @@ final class NodeReplicas {
   NodeReplicas(int nodeIndex, @Nullable SiteModel site) {
     this.nodeIndex = nodeIndex;
     this.site = site;
-    generatedCount = site == null ? 0 : site.getReplicaCount(nodeIndex);
+    generatedCount = site == null ? 0 : site.getBlocks().getReplicaCount(nodeIndex);
     meanGeneratedLength =
         site == null
             ? 0
@@ -55,11 +51,10 @@ final class NodeReplicas {
 
   @Nullable Replica findReplica(long blockId) {
     if (site != null && findGeneratedPosition(blockId) >= 0) {
+      SiteBlocks blocks = site.getBlocks();
+      long rank = blocks.findRank(blockId);
       return new Replica(
-          blockId,
-          SiteModel.GENERATION_STAMP,
-          site.getBlockLength(blockId),
-          ReplicaState.FINALIZED);
+          blockId, blocks.getGenerationStamp(rank), blocks.getLength(rank), ReplicaState.FINALIZED);
     }
     int index = written.findLowerBound(blockId);
     return hasEntry(index, blockId) && written.getTag(index) != TOMBSTONE
@@ -110,11 +105,7 @@ final class NodeReplicas {
   }
 
   Snapshot createSnapshot() {
-    return new Snapshot(
-        getReplicaCount(),
-        site == null ? null : site.newReplicaCursor(nodeIndex),
-        removedGenerated.toBitSet(),
-        written.copyWithoutTag(TOMBSTONE));
+    return new Snapshot(nodeIndex, removedGenerated.toBitSet(), written.copyWithoutTag(TOMBSTONE));
   }
 
   private boolean hasEntry(int index, long blockId) {
@@ -122,8 +113,11 @@ final class NodeReplicas {
   }
 
   private int findGeneratedPosition(long blockId) {
-    int position =
-        site == null ? -1 : Math.toIntExact(site.findReplicaPosition(nodeIndex, blockId));
+    if (site == null) {
+      return -1;
+    }
+    long rank = site.getBlocks().findRank(blockId);
+    int position = rank < 0 ? -1 : site.getBlocks().findReplicaPosition(nodeIndex, rank);
     return position < 0 || removedGenerated.getBit(position) ? -1 : position;
   }
 }

@@ -30,6 +30,7 @@ final class PeerOperations implements AutoCloseable {
   private static final int MAXIMUM_QUEUED_RECOVERIES = 100_000;
 
   private final EventLoop eventLoop;
+  private final StorageLayout layout;
   private final ReplicaWriter writer;
   private final SimulatorControl control;
   private final ExecutorService recoveryExecutor =
@@ -42,7 +43,9 @@ final class PeerOperations implements AutoCloseable {
           ThreadScheduling.newAuxiliaryFactory("block-recovery"),
           new ThreadPoolExecutor.DiscardPolicy());
 
-  PeerOperations(EventLoop eventLoop, List<InetSocketAddress> controlAddresses) {
+  PeerOperations(
+      EventLoop eventLoop, List<InetSocketAddress> controlAddresses, StorageLayout layout) {
+    this.layout = layout;
     this.eventLoop = eventLoop;
     writer = new ReplicaWriter(eventLoop, controlAddresses);
     control = new SimulatorControl(controlAddresses);
@@ -129,7 +132,8 @@ final class PeerOperations implements AutoCloseable {
     control.storeReplicas(blockId, recoveryId, length, ReplicaState.FINALIZED, participants);
     for (int nodeIndex : participants) {
       result.addNewTaragets(locations.get(nodeIndex));
-      result.addNewTargetStorages(NodeTopology.getStorageId(nodeIndex));
+      result.addNewTargetStorages(
+          NodeTopology.getStorageId(nodeIndex, layout.getStorageIndex(blockId)));
     }
     return result.setNewLength(length).build();
   }

@@ -271,7 +271,9 @@ final class ServerSession implements ReplyHandler {
     sendCall(
         reply -> {
           var response = parseReply(RegisterDatanodeResponseProto.parser(), reply);
-          messages = new NodeMessages(node.getIndex(), response.getRegistration(), namespace);
+          messages =
+              new NodeMessages(
+                  node.getIndex(), context.storageLayout, response.getRegistration(), namespace);
           leaseId = 0;
           registrationDue = false;
           fullReportDue = true;
@@ -352,17 +354,17 @@ final class ServerSession implements ReplyHandler {
         new FullReportCall(
             client.getEventLoop(), node.createConnection(client, connection.getAddress()));
     fullReportCall
-        .sendReport(registered, snapshot, leaseId, buffer)
+        .sendReport(registered, context.storageLayout, snapshot, leaseId, buffer)
         .whenCompleteAsync(
-            (reply, failure) -> {
+            (result, failure) -> {
               fullReportCall = null;
               releaseReportBuffer();
               if (state == State.CLOSED) {
                 return;
               }
               if (failure == null) {
-                replyAction = response -> finishFullReport(response, snapshot.replicaCount());
-                handleReply(new ProtoReader(reply));
+                replyAction = _ -> finishFullReport(result);
+                handleReply(new ProtoReader());
               } else if (failure.getCause() instanceof RemoteError error) {
                 handleError(error);
               } else if (failure.getCause() instanceof IOException cause) {
@@ -375,14 +377,16 @@ final class ServerSession implements ReplyHandler {
             eventLoop);
   }
 
-  private void finishFullReport(ProtoReader reply, long replicaCount) {
+  private void finishFullReport(FullReportCall.Result result) {
     leaseId = 0;
     fullReportDue = false;
     context.fullReportCount.increment();
-    context.reportedReplicaCount.add(replicaCount);
-    BlockReportResponseProto response = parseReply(BlockReportResponseProto.parser(), reply);
-    if (response.hasCmd()) {
-      node.executeCommand(this, response.getCmd());
+    context.reportedReplicaCount.add(result.replicaCount());
+    for (byte[] reply : result.replies()) {
+      var response = parseReply(BlockReportResponseProto.parser(), new ProtoReader(reply));
+      if (response.hasCmd()) {
+        node.executeCommand(this, response.getCmd());
+      }
     }
   }
 

@@ -21,6 +21,7 @@ final class SimulatorContext implements AutoCloseable {
   final SimulatorOptions options;
   final @Nullable SiteModel site;
   final ClusterIdFile clusterIdFile;
+  final StorageLayout storageLayout;
   final int dataPort;
   final int maximumPendingChangesPerSession;
 
@@ -48,6 +49,7 @@ final class SimulatorContext implements AutoCloseable {
     clusterIdFile = new ClusterIdFile(options.dataDirectory());
     SiteParameters parameters = options.site();
     site = parameters == null ? null : new SiteModel(parameters);
+    storageLayout = new StorageLayout(site);
     maximumPendingChangesPerSession = MAXIMUM_PENDING_CHANGES / options.nodes().hostedCount();
     reportBufferPools =
         options.addresses().namespaceServers().stream().map(_ -> new ReportBufferPool()).toList();

@@ -38,8 +38,12 @@ public record SimulatorOptions(
             .formatted(nodes.totalCount(), nodes.firstIndex(), nodes.hostedCount())
         + (site == null
             ? ""
-            : ", scale=%s, seed=%s, empty-files=%s"
-                .formatted(site.scale(), site.seed(), site.emptyFiles()));
+            : ", scale=%s, seed=%s, empty-files=%s%s"
+                .formatted(
+                    site.scale(),
+                    site.seed(),
+                    site.emptyFiles(),
+                    site.isAged() ? ", site=aged" : ""));
   }
 
   /** The endpoints of this process and those that it connects to. Port 0 selects a free port. */

@@ -1,7 +1,9 @@
 package io.qjfs.storagesim;
 
 import io.qjfs.common.config.Subnet;
+import io.qjfs.common.placement.CpuPlacement;
 import io.qjfs.protocol.client.RpcTimeouts;
+import io.qjfs.storagesim.site.SiteAge;
 import io.qjfs.storagesim.site.SiteParameters;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -88,6 +90,12 @@ public final class StorageSimCommand implements Callable<Integer> {
       description = "Seed of the generated namespace (default: 1).")
   long seed = 1;
 
+  @Option(
+      names = "--site",
+      paramLabel = "AGE",
+      description = "Variant of the generated namespace: aged or fresh (default: aged).")
+  SiteAge siteAge = SiteAge.AGED;
+
   @Option(names = "--empty-files", description = "The generated namespace has no blocks.")
   boolean emptyFiles;
 
@@ -144,6 +152,8 @@ public final class StorageSimCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     DataNodeSettings settings = getNodeSettings();
+    // A DataNode neither reserves CPUs nor pauses the placement of the servers.
+    CpuPlacement.disablePolicy();
     var options =
         new SimulatorOptions(
             dataDirectory,
@@ -158,7 +168,7 @@ public final class StorageSimCommand implements Callable<Integer> {
                 nodeCount,
                 firstNodeIndex,
                 Objects.requireNonNullElse(hostedNodeCount, nodeCount - firstNodeIndex)),
-            scale == null ? null : new SiteParameters(scale, seed, nodeCount, emptyFiles),
+            scale == null ? null : new SiteParameters(scale, seed, nodeCount, emptyFiles, siteAge),
             settings.heartbeatInterval(),
             settings.timeouts(),
             Duration.ofSeconds(fullReportSeconds));

@@ -58,9 +58,7 @@ public final class StorageSimulator implements AutoCloseable {
         Integer.highestOneBit(
             Math.clamp(options.nodes().hostedCount() / NODES_PER_THREAD, 1, threadLimit));
     resources.push(DataDirectory.open(options.dataDirectory(), "simulated", "storage"));
-    EventLoopGroup eventLoops =
-        Transport.newReportEventLoopGroup(
-            "storage-node", threadCount, Transport.DEFAULT_LOOPS_PER_CPU, () -> true);
+    EventLoopGroup eventLoops = Transport.newEventLoopGroup("storage-node", threadCount);
     resources.push(() -> Transport.shutdownGroup(eventLoops));
 
     int dataPort = bindDataPort(options.addresses(), eventLoops);
@@ -87,7 +85,7 @@ public final class StorageSimulator implements AutoCloseable {
     resources.push(controlServer);
     List<InetSocketAddress> controlAddresses = new ArrayList<>(options.addresses().peerControls());
     controlAddresses.add(controlServer.getAddress());
-    peers.complete(new PeerOperations(eventLoops.next(), controlAddresses));
+    peers.complete(new PeerOperations(eventLoops.next(), controlAddresses, context.storageLayout));
     resources.push(peers.join());
 
     resources.push(() -> shards.forEach(shard -> shard.visitNodes(SimulatedNode::stopNode).join()));

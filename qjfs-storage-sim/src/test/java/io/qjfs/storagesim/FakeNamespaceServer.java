@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockReceivedAndDeletedRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockReportContextProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockReportRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.CommitBlockSynchronizationRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeCommandProto;
@@ -29,6 +30,8 @@ import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatReq
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ReceivedDeletedBlockInfoProto.BlockStatus;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.RegisterDatanodeResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.StorageBlockReportProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.StorageReceivedDeletedBlocksProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.BlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.NNHAStatusHeartbeatProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.NNHAStatusHeartbeatProto.State;
@@ -44,8 +47,15 @@ final class FakeNamespaceServer implements AutoCloseable {
   final AtomicInteger remainingLeaseRejections = new AtomicInteger();
   final AtomicInteger remainingDroppedReports = new AtomicInteger();
   final List<CommitBlockSynchronizationRequestProto> recoveries = new CopyOnWriteArrayList<>();
+  final List<FullReport> fullReports = new CopyOnWriteArrayList<>();
   volatile boolean grantLeases = true;
   volatile String clusterId = "test";
+
+  /** One blockReport call. */
+  record FullReport(
+      int nodeIndex, BlockReportContextProto context, int storageCount, boolean sorted) {}
+
+  private final Map<Long, String> storageIdsOfNodeZero = new HashMap<>();
 
   private final EventLoopGroup eventLoops = Transport.newEventLoopGroup("fake-server", 1);
   private final Map<Integer, Map<Long, Replica>> replicasByNode = new HashMap<>();
@@ -151,25 +161,49 @@ final class FakeNamespaceServer implements AutoCloseable {
               "expired"));
       return;
     }
-    CodedInputStream input =
-        ByteString.copyFrom(request.getReports(0).getBlocksBuffersList()).newCodedInput();
-    var replicas = new TreeMap<Long, Replica>();
+    int nodeIndex = getNodeIndex(request.getRegistration());
+    if (request.getContext().getCurRpc() == 0) {
+      replicasByNode.put(nodeIndex, new HashMap<>());
+    }
+    boolean sorted = true;
+    for (StorageBlockReportProto report : request.getReportsList()) {
+      long previousId = 0;
+      for (Replica replica : decodeReplicas(report)) {
+        sorted &= replica.blockId() > previousId;
+        previousId = replica.blockId();
+        checkStorage(nodeIndex, replica.blockId(), report.getStorage().getStorageUuid());
+        if (replicasByNode.get(nodeIndex).put(replica.blockId(), replica) != null) {
+          throw new IOException("Duplicate replica: blockId=" + replica.blockId());
+        }
+      }
+    }
+    fullReports.add(
+        new FullReport(nodeIndex, request.getContext(), request.getReportsCount(), sorted));
+    call.sendEmptyReply();
+  }
+
+  private static List<Replica> decodeReplicas(StorageBlockReportProto report) throws IOException {
+    CodedInputStream input = ByteString.copyFrom(report.getBlocksBuffersList()).newCodedInput();
+    List<Replica> replicas = new ArrayList<>();
     while (!input.isAtEnd()) {
       long blockId = input.readSInt64();
       long length = input.readUInt64();
-      if (replicas.ceilingKey(blockId) != null) {
-        throw new IOException("Report is not in ID order: blockId=" + blockId);
-      }
-      replicas.put(
-          blockId,
+      replicas.add(
           new Replica(
-              blockId, input.readUInt64(), length, ReplicaState.values()[input.readEnum()]));
+              blockId, input.readUInt64(), length, ReplicaState.fromOrdinal(input.readEnum())));
     }
-    if (replicas.size() != request.getReports(0).getNumberOfBlocks()) {
+    if (replicas.size() != report.getNumberOfBlocks()) {
       throw new IOException("numberOfBlocks differs from replicaCount=" + replicas.size());
     }
-    replicasByNode.put(getNodeIndex(request.getRegistration()), replicas);
-    call.sendEmptyReply();
+    return replicas;
+  }
+
+  /** Fails the call if node 0 has reported the block in another storage before. */
+  private void checkStorage(int nodeIndex, long blockId, String storageId) {
+    if (nodeIndex == 0
+        && !storageIdsOfNodeZero.computeIfAbsent(blockId, _ -> storageId).equals(storageId)) {
+      throw new IllegalStateException("Replica has changed its storage: blockId=" + blockId);
+    }
   }
 
   private void handleIncrementalReport(RpcCall call, BlockReceivedAndDeletedRequestProto request) {
@@ -177,9 +211,17 @@ final class FakeNamespaceServer implements AutoCloseable {
       call.closeConnection();
       return;
     }
-    Map<Long, Replica> replicas = replicasByNode.get(getNodeIndex(request.getRegistration()));
-    for (var change : request.getBlocks(0).getBlocksList()) {
+    request
+        .getBlocksList()
+        .forEach(report -> applyChanges(getNodeIndex(request.getRegistration()), report));
+    call.sendEmptyReply();
+  }
+
+  private void applyChanges(int nodeIndex, StorageReceivedDeletedBlocksProto report) {
+    Map<Long, Replica> replicas = replicasByNode.get(nodeIndex);
+    for (var change : report.getBlocksList()) {
       BlockProto block = change.getBlock();
+      checkStorage(nodeIndex, block.getBlockId(), report.getStorageUuid());
       ReplicaState state =
           change.getStatus() == BlockStatus.RECEIVED
               ? ReplicaState.FINALIZED
@@ -189,7 +231,6 @@ final class FakeNamespaceServer implements AutoCloseable {
       replicas.compute(
           block.getBlockId(), (_, _) -> change.getStatus() == BlockStatus.DELETED ? null : replica);
     }
-    call.sendEmptyReply();
   }
 
   private static boolean decrementIfPositive(AtomicInteger counter) {

@@ -2,6 +2,7 @@ package io.qjfs.storagesim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.qjfs.storagesim.site.SiteAge;
 import io.qjfs.storagesim.site.SiteModel;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,7 +18,7 @@ import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.io.TempDir;
 
 class ReplicaLogTest {
-  private static final SiteModel SITE = new SiteModel(0.00001, 1);
+  private static final SiteModel SITE = new SiteModel(0.00001, 1, SiteAge.FRESH);
   private static final int BLOCK_COUNT = 60;
 
   @RepeatedTest(50)

@@ -4,13 +4,17 @@ import static io.qjfs.storagesim.ReplicaState.BEING_WRITTEN;
 import static io.qjfs.storagesim.ReplicaState.FINALIZED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.qjfs.common.config.Subnet;
 import io.qjfs.protocol.client.RpcTimeouts;
+import io.qjfs.storagesim.FakeNamespaceServer.FullReport;
 import io.qjfs.storagesim.site.NodeTopology;
+import io.qjfs.storagesim.site.SiteAge;
+import io.qjfs.storagesim.site.SiteBlocks;
 import io.qjfs.storagesim.site.SiteModel;
 import io.qjfs.storagesim.site.SiteParameters;
 import java.io.IOException;
@@ -20,8 +24,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.agrona.CloseHelper;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseProto;
@@ -36,14 +42,17 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(60)
 class StorageSimulatorTest {
   private static final int HOSTED_NODES = 4;
-  private static final SiteParameters SITE = new SiteParameters(0.00001, 1, HOSTED_NODES, false);
-  private static final long NEW_BLOCK_ID = 2L << 34;
+
+  private static final long NEW_BLOCK_ID = 100_000L << 34;
 
   @TempDir Path directory;
+  private SiteParameters site = new SiteParameters(0.00001, 1, HOSTED_NODES, false, SiteAge.AGED);
   private FakeNamespaceServer active;
   private FakeNamespaceServer standby;
   private StorageSimulator simulator;
@@ -60,25 +69,51 @@ class StorageSimulatorTest {
     CloseHelper.closeAll(control, simulator, active, standby);
   }
 
-  @Test
-  void reportsGeneratedReplicasToEveryServerAndAgainOnRequest() throws Exception {
+  @ParameterizedTest
+  @EnumSource
+  void reportsGeneratedReplicasToEveryServerAndAgainOnRequest(SiteAge age) throws Exception {
+    site = new SiteParameters(0.00001, 1, HOSTED_NODES, false, age);
     startSimulator();
-    var model = new SiteModel(SITE);
-    Map<Long, Replica> expected = new TreeMap<>();
-    for (long id = SiteModel.FIRST_BLOCK_ID; model.containsBlock(id); id++) {
-      if (model.findReplicaPosition(2, id) >= 0) {
-        expected.put(id, new Replica(id, 1001, model.getBlockLength(id), FINALIZED));
-      }
-    }
+    Map<Long, Replica> expected = listGeneratedReplicas(2);
     assertThat(active.getReplicas(2)).isEqualTo(expected).isEqualTo(standby.getReplicas(2));
+    assertThat(active.fullReports)
+        .extracting(FullReport::storageCount, FullReport::sorted)
+        .containsOnly(age == SiteAge.AGED ? tuple(12, false) : tuple(1, true));
 
     control.reregisterAllNodes();
     waitForReports();
     assertThat(control.getStatistics().reportedReplicaCount())
-        .isEqualTo(model.getBlockCount() * 3 * 4);
+        .isEqualTo(
+            4
+                * IntStream.range(0, HOSTED_NODES)
+                    .mapToLong(node -> listGeneratedReplicas(node).size())
+                    .sum());
 
     standby.clearRegistrations();
     waitUntil(() -> standby.getReplicas(2).equals(expected));
+  }
+
+  @Test
+  void sendsOneCallForEachStorageFromAMillionReplicas() throws Exception {
+    site = new SiteParameters(0.0052, 1, 30, false, SiteAge.AGED);
+    standby.grantLeases = false;
+    simulator = new StorageSimulator(createOptions(8, 2, List.of()));
+    control = new SimulatorControl(List.of(simulator.getControlAddress()));
+    waitUntil(() -> control.getStatistics().fullReportCount() == 2);
+
+    assertThat(active.fullReports)
+        .filteredOn(report -> report.nodeIndex() == 8)
+        .extracting(FullReport::storageCount)
+        .containsExactly(12);
+    List<FullReport> calls =
+        active.fullReports.stream().filter(report -> report.nodeIndex() == 9).toList();
+    var context = calls.getFirst().context().toBuilder().setTotalRpcs(12);
+    assertThat(calls)
+        .containsExactlyElementsOf(
+            IntStream.range(0, 12)
+                .mapToObj(index -> new FullReport(9, context.setCurRpc(index).build(), 1, false))
+                .toList());
+    assertThat(active.getReplicas(9).size()).isBetween(1_000_000, 1_100_000);
   }
 
   @Test
@@ -140,13 +175,16 @@ class StorageSimulatorTest {
     assertThat(active.getReplicas(0)).isNullOrEmpty();
   }
 
-  @Test
-  void keepsReplicaListsAcrossRestarts() throws Exception {
+  @ParameterizedTest
+  @EnumSource
+  void keepsReplicaListsAcrossRestarts(SiteAge age) throws Exception {
+    site = new SiteParameters(0.00001, 1, HOSTED_NODES, false, age);
     startSimulator();
     List<Long> generatedIds = List.copyOf(active.getReplicas(0).keySet());
     control.storeReplicas(NEW_BLOCK_ID, 1001, 77, BEING_WRITTEN, 0);
-    control.storeReplicas(generatedIds.get(5000), 1002, 5, FINALIZED, 0);
-    active.addCommand(0, createBlockCommand(Action.INVALIDATE, generatedIds.get(767), 1001, 0));
+    control.storeReplicas(generatedIds.get(5000), 1L << 40, 5, FINALIZED, 0);
+    long stamp = active.getReplicas(0).get(generatedIds.get(767)).generationStamp();
+    active.addCommand(0, createBlockCommand(Action.INVALIDATE, generatedIds.get(767), stamp, 0));
     waitUntil(() -> !active.getReplicas(0).containsKey(generatedIds.get(767)));
     Map<Long, Replica> expected = active.getReplicas(0);
 
@@ -157,6 +195,7 @@ class StorageSimulatorTest {
       startSimulator();
       assertThat(active.getReplicas(0)).isEqualTo(expected);
     }
+    assertThat(active.fullReports).allMatch(report -> report.sorted() == (age == SiteAge.FRESH));
     simulator.close();
     assertThatIOException()
         .isThrownBy(() -> new StorageSimulator(createOptions(0, 2, List.of())))
@@ -216,6 +255,21 @@ class StorageSimulatorTest {
     assertThat(channel.isOpen()).isFalse();
   }
 
+  private Map<Long, Replica> listGeneratedReplicas(int nodeIndex) {
+    var model = new SiteModel(site);
+    SiteBlocks blocks = model.getBlocks();
+    return LongStream.range(0, model.getBlockCount())
+        .filter(rank -> blocks.findReplicaPosition(nodeIndex, rank) >= 0)
+        .mapToObj(
+            rank ->
+                new Replica(
+                    blocks.getBlockId(rank),
+                    blocks.getGenerationStamp(rank),
+                    blocks.getLength(rank),
+                    FINALIZED))
+        .collect(Collectors.toMap(Replica::blockId, replica -> replica));
+  }
+
   private void startSimulator() throws Exception {
     simulator = new StorageSimulator(createOptions(0, HOSTED_NODES, List.of()));
     control = new SimulatorControl(List.of(simulator.getControlAddress()));
@@ -233,8 +287,8 @@ class StorageSimulatorTest {
             peers,
             List.of(),
             false),
-        new SimulatorOptions.NodeRange(HOSTED_NODES, firstNode, nodeCount),
-        SITE,
+        new SimulatorOptions.NodeRange(site.nodeCount(), firstNode, nodeCount),
+        site,
         Duration.ofMillis(20),
         RpcTimeouts.STOCK_DEFAULTS,
         Duration.ofDays(10_000));

@@ -19,7 +19,8 @@ public final class NamespaceChunkWriter {
   private static final int GROUP_BYTES = 16 << 10;
 
   /** What one writer contributes to the header chunk. */
-  public record Totals(long recordDigest, long lastInodeId, long lastBlockId) {}
+  public record Totals(
+      long recordDigest, long lastInodeId, long lastBlockId, long lastGenerationStamp) {}
 
   private final ChunkSink sink;
   private final int chunkBytes;
@@ -34,6 +35,7 @@ public final class NamespaceChunkWriter {
   private final Name previousName = new Name();
   private final Inode scratch = new Inode();
   private final Counters counters = new Counters();
+  private byte[] nextExtension = Bytes.EMPTY;
   private int currentDirectory;
 
   public NamespaceChunkWriter(ChunkSink sink) {
@@ -44,6 +46,11 @@ public final class NamespaceChunkWriter {
     this.sink = sink;
     this.chunkBytes = chunkBytes;
     chunk.writeByte(ChunkFormat.VERSION);
+  }
+
+  /** Sets the extension of the next inode of {@link #beginDirectory} or {@link #addFile}. */
+  public void setNextExtension(byte[] extension) {
+    nextExtension = extension;
   }
 
   /** Writes a directory that has {@code childCount} children in all, and makes it current. */
@@ -79,7 +86,7 @@ public final class NamespaceChunkWriter {
 
   /**
    * Adds a closed file as the next child of the current directory. Its blocks are the first {@code
-   * ceil(length / blockSize)} elements of {@code blockIds}, with the initial generation stamp.
+   * ceil(length / blockSize)} elements of {@code blockIds} and {@code generationStamps}.
    */
   public void addFile(
       byte[] name,
@@ -89,7 +96,8 @@ public final class NamespaceChunkWriter {
       long modificationTime,
       long accessTime,
       long length,
-      long[] blockIds)
+      long[] blockIds,
+      long[] generationStamps)
       throws IOException {
     scratch.type = EntryType.FILE;
     scratch.name.setBytes(name, 0, nameLength);
@@ -97,8 +105,8 @@ public final class NamespaceChunkWriter {
     long blockSize = attributes.getBlockSize();
     for (int i = 0; i * blockSize < length; i++) {
       long blockLength = Math.min(blockSize, length - i * blockSize);
-      scratch.blocks.addBlock(blockIds[i], NamespaceView.INITIAL_GENERATION_STAMP, blockLength);
-      counters.raiseLastValues(0, blockIds[i], 0);
+      scratch.blocks.addBlock(blockIds[i], generationStamps[i], blockLength);
+      counters.raiseLastValues(0, blockIds[i], generationStamps[i]);
     }
     writeEntry(scratch);
   }
@@ -108,7 +116,11 @@ public final class NamespaceChunkWriter {
     if (getChunkSize() > 1) {
       flushChunk();
     }
-    return new Totals(counters.recordDigest, counters.lastInodeId, counters.lastBlockId);
+    return new Totals(
+        counters.recordDigest,
+        counters.lastInodeId,
+        counters.lastBlockId,
+        counters.lastGenerationStamp);
   }
 
   /** Writes the one header chunk of a checkpoint and returns the namespace digest. */
@@ -117,7 +129,7 @@ public final class NamespaceChunkWriter {
     Counters sum = new Counters();
     for (Totals totals : writerTotals) {
       sum.recordDigest += totals.recordDigest();
-      sum.raiseLastValues(totals.lastInodeId(), totals.lastBlockId(), 0);
+      sum.raiseLastValues(totals.lastInodeId(), totals.lastBlockId(), totals.lastGenerationStamp());
     }
     return writeHeader(sink, sum);
   }
@@ -189,6 +201,8 @@ public final class NamespaceChunkWriter {
     scratch.attributes = attributes;
     scratch.modificationTime = modificationTime;
     scratch.accessTime = accessTime;
+    scratch.extension = nextExtension;
+    nextExtension = Bytes.EMPTY;
     scratch.blocks.clear();
     counters.raiseLastValues(inodeId, 0, 0);
   }

@@ -81,7 +81,16 @@ class LargeDirectoryTest {
         }
         for (int i = start; i < start + childCount / 4; i++) {
           byte[] name = toBytes("file" + (10_000_000 + i));
-          writer.addFile(name, name.length, 2 + i, FILE_ATTRIBUTES, 5, 6, 7, new long[] {i + 1});
+          writer.addFile(
+              name,
+              name.length,
+              2 + i,
+              FILE_ATTRIBUTES,
+              5,
+              6,
+              7,
+              new long[] {i + 1},
+              new long[] {NamespaceView.INITIAL_GENERATION_STAMP});
         }
         totals.add(writer.finishChunks());
       }

@@ -9,6 +9,7 @@ public enum CallType {
   GET_FILE_INFO("getFileInfo", false),
   GET_LISTING("getListing", false),
   GET_CONTENT_SUMMARY("getContentSummary", false),
+  RENEW_LEASE("renewLease", false),
   MKDIRS("mkdirs", true),
   CREATE("create", true),
   ADD_BLOCK("addBlock", true),

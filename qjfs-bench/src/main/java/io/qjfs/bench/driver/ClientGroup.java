@@ -26,7 +26,7 @@ import org.apache.hadoop.conf.Configuration;
  * group; the arguments named {@code ...ByWorker} are evaluated on each worker's own thread.
  */
 public final class ClientGroup implements AutoCloseable {
-  /** Descriptors for jars, event loops and stock clients. */
+  /** Descriptors for jars, event loops, stock clients and the holders of open files. */
   private static final int BASE_DESCRIPTOR_COUNT = 1000;
 
   /** Those and the clients of the methods scenario. */
@@ -37,19 +37,12 @@ public final class ClientGroup implements AutoCloseable {
   private final List<Function<String, Session>> sessionFactories;
   private int clientCount;
 
-  /** Pipelining workers sleep between batches, so they do not poll. */
-  private volatile boolean isPipelined;
-
   private ClientGroup(
       String name,
       int workerCount,
       SplittableRandom random,
       Function<Worker, Function<String, Session>> sessionFactoryByWorker) {
-    // A single worker only dispatches to the threads of stock clients, which is not worth a core.
-    eventLoops =
-        workerCount == 1
-            ? Transport.newEventLoopGroup(name, 1)
-            : Transport.newPollingEventLoopGroup(name, workerCount, () -> !isPipelined);
+    eventLoops = Transport.newEventLoopGroup(name, workerCount);
     workers =
         Stream.generate(() -> new Worker(eventLoops.next(), random.split()))
             .limit(workerCount)
@@ -106,7 +99,7 @@ public final class ClientGroup implements AutoCloseable {
 
   /** Stops the load and replaces every client. Clients connect on their first call. */
   public void setConnections(Connections connections) {
-    isPipelined = connections.pipelined();
+
     clientCount = connections.count();
     int workerCount = workers.size();
     runOnWorkers(

@@ -171,7 +171,7 @@ final class FastSession implements Session {
         // Calls that fail together switch servers once.
         if (switchCount == attemptSwitchCount) {
           switchCount++;
-          worker.recordServerSwitch();
+
           serverIndex = (serverIndex + 1) % connections.length;
           closeIfUnused(attemptServerIndex);
         }

@@ -1,7 +1,6 @@
 package io.qjfs.bench.driver;
 
 import io.netty.channel.EventLoop;
-import io.qjfs.common.placement.CpuPlacement;
 import io.qjfs.protocol.ProtoReader;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -34,9 +33,6 @@ final class Worker {
    */
   private static final long PIPELINE_TICK_NANOS = 500_000;
 
-  private static final long SWITCH_WINDOW_NANOS = 200_000_000;
-  private static final int FAILOVER_SWITCH_COUNT = 16;
-
   private final EventLoop eventLoop;
   private final SplittableRandom random;
   private Measurement measurement = new Measurement();
@@ -53,8 +49,6 @@ final class Worker {
   private int runningCount;
   private int activeServerIndex = -1;
   private int activeVersion;
-  private long switchWindowStartNanos = System.nanoTime();
-  private int switchCount;
 
   Worker(EventLoop eventLoop, SplittableRandom random) {
     this.eventLoop = eventLoop;
@@ -93,18 +87,6 @@ final class Worker {
     if (serverIndex != activeServerIndex && activeVersionWhenSent == activeVersion) {
       activeServerIndex = serverIndex;
       activeVersion++;
-    }
-  }
-
-  /** Pauses CPU placement when many clients begin to reconnect. */
-  void recordServerSwitch() {
-    long nowNanos = System.nanoTime();
-    if (nowNanos - switchWindowStartNanos > SWITCH_WINDOW_NANOS) {
-      switchWindowStartNanos = nowNanos;
-      switchCount = 0;
-    }
-    if (++switchCount == FAILOVER_SWITCH_COUNT) {
-      CpuPlacement.announceBurst();
     }
   }
 

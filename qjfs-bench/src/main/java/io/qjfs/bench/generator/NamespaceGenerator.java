@@ -24,6 +24,7 @@ public final class NamespaceGenerator {
   private final byte[] name = new byte[SiteInode.MAXIMUM_NAME_LENGTH];
   private final SiteAttributes attributes;
   private long[] blockIds = new long[0];
+  private long[] generationStamps = new long[0];
 
   private NamespaceGenerator(SiteModel model, SiteAttributes attributes, ChunkSink sink) {
     this.attributes = attributes;
@@ -74,6 +75,7 @@ public final class NamespaceGenerator {
 
   private void writeDirectory(long directoryIndex) throws IOException {
     int childCount = inode.selectInode(directoryIndex).getChildCount();
+    writer.setNextExtension(attributes.getExtension(inode));
     writer.beginDirectory(
         getDirectoryNumber(),
         inode.getInodeId(),
@@ -94,10 +96,13 @@ public final class NamespaceGenerator {
     int blockCount = inode.getBlockCount();
     if (blockIds.length < blockCount) {
       blockIds = new long[blockCount];
+      generationStamps = new long[blockCount];
     }
     for (int blockIndex = 0; blockIndex < blockCount; blockIndex++) {
       blockIds[blockIndex] = inode.getBlockId(blockIndex);
+      generationStamps[blockIndex] = inode.getGenerationStamp(blockIndex);
     }
+    writer.setNextExtension(attributes.getExtension(inode));
     writer.addFile(
         name,
         nameLength,
@@ -106,7 +111,8 @@ public final class NamespaceGenerator {
         inode.getModificationTime(),
         inode.getAccessTime(),
         inode.getLength(),
-        blockIds);
+        blockIds,
+        generationStamps);
   }
 
   private int getDirectoryNumber() {

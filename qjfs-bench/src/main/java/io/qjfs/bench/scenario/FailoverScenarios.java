@@ -14,10 +14,10 @@ final class FailoverScenarios {
 
   private FailoverScenarios() {}
 
-  static LoadSample runSignal(ScenarioRun run, Signal signal) {
+  static LoadSample runSignal(ScenarioRun run, Signal signal) throws IOException {
     String activeId = run.findActive();
     ScenarioRun.sleepSeconds(SECONDS_BEFORE_FAULT);
-    run.getCluster().recordResourceUsage();
+    run.getCluster().recordFinalFigures(List.of(activeId));
     run.markFault("Sending SIG%s to the active, %s".formatted(signal, activeId));
     run.getLocal().sendSignal(activeId, signal);
     ScenarioRun.sleepSeconds(run.getSeconds());
@@ -61,7 +61,7 @@ final class FailoverScenarios {
     // Both txids are read while the standby is frozen, so the edit count is a lower bound.
     long firstTxid = run.getAdmin().getNamespace(activeId).appliedTxid();
     ScenarioRun.sleepSeconds(run.getSeconds());
-    run.getCluster().recordResourceUsage();
+    run.getCluster().recordFinalFigures(List.of(activeId));
     long lastTxid = run.getAdmin().getNamespace(activeId).appliedTxid();
     run.markFault("Sending SIGKILL to %s and SIGCONT to %s".formatted(activeId, standbyId));
     run.getLocal().sendSignal(activeId, Signal.KILL);

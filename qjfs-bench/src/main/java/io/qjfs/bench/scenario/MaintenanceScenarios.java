@@ -78,11 +78,12 @@ final class MaintenanceScenarios {
     // No read of the subtree may still be running when it is deleted.
     load.stopLoad();
     load.startSiteLoad();
-    try (DistributedFileSystem fileSystem = load.openSuperuserFileSystem()) {
+    try (DistributedFileSystem fileSystem = load.openOperatorFileSystem()) {
       String standbyId = run.findStandby();
       run.markFault("Checkpoint, summary of the root, listing and recursive delete");
       CompletableFuture<Double> checkpoint = run.getAdmin().startCheckpoint(standbyId);
       long fileCount = fileSystem.getContentSummary(ROOT).getFileCount();
+      result.putFigure("summaryMs", ScenarioRun.getSecondsSince(run.getFaultNanos()) * 1e3);
       if (fileCount < model.getFileCount()) {
         load.recordWrongAnswer(
             "getContentSummary /: fileCount=%d, expected at least %d"

@@ -96,8 +96,7 @@ final class MethodScenario {
       timeOneClient(layout, configuration);
       timeCommands(layout, configuration);
     }
-    return new LoadSample(
-        ScenarioRun.getSecondsSince(startNanos), total, new Measurement(), new Measurement());
+    return new LoadSample(ScenarioRun.getSecondsSince(startNanos), total);
   }
 
   private void fillDirectory(Layout layout, long entryCount) {

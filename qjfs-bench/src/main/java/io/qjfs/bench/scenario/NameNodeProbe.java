@@ -21,6 +21,15 @@ record NameNodeProbe(ClusterStatus topology) implements ServerProbe {
 
   @Override
   public long getAppliedTxid(String id) throws IOException {
+    return readTxid(id, "LastAppliedOrWrittenTxId");
+  }
+
+  @Override
+  public long getCheckpointTxid(String id) throws IOException {
+    return readTxid(id, "MostRecentCheckpointTxId");
+  }
+
+  private long readTxid(String id, String key) throws IOException {
     String uri =
         "http://%s/jmx?get=Hadoop:service=NameNode,name=NameNodeInfo::%s"
             .formatted(
@@ -30,7 +39,7 @@ record NameNodeProbe(ClusterStatus topology) implements ServerProbe {
     try (InputStream input = connection.getInputStream()) {
       JsonNode bean = JsonMapper.shared().readTree(input).required("beans").required(0);
       JsonNode info = JsonMapper.shared().readTree(bean.required(TXID_ATTRIBUTE).asString());
-      return Long.parseLong(info.required("LastAppliedOrWrittenTxId").asString());
+      return Long.parseLong(info.required(key).asString());
     }
   }
 

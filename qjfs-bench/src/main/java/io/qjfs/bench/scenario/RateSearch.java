@@ -1,6 +1,8 @@
 package io.qjfs.bench.scenario;
 
 import java.io.IOException;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.DoublePredicate;
 import java.util.stream.IntStream;
 
@@ -21,6 +23,11 @@ final class RateSearch {
 
   private static final double MINIMUM_GAIN = 1.03;
 
+  /** Attempts that bisect the range between the held rate and the next higher one that failed. */
+  private static final int MAXIMUM_REFINEMENT_COUNT = 3;
+
+  private static final double ACCEPTED_RANGE_FACTOR = 1.1;
+
   /** The system under test. Rates are in operations per second. */
   interface Trials {
     /** Returns whether {@code rate} meets the latency limit for about a second. */
@@ -40,12 +47,13 @@ final class RateSearch {
 
   /**
    * Returns the highest rate that held, or 0. It takes at most 2.5 times {@code holdSeconds}, plus
-   * one more attempt if no rate has held by then.
+   * one more attempt if no rate has held by then, plus the refinements.
    */
   static double findHighestRate(Trials trials, double probedRate, double holdSeconds)
       throws IOException {
     double deadlineSeconds = trials.getTimeSeconds() + START_PERIOD_FACTOR * holdSeconds;
     double heldRate = 0;
+    NavigableSet<Double> failedRates = new TreeSet<>();
     double rate = ATTEMPT_STEP * probedRate;
     while (trials.getTimeSeconds() < deadlineSeconds && rate > MINIMUM_GAIN * heldRate) {
       double startSeconds = trials.getTimeSeconds();
@@ -55,6 +63,7 @@ final class RateSearch {
             findHigherRate(
                 trials, rate, Math.min(deadlineSeconds, trials.getTimeSeconds() + holdSeconds / 4));
       } else {
+        failedRates.add(rate);
         // A late failure leaves time for fewer attempts, so it lowers the rate by up to half more.
         double durationFactor =
             Math.pow(0.5, Math.min(1, (trials.getTimeSeconds() - startSeconds) / holdSeconds));
@@ -62,7 +71,30 @@ final class RateSearch {
         rate *= durationFactor * step;
       }
     }
-    return heldRate == 0 && trials.holdRate(rate / 2, deadlineSeconds) ? rate / 2 : heldRate;
+    if (heldRate == 0 && trials.holdRate(rate / 2, deadlineSeconds)) {
+      heldRate = rate / 2;
+    }
+    Double failedRate = failedRates.higher(heldRate);
+    return heldRate == 0 || failedRate == null
+        ? heldRate
+        : refineRate(trials, heldRate, failedRate);
+  }
+
+  private static double refineRate(Trials trials, double heldRate, double failedRate)
+      throws IOException {
+    double lowRate = heldRate;
+    double highRate = failedRate;
+    for (int count = 0;
+        count < MAXIMUM_REFINEMENT_COUNT && highRate > ACCEPTED_RANGE_FACTOR * lowRate;
+        count++) {
+      double rate = Math.sqrt(lowRate * highRate);
+      if (trials.holdRate(rate, 0)) {
+        lowRate = rate;
+      } else {
+        highRate = rate;
+      }
+    }
+    return lowRate;
   }
 
   /**

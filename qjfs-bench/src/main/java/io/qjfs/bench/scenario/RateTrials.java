@@ -31,8 +31,7 @@ final class RateTrials implements RateSearch.Trials {
   private RateTrials(ScenarioRun run, double saturationRate) {
     this.run = run;
     highestServedRate = saturationRate;
-    heldSample =
-        new LoadSample(run.getSeconds(), new Measurement(), new Measurement(), new Measurement());
+    heldSample = new LoadSample(run.getSeconds(), new Measurement());
   }
 
   /** Returns the calls of the highest rate that held, or no calls if none held. */

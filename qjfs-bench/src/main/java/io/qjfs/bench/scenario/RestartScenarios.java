@@ -4,7 +4,7 @@ import io.qjfs.bench.workload.LoadSample;
 import io.qjfs.bench.workload.SiteLoad;
 import io.qjfs.harness.ClusterStatus;
 import io.qjfs.harness.Polling;
-import io.qjfs.storagesim.site.SiteModel;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,9 +17,9 @@ final class RestartScenarios {
 
   private RestartScenarios() {}
 
-  static LoadSample runRebuildStandby(ScenarioRun run) {
+  static LoadSample runRebuildStandby(ScenarioRun run) throws IOException {
     String standbyId = run.findStandby();
-    run.getCluster().recordResourceUsage();
+    run.getCluster().recordFinalFigures(List.of(standbyId));
     run.getLocal().killNode(standbyId);
     run.getLocal().wipeNode(standbyId);
     run.markFault("Starting " + standbyId + " with an empty disk");
@@ -32,21 +32,21 @@ final class RestartScenarios {
   }
 
   /** The load pauses during the outage, as blocked clients do, and resumes on the cold servers. */
-  static LoadSample runColdStart(ScenarioRun run) {
+  static LoadSample runColdStart(ScenarioRun run) throws IOException {
     SiteLoad load = run.getLoad();
     List<String> ids = new ArrayList<>(run.getCluster().getNodeIds(ClusterStatus.NAMESPACE_ROLE));
     ids.addAll(run.getCluster().getNodeIds(ClusterStatus.JOURNAL_ROLE));
     load.stopLoad();
-    run.getCluster().recordResourceUsage();
+    run.getCluster().recordFinalFigures(run.getCluster().getNodeIds(ClusterStatus.NAMESPACE_ROLE));
     run.getLocal().killNodes(ids);
     run.markFault("Starting every server after SIGKILL: " + ids);
     Map<String, CompletableFuture<Double>> phases = startPhaseTimers(run);
     run.getLocal().startAllNodes();
-    load.getNamespace().setMinimumLocationCount(1);
+    load.getNamespace().setFullyReported(false);
     try {
       load.runReads(PROBE_READ_COUNT);
     } finally {
-      load.getNamespace().setMinimumLocationCount(SiteModel.REPLICATION);
+      load.getNamespace().setFullyReported(true);
     }
     run.getResult().putFigure("firstReadSeconds", ScenarioRun.getSecondsSince(run.getFaultNanos()));
     run.getCluster().waitUntilHealthy();

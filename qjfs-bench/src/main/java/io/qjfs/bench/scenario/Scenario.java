@@ -72,6 +72,15 @@ public enum Scenario {
     return requirement;
   }
 
+  /** Returns whether a namespace server restarts, and so replays the edits after a checkpoint. */
+  boolean restartsServer() {
+    return this == FAILOVER_KILL
+        || this == FAILOVER_TERM
+        || this == LAGGING_STANDBY
+        || this == REBUILD_STANDBY
+        || this == COLD_START;
+  }
+
   /** Returns whether the scenario runs once for each selected mix. */
   boolean usesMix() {
     return this == THROUGHPUT

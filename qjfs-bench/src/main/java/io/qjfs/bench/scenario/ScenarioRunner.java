@@ -71,6 +71,10 @@ public final class ScenarioRunner {
       log.printEvent("Waiting for every namespace server and its full block reports");
       // A launcher returns only after the block reports; a running cluster may still lack some.
       cluster.waitUntilHealthy();
+      if (cluster.hasAdmin()) {
+        // Entries that were dropped before this run do not count against it.
+        cluster.takeDroppedAuditCount();
+      }
     }
     if (!load.getNamespace().isGenerated()) {
       log.printEvent(
@@ -92,7 +96,10 @@ public final class ScenarioRunner {
     }
   }
 
-  /** Returns whether a scenario had a wrong answer or a failed call, or could not finish. */
+  /**
+   * Returns whether a scenario had a wrong answer, a failed call, a false failover or a dropped
+   * audit entry, or could not finish.
+   */
   public boolean hasFailed() {
     return failed;
   }
@@ -103,6 +110,7 @@ public final class ScenarioRunner {
       long startNanos = System.nanoTime();
       var result = new ScenarioResult(scenario.toString());
       result.putValue("scale", load.getNamespace().getModel().getParameters().scale());
+      result.putValue("site", load.getNamespace().getModel().getParameters().age().toString());
       if (scenario.usesMix()) {
         result.putValue("mix", mix.name().toLowerCase(Locale.ROOT));
       }
@@ -140,12 +148,18 @@ public final class ScenarioRunner {
     if (settings.activeCoreCount() != null && settings.activeCoreCount() < cores.size()) {
       cluster.confineActive(run.findActive(), cores, settings.activeCoreCount());
     }
+    long preparationMillis = System.currentTimeMillis();
+    int startFailoverCount = load.getFailoverCount();
+    if (scenario.restartsServer()) {
+      if (load.getNamespace().getModel().getParameters().isAged()) {
+        CheckpointAging.ageCheckpoint(run);
+      }
+      result.putValue("checkpointAgeEdits", CheckpointAging.getAgeEdits(run));
+    }
     log.printEvent("%s: the load starts".formatted(scenario));
     load.startSiteLoad();
     ScenarioRun.sleepSeconds(warmupSeconds);
     warmupSeconds = Math.min(warmupSeconds, REPEATED_WARMUP_SECONDS);
-    long startMillis = System.currentTimeMillis();
-    int startFailoverCount = load.getFailoverCount();
     var meter = new ResourceMeter(run);
     run.resetFaultTime();
     load.takeSample();
@@ -155,12 +169,14 @@ public final class ScenarioRunner {
     putLatencies(sample, run.getFaultNanos(), result);
     // Clients miss a server that takes over from itself, and a restarted server forgets its own.
     int failoverCount =
-        Math.max(load.getFailoverCount() - startFailoverCount, putTakeovers(startMillis, result));
+        Math.max(
+            load.getFailoverCount() - startFailoverCount, putTakeovers(preparationMillis, result));
     result.putValue("failovers", failoverCount);
     // The faults that an operator injects into a running cluster are unknown.
     if (cluster.isLocal()) {
-      result.putValue(
-          "falseFailovers", Math.max(0, failoverCount - scenario.getExpectedFailoverCount()));
+      int falseFailoverCount = Math.max(0, failoverCount - scenario.getExpectedFailoverCount());
+      result.putValue("falseFailovers", falseFailoverCount);
+      failIfPositive("False failovers", falseFailoverCount);
     }
     if (settings.outputDirectory() != null) {
       var files = new TimelineFiles(settings.outputDirectory());
@@ -179,6 +195,13 @@ public final class ScenarioRunner {
     }
   }
 
+  private void failIfPositive(String description, long count) {
+    if (count > 0) {
+      failed = true;
+      log.printEvent("%s fail the run: count=%d".formatted(description, count));
+    }
+  }
+
   private static void putLatencies(LoadSample sample, long faultNanos, ScenarioResult result) {
     Measurement calls = sample.site();
     result.putFigure("operationsPerSecond", sample.getOperationsPerSecond());
@@ -193,6 +216,9 @@ public final class ScenarioRunner {
     }
     if (sample.provider().getCallCount() > 0) {
       result.putFigure("providerStallMs", sample.provider().getMaximumMillis());
+    }
+    if (sample.defaultTimeout().getCallCount() > 0) {
+      result.putFigure("defaultTimeoutStallMs", sample.defaultTimeout().getMaximumMillis());
     }
     result.putFigure("callsPerSecond", (double) calls.getCallCount() / sample.seconds());
     result.putFigure("readP50Ms", calls.getReadMillis(50));
@@ -257,6 +283,9 @@ public final class ScenarioRunner {
     NamespaceServerStatus.Namespace namespace =
         cluster.getAdmin().getNamespace(cluster.getAdmin().getServerIds().getFirst());
     BlockStatistics blocks = namespace.blocks();
+    long droppedAuditCount = cluster.takeDroppedAuditCount();
+    result.putValue("droppedAuditEntries", droppedAuditCount);
+    failIfPositive("Dropped audit entries", droppedAuditCount);
     result.putValue("inodes", namespace.fileCount() + namespace.directoryCount());
     result.putValue("blocks", blocks.blockCount());
     result.putValue("replicas", blocks.replicaCount());

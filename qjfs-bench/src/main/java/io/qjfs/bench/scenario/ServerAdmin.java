@@ -2,6 +2,7 @@ package io.qjfs.bench.scenario;
 
 import static java.util.Objects.requireNonNull;
 
+import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.common.admin.AdminClient;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.ServerConfig;
@@ -79,6 +80,12 @@ final class ServerAdmin implements ServerProbe {
   @Override
   public long getAppliedTxid(String id) throws IOException {
     return getNamespace(id).appliedTxid();
+  }
+
+  @Override
+  public long getCheckpointTxid(String id) throws IOException {
+    CheckpointInfo checkpoint = getStatus(id).lastCheckpoint();
+    return checkpoint == null ? 0 : checkpoint.txid();
   }
 
   @Override

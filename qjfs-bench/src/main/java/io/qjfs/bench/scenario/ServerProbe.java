@@ -8,6 +8,8 @@ import java.time.Duration;
 interface ServerProbe {
   long getAppliedTxid(String id) throws IOException;
 
+  long getCheckpointTxid(String id) throws IOException;
+
   /** Returns the memory that the namespace takes outside the Java heap. */
   long getOffHeapBytes(String id) throws IOException;
 

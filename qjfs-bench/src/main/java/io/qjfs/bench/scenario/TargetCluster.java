@@ -46,6 +46,8 @@ public final class TargetCluster implements AutoCloseable {
   private final ClusterStatus topology;
   private final AtomicLong relocatedCount = new AtomicLong();
   private final Map<String, Map<Long, Double>> cpuSecondsByNodeAndPid = new HashMap<>();
+  private final Map<String, Long> droppedAuditCountsByServer = new HashMap<>();
+  private long droppedAuditCount;
   private long peakRssBytes;
 
   private TargetCluster(
@@ -269,10 +271,31 @@ public final class TargetCluster implements AutoCloseable {
     return secondsByPid.values().stream().mapToDouble(Double::doubleValue).sum();
   }
 
-  /** Records the CPU times and memory peaks, which end with a process. Call it before a kill. */
-  void recordResourceUsage() {
+  /** Records the figures that end with a process. Call it before killing {@code serverIds}. */
+  void recordFinalFigures(List<String> serverIds) throws IOException {
     topology.nodes().forEach(node -> updateCpuSeconds(node.id()));
     updatePeakRssBytes();
+    if (admin != null) {
+      updateDroppedAuditCount(serverIds);
+      serverIds.forEach(droppedAuditCountsByServer::remove);
+    }
+  }
+
+  /** Returns the number of audit entries that servers have dropped since the previous call. */
+  long takeDroppedAuditCount() throws IOException {
+    updateDroppedAuditCount(getAdmin().getServerIds());
+    long count = droppedAuditCount;
+    droppedAuditCount = 0;
+    return count;
+  }
+
+  private void updateDroppedAuditCount(List<String> serverIds) throws IOException {
+    for (String id : serverIds) {
+      long count = getAdmin().getStatus(id).droppedAuditEntryCount();
+      // The count decreases if an operator restarts a server of a running cluster.
+      droppedAuditCount += Math.max(0, count - droppedAuditCountsByServer.getOrDefault(id, 0L));
+      droppedAuditCountsByServer.put(id, count);
+    }
   }
 
   /** Kills every node, which is faster than a regular stop if the data is not needed again. */

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.qjfs.bench.generator.NamespaceGenerator;
 import io.qjfs.bench.generator.SiteAttributes;
+import io.qjfs.storagesim.site.SiteAge;
 import io.qjfs.storagesim.site.SiteInode;
 import io.qjfs.storagesim.site.SiteModel;
 import io.qjfs.storagesim.site.SiteParameters;
@@ -58,7 +59,8 @@ public final class MemoryBenchmark {
   }
 
   public static void main(String[] arguments) throws IOException {
-    SiteModel model = new SiteModel(new SiteParameters(Double.parseDouble(arguments[0]), 1));
+    SiteModel model =
+        new SiteModel(new SiteParameters(Double.parseDouble(arguments[0]), 1, SiteAge.FRESH));
     if (arguments[1].equals("built")) {
       measureBuiltStore(model);
       return;

@@ -1,6 +1,7 @@
 package io.qjfs.bench.store;
 
 import io.qjfs.bench.generator.NamespaceGenerator;
+import io.qjfs.storagesim.site.SiteAge;
 import io.qjfs.storagesim.site.SiteInode;
 import io.qjfs.storagesim.site.SiteModel;
 import io.qjfs.storagesim.site.SiteParameters;
@@ -47,7 +48,7 @@ public final class StoreBenchmark {
   private final long expectedDigest;
 
   private StoreBenchmark(double scale, double hotShare) throws IOException {
-    SiteModel model = new SiteModel(new SiteParameters(scale, 1));
+    SiteModel model = new SiteModel(new SiteParameters(scale, 1, SiteAge.FRESH));
     NamespaceGenerator.writeChunks(
         model,
         (type, bytes) ->

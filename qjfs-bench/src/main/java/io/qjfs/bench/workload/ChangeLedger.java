@@ -7,7 +7,6 @@ import io.qjfs.bench.driver.CallType;
 import io.qjfs.bench.driver.ClientIdentity;
 import io.qjfs.bench.driver.Operation;
 import io.qjfs.protocol.ProtoReader;
-import io.qjfs.storagesim.site.SiteInode;
 import io.qjfs.storagesim.site.SiteModel;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -36,13 +35,9 @@ final class ChangeLedger {
   /** With 64 output directories, the busiest 4 receive 71% of the changes. */
   private static final double OUTPUT_DIRECTORY_EXPONENT = 1.5;
 
-  /** A file's addBlock calls are sequential, so thousands would delay each stop of the load. */
-  private static final long MAXIMUM_FILE_LENGTH = 64 * SiteModel.BLOCK_SIZE;
-
   private static final byte[] NO_SUFFIX = new byte[0];
 
-  private final SiteModel model;
-  private final SiteInode lengthSample;
+  private final FileLengths lengths;
   private final FileWrite.Context context;
   private final SplittableRandom random;
   private final List<String> namePrefixes;
@@ -58,7 +53,7 @@ final class ChangeLedger {
   private int singleFileCount;
   private int jobCount;
   private int nextNameIndex;
-  private long unassignedBytes;
+
   private long abortedCount;
   private byte @Nullable [] lastRemovedPath;
 
@@ -70,11 +65,11 @@ final class ChangeLedger {
       String workerName,
       int targetFileCount,
       SplittableRandom random) {
-    this.model = model;
+
     this.context = context;
     this.targetFileCount = targetFileCount;
     this.random = random;
-    lengthSample = model.newInode();
+    lengths = new FileLengths(model, random);
     namePrefixes = outputDirectories.stream().map(path -> path + "/" + workerName + "-").toList();
     outputDirectoryRanks =
         new ZipfDistribution(
@@ -89,7 +84,7 @@ final class ChangeLedger {
   }
 
   Operation newCreate() {
-    long length = drawLength();
+    long length = lengths.drawLength();
     WrittenFile file;
     if (singleFileCount < targetFileCount / 2) {
       singleFileCount++;
@@ -104,16 +99,8 @@ final class ChangeLedger {
       String suffix = "/part-" + openJobFileCount++ + "-" + newRandomDigits() + ".parquet";
       file = new WrittenFile(openJob, suffix.getBytes(US_ASCII), length, FILE_PERMISSION);
     }
-    return new TrackedOperation(new FileWrite(context, file, false), () -> addFile(file));
-  }
-
-  /** Draws from the site's file lengths. The excess of a very long file goes to the next files. */
-  private long drawLength() {
-    long inodeIndex = random.nextLong(model.getDirectoryCount(), model.getInodeCount());
-    unassignedBytes += lengthSample.selectInode(inodeIndex).getLength();
-    long length = Math.min(unassignedBytes, MAXIMUM_FILE_LENGTH);
-    unassignedBytes -= length;
-    return length;
+    return new TrackedOperation(
+        new FileWrite(context, file, FILE_PERMISSION, FileWrite.Mode.CREATE), () -> addFile(file));
   }
 
   private void addFile(WrittenFile file) {

@@ -18,7 +18,11 @@ interface ExpectedInode {
 
   long getLength();
 
+  /** Returns the mode, plus {@link FileStatusReply#ACL_BIT} if the inode has an ACL. */
   int getPermission();
+
+  /** Returns 0 for a directory. */
+  int getReplication();
 
   /** Throws if a known owner or group differs from that in {@code status}. */
   void checkOwnership(FileStatusReply status);

@@ -8,12 +8,16 @@ import io.qjfs.bench.driver.WrongAnswerException;
 import io.qjfs.protocol.ProtoReader;
 import io.qjfs.storagesim.site.WordTable;
 import java.util.Arrays;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.HdfsFileStatusProto;
 import org.jspecify.annotations.Nullable;
 
 /** Reusable decoder of an HdfsFileStatusProto. */
 final class FileStatusReply {
   static final int DIRECTORY_TYPE = 1;
   static final int FILE_TYPE = 2;
+
+  /** Set in {@link #permission} from the flags, because the stock client drops the sent bit. */
+  static final int ACL_BIT = 1 << 12;
 
   /** A string field, as a range of the reader's array. */
   static final class Text {
@@ -74,6 +78,7 @@ final class FileStatusReply {
 
   void readMessage(ProtoReader reader) {
     clearFields();
+    boolean hasAcl = false;
     int limit = reader.beginMessage();
     while (reader.hasRemaining()) {
       int tag = reader.readTag();
@@ -94,9 +99,12 @@ final class FileStatusReply {
         case (11 << 3) | VARINT -> blockSize = reader.readVarint();
         case (13 << 3) | VARINT -> inodeId = reader.readVarint();
         case (14 << 3) | VARINT -> childCount = reader.readInt();
+        case (HdfsFileStatusProto.FLAGS_FIELD_NUMBER << 3) | VARINT ->
+            hasAcl = (reader.readInt() & HdfsFileStatusProto.Flags.HAS_ACL_VALUE) != 0;
         default -> reader.skipField(tag);
       }
     }
+    permission = (permission & ~ACL_BIT) | (hasAcl ? ACL_BIT : 0);
     reader.endMessage(limit);
   }
 

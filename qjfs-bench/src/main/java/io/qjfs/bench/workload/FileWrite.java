@@ -34,22 +34,36 @@ final class FileWrite implements Operation {
    *
    * @param closeTimeout the time after which the stock client's close() throws if complete has
    *     returned false
+   * @param reportsReceiving whether storage nodes also report the start of each replica
    */
-  record Context(ReplyChecker checker, ReplicaWriter replicaWriter, Duration closeTimeout) {}
+  record Context(
+      ReplyChecker checker,
+      ReplicaWriter replicaWriter,
+      Duration closeTimeout,
+      boolean reportsReceiving) {}
+
+  enum Mode {
+    CREATE,
+    OVERWRITE,
+    /** Leaves the file open and its last block being written. */
+    LEAVE_OPEN
+  }
 
   private final Context context;
   private final WrittenFile file;
-  private final boolean overwrite;
+  private final int permission;
+  private final Mode mode;
   private CallType callType = CallType.CREATE;
   private byte @Nullable [] poolId;
   private int addedBlockCount;
   private int completeRetryCount;
   private long completeStartNanos;
 
-  FileWrite(Context context, WrittenFile file, boolean overwrite) {
+  FileWrite(Context context, WrittenFile file, int permission, Mode mode) {
+    this.permission = permission;
     this.context = context;
     this.file = file;
-    this.overwrite = overwrite;
+    this.mode = mode;
   }
 
   @Override
@@ -62,9 +76,10 @@ final class FileWrite implements Operation {
     file.writePath(request, 1);
     if (callType == CallType.CREATE) {
       file.setOwner(client.user());
-      Changes.writePermissionField(request, 2, file.getPermission());
+      Changes.writePermissionField(request, 2, permission);
       writeBytesField(request, 3, client.clientName());
-      writeVarintField(request, 4, overwrite ? CREATE_FLAG | OVERWRITE_FLAG : CREATE_FLAG);
+      writeVarintField(
+          request, 4, mode == Mode.OVERWRITE ? CREATE_FLAG | OVERWRITE_FLAG : CREATE_FLAG);
       writeBooleanField(request, 5, true);
       writeVarintField(request, 6, SiteModel.REPLICATION);
       writeVarintField(request, 7, BLOCK_SIZE);
@@ -96,6 +111,8 @@ final class FileWrite implements Operation {
     }
     if (addedBlockCount < file.getBlockCount()) {
       callType = CallType.ADD_BLOCK;
+    } else if (mode == Mode.LEAVE_OPEN) {
+      return FINISHED;
     } else {
       callType = CallType.COMPLETE;
       completeStartNanos = System.nanoTime();
@@ -110,16 +127,26 @@ final class FileWrite implements Operation {
           Arrays.copyOfRange(
               reply.getArray(), block.poolIdOffset, block.poolIdOffset + block.poolIdLength);
     }
+    boolean staysOpen = mode == Mode.LEAVE_OPEN && addedBlockCount == file.getBlockCount() - 1;
+    if (staysOpen || context.reportsReceiving()) {
+      storeReplicas(block, 0, ReplicaState.BEING_WRITTEN);
+    }
+    if (!staysOpen) {
+      storeReplicas(block, getBlockLength(addedBlockCount), ReplicaState.FINALIZED);
+    }
+    file.setBlock(addedBlockCount++, block);
+  }
+
+  private void storeReplicas(LocatedBlockReply block, long length, ReplicaState state) {
     context
         .replicaWriter()
         .storeReplicas(
             block.blockId,
             block.generationStamp,
-            getBlockLength(addedBlockCount),
-            ReplicaState.FINALIZED,
+            length,
+            state,
             block.nodeIndexes,
             block.locationCount);
-    file.setBlock(addedBlockCount++, block);
   }
 
   private long getCompleteDelayMillis() {

@@ -5,12 +5,22 @@ import io.qjfs.bench.driver.Measurement;
 /**
  * The calls that finished in one period.
  *
- * @param site calls of the fast driver and of the stock clients
+ * @param site calls of the fast driver, the holders of open files and the stock clients
  * @param stock calls of the stock clients only
  * @param provider calls of the clients with the qjfs failover provider
+ * @param defaultTimeout calls of the stock clients with Hadoop's default timeouts
  */
 public record LoadSample(
-    double seconds, Measurement site, Measurement stock, Measurement provider) {
+    double seconds,
+    Measurement site,
+    Measurement stock,
+    Measurement provider,
+    Measurement defaultTimeout) {
+  /** A sample without calls of stock clients. */
+  public LoadSample(double seconds, Measurement site) {
+    this(seconds, site, new Measurement(), new Measurement(), new Measurement());
+  }
+
   public double getOperationsPerSecond() {
     return site.getOperationCount() / seconds;
   }
@@ -21,6 +31,7 @@ public record LoadSample(
         seconds + next.seconds,
         site.addMeasurement(next.site),
         stock.addMeasurement(next.stock),
-        provider.addMeasurement(next.provider));
+        provider.addMeasurement(next.provider),
+        defaultTimeout.addMeasurement(next.defaultTimeout));
   }
 }

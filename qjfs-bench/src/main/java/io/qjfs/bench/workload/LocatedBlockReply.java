@@ -13,7 +13,7 @@ final class LocatedBlockReply {
   private static final int NODE_INDEX_DIGIT_COUNT = 6;
 
   /** A block has excess replicas for a while if a report arrives after its re-replication. */
-  final int[] nodeIndexes = new int[2 * SiteModel.REPLICATION];
+  final int[] nodeIndexes = new int[2 * SiteModel.MAXIMUM_REPLICATION];
 
   int locationCount;
   long blockId;

@@ -62,10 +62,34 @@ final class ModelInode implements ExpectedInode {
     return inode.getLength();
   }
 
-  /** A directory that a concurrent mkdirs created as a parent inherits its permission. */
+  /**
+   * A written inode may inherit its permission: a directory that a concurrent mkdirs created as a
+   * parent, or a file below a generated default ACL.
+   */
   @Override
   public int getPermission() {
-    return generated || !isDirectory() ? inode.getPermission() : UNKNOWN;
+    if (generated) {
+      return inode.getPermission() | (inode.hasAcl() ? FileStatusReply.ACL_BIT : 0);
+    }
+    return isDirectory() || inode.hasAcl() ? UNKNOWN : getWrittenPermission();
+  }
+
+  /** Returns the mode of client calls. They set neither group nor ACL, so everyone may read. */
+  int getWrittenPermission() {
+    return inode.getPermission() | (isDirectory() ? 0005 : 0004);
+  }
+
+  @Override
+  public int getReplication() {
+    return generated || isDirectory() ? inode.getReplication() : SiteModel.REPLICATION;
+  }
+
+  ExpectedSummary getSummary() {
+    SiteInode.Summary totals = inode.getSummary();
+    return generated
+        ? new ExpectedSummary(totals, inode.getNameQuota(), inode.getSpaceQuota())
+        : ExpectedSummary.createForWrittenFiles(
+            totals.fileCount(), totals.directoryCount(), totals.length());
   }
 
   @Override
@@ -93,13 +117,13 @@ final class ModelInode implements ExpectedInode {
 
   @Override
   public long getGenerationStamp(int blockIndex) {
-    return generated ? SiteModel.GENERATION_STAMP : UNKNOWN;
+    return generated ? inode.getGenerationStamp(blockIndex) : UNKNOWN;
   }
 
   @Override
   public void getReplicaNodes(int blockIndex, int[] nodeIndexes) {
     if (generated) {
-      model.getReplicaNodes(inode.getBlockId(blockIndex), nodeIndexes);
+      model.getBlocks().getReplicaNodes(inode.getBlockRank(blockIndex), nodeIndexes);
     } else {
       Arrays.fill(nodeIndexes, UNKNOWN);
     }
@@ -107,6 +131,6 @@ final class ModelInode implements ExpectedInode {
 
   @Override
   public int getMinimumLocationCount() {
-    return namespace.getMinimumLocationCount();
+    return namespace.isFullyReported() ? getReplication() : 1;
   }
 }

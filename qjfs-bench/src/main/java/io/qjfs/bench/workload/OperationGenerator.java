@@ -62,6 +62,10 @@ final class OperationGenerator {
         firstIndex, count, new ZipfDistribution(generator, rankCount, ZIPF_EXPONENT));
   }
 
+  FileWrite.Context getContext() {
+    return context;
+  }
+
   ChangeLedger getLedger() {
     return ledger;
   }
@@ -102,7 +106,7 @@ final class OperationGenerator {
       int position = random.nextInt(pageCount) * Reads.LISTING_PAGE_SIZE;
       return new Reads.GetListing(checker, directory, position, position);
     }
-    return new Reads.GetContentSummary(directory.getPath(), directory.getSiteInode().getSummary());
+    return new Reads.GetContentSummary(directory.getPath(), directory.getSummary());
   }
 
   private Operation newGetBlockLocations(ExpectedInode file) {
@@ -146,22 +150,25 @@ final class OperationGenerator {
 
   /** Returns the operation that creates or overwrites an inode, or null if it is excluded. */
   @Nullable Operation newInodeWrite(long inodeIndex) {
-    SiteInode inode = model.newInode().selectInode(inodeIndex);
-    if (namespace.isExcluded(inode)) {
+    ModelInode inode = selectInode(inodeIndex);
+    if (namespace.isExcluded(inode.getSiteInode())) {
       return null;
     }
-    byte[] path = Arrays.copyOf(pathBuffer, inode.writePath(pathBuffer, 0));
+    byte[] path = Arrays.copyOf(pathBuffer, inode.getSiteInode().writePath(pathBuffer, 0));
     return inode.isDirectory()
-        ? new Changes.Mkdirs(path, inode.getPermission())
-        : newUntrackedWrite(path, inode.getLength(), inode.getPermission());
+        ? new Changes.Mkdirs(path, inode.getWrittenPermission())
+        : newUntrackedWrite(
+            path, inode.getLength(), inode.getWrittenPermission(), inode.getPermission());
   }
 
   /** Returns the write of a file that the ledger does not record. */
-  Operation newUntrackedWrite(byte[] path, long length, int permission) {
+  Operation newUntrackedWrite(
+      byte[] path, long length, int requestedPermission, int expectedPermission) {
     return new FileWrite(
         context,
-        new WrittenFile(new WrittenEntry(path, false), new byte[0], length, permission),
-        true);
+        new WrittenFile(new WrittenEntry(path, false), new byte[0], length, expectedPermission),
+        requestedPermission,
+        FileWrite.Mode.OVERWRITE);
   }
 
   /** Returns reads of the status and of all locations of every file in the ledger. */

@@ -12,7 +12,6 @@ import io.qjfs.bench.driver.ClientIdentity;
 import io.qjfs.bench.driver.Operation;
 import io.qjfs.bench.driver.WrongAnswerException;
 import io.qjfs.protocol.ProtoReader;
-import io.qjfs.storagesim.site.SiteInode;
 import io.qjfs.storagesim.site.SiteModel;
 
 /** The read operations. */
@@ -94,7 +93,7 @@ final class Reads {
     }
   }
 
-  record GetContentSummary(String path, SiteInode.Summary expected) implements Operation {
+  record GetContentSummary(String path, ExpectedSummary expected) implements Operation {
     @Override
     public CallType getCallType() {
       return CallType.GET_CONTENT_SUMMARY;

@@ -8,10 +8,12 @@ import static io.qjfs.storagesim.site.SiteModel.REPLICATION;
 import io.qjfs.bench.driver.WrongAnswerException;
 import io.qjfs.protocol.ProtoReader;
 import io.qjfs.storagesim.site.SiteInode;
+import io.qjfs.storagesim.site.SiteModel;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ContentSummaryProto;
 
 /**
  * Compares replies with expected values, and throws {@link WrongAnswerException} at the first
@@ -25,7 +27,7 @@ final class ReplyChecker {
   private final LocatedBlockReply block = new LocatedBlockReply();
   private final byte[] name = new byte[SiteInode.MAXIMUM_NAME_LENGTH];
 
-  private final int[] expectedNodes = new int[REPLICATION];
+  private final int[] expectedNodes = new int[SiteModel.MAXIMUM_REPLICATION];
   private final LongFunction<Set<Integer>> replicaNodesByBlock;
 
   /** {@code replicaNodesByBlock} may block; it is called only for an unexpected location. */
@@ -84,7 +86,7 @@ final class ReplyChecker {
     checkValue("inodeId", expected.getInodeId(), status.inodeId);
     checkValue("permission", expected.getPermission(), status.permission);
     checkValue("modificationTime", expected.getModificationTime(), status.modificationTime);
-    checkValue("replication", directory ? 0 : REPLICATION, status.replication);
+    checkValue("replication", expected.getReplication(), status.replication);
     checkValue("blockSize", directory ? 0 : BLOCK_SIZE, status.blockSize);
     checkValue("childCount", expected.getChildCount(), status.childCount);
     expected.checkOwnership(status);
@@ -167,13 +169,15 @@ final class ReplyChecker {
     checkValue("blockLength", Math.min(BLOCK_SIZE, fileLength - offset), block.length);
     checkValue("corrupt", 0, block.corrupt ? 1 : 0);
     expected.getReplicaNodes(blockIndex, expectedNodes);
+    int replication = expected.getReplication();
     int unmatchedMask = 0;
     for (int index = 0; index < block.locationCount; index++) {
       // No branch for each node, because the order of the locations is unpredictable.
       int smallestDifference = Integer.MAX_VALUE;
-      for (int node : expectedNodes) {
+      for (int replica = 0; replica < replication; replica++) {
         smallestDifference =
-            Math.min(smallestDifference, Math.abs(node - block.nodeIndexes[index]));
+            Math.min(
+                smallestDifference, Math.abs(expectedNodes[replica] - block.nodeIndexes[index]));
       }
       if (smallestDifference != 0 && expectedNodes[0] != ExpectedInode.UNKNOWN) {
         unmatchedMask |= 1 << index;
@@ -183,7 +187,7 @@ final class ReplyChecker {
         || (unmatchedMask != 0 && !areReplicasStored(unmatchedMask))) {
       throw new WrongAnswerException(
           "locations of block " + block.blockId,
-          Arrays.toString(expectedNodes),
+          Arrays.toString(Arrays.copyOf(expectedNodes, replication)),
           Arrays.toString(Arrays.copyOf(block.nodeIndexes, block.locationCount)));
     }
   }
@@ -226,13 +230,15 @@ final class ReplyChecker {
     return position;
   }
 
-  static void checkContentSummary(ProtoReader reply, SiteInode.Summary expected) {
+  static void checkContentSummary(ProtoReader reply, ExpectedSummary expected) {
     seekMessageField(reply, 1, "summary");
     reply.beginMessage();
     long length = -1;
     long fileCount = -1;
     long directoryCount = -1;
     long spaceConsumed = -1;
+    long nameQuota = -1;
+    long spaceQuota = -1;
     while (reply.hasRemaining()) {
       int tag = reply.readTag();
       switch (tag) {
@@ -240,12 +246,18 @@ final class ReplyChecker {
         case (2 << 3) | VARINT -> fileCount = reply.readVarint();
         case (3 << 3) | VARINT -> directoryCount = reply.readVarint();
         case (5 << 3) | VARINT -> spaceConsumed = reply.readVarint();
+        case (ContentSummaryProto.QUOTA_FIELD_NUMBER << 3) | VARINT ->
+            nameQuota = reply.readVarint();
+        case (ContentSummaryProto.SPACEQUOTA_FIELD_NUMBER << 3) | VARINT ->
+            spaceQuota = reply.readVarint();
         default -> reply.skipField(tag);
       }
     }
     var actual = new SiteInode.Summary(fileCount, directoryCount, length, spaceConsumed);
-    if (!actual.equals(expected)) {
-      throw new WrongAnswerException("summary", expected, actual);
+    if (!actual.equals(expected.totals())) {
+      throw new WrongAnswerException("summary", expected.totals(), actual);
     }
+    checkValue("nameQuota", expected.nameQuota(), nameQuota);
+    checkValue("spaceQuota", expected.spaceQuota(), spaceQuota);
   }
 }

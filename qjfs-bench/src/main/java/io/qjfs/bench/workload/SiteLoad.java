@@ -10,12 +10,11 @@ import io.qjfs.bench.driver.Measurement;
 import io.qjfs.bench.driver.Operation;
 import io.qjfs.harness.StockClients;
 import io.qjfs.storagesim.ReplicaWriter;
-import io.qjfs.storagesim.site.SiteInode;
 import io.qjfs.storagesim.site.SiteModel;
+import io.qjfs.storagesim.site.SiteParameters;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -38,8 +37,9 @@ import org.apache.hadoop.ipc.Client;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The site's traffic against one cluster: a fast driver, stock clients and provider clients, plus
- * superuser clients for work outside the site workload. One thread controls it.
+ * The site's traffic against one cluster: a fast driver, three kinds of stock client and the
+ * holders of open files, plus task clients for work outside the site workload. One thread controls
+ * it.
  */
 public final class SiteLoad implements AutoCloseable {
   /** The parent of every run's directory. The load changes nothing outside it. */
@@ -47,7 +47,6 @@ public final class SiteLoad implements AutoCloseable {
 
   public static final int PIPELINED_CONNECTION_COUNT = 256;
 
-  private static final String PROVIDER_CLASS = "io.qjfs.client.QjfsFailoverProxyProvider";
   private static final String SUPERUSER = System.getProperty("user.name");
   private static final int STOCK_THREAD_COUNT = 32;
   private static final int STOCK_OPERATIONS_PER_SECOND = 320;
@@ -57,6 +56,9 @@ public final class SiteLoad implements AutoCloseable {
   private static final int OUTPUT_DIRECTORY_COUNT = 64;
   private static final int SITE_LEDGER_FILE_COUNT = 60_000;
   private static final int MINIMUM_LEDGER_FILE_COUNT = 512;
+  private static final int SITE_OPEN_FILE_COUNT = 50_000;
+  private static final int HOLDER_CONNECTION_COUNT = 32;
+  private static final String HOLDER_USER = SiteModel.getOwnerName(SiteModel.OWNER_COUNT - 1);
   private static final int BULK_DEPTH = 8;
   private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration PROGRESS_INTERVAL = Duration.ofMinutes(2);
@@ -73,7 +75,15 @@ public final class SiteLoad implements AutoCloseable {
   private final Clients fastClients;
   private final Clients stockClients;
   private final Clients providerClients;
-  private final Clients superuserClients;
+  private final Clients taskClients;
+  private final Clients defaultTimeoutClients;
+  private final Clients holderClients;
+  private final OpenFiles openFiles;
+  private final boolean aged;
+
+  /** The user of the task clients. */
+  private String taskUser = "";
+
   private Measurement errors = new Measurement();
   private long sampleStartNanos = System.nanoTime();
 
@@ -134,21 +144,39 @@ public final class SiteLoad implements AutoCloseable {
         addClients(
             ClientGroup.createStockGroup("stock", configuration, random),
             MINIMUM_LEDGER_FILE_COUNT);
-    var providerConfiguration = new Configuration(configuration);
-    String nameservice = URI.create(configuration.get("fs.defaultFS")).getHost();
-    providerConfiguration.set("dfs.client.failover.proxy.provider." + nameservice, PROVIDER_CLASS);
+
     providerClients =
         addClients(
-            ClientGroup.createStockGroup("provider", providerConfiguration, random),
+            ClientGroup.createStockGroup(
+                "provider", ClientConfigurations.addProvider(configuration), random),
             MINIMUM_LEDGER_FILE_COUNT);
-    superuserClients =
+    taskClients =
         addClients(
-            ClientGroup.createFastGroup("superuser", threadCount, configuration, random),
+            ClientGroup.createFastGroup("task", threadCount, configuration, random),
             SITE_LEDGER_FILE_COUNT);
+    Configuration defaultTimeouts = ClientConfigurations.restoreDefaultTimeouts(configuration);
+    defaultTimeoutClients =
+        addClients(
+            ClientGroup.createStockGroup("default-timeout", defaultTimeouts, random),
+            defaultTimeouts,
+            MINIMUM_LEDGER_FILE_COUNT);
+    holderClients = addClients(ClientGroup.createFastGroup("holder", 1, configuration, random), 0);
+    SiteParameters site = namespace.getModel().getParameters();
+    aged = site.isAged();
+    openFiles =
+        new OpenFiles(
+            runDirectory + "/logs",
+            aged ? (int) (SITE_OPEN_FILE_COUNT * Math.min(1, settings.load())) : 0,
+            !site.emptyFiles());
   }
 
   private Clients addClients(ClientGroup group, int ledgerFileCount) {
-    int timeoutMillis = Client.getRpcTimeout(configuration);
+    return addClients(group, configuration, ledgerFileCount);
+  }
+
+  private Clients addClients(
+      ClientGroup group, Configuration groupConfiguration, int ledgerFileCount) {
+    int timeoutMillis = Client.getRpcTimeout(groupConfiguration);
     Duration closeTimeout =
         Duration.ofMillis(timeoutMillis > 0 ? timeoutMillis : Integer.MAX_VALUE);
     List<OperationGenerator> generators = new ArrayList<>();
@@ -157,7 +185,8 @@ public final class SiteLoad implements AutoCloseable {
           new FileWrite.Context(
               new ReplyChecker(replicaNodesByBlock),
               new ReplicaWriter(eventLoop, simulators),
-              closeTimeout);
+              closeTimeout,
+              namespace.getModel().getParameters().isAged());
       String workerName = "task%d.%d".formatted(allClients.size(), generators.size());
       var ledger =
           new ChangeLedger(
@@ -181,7 +210,10 @@ public final class SiteLoad implements AutoCloseable {
     return namespace;
   }
 
-  /** Returns a directory that belongs to this run. The load uses only its child {@code output}. */
+  /**
+   * Returns a directory that belongs to this run. The load uses its children {@code output} and
+   * {@code logs}.
+   */
   public String getRunDirectory() {
     return runDirectory;
   }
@@ -192,6 +224,15 @@ public final class SiteLoad implements AutoCloseable {
 
   public DistributedFileSystem openSuperuserFileSystem() throws IOException {
     return StockClients.openFileSystem(configuration, SUPERUSER);
+  }
+
+  /** Returns the user of heavy operations, who on the aged site is the owner of the root. */
+  private String getOperator() {
+    return aged && namespace.isGenerated() ? namespace.getModel().newInode().getOwner() : SUPERUSER;
+  }
+
+  public DistributedFileSystem openOperatorFileSystem() throws IOException {
+    return StockClients.openFileSystem(configuration, getOperator());
   }
 
   /** Makes the JVM compile the driver's reconnection path. It needs no cluster. */
@@ -207,7 +248,11 @@ public final class SiteLoad implements AutoCloseable {
   /** Creates the clients, the output directories, and the files that the first changes act on. */
   public void prepareClients() throws IOException {
     try (DistributedFileSystem fileSystem = openSuperuserFileSystem()) {
-      for (String directory : outputDirectories) {
+      List<String> directories = new ArrayList<>(outputDirectories);
+      if (aged) {
+        directories.add(openFiles.getDirectory());
+      }
+      for (String directory : directories) {
         var path = new org.apache.hadoop.fs.Path(directory);
         fileSystem.mkdirs(path);
         fileSystem.setPermission(path, new FsPermission(0777));
@@ -218,13 +263,26 @@ public final class SiteLoad implements AutoCloseable {
     if (settings.providerClients()) {
       providerClients.group.setConnections(threads);
     }
+    if (aged) {
+      defaultTimeoutClients.group.setConnections(threads);
+    }
+    if (openFiles.getFileCount() > 0) {
+      holderClients.group.setConnections(
+          new Connections(HOLDER_CONNECTION_COUNT, _ -> HOLDER_USER, false, 0));
+      runIndexedOperations(
+          holderClients,
+          BULK_DEPTH,
+          openFiles.getFileCount(),
+          (generator, index) -> openFiles.newCreate(generator.getContext(), index));
+    }
     setPipelined(false);
-    List<Clients> siteClients = List.of(fastClients, stockClients, providerClients);
+    List<Clients> siteClients =
+        List.of(fastClients, stockClients, providerClients, defaultTimeoutClients);
     siteClients.forEach(
         clients ->
             clients.startClosedLoop(generator -> generator.getLedger().newInitialCreates(), 1));
     // At their regular rate, the stock clients' code would be compiled during the scenarios.
-    for (Clients clients : List.of(stockClients, providerClients)) {
+    for (Clients clients : List.of(stockClients, providerClients, defaultTimeoutClients)) {
       finishOperations(clients);
       clients.startClosedLoop(
           generator ->
@@ -267,28 +325,35 @@ public final class SiteLoad implements AutoCloseable {
     return mix.getOperationsPerSecond() * settings.load();
   }
 
-  /** Sets the fast driver's rate. Stock and provider clients add a small fixed rate. */
+  /** Sets the fast driver's rate. The other clients add a small fixed rate. */
   public void startOpenLoop(Mix mix, double operationsPerSecond) {
     fastClients.startOpenLoop(mix, operationsPerSecond);
     stockClients.startOpenLoop(mix, STOCK_OPERATIONS_PER_SECOND);
     providerClients.startOpenLoop(mix, STOCK_OPERATIONS_PER_SECOND);
+    defaultTimeoutClients.startOpenLoop(mix, STOCK_OPERATIONS_PER_SECOND);
+    startRenewals();
+  }
+
+  private void startRenewals() {
+    holderClients.group.startOpenLoop(_ -> openFiles::newRenewal, openFiles.getRenewalsPerSecond());
   }
 
   /** Makes each client of the fast driver keep {@code depth} operations running. */
   public void startClosedLoop(Mix mix, int depth) {
     fastClients.startClosedLoop(mix, depth);
+    startRenewals();
   }
 
   /** Adds one client that keeps {@code depth} operations running, until {@link #stopFlood}. */
   public void startFlood(Mix mix, int depth) {
-    connectSuperuser(1);
-    superuserClients.startClosedLoop(mix, depth);
+    connectTaskClients(getOperator(), 1);
+    taskClients.startClosedLoop(mix, depth);
   }
 
   /** Returns the flooding client's calls. */
   public Measurement stopFlood() {
-    superuserClients.group.stopLoad();
-    return finishOperations(superuserClients);
+    taskClients.group.stopLoad();
+    return finishOperations(taskClients);
   }
 
   /** Stops all load and waits for the running operations. */
@@ -311,7 +376,11 @@ public final class SiteLoad implements AutoCloseable {
     sampleStartNanos = nowNanos;
     Measurement stock = takeMeasurement(stockClients);
     return new LoadSample(
-        seconds, fast.addMeasurement(stock), stock, takeMeasurement(providerClients));
+        seconds,
+        fast.addMeasurement(stock).addMeasurement(takeMeasurement(holderClients)),
+        stock,
+        takeMeasurement(providerClients),
+        takeMeasurement(defaultTimeoutClients));
   }
 
   /** Every measurement passes through here, so that no error is dropped with a warm-up sample. */
@@ -340,13 +409,19 @@ public final class SiteLoad implements AutoCloseable {
   }
 
   /**
-   * Reads back every file that the acknowledged changes have left, and checks that no other exists.
-   * The load must be stopped and all written replicas reported.
+   * Reads back every file that the acknowledged changes have left, and checks that no other exists
+   * and that the open files are still open. The load must be stopped and all written replicas
+   * reported.
    *
    * @return the number of files
    */
   public long verifyChanges() {
-    connectSuperuser(PIPELINED_CONNECTION_COUNT);
+    runIndexedOperations(
+        holderClients,
+        BULK_DEPTH,
+        openFiles.getFileCount(),
+        (_, index) -> openFiles.newCheck(index));
+    connectTaskClients(getOperator(), PIPELINED_CONNECTION_COUNT);
     allClients.forEach(clients -> clients.startClosedLoop(OperationGenerator::newLedgerReads, 1));
     allClients.forEach(this::finishOperations);
     List<ChangeLedger> ledgers =
@@ -365,8 +440,7 @@ public final class SiteLoad implements AutoCloseable {
           countFixedDirectories() + entries.stream().filter(WrittenEntry::isDirectory).count();
       checkContentSummary(
           getLedgerDirectory(),
-          new SiteInode.Summary(
-              files.size(), directoryCount, length, length * SiteModel.REPLICATION));
+          ExpectedSummary.createForWrittenFiles(files.size(), directoryCount, length));
     }
     return files.size();
   }
@@ -384,8 +458,8 @@ public final class SiteLoad implements AutoCloseable {
         .count();
   }
 
-  private void checkContentSummary(String path, SiteInode.Summary expected) {
-    runOperations(1, 1, _ -> new Reads.GetContentSummary(path, expected));
+  private void checkContentSummary(String path, ExpectedSummary expected) {
+    runTask(getOperator(), 1, 1, 1, (_, _) -> new Reads.GetContentSummary(path, expected));
   }
 
   /** Creates the site's directories through client calls. */
@@ -401,7 +475,9 @@ public final class SiteLoad implements AutoCloseable {
 
   private Measurement writeInodes(long firstIndex, long count) {
     namespace.markRewritten();
-    return runAsSuperuser(
+    startRenewals();
+    return runTask(
+        SUPERUSER,
         PIPELINED_CONNECTION_COUNT,
         BULK_DEPTH,
         count,
@@ -410,39 +486,55 @@ public final class SiteLoad implements AutoCloseable {
 
   /** Creates {@code count} empty files outside the ledgers. */
   public Measurement writeEmptyFiles(long count, LongFunction<String> pathByIndex) {
-    return runAsSuperuser(
+    return runTask(
+        SUPERUSER,
         PIPELINED_CONNECTION_COUNT,
         BULK_DEPTH,
         count,
         (generator, index) ->
-            generator.newUntrackedWrite(pathByIndex.apply(index).getBytes(US_ASCII), 0, 0644));
+            generator.newUntrackedWrite(
+                pathByIndex.apply(index).getBytes(US_ASCII), 0, 0644, 0644));
   }
 
   /** Runs {@code count} reads of the site workload. */
   public Measurement runReads(int count) {
-    return runAsSuperuser(
-        PIPELINED_CONNECTION_COUNT, 1, count, (generator, _) -> generator.newOperation(Mix.READS));
+    return runTask(
+        getOperator(),
+        PIPELINED_CONNECTION_COUNT,
+        1,
+        count,
+        (generator, _) -> generator.newOperation(Mix.READS));
   }
 
   /** Lists every page of one of the site's directories. */
   public Measurement listDirectory(long directoryIndex) {
-    return runAsSuperuser(1, 1, 1, (generator, _) -> generator.newFullListing(directoryIndex));
+    return runTask(
+        getOperator(), 1, 1, 1, (generator, _) -> generator.newFullListing(directoryIndex));
   }
 
   /** Runs {@code count} operations as the superuser, one at a time on each of the clients. */
   public Measurement runOperations(
       int clientCount, long count, LongFunction<Operation> operationByIndex) {
-    return runAsSuperuser(clientCount, 1, count, (_, index) -> operationByIndex.apply(index));
+    return runTask(SUPERUSER, clientCount, 1, count, (_, index) -> operationByIndex.apply(index));
   }
 
-  private Measurement runAsSuperuser(
+  private Measurement runTask(
+      String user,
       int clientCount,
       int depth,
       long count,
       BiFunction<OperationGenerator, Long, @Nullable Operation> factory) {
-    connectSuperuser(clientCount);
+    connectTaskClients(user, clientCount);
+    return runIndexedOperations(taskClients, depth, count, factory);
+  }
+
+  private Measurement runIndexedOperations(
+      Clients clients,
+      int depth,
+      long count,
+      BiFunction<OperationGenerator, Long, @Nullable Operation> factory) {
     var nextIndex = new AtomicLong();
-    superuserClients.startClosedLoop(
+    clients.startClosedLoop(
         generator ->
             Stream.generate(nextIndex::getAndIncrement)
                 .takeWhile(index -> index < count)
@@ -451,12 +543,13 @@ public final class SiteLoad implements AutoCloseable {
                         Optional.ofNullable(factory.apply(generator, index)).ifPresent(sink))
                 .iterator(),
         depth);
-    return finishOperations(superuserClients);
+    return finishOperations(clients);
   }
 
-  private void connectSuperuser(int clientCount) {
-    if (superuserClients.group.getClientCount() != clientCount) {
-      superuserClients.group.setConnections(new Connections(clientCount, _ -> SUPERUSER, true, 0));
+  private void connectTaskClients(String user, int clientCount) {
+    if (taskClients.group.getClientCount() != clientCount || !user.equals(taskUser)) {
+      taskUser = user;
+      taskClients.group.setConnections(new Connections(clientCount, _ -> user, true, 0));
     }
   }
 

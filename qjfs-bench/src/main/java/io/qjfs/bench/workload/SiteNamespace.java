@@ -7,7 +7,7 @@ import io.qjfs.storagesim.site.SiteModel;
 public final class SiteNamespace {
   private final SiteModel model;
   private volatile boolean generated;
-  private volatile int minimumLocationCount = SiteModel.REPLICATION;
+  private volatile boolean fullyReported = true;
   private volatile long excludedSubtree = -1;
 
   /**
@@ -27,13 +27,15 @@ public final class SiteNamespace {
     return generated;
   }
 
-  int getMinimumLocationCount() {
-    return minimumLocationCount;
+  boolean isFullyReported() {
+    return fullyReported;
   }
 
-  /** Sets how many locations a block must have: fewer than 3 only while initial reports arrive. */
-  public void setMinimumLocationCount(int count) {
-    minimumLocationCount = count;
+  /**
+   * Sets whether a block must have all its locations. One suffices while initial reports arrive.
+   */
+  public void setFullyReported(boolean fullyReported) {
+    this.fullyReported = fullyReported;
   }
 
   void markRewritten() {

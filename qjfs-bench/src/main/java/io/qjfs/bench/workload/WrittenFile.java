@@ -92,6 +92,11 @@ final class WrittenFile implements ExpectedInode {
   }
 
   @Override
+  public int getReplication() {
+    return SiteModel.REPLICATION;
+  }
+
+  @Override
   public void checkOwnership(FileStatusReply status) {
     status.owner.checkEquals("owner", owner);
   }

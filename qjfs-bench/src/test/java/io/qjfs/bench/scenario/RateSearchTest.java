@@ -64,7 +64,17 @@ class RateSearchTest {
       assertThat(trials.runSearch())
           .as("startSeconds=%d", startSeconds)
           .isGreaterThan(trials.holdLimit / 3);
-      assertThat(trials.timeSeconds).isLessThan(3 * HOLD_SECONDS);
+      assertThat(trials.timeSeconds).isLessThan(6 * HOLD_SECONDS);
+    }
+  }
+
+  @Test
+  void findsTheLimitWithinATenthAfterALateFailure() throws IOException {
+    for (int limit = 450; limit < 900; limit += 25) {
+      var trials = new SimulatedTrials();
+      trials.holdLimit = limit;
+      trials.secondsUntilFailure = HOLD_SECONDS;
+      assertThat(trials.runSearch()).isBetween(0.9 * limit, (double) limit);
     }
   }
 

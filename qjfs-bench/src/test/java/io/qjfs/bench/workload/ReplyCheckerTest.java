@@ -10,8 +10,10 @@ import io.netty.buffer.Unpooled;
 import io.qjfs.bench.driver.WrongAnswerException;
 import io.qjfs.protocol.ProtoReader;
 import io.qjfs.storagesim.site.NodeTopology;
+import io.qjfs.storagesim.site.SiteAge;
 import io.qjfs.storagesim.site.SiteInode;
 import io.qjfs.storagesim.site.SiteModel;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -25,6 +27,7 @@ import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.DirectoryListing;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
+import org.apache.hadoop.hdfs.protocol.HdfsFileStatus.Flags;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DirectoryListingProto;
@@ -35,19 +38,21 @@ import org.apache.hadoop.hdfs.protocolPB.PBHelperClient;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.apache.hadoop.thirdparty.protobuf.Message;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The checks accept replies that Hadoop encodes from the model, and reject each corruption. */
 class ReplyCheckerTest {
   /** A node to which every block was re-replicated. */
   private static final int COPY_NODE = 998;
 
-  private final SiteModel model = new SiteModel(0.0001, 7);
+  private final SiteModel model = new SiteModel(0.0001, 7, SiteAge.AGED);
   private final SiteNamespace namespace = new SiteNamespace(model, true);
   private final ReplyChecker checker = new ReplyChecker(_ -> Set.of(COPY_NODE));
 
   @Test
   void checksEveryFieldOfAStatus() {
-    ModelInode file = findInode(inode -> inode.getBlockCount() == 3);
+    ModelInode file = findInode(inode -> inode.getBlockCount() == 3 && inode.hasAcl());
     HdfsFileStatusProto status = PBHelperClient.convert(createStatus(file.getSiteInode(), ""));
     assertAcceptsOnlyFirst(
         reply -> checker.checkFileInfo(reply, file),
@@ -58,17 +63,20 @@ class ReplyCheckerTest {
         status.toBuilder().setOwner(status.getOwner() + "0"),
         status.toBuilder().setGroup("lab999"),
         status.toBuilder().setModificationTime(1),
-        status.toBuilder().setBlockReplication(2),
+        status.toBuilder().setBlockReplication(status.getBlockReplication() + 1),
         status.toBuilder().setBlocksize(1),
         status.toBuilder().setPermission(PBHelperClient.convert(new FsPermission(0600))),
+        status.toBuilder().clearFlags(),
         status.toBuilder().clearLength());
     assertThatThrownBy(() -> checker.checkFileInfo(new ProtoReader(), file))
         .isInstanceOf(WrongAnswerException.class);
   }
 
-  @Test
-  void checksEveryBlockAndLocation() {
-    ModelInode file = findInode(inode -> inode.getBlockCount() == 3);
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void checksEveryBlockAndLocation(int replication) {
+    ModelInode file =
+        findInode(inode -> inode.getBlockCount() == 3 && inode.getReplication() == replication);
     List<LocatedBlock> blocks =
         IntStream.range(0, 3).mapToObj(index -> createBlock(file, index)).toList();
     LocatedBlocksProto located =
@@ -153,7 +161,8 @@ class ReplyCheckerTest {
         .isdir(inode.isDirectory())
         .path(name.getBytes(US_ASCII))
         .length(inode.getLength())
-        .replication(inode.isDirectory() ? 0 : SiteModel.REPLICATION)
+        .replication(inode.getReplication())
+        .flags(inode.hasAcl() ? EnumSet.of(Flags.HAS_ACL) : EnumSet.noneOf(Flags.class))
         .blocksize(inode.isDirectory() ? 0 : SiteModel.BLOCK_SIZE)
         .mtime(inode.getModificationTime())
         .perm(new FsPermission(inode.getPermission()))
@@ -165,7 +174,7 @@ class ReplyCheckerTest {
   }
 
   private static LocatedBlock createBlock(ModelInode file, int index) {
-    int[] nodeIndexes = new int[SiteModel.REPLICATION];
+    int[] nodeIndexes = new int[file.getReplication()];
     file.getReplicaNodes(index, nodeIndexes);
     var block =
         new LocatedBlock(
@@ -173,9 +182,9 @@ class ReplyCheckerTest {
                 "pool",
                 file.getBlockId(index),
                 file.getSiteInode().getBlockLength(index),
-                SiteModel.GENERATION_STAMP),
-            IntStream.of(2, 0, 1)
-                .mapToObj(replica -> createNode(nodeIndexes[replica]))
+                file.getGenerationStamp(index)),
+            IntStream.range(0, nodeIndexes.length)
+                .mapToObj(replica -> createNode(nodeIndexes[(replica + 2) % nodeIndexes.length]))
                 .toArray(DatanodeInfo[]::new));
     block.setStartOffset(index * SiteModel.BLOCK_SIZE);
     return block;

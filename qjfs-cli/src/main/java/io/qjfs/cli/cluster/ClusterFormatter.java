@@ -1,5 +1,6 @@
 package io.qjfs.cli.cluster;
 
+import io.qjfs.bench.generator.SiteAttributes;
 import io.qjfs.cli.server.FormatCommand;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.ServerConfig;
@@ -27,7 +28,9 @@ final class ClusterFormatter {
               .formatted(directory.getConfigFile()));
     }
     checkPortIsFree(new LocalPorts(options.basePort).getNamespaceServerPort(0));
-    ClusterConfig config = directory.writeConfig(createYaml(options), options.topology.overrides);
+    boolean needsGroups = settings.site() != null && settings.site().isAged();
+    String yaml = createYaml(options) + (needsGroups ? SiteAttributes.formatUserGroups() : "");
+    ClusterConfig config = directory.writeConfig(yaml, options.topology.overrides);
     CertificateAuthority.issueClusterIdentities(config, Duration.ofDays(3650), false);
     for (ServerConfig server :
         settings.site() == null ? config.getServers() : config.journalServers()) {

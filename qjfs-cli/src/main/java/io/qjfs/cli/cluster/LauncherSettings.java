@@ -1,6 +1,7 @@
 package io.qjfs.cli.cluster;
 
 import io.qjfs.common.PrivateFiles;
+import io.qjfs.storagesim.site.SiteAge;
 import io.qjfs.storagesim.site.SiteParameters;
 import java.io.IOException;
 import java.io.StringReader;
@@ -43,7 +44,9 @@ record LauncherSettings(
                 Double.parseDouble(scale),
                 Long.parseLong(properties.getProperty("seed")),
                 nodeCount,
-                Boolean.parseBoolean(properties.getProperty("empty-files"))));
+                Boolean.parseBoolean(properties.getProperty("empty-files")),
+                // Release 0.2.0 had only the fresh site.
+                SiteAge.valueOf(properties.getProperty("site", "FRESH"))));
   }
 
   void writeFile(Path file) throws IOException {
@@ -52,8 +55,8 @@ record LauncherSettings(
             .formatted(FORMAT_VERSION, basePort, storageNodeCount, simulatorCount, dataNodeCount);
     if (site != null) {
       text +=
-          "scale=%s\nseed=%d\nempty-files=%s\n"
-              .formatted(site.scale(), site.seed(), site.emptyFiles());
+          "scale=%s\nseed=%d\nempty-files=%s\nsite=%s\n"
+              .formatted(site.scale(), site.seed(), site.emptyFiles(), site.age().name());
     }
     PrivateFiles.writeFile(file, text);
   }
@@ -66,6 +69,7 @@ record LauncherSettings(
           List.of(
               "--scale=" + site.scale(),
               "--seed=" + site.seed(),
+              "--site=" + site.age(),
               "--empty-files=" + site.emptyFiles()));
     }
     return arguments;

@@ -2,6 +2,7 @@ package io.qjfs.cli.cluster;
 
 import io.qjfs.common.config.ConfigException;
 import io.qjfs.harness.TopologyOptions;
+import io.qjfs.storagesim.site.SiteAge;
 import io.qjfs.storagesim.site.SiteParameters;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,12 @@ final class StartOptions {
       description = "Seed of the generated namespace (default: 1).")
   long seed = 1;
 
+  @Option(
+      names = "--site",
+      paramLabel = "AGE",
+      description = "Variant of the generated namespace: aged or fresh (default: aged).")
+  SiteAge siteAge = SiteAge.AGED;
+
   @Option(names = "--generate-empty-files", description = "Generate files without blocks.")
   boolean emptyFiles;
 
@@ -70,7 +77,7 @@ final class StartOptions {
         nodeCount,
         Math.ceilDiv(nodeCount, nodesPerProcess),
         dataNodeCount,
-        scale == 0 ? null : new SiteParameters(scale, seed, nodeCount, emptyFiles));
+        scale == 0 ? null : new SiteParameters(scale, seed, nodeCount, emptyFiles, siteAge));
   }
 
   private static void checkRange(String option, int value, int minimum, int maximum) {

@@ -1,6 +1,7 @@
 package io.qjfs.cli.server;
 
 import io.qjfs.bench.generator.NamespaceGenerator;
+import io.qjfs.bench.generator.SiteAttributes;
 import io.qjfs.checkpoint.CheckpointRepository;
 import io.qjfs.checkpoint.CheckpointWriter;
 import io.qjfs.cli.ConfigOptions;
@@ -11,13 +12,17 @@ import io.qjfs.cli.Units;
 import io.qjfs.common.DataDirectory;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.server.ServerResources;
+import io.qjfs.storagesim.site.SiteAge;
 import io.qjfs.storagesim.site.SiteModel;
 import io.qjfs.storagesim.site.SiteParameters;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -60,13 +65,30 @@ public final class GenerateNamespaceCommand implements Callable<Integer> {
       description = "Number of simulated storage nodes.")
   private int nodeCount;
 
+  @Option(
+      names = "--site",
+      paramLabel = "AGE",
+      description = "Variant of the namespace: aged or fresh (default: aged).")
+  private SiteAge siteAge = SiteAge.AGED;
+
+  @Option(
+      names = "--groups-file",
+      paramLabel = "FILE",
+      description =
+          "Write the security.user-groups section that the aged site's users need in the"
+              + " configuration.")
+  private @Nullable Path groupsFile;
+
   @Option(names = "--empty-files", description = "Generate files without blocks.")
   private boolean emptyFiles;
 
   @Override
   public Integer call() throws IOException {
     ClusterConfig config = configOptions.loadConfig();
-    SiteParameters site = new SiteParameters(scale, seed, nodeCount, emptyFiles);
+    SiteParameters site = new SiteParameters(scale, seed, nodeCount, emptyFiles, siteAge);
+    if (groupsFile != null) {
+      Files.writeString(groupsFile, SiteAttributes.formatUserGroups());
+    }
     CheckpointRepository generated = null;
     for (String id : serverIds) {
       try (DataDirectory directory =

@@ -158,14 +158,16 @@ public final class ClientConnection {
   }
 
   /** Queues the request with {@code trailingFields} appended without a copy, and releases them. */
-  public void sendCall(ReplyHandler handler, ByteBuf trailingFields) {
-    queueRequest(handler, trailingFields.readableBytes());
+  public void sendCall(ReplyHandler handler, List<ByteBuf> trailingFields) {
+    queueRequest(handler, trailingFields.stream().mapToInt(ByteBuf::readableBytes).sum());
     resumeReplies();
     flushOutput();
-    if (socket == null) {
-      trailingFields.release();
-    } else {
-      socket.writeBuffer(trailingFields);
+    for (ByteBuf fields : trailingFields) {
+      if (socket == null) {
+        fields.release();
+      } else {
+        socket.writeBuffer(fields);
+      }
     }
   }
 

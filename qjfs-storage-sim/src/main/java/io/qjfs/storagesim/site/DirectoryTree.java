@@ -1,6 +1,8 @@
 package io.qjfs.storagesim.site;
 
+import java.util.Comparator;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 
 /**
  * The directories and the ranges of file indexes that they contain. Immutable.
@@ -31,6 +33,7 @@ final class DirectoryTree {
   private final RangeIndex projectsByFile;
   private final RangeIndex directoriesByFileOffset;
   private final long largestDirectory;
+  private final long typicalDepartment;
 
   DirectoryTree(
       long approximateDirectoryCount, long fileCount, double scale, SplittableRandom random) {
@@ -62,6 +65,16 @@ final class DirectoryTree {
     template = chooseTemplate(random);
     projectsByFile = new RangeIndex(firstFilesByProject);
     directoriesByFileOffset = new RangeIndex(fileOffsetsInProject);
+    long meanFileCount = fileCount / DEPARTMENT_COUNT;
+    typicalDepartment =
+        LongStream.rangeClosed(1, DEPARTMENT_COUNT)
+            .boxed()
+            .min(
+                Comparator.comparingLong(
+                    index ->
+                        Math.abs(
+                            getSubtreeEndFile(index) - getSubtreeFirstFile(index) - meanFileCount)))
+            .orElseThrow();
   }
 
   long getDirectoryCount() {
@@ -148,6 +161,27 @@ final class DirectoryTree {
 
   long getLargestDirectory() {
     return largestDirectory;
+  }
+
+  /** Returns the department whose file count is closest to the mean. */
+  long getTypicalDepartment() {
+    return typicalDepartment;
+  }
+
+  /** Returns the department that is or contains {@code directory}, or 0 for the root. */
+  long getDepartment(long directory) {
+    return directory < FIRST_PROJECT_DIRECTORY
+        ? directory
+        : 1 + getProject(directory) / projectsPerDepartment;
+  }
+
+  /** Returns the number of the project that is or contains {@code directory}, or -1. */
+  int findProject(long directory) {
+    return directory < FIRST_PROJECT_DIRECTORY ? -1 : getProject(directory);
+  }
+
+  boolean isProjectRoot(long directory) {
+    return directory >= FIRST_PROJECT_DIRECTORY && getOffsetInProject(directory) == 0;
   }
 
   private long getProjectRoot(long project) {

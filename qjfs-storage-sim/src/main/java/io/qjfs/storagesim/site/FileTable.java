@@ -1,17 +1,19 @@
 package io.qjfs.storagesim.site;
 
 import static io.qjfs.storagesim.site.SiteModel.BLOCK_SIZE;
+import static io.qjfs.storagesim.site.SiteModel.MAXIMUM_REPLICATION;
+import static io.qjfs.storagesim.site.SiteModel.REPLICATION;
 
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.SplittableRandom;
 
 /**
- * Lengths, creation order and block slots of the files, by file index. Immutable.
+ * Lengths, creation order and block ranks of the files, by file index. Immutable.
  *
  * <p>One period of up to 131,072 files, about 30 s of the site's peak creation rate, is sampled and
  * then repeated with offsets. Within a period each file starts at a random time and allocates a
- * block about once a second; a block's slot is the rank of its allocation time.
+ * block about once a second; blocks are ranked by their allocation time.
  */
 final class FileTable {
   private static final int MAXIMUM_PERIOD_FILE_COUNT = 1 << 17;
@@ -27,28 +29,35 @@ final class FileTable {
   private static final int FIELD_BITS = 21;
   private static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
 
+  private static final int REPLICATION_SHIFT = 56;
+
   private final long periodCount;
   private final int periodFileCount;
   private final long[] cumulativeLengths;
+  private final long[] cumulativeSpace;
   private final int[] cumulativeBlockCounts;
-  private final int[] slotsByBlock;
-  private final int[] lengthsBySlot;
+  private final int[] ranksByBlock;
+  private final int[] lengthsByRank;
 
   /**
-   * For each file of the period, its length and then a word with three fields: its creation rank,
-   * its first block's slot and that block's position in slotsByBlock. Most files need nothing else.
+   * For each file of the period, its length and replication, and then a word with three fields: its
+   * creation rank, its first block's rank and that block's position in ranksByBlock. Most files
+   * need nothing else.
    */
   private final long[] rows;
 
-  FileTable(long approximateFileCount, boolean emptyFiles, SplittableRandom random) {
+  FileTable(long approximateFileCount, SiteParameters parameters, SplittableRandom random) {
     periodCount = Math.ceilDiv(approximateFileCount, MAXIMUM_PERIOD_FILE_COUNT);
     periodFileCount = (int) Math.ceilDiv(approximateFileCount, periodCount);
     cumulativeLengths = new long[periodFileCount + 1];
+    cumulativeSpace = new long[periodFileCount + 1];
     cumulativeBlockCounts = new int[periodFileCount + 1];
     int[] quantiles = PseudoRandom.createPermutation(periodFileCount, random);
     for (int file = 0; file < periodFileCount; file++) {
       long length =
-          emptyFiles ? 0 : sampleLength((quantiles[file] + 0.5) / periodFileCount, random);
+          parameters.emptyFiles()
+              ? 0
+              : sampleLength((quantiles[file] + 0.5) / periodFileCount, random);
       cumulativeLengths[file + 1] = cumulativeLengths[file] + length;
       cumulativeBlockCounts[file + 1] =
           cumulativeBlockCounts[file] + (int) Math.ceilDiv(length, BLOCK_SIZE);
@@ -60,19 +69,21 @@ final class FileTable {
       creationTicks[file] = sampleAllocationTicks(file, allocationTicks, random);
     }
     int[] creationRanks = computeRanks(creationTicks);
-    slotsByBlock = computeRanks(allocationTicks);
+    ranksByBlock = computeRanks(allocationTicks);
 
-    lengthsBySlot = new int[slotsByBlock.length];
+    lengthsByRank = new int[ranksByBlock.length];
     rows = new long[2 * periodFileCount];
     for (int file = 0; file < periodFileCount; file++) {
       long remainingLength = cumulativeLengths[file + 1] - cumulativeLengths[file];
       int firstBlock = Objects.checkIndex(cumulativeBlockCounts[file], FIELD_MASK);
-      long firstSlot = remainingLength > 0 ? slotsByBlock[firstBlock] : 0;
-      rows[2 * file] = remainingLength;
+      long firstRank = remainingLength > 0 ? ranksByBlock[firstBlock] : 0;
+      long replication = chooseReplication(quantiles[file], parameters);
+      cumulativeSpace[file + 1] = cumulativeSpace[file] + remainingLength * replication;
+      rows[2 * file] = remainingLength | replication << REPLICATION_SHIFT;
       rows[2 * file + 1] =
-          creationRanks[file] | firstSlot << FIELD_BITS | (long) firstBlock << (2 * FIELD_BITS);
+          creationRanks[file] | firstRank << FIELD_BITS | (long) firstBlock << (2 * FIELD_BITS);
       for (int block = cumulativeBlockCounts[file]; remainingLength > 0; block++) {
-        lengthsBySlot[slotsByBlock[block]] = (int) Math.min(remainingLength, BLOCK_SIZE);
+        lengthsByRank[ranksByBlock[block]] = (int) Math.min(remainingLength, BLOCK_SIZE);
         remainingLength -= BLOCK_SIZE;
       }
     }
@@ -86,48 +97,76 @@ final class FileTable {
     return periodCount * getPeriodBlockCount();
   }
 
+  long getPeriodCount() {
+    return periodCount;
+  }
+
+  int getPeriodFileCount() {
+    return periodFileCount;
+  }
+
   int getPeriodBlockCount() {
-    return slotsByBlock.length;
+    return ranksByBlock.length;
   }
 
   /** Returns the total length of the files before {@code fileIndex}. */
   long getCumulativeLength(long fileIndex) {
-    return fileIndex / periodFileCount * cumulativeLengths[periodFileCount]
-        + cumulativeLengths[(int) (fileIndex % periodFileCount)];
+    return getPrefixSum(cumulativeLengths, fileIndex);
+  }
+
+  /** Returns the total length of all replicas of the files before {@code fileIndex}. */
+  long getCumulativeSpace(long fileIndex) {
+    return getPrefixSum(cumulativeSpace, fileIndex);
+  }
+
+  private long getPrefixSum(long[] sumsInPeriod, long fileIndex) {
+    return fileIndex / periodFileCount * sumsInPeriod[periodFileCount]
+        + sumsInPeriod[(int) (fileIndex % periodFileCount)];
   }
 
   /** Reusable view of one file. It loads the row at once, so the cache miss overlaps other work. */
   final class Row {
     private long period;
-    private long length;
+    private long lengthAndReplication;
     private long fields;
 
     void selectFile(long fileIndex) {
       period = fileIndex / periodFileCount;
       int file = (int) (fileIndex - period * periodFileCount);
-      length = rows[2 * file];
+      lengthAndReplication = rows[2 * file];
       fields = rows[2 * file + 1];
     }
 
     long getLength() {
-      return length;
+      return lengthAndReplication & ((1L << REPLICATION_SHIFT) - 1);
+    }
+
+    int getReplication() {
+      return (int) (lengthAndReplication >>> REPLICATION_SHIFT);
+    }
+
+    int getBlockCount() {
+      return (int) Math.ceilDiv(getLength(), BLOCK_SIZE);
     }
 
     long getCreationRank() {
       return period * periodFileCount + (fields & FIELD_MASK);
     }
 
-    long getBlockSlot(int blockIndex) {
+    long getBlockRank(int blockIndex) {
       return period * getPeriodBlockCount()
           + (blockIndex == 0
               ? (fields >>> FIELD_BITS) & FIELD_MASK
-              : slotsByBlock[(int) (fields >>> (2 * FIELD_BITS)) + blockIndex]);
+              : ranksByBlock[(int) (fields >>> (2 * FIELD_BITS)) + blockIndex]);
     }
   }
 
-  /** Looks up ascending IDs. The loop of loads is minimal, so that their cache misses overlap. */
+  /**
+   * Looks up ascending IDs of the fresh site. The loop of loads is minimal, so that their cache
+   * misses overlap.
+   */
   void getBlockLengths(long[] blockIds, int count, int[] lengths) {
-    int[] table = lengthsBySlot;
+    int[] table = lengthsByRank;
     for (int index = 0; index < count; ) {
       long periodId = blockIds[index] - (blockIds[index] - SiteModel.FIRST_BLOCK_ID) % table.length;
       for (; index < count && blockIds[index] - periodId < table.length; index++) {
@@ -139,8 +178,23 @@ final class FileTable {
     }
   }
 
-  int getBlockLength(int slotInPeriod) {
-    return lengthsBySlot[slotInPeriod];
+  int getBlockLength(long rank) {
+    return lengthsByRank[(int) (rank % lengthsByRank.length)];
+  }
+
+  /**
+   * On the aged site, 2% of the files have replication 2 and 1% has 4 to 10. They are spread evenly
+   * over {@code lengthRank}, so that the blocks have about the same shares.
+   */
+  private static int chooseReplication(int lengthRank, SiteParameters parameters) {
+    if (parameters.isAged() && lengthRank % 50 == 15) {
+      return REPLICATION - 1;
+    }
+    if (parameters.isAged() && lengthRank % 100 == 30) {
+      int replication = REPLICATION + 1 + lengthRank / 100 % (MAXIMUM_REPLICATION - REPLICATION);
+      return parameters.emptyFiles() ? replication : Math.min(replication, parameters.nodeCount());
+    }
+    return REPLICATION;
   }
 
   private static long sampleLength(double quantile, SplittableRandom random) {

@@ -15,13 +15,18 @@ final class NameEncoder {
       new NameEncoder(
           "alignment_run analysis_batch assembly_job basecalling_run cohort_study dataset_release"
               + " demultiplexed experiment expression_set flowcell_lane genotyping_run",
-          "");
-  static final NameEncoder FILES =
-      new NameEncoder(
-          "hits insertions kmers library manifest metrics normal part peaks quality"
-              + " reads region sample sorted tumor unmapped variants",
-          ".bam .bam.bai .bed .cram .crai .csv .fasta .fastq.gz .g.vcf.gz .h5 .json .log .md5"
-              + " .parquet .tsv .vcf.gz");
+          "",
+          false);
+  private static final String FILE_STEMS =
+      "hits insertions kmers library manifest metrics normal part peaks quality"
+          + " reads region sample sorted tumor unmapped variants";
+  private static final String FILE_EXTENSIONS =
+      ".bam .bam.bai .bed .cram .crai .csv .fasta .fastq.gz .g.vcf.gz .h5 .json .log .md5"
+          + " .parquet .tsv .vcf.gz";
+  static final NameEncoder FILES = new NameEncoder(FILE_STEMS, FILE_EXTENSIONS, false);
+
+  /** Writes a sample ID such as {@code HGX04217} instead of the hexadecimal digits. */
+  static final NameEncoder SAMPLE_FILES = new NameEncoder(FILE_STEMS, FILE_EXTENSIONS, true);
 
   private static final int MAXIMUM_STEMS_PER_DIRECTORY = 4;
   private static final VarHandle LONG_VIEW =
@@ -30,8 +35,10 @@ final class NameEncoder {
 
   private final WordTable stems;
   private final WordTable extensions;
+  private final boolean writesSampleIds;
 
-  private NameEncoder(String sortedStems, String extensions) {
+  private NameEncoder(String sortedStems, String extensions, boolean writesSampleIds) {
+    this.writesSampleIds = writesSampleIds;
     this.stems = new WordTable(List.of(sortedStems.split(" ", -1)));
     this.extensions = new WordTable(List.of(extensions.split(" ", -1)));
   }
@@ -46,16 +53,40 @@ final class NameEncoder {
     int firstStem = PseudoRandom.reduceHash(parentHash >>> 32, stems.getSize() - stemCount + 1);
     int end = stems.writeWord(firstStem + position * stemCount / count, output, offset);
     output[end++] = '-';
-    int omittedDigitCount = Long.numberOfTrailingZeros(toDecimalDigits(count - 1) | 1L << 56) / 8;
-    LONG_VIEW.set(
-        output, end, (toDecimalDigits(position) + '0' * EACH_BYTE) >>> (8 * omittedDigitCount));
-    end += Long.BYTES - omittedDigitCount;
+    end = writePaddedNumber(position, count - 1, output, end);
     output[end++] = '-';
-    long nibbles = Long.expand(inodeHash, 0x0F * EACH_BYTE);
-    long letterFlags = ((nibbles + 6 * EACH_BYTE) >>> 4) & EACH_BYTE;
-    LONG_VIEW.set(output, end, nibbles + '0' * EACH_BYTE + letterFlags * ('a' - '0' - 10));
+    LONG_VIEW.set(
+        output, end, writesSampleIds ? toSampleId(inodeHash) : toHexCharacters(inodeHash));
     return extensions.writeWord(
         PseudoRandom.reduceHash(inodeHash >>> 32, extensions.getSize()), output, end + Long.BYTES);
+  }
+
+  /**
+   * Writes {@code value} with as many digits as {@code maximum} has, and returns the end offset. It
+   * overwrites eight bytes.
+   */
+  static int writePaddedNumber(int value, int maximum, byte[] output, int offset) {
+    int omittedDigitCount = Long.numberOfTrailingZeros(toDecimalDigits(maximum) | 1L << 56) / 8;
+    LONG_VIEW.set(
+        output, offset, (toDecimalDigits(value) + '0' * EACH_BYTE) >>> (8 * omittedDigitCount));
+    return offset + Long.BYTES - omittedDigitCount;
+  }
+
+  /** Returns eight characters for the low 32 bits, that of the lowest 4 in the lowest byte. */
+  static long toHexCharacters(long bits) {
+    long nibbles = Long.expand(bits, 0x0F * EACH_BYTE);
+    long letterFlags = ((nibbles + 6 * EACH_BYTE) >>> 4) & EACH_BYTE;
+    return nibbles + '0' * EACH_BYTE + letterFlags * ('a' - '0' - 10);
+  }
+
+  /** Returns three upper-case letters and five digits for the low 32 bits. */
+  private static long toSampleId(long bits) {
+    int number = PseudoRandom.reduceHash(bits, 26 * 26 * 26 * 100_000);
+    long characters = (toDecimalDigits(number % 100_000) + '0' * EACH_BYTE) >>> (3 * Byte.SIZE);
+    for (int index = 0, letters = number / 100_000; index < 3; index++, letters /= 26) {
+      characters = characters << Byte.SIZE | ('A' + letters % 26);
+    }
+    return characters;
   }
 
   /** Returns the eight decimal digits of {@code value}, the first one in the lowest byte. */

@@ -29,9 +29,9 @@ public record NodeTopology(int nodeCount) {
     return String.format(Locale.ROOT, "%s%06d", UUID_PREFIX, nodeIndex);
   }
 
-  /** Returns the ID of the node's only storage. */
-  public static String getStorageId(int nodeIndex) {
-    return "DS-" + getUuid(nodeIndex);
+  /** Returns the ID of one of the node's storages. */
+  public static String getStorageId(int nodeIndex, int storageIndex) {
+    return "DS-" + (storageIndex == 0 ? "" : storageIndex + "-") + getUuid(nodeIndex);
   }
 
   /** Returns the index of the node with {@code uuid}, or -1 if it is not a simulated node. */

@@ -4,6 +4,9 @@ import java.util.SplittableRandom;
 
 /** Stateless hashing and seeded permutations. */
 final class PseudoRandom {
+  /** Multiplication by this prime permutes the remainders of any smaller modulus. */
+  static final long LARGE_PRIME = 2_654_435_761L;
+
   private PseudoRandom() {}
 
   /** Returns element {@code index} of the SplitMix64 sequence that starts at {@code seed}. */

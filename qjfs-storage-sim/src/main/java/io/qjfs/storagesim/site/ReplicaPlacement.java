@@ -5,7 +5,7 @@ import static io.qjfs.storagesim.site.SiteModel.REPLICATION;
 import java.util.SplittableRandom;
 
 /**
- * Invertible mapping between block slots and storage nodes. Immutable.
+ * Invertible mapping between the fresh site's block slots and storage nodes. Immutable.
  *
  * <p>Slots form rows of {@code nodeCount} columns. Three random permutations map a column to three
  * nodes, and each row rotates both the columns and the nodes by hashed offsets. The first two nodes
@@ -43,14 +43,6 @@ final class ReplicaPlacement {
     for (int entry = 0; entry < nodesByColumn.length; entry++) {
       columnsByNode[nodesByColumn[entry] * REPLICATION + entry % REPLICATION] = entry / REPLICATION;
     }
-  }
-
-  int getNodeCount() {
-    return nodeCount;
-  }
-
-  int getNodeIndex(long slot, int replicaIndex) {
-    return getNodeIndex(getRowHash(slot / nodeCount), (int) (slot % nodeCount), replicaIndex);
   }
 
   private int getNodeIndex(long rowHash, int slotInRow, int replicaIndex) {

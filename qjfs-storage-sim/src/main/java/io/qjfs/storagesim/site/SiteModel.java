@@ -1,31 +1,42 @@
 package io.qjfs.storagesim.site;
 
-import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The site's namespace and block locations, computed on demand from about 6 MB of tables at any
+ * The site's namespace and block locations, computed on demand from at most 32 MB of tables at any
  * scale. Immutable and thread-safe.
  *
  * <p>An <em>inode index</em> is a number below {@link #getInodeCount}: the root is 0, directories
  * are below {@link #getDirectoryCount}, and files follow. Read an inode through a {@link
- * SiteInode}. Every user may read every file and list every directory.
+ * SiteInode}. A member of all {@link #STUDY_GROUPS} may read every file and list every directory.
  */
 public final class SiteModel {
   public static final long ROOT_INDEX = 0;
   public static final long ROOT_INODE_ID = 16385;
   public static final long BLOCK_SIZE = 128L << 20;
   public static final int REPLICATION = 3;
+  public static final int MAXIMUM_REPLICATION = 10;
+
+  /** The stamp of a block that was never appended to or recovered. */
   public static final long GENERATION_STAMP = 1001;
 
-  /** ID of the block in slot 0. Generated block IDs are consecutive. */
+  /** The first of the fresh site's consecutive block IDs. */
   public static final long FIRST_BLOCK_ID = 1L << 34;
 
   public static final int OWNER_COUNT = 5500;
-  public static final int GROUP_COUNT = 200;
+
+  /** The groups that may read the aged site's restricted projects. Every owner is in each. */
+  public static final List<String> STUDY_GROUPS = List.of("study0", "study1", "study2", "study3");
+
+  /** The groups that precede the study groups. */
+  static final int LAB_COUNT = 200;
+
+  public static final int GROUP_COUNT = LAB_COUNT + STUDY_GROUPS.size();
 
   private static final int ANALYST_COUNT = 3000;
   private static final long SITE_DIRECTORY_COUNT = 32_000_000;
@@ -38,18 +49,21 @@ public final class SiteModel {
               .toList());
   public static final WordTable GROUP_NAMES =
       new WordTable(
-          IntStream.range(0, GROUP_COUNT)
-              .mapToObj(index -> String.format(Locale.ROOT, "lab%03d", index))
+          Stream.concat(
+                  IntStream.range(0, LAB_COUNT)
+                      .mapToObj(index -> String.format(Locale.ROOT, "lab%03d", index)),
+                  STUDY_GROUPS.stream())
               .toList());
 
   private final SiteParameters parameters;
   private final long inodeSeed;
   private final FileTable files;
   private final DirectoryTree tree;
-  private final ReplicaPlacement placement;
+  private final @Nullable SiteHistory history;
+  private final SiteBlocks blocks;
 
-  public SiteModel(double scale, long seed) {
-    this(new SiteParameters(scale, seed));
+  public SiteModel(double scale, long seed, SiteAge age) {
+    this(new SiteParameters(scale, seed, age));
   }
 
   public SiteModel(SiteParameters parameters) {
@@ -57,12 +71,16 @@ public final class SiteModel {
     double scale = parameters.scale();
     var random = new SplittableRandom(parameters.seed());
     inodeSeed = random.nextLong();
-    files =
-        new FileTable(Math.round(SITE_FILE_COUNT * scale), parameters.emptyFiles(), random.split());
+    files = new FileTable(Math.round(SITE_FILE_COUNT * scale), parameters, random.split());
     tree =
         new DirectoryTree(
             Math.round(SITE_DIRECTORY_COUNT * scale), files.getFileCount(), scale, random.split());
-    placement = new ReplicaPlacement(getTopology(), random.split());
+    history =
+        parameters.isAged() ? new SiteHistory(random.nextLong(), files.getPeriodFileCount()) : null;
+    blocks =
+        history == null
+            ? new FreshBlocks(files, getTopology(), random.split())
+            : new AgedBlocks(files, history, getTopology(), random.split());
   }
 
   public static String getOwnerName(int ownerIndex) {
@@ -99,7 +117,7 @@ public final class SiteModel {
 
   /** Returns a new flyweight that is positioned on the root. */
   public SiteInode newInode() {
-    return new SiteInode(tree, files, inodeSeed);
+    return new SiteInode(tree, files, blocks, inodeSeed, history);
   }
 
   /** Returns the inode index of the directory with the most entries: 1 million at scale 1. */
@@ -109,62 +127,20 @@ public final class SiteModel {
 
   /** Returns the inode index of the top-level directory closest to 2.5% of the namespace. */
   public long getLargeSubtree() {
-    long meanFileCount = getFileCount() / DirectoryTree.DEPARTMENT_COUNT;
+    return tree.getTypicalDepartment();
+  }
+
+  public SiteBlocks getBlocks() {
+    return blocks;
+  }
+
+  /** Returns the mean number of blocks by which a file exceeds {@code blockLimit}. */
+  public double computeMeanExcessBlockCount(int blockLimit) {
     SiteInode inode = newInode();
-    return LongStream.rangeClosed(1, DirectoryTree.DEPARTMENT_COUNT)
-        .boxed()
-        .min(
-            Comparator.comparingLong(
-                index ->
-                    Math.abs(inode.selectInode(index).getSummary().fileCount() - meanFileCount)))
+    return IntStream.range(0, files.getPeriodFileCount())
+        .map(file -> inode.selectInode(getDirectoryCount() + file).getBlockCount())
+        .map(blockCount -> Math.max(0, blockCount - blockLimit))
+        .average()
         .orElseThrow();
-  }
-
-  public boolean containsBlock(long blockId) {
-    return blockId >= FIRST_BLOCK_ID && blockId - FIRST_BLOCK_ID < getBlockCount();
-  }
-
-  /** Returns the length of a generated block. */
-  public int getBlockLength(long blockId) {
-    return files.getBlockLength((int) ((blockId - FIRST_BLOCK_ID) % files.getPeriodBlockCount()));
-  }
-
-  /** Returns the index of the node that holds replica 0, 1 or 2 of a generated block. */
-  public int getReplicaNode(long blockId, int replicaIndex) {
-    return placement.getNodeIndex(blockId - FIRST_BLOCK_ID, replicaIndex);
-  }
-
-  /** Stores the results of {@link #getReplicaNode} for every replica in {@code nodeIndexes}. */
-  public void getReplicaNodes(long blockId, int[] nodeIndexes) {
-    placement.getNodeIndexes(blockId - FIRST_BLOCK_ID, nodeIndexes);
-  }
-
-  public ReplicaCursor newReplicaCursor(int nodeIndex) {
-    return new ReplicaCursor(files, placement, nodeIndex);
-  }
-
-  /** Returns the position of a block in the node's {@link ReplicaCursor}, or -1 if it is absent. */
-  public long findReplicaPosition(int nodeIndex, long blockId) {
-    if (!containsBlock(blockId)) {
-      return -1;
-    }
-    long slot = blockId - FIRST_BLOCK_ID;
-    long position = countReplicasBefore(nodeIndex, slot);
-    return countReplicasBefore(nodeIndex, slot + 1) > position ? position : -1;
-  }
-
-  public long getReplicaCount(int nodeIndex) {
-    return countReplicasBefore(nodeIndex, getBlockCount());
-  }
-
-  private long countReplicasBefore(int nodeIndex, long slot) {
-    long row = slot / parameters.nodeCount();
-    long column = slot % parameters.nodeCount();
-    long rowHash = placement.getRowHash(row);
-    long count = row * REPLICATION;
-    for (int replicaIndex = 0; replicaIndex < REPLICATION; replicaIndex++) {
-      count += placement.getColumn(rowHash, nodeIndex, replicaIndex) < column ? 1 : 0;
-    }
-    return count;
   }
 }

@@ -7,8 +7,10 @@ package io.qjfs.storagesim.site;
  * @param seed source of all pseudo-random values
  * @param nodeCount number of storage nodes; it affects only replica placement
  * @param emptyFiles whether every file has length 0 and no blocks
+ * @param age the variant of the site
  */
-public record SiteParameters(double scale, long seed, int nodeCount, boolean emptyFiles) {
+public record SiteParameters(
+    double scale, long seed, int nodeCount, boolean emptyFiles, SiteAge age) {
   public static final double MINIMUM_SCALE = 0.00001;
   public static final double MAXIMUM_SCALE = 10;
 
@@ -29,8 +31,12 @@ public record SiteParameters(double scale, long seed, int nodeCount, boolean emp
   }
 
   /** Parameters with the default node count and files that have blocks. */
-  public SiteParameters(double scale, long seed) {
-    this(scale, seed, getDefaultNodeCount(scale), false);
+  public SiteParameters(double scale, long seed, SiteAge age) {
+    this(scale, seed, getDefaultNodeCount(scale), false, age);
+  }
+
+  public boolean isAged() {
+    return age == SiteAge.AGED;
   }
 
   public static int getDefaultNodeCount(double scale) {

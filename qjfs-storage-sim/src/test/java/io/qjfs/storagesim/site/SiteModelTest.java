@@ -7,14 +7,16 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.agrona.collections.LongHashSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,12 +24,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SiteModelTest {
   private static final int SAMPLE_COUNT = 100_000;
-  private static final SiteModel SITE = new SiteModel(1, 1);
+  private static final SiteModel SITE = new SiteModel(1, 1, SiteAge.FRESH);
+  private static final SiteModel AGED_SITE = new SiteModel(1, 1, SiteAge.AGED);
+  private static final long SLOT_MASK = (1L << 34) - 1;
 
   @ParameterizedTest
   @CsvSource({"0.01, 1", "0.01, 2", "0.1, 3", "1, 1", "1, 4", "2.5, 5"})
   void matchesWorkloadTotalsAndMeans(double scale, long seed) {
-    var model = new SiteModel(scale, seed);
+    var model = new SiteModel(scale, seed, SiteAge.FRESH);
     assertThat(model.getInodeCount() / scale).isCloseTo(400e6, withinPercentage(0.01));
     assertThat(model.getDirectoryCount() / scale).isCloseTo(32e6, withinPercentage(0.1));
     assertThat(model.getBlockCount() / scale).isCloseTo(1.1e9, withinPercentage(0.5));
@@ -83,93 +87,220 @@ class SiteModelTest {
     long combinationCount =
         new SplittableRandom(1)
             .longs(SAMPLE_COUNT, 0, SITE.getBlockCount())
-            .mapToObj(slot -> getNodes(SITE, SiteModel.FIRST_BLOCK_ID + slot))
+            .mapToObj(rank -> getNodes(SITE, rank))
             .distinct()
             .count();
     assertThat(combinationCount).isGreaterThan(99_000);
   }
 
-  @ParameterizedTest
-  @CsvSource({"0.00001, false", "0.0008, false", "0.0001, true"})
-  void agreesWithFullTraversal(double scale, boolean emptyFiles) {
-    var model = new SiteModel(new SiteParameters(scale, 7, 8, emptyFiles));
-    var inodeIds = new BitSet();
-    var slots = new BitSet();
-    traverseSubtree(model, SiteModel.ROOT_INDEX, inodeIds, slots);
-    assertThat(inodeIds.nextClearBit(0))
-        .isEqualTo(model.getInodeCount())
-        .isEqualTo(inodeIds.length());
-    assertThat(slots.nextClearBit(0)).isEqualTo(model.getBlockCount()).isEqualTo(slots.length());
-    assertThat(slots.isEmpty()).isEqualTo(emptyFiles);
+  /** The expected value comes from the model of release 0.2.0. */
+  @Test
+  void keepsTheFreshSiteOfEarlierReleases() {
+    SiteInode inode = SITE.newInode();
+    long fingerprint = 0;
+    for (long index = 0; index < SITE.getInodeCount(); index += 99_991) {
+      inode.selectInode(index);
+      List<Object> values =
+          new ArrayList<>(
+              List.of(
+                  inode.getPath(),
+                  inode.getInodeId(),
+                  inode.getOwner(),
+                  inode.getGroup(),
+                  inode.getPermission(),
+                  inode.getAccessTime(),
+                  inode.getSummary().spaceConsumed()));
+      if (inode.getBlockCount() > 0) {
+        values.add(inode.getBlockId(inode.getBlockCount() - 1));
+        values.add(getNodes(SITE, inode.getBlockRank(inode.getBlockCount() - 1)));
+      }
+      fingerprint = 31 * fingerprint + values.hashCode();
+    }
+    assertThat(fingerprint).isEqualTo(2270665250394498363L);
+  }
+
+  @Test
+  void hasTheAgedSharesOfNamesAndRestrictions() {
+    String sparkName =
+        "part-\\d{5,}-\\p{XDigit}{8}-\\p{XDigit}{4}-4\\p{XDigit}{3}-[89ab]\\p{XDigit}{3}-\\p{XDigit}{12}"
+            + "-c000.snappy.parquet";
+    assertThat(computeShare(inode -> inode.getName().matches(sparkName)))
+        .isCloseTo(0.2, within(0.01));
+    assertThat(computeShare(inode -> inode.getName().matches(".*-[A-Z]{3}\\d{5}\\..*")))
+        .isCloseTo(0.2, within(0.01));
+    assertThat(computeShare(inode -> (inode.getPermission() & 7) == 0))
+        .isCloseTo(0.5, within(0.01));
+    assertThat(computeShare(SiteInode::hasAcl)).isCloseTo(0.25, within(0.01));
+    assertThat(computeMean(AGED_SITE, SiteInode::getInodeId))
+        .isCloseTo(4500 * 3 * 365 * 86_400.0, withinPercentage(2));
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 4, 9, 40, 101, 4000})
-  void listsEachNodesReplicasInIdOrder(int nodeCount) {
-    var model = new SiteModel(new SiteParameters(0.00002, nodeCount, nodeCount, false));
-    List<List<Long>> expectedIds = new ArrayList<>();
-    IntStream.range(0, nodeCount).forEach(_ -> expectedIds.add(new ArrayList<>()));
-    for (long id = SiteModel.FIRST_BLOCK_ID; model.containsBlock(id); id++) {
-      Set<Integer> nodes = getNodes(model, id);
-      assertThat(nodes).hasSize(3);
-      assertThat(nodes.stream().map(model.getTopology()::getRackIndex).distinct().count())
-          .isGreaterThan(1);
-      assertThat(model.findReplicaPosition(0, id))
-          .isEqualTo(nodes.contains(0) ? expectedIds.getFirst().size() : -1);
-      for (int node : nodes) {
-        expectedIds.get(node).add(id);
-      }
+  @ValueSource(doubles = {0.01, 1, 10})
+  void hasTheAgedSharesOfBlocks(double scale) {
+    var model = new SiteModel(scale, 2, SiteAge.AGED);
+    SiteBlocks blocks = model.getBlocks();
+    long[] ranks = new SplittableRandom(1).longs(SAMPLE_COUNT, 0, model.getBlockCount()).toArray();
+    assertThat(LongStream.of(ranks).filter(rank -> blocks.getGenerationStamp(rank) > 1001).count())
+        .isBetween(2700L, 3300L);
+    assertThat(LongStream.of(ranks).filter(rank -> getNodes(model, rank).size() == 2).count())
+        .isBetween(1800L, 2200L);
+    assertThat(LongStream.of(ranks).filter(rank -> getNodes(model, rank).size() > 3).count())
+        .isBetween(850L, 1150L);
+    long[] ids = LongStream.of(ranks).map(blocks::getBlockId).toArray();
+    assertThat(LongStream.of(ids).map(blocks::findRank).toArray()).isEqualTo(ranks);
+    assertThat(LongStream.of(ids).map(id -> blocks.findRank(id + SLOT_MASK + 1))).containsOnly(-1L);
+    assertThat(LongStream.of(ids).map(id -> id >>> 34).distinct().count()).isGreaterThan(15_000);
+    assertThat(LongStream.of(ids).mapToDouble(id -> (double) (id & SLOT_MASK)).max().orElseThrow())
+        .isCloseTo((double) model.getBlockCount() * 32 / 31, withinPercentage(0.1));
+  }
+
+  @Test
+  void givesATenthOfTheAgedNodesAMillionReplicas() {
+    assertThat(
+            IntStream.range(0, 4000)
+                .filter(node -> AGED_SITE.getBlocks().getReplicaCount(node) >= 1_000_000))
+        .hasSize(400);
+  }
+
+  @Test
+  void listsAgedReplicasWithoutLocality() {
+    long[] ids = new long[500];
+    int count =
+        AGED_SITE
+            .getBlocks()
+            .newReplicaCursor(5, 7, new BitSet())
+            .readReplicas(ids, new int[ids.length], new long[ids.length]);
+    long[] steps =
+        IntStream.range(1, count)
+            .mapToLong(index -> (ids[index] & SLOT_MASK) - (ids[index - 1] & SLOT_MASK))
+            .toArray();
+    assertThat(LongStream.of(steps).filter(step -> step > 100_000)).hasSizeGreaterThan(200);
+    assertThat(LongStream.of(steps).filter(step -> step < -100_000)).hasSizeGreaterThan(200);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0.00001, false, FRESH",
+    "0.0008, false, FRESH",
+    "0.0001, true, FRESH",
+    "0.00001, false, AGED",
+    "0.0008, false, AGED",
+    "0.0001, true, AGED"
+  })
+  void agreesWithFullTraversal(double scale, boolean emptyFiles, SiteAge age) {
+    var model = new SiteModel(new SiteParameters(scale, 7, 8, emptyFiles, age));
+    var inodeIds = new LongHashSet();
+    var slots = new BitSet();
+    traverseSubtree(model, SiteModel.ROOT_INDEX, inodeIds, slots);
+    assertThat((long) inodeIds.size()).isEqualTo(model.getInodeCount());
+    assertThat((long) slots.cardinality()).isEqualTo(model.getBlockCount());
+    assertThat(slots.isEmpty()).isEqualTo(emptyFiles);
+    if (age == SiteAge.FRESH) {
+      assertThat(Collections.max(inodeIds))
+          .isEqualTo(SiteModel.ROOT_INODE_ID + inodeIds.size() - 1);
+      assertThat(slots.length()).isEqualTo(slots.cardinality());
     }
-    long[] ids = new long[10];
-    int[] lengths = new int[10];
-    for (int node = 0; node < nodeCount; node++) {
-      List<Long> actualIds = new ArrayList<>();
-      ReplicaCursor cursor = model.newReplicaCursor(node);
-      for (int count; (count = cursor.readReplicas(ids, lengths)) > 0; ) {
-        for (int index = 0; index < count; index++) {
-          actualIds.add(ids[index]);
-          assertThat(lengths[index]).isEqualTo(model.getBlockLength(ids[index]));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 9, 30, 35, 40, 101, 4000})
+  void listsEachNodesReplicas(int nodeCount) {
+    for (SiteAge age : SiteAge.values()) {
+      // The larger scale has two periods of files.
+      double scale = nodeCount == 40 ? 0.0004 : 0.00002;
+      var model = new SiteModel(new SiteParameters(scale, nodeCount, nodeCount, false, age));
+      List<List<Long>> ranksByNode = new ArrayList<>();
+      IntStream.range(0, nodeCount).forEach(_ -> ranksByNode.add(new ArrayList<>()));
+      for (long rank = 0; rank < model.getBlockCount(); rank++) {
+        Set<Integer> nodes = getNodes(model, rank);
+        assertThat(nodes.stream().map(model.getTopology()::getRackIndex).distinct().count())
+            .isGreaterThan(1);
+        assertThat(model.getBlocks().findReplicaPosition(nodeCount - 1, rank) >= 0)
+            .isEqualTo(nodes.contains(nodeCount - 1));
+        for (int node : nodes) {
+          ranksByNode.get(node).add(rank);
         }
       }
-      assertThat(actualIds).isEqualTo(expectedIds.get(node));
-      assertThat(model.getReplicaCount(node)).isEqualTo(actualIds.size());
+      for (int node = 0; node < nodeCount; node++) {
+        assertCursor(model, node, ranksByNode.get(node));
+      }
     }
+  }
+
+  /** Removes every seventh block, and expects the cursors to list the others. */
+  private static void assertCursor(SiteModel model, int node, List<Long> ranks) {
+    SiteBlocks blocks = model.getBlocks();
+    assertThat(blocks.getReplicaCount(node)).isEqualTo(ranks.size());
+    var removed = new BitSet();
+    ranks.stream()
+        .filter(rank -> rank % 7 == 0)
+        .forEach(rank -> removed.set(blocks.findReplicaPosition(node, rank)));
+    long[] ids = new long[10];
+    int[] lengths = new int[10];
+    long[] stamps = new long[10];
+    List<Long> actualRanks = new ArrayList<>();
+    for (int storage = 0; storage < model.getParameters().age().getStorageCount(); storage++) {
+      ReplicaCursor cursor = blocks.newReplicaCursor(node, storage, removed);
+      for (int count; (count = cursor.readReplicas(ids, lengths, stamps)) > 0; ) {
+        for (int index = 0; index < count; index++) {
+          long rank = blocks.findRank(ids[index]);
+          actualRanks.add(rank);
+          assertThat(new long[] {lengths[index], stamps[index], storage})
+              .isEqualTo(
+                  new long[] {
+                    blocks.getLength(rank),
+                    blocks.getGenerationStamp(rank),
+                    blocks.getStorageIndex(rank)
+                  });
+        }
+      }
+    }
+    if (model.getParameters().isAged()) {
+      Collections.sort(actualRanks);
+    }
+    assertThat(actualRanks).isEqualTo(ranks.stream().filter(rank -> rank % 7 != 0).toList());
   }
 
   @Test
   void dependsOnSeedButNotOnEmptyFilesOrNodeCount() {
     Set<String> paths = new HashSet<>();
     for (var parameters :
-        List.of(new SiteParameters(0.0001, 1), new SiteParameters(0.0001, 1, 0, true))) {
+        List.of(
+            new SiteParameters(0.0001, 1, SiteAge.AGED),
+            new SiteParameters(0.0001, 1, 0, true, SiteAge.AGED))) {
       paths.add(new SiteModel(parameters).newInode().selectInode(30_000).getPath());
     }
     assertThat(paths)
         .hasSize(1)
-        .doesNotContain(new SiteModel(0.0001, 2).newInode().selectInode(30_000).getPath());
+        .doesNotContain(
+            new SiteModel(0.0001, 2, SiteAge.AGED).newInode().selectInode(30_000).getPath());
   }
 
   @Test
   void rejectsInvalidParameters() {
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> new SiteParameters(Double.NaN, 1))
+        .isThrownBy(() -> new SiteParameters(Double.NaN, 1, SiteAge.AGED))
         .withMessageContaining("scale=NaN");
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> new SiteParameters(1, 1, 2, false))
+        .isThrownBy(() -> new SiteParameters(1, 1, 2, false, SiteAge.AGED))
         .withMessageContaining("nodeCount=2");
   }
 
   private static SiteInode.Summary traverseSubtree(
-      SiteModel model, long index, BitSet inodeIds, BitSet slots) {
+      SiteModel model, long index, LongHashSet inodeIds, BitSet slots) {
     SiteInode inode = model.newInode().selectInode(index);
-    setUnsetBit(inodeIds, inode.getInodeId() - SiteModel.ROOT_INODE_ID);
+    inodeIds.add(inode.getInodeId());
     long fileCount = inode.isDirectory() ? 0 : 1;
     long directoryCount = 1 - fileCount;
     long length = 0;
+    long space = 0;
     for (int block = 0; block < inode.getBlockCount(); block++) {
-      setUnsetBit(slots, inode.getBlockId(block) - SiteModel.FIRST_BLOCK_ID);
-      assertThat(inode.getBlockLength(block))
-          .isEqualTo(model.getBlockLength(inode.getBlockId(block)));
+      slots.set((int) (inode.getBlockId(block) & SLOT_MASK));
+      long rank = inode.getBlockRank(block);
+      assertThat(inode.getBlockLength(block)).isEqualTo(model.getBlocks().getLength(rank));
       length += inode.getBlockLength(block);
+      space += inode.getBlockLength(block) * getNodes(model, rank).size();
     }
     String previousName = "";
     for (int position = 0; position < inode.getChildCount(); position++) {
@@ -182,21 +313,22 @@ class SiteModelTest {
       fileCount += summary.fileCount();
       directoryCount += summary.directoryCount();
       length += summary.length();
+      space += summary.spaceConsumed();
     }
-    var summary = new SiteInode.Summary(fileCount, directoryCount, length, 3 * length);
+    var summary = new SiteInode.Summary(fileCount, directoryCount, length, space);
     assertThat(inode.getSummary()).isEqualTo(summary);
     return summary;
   }
 
-  private static void setUnsetBit(BitSet bits, long index) {
-    assertThat(bits.get((int) index)).isFalse();
-    bits.set((int) index);
+  private static Set<Integer> getNodes(SiteModel model, long rank) {
+    int[] nodeIndexes = new int[SiteModel.MAXIMUM_REPLICATION];
+    int count = model.getBlocks().getReplicaNodes(rank, nodeIndexes);
+    // Set.of rejects duplicates.
+    return Set.of(IntStream.of(nodeIndexes).limit(count).boxed().toArray(Integer[]::new));
   }
 
-  private static Set<Integer> getNodes(SiteModel model, long blockId) {
-    return IntStream.range(0, 3)
-        .mapToObj(replica -> model.getReplicaNode(blockId, replica))
-        .collect(Collectors.toSet());
+  private static double computeShare(Predicate<SiteInode> condition) {
+    return computeMean(AGED_SITE, inode -> condition.test(inode) ? 1 : 0);
   }
 
   private static LongStream sampleInodes(SiteModel model, ToLongFunction<SiteInode> attribute) {

@@ -21,6 +21,7 @@ import io.qjfs.protocol.client.RpcClient;
 import io.qjfs.protocol.client.RpcTimeouts;
 import io.qjfs.storagesim.SimulatorControl;
 import io.qjfs.storagesim.site.NodeTopology;
+import io.qjfs.storagesim.site.SiteAge;
 import io.qjfs.storagesim.site.SiteInode;
 import io.qjfs.storagesim.site.SiteModel;
 import io.qjfs.storagesim.site.SiteParameters;
@@ -151,7 +152,7 @@ class LongFailureTest {
   void standby800000EditsBehindTakesOverWhile4000NodesReport() throws IOException {
     int editsPerSecond = 9000;
     int seconds = 90;
-    var site = new SiteModel(new SiteParameters(0.0005, 1, 4000, false));
+    var site = new SiteModel(new SiteParameters(0.0005, 1, 4000, false, SiteAge.AGED));
     var topology =
         new Topology(3, 2, false, List.of("--generate-scale=0.0005", "--storage-nodes=4000"));
     try (var cluster = Workloads.startCluster(directory, topology);
@@ -197,13 +198,13 @@ class LongFailureTest {
               .getLocatedBlocks();
       assertThat(blocks).hasSize(file.getBlockCount());
       for (LocatedBlock block : blocks) {
-        long blockId = block.getBlock().getBlockId();
+        long rank = site.getBlocks().findRank(block.getBlock().getBlockId());
+        int[] nodes = new int[SiteModel.MAXIMUM_REPLICATION];
+        int nodeCount = site.getBlocks().getReplicaNodes(rank, nodes);
         assertThat(block.getLocations())
             .extracting(node -> NodeTopology.parseNodeIndex(node.getDatanodeUuid()))
             .containsExactlyInAnyOrderElementsOf(
-                IntStream.range(0, SiteModel.REPLICATION)
-                    .mapToObj(replica -> site.getReplicaNode(blockId, replica))
-                    .toList());
+                IntStream.of(nodes).limit(nodeCount).boxed().toList());
       }
     }
   }

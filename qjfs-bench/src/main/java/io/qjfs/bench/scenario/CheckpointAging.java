@@ -1,0 +1,56 @@
+package io.qjfs.bench.scenario;
+
+import io.qjfs.bench.workload.Mix;
+import io.qjfs.harness.ClusterStatus;
+import io.qjfs.harness.Polling;
+import java.io.IOException;
+
+/** Writes the edits that a restarting server of the aged site has to replay. */
+final class CheckpointAging {
+  /** Half of the default checkpoint interval. */
+  private static final long SITE_AGE_EDITS = 10_000_000;
+
+  private static final int CHANGE_DEPTH = 4;
+
+  private CheckpointAging() {}
+
+  /** Runs the site's changes in a closed loop until the newest checkpoint is old enough. */
+  static void ageCheckpoint(ScenarioRun run) throws IOException {
+    double scale = run.getLoad().getNamespace().getModel().getParameters().scale();
+    long missingCount = Math.round(SITE_AGE_EDITS * scale) - getAgeEdits(run);
+    if (missingCount <= 0) {
+      return;
+    }
+    run.printEvent("Writing %,d edits after the last checkpoint".formatted(missingCount));
+    TargetCluster cluster = run.getCluster();
+    String activeId = run.findActive();
+    long txid = cluster.getProbe().getAppliedTxid(activeId) + missingCount;
+    ThroughputScenarios.runWithPipelining(
+        run,
+        _ -> {
+          run.getLoad().startClosedLoop(Mix.CHANGES, CHANGE_DEPTH);
+          cluster.getProbe().waitForTxid(activeId, txid);
+          return run.finishLoad();
+        });
+    // At the site's rate, these edits would have left no backlog.
+    cluster.waitForIncrementalReports();
+    if (cluster.hasAdmin()) {
+      Polling.waitForValue(
+          "the deletion of replicas",
+          TargetCluster.TIMEOUT,
+          () -> run.getAdmin().getNamespace(activeId).blocks().pendingDeletionCount(),
+          count -> count == 0);
+    }
+    cluster.waitUntilHealthy();
+  }
+
+  /** Returns the number of edits after the newest checkpoint of any namespace server. */
+  static long getAgeEdits(ScenarioRun run) throws IOException {
+    ServerProbe probe = run.getCluster().getProbe();
+    long checkpointTxid = 0;
+    for (String id : run.getCluster().getNodeIds(ClusterStatus.NAMESPACE_ROLE)) {
+      checkpointTxid = Math.max(checkpointTxid, probe.getCheckpointTxid(id));
+    }
+    return probe.getAppliedTxid(run.findActive()) - checkpointTxid;
+  }
+}

@@ -1,0 +1,55 @@
+package io.qjfs.storagesim.site;
+
+import java.util.SplittableRandom;
+
+/**
+ * The aged site's storage nodes as positions on a ring. From 30 nodes, every tenth is large: it has
+ * two adjacent positions, and so twice the replicas.
+ */
+record NodeRing(NodeTopology topology) {
+  private static final int LARGE_NODE_INTERVAL = 10;
+
+  /** Each chosen position excludes up to three. */
+  private static final int MINIMUM_NODE_COUNT_FOR_LARGE_NODES = 3 * SiteModel.MAXIMUM_REPLICATION;
+
+  int getSize() {
+    return getFirstPosition(topology.nodeCount());
+  }
+
+  int getFirstPosition(int nodeIndex) {
+    return hasLargeNodes() ? nodeIndex + nodeIndex / LARGE_NODE_INTERVAL : nodeIndex;
+  }
+
+  int getPositionCount(int nodeIndex) {
+    return getFirstPosition(nodeIndex + 1) - getFirstPosition(nodeIndex);
+  }
+
+  int getNodeIndex(int position) {
+    return hasLargeNodes() ? position - (position + 1) / (LARGE_NODE_INTERVAL + 1) : position;
+  }
+
+  /**
+   * Fills a range of {@code positions} for one block. After any rotation of the ring, they are on
+   * different nodes, and the first two are in different racks.
+   */
+  void choosePositions(int[] positions, int start, int end, SplittableRandom random) {
+    int size = getSize();
+    int nodeDistance = hasLargeNodes() ? 2 : 1;
+    int rackDistance = getFirstPosition(topology.getNodesPerRack()) + nodeDistance - 1;
+    for (int index = start; index < end; ) {
+      positions[index] = random.nextInt(size);
+      int minimumDistance = size;
+      for (int earlierIndex = start; earlierIndex < index; earlierIndex++) {
+        int distance = Math.abs(positions[index] - positions[earlierIndex]);
+        minimumDistance = Math.min(minimumDistance, Math.min(distance, size - distance));
+      }
+      if (minimumDistance >= (index == start + 1 ? rackDistance : nodeDistance)) {
+        index++;
+      }
+    }
+  }
+
+  private boolean hasLargeNodes() {
+    return topology.nodeCount() >= MINIMUM_NODE_COUNT_FOR_LARGE_NODES;
+  }
+}
