@@ -84,8 +84,13 @@ class RollbackTest {
           .getOutputOrThrow();
       cluster.startAllNodes();
 
+      // A replica is deleted only once a higher block ID has been allocated.
       Polling.waitUntil(
-          "the deletion of " + lostReplica, TIMEOUT, () -> Files.notExists(lostReplica));
+          "the deletion of " + lostReplica,
+          TIMEOUT,
+          () ->
+              writeFile("/probe").blockId() > allocated.getLast().blockId()
+                  && Files.notExists(lostReplica));
       String path = "/lost" + restoreCount;
       allocated.add(writeFile(path));
       assertThat(readFile(new Path(path))).isEqualTo(path);
