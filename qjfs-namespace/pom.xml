@@ -25,5 +25,12 @@
       <artifactId>qjfs-hdfs-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.qjfs</groupId>
+      <artifactId>qjfs-hdfs-protocol</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

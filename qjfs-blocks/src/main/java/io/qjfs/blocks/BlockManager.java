@@ -165,8 +165,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
   }
 
   /**
-   * Serves {@code versionRequest} and every {@code DatanodeProtocol} method except {@code
-   * commitBlockSynchronization}, which changes the namespace.
+   * Serves {@code versionRequest} and every {@code DatanodeProtocol} method.
    *
    * @param eventLoop the calling thread, on which the call completes
    */
@@ -174,11 +173,6 @@ public final class BlockManager implements BlockService, AutoCloseable {
     if (!runGuarded(() -> datanodeService.handleCall(call, eventLoop))) {
       call.closeConnection();
     }
-  }
-
-  /** Throws unless the caller may send this {@code commitBlockSynchronization} call. */
-  public void authorizeRecoveryResult(RpcCall call) throws RemoteError {
-    datanodeService.authorizeRecoveryResult(call);
   }
 
   /** Lets the storage nodes of {@code identity} register. Must precede the first promotion. */
@@ -336,6 +330,18 @@ public final class BlockManager implements BlockService, AutoCloseable {
   @Override
   public void reportBadReplica(long blockId, long generationStamp, long nodeKey) {
     runGuarded(() -> updater.markCorrupt(blockId, generationStamp, nodeKey));
+  }
+
+  @Override
+  public long @Nullable [] findHoldersIncludingAbsent(long blockId) {
+    List<StorageNode> holders = locator.findPossibleHolders(blockId);
+    return holders.stream().allMatch(StorageNode::isLive) ? null : collectKeys(holders);
+  }
+
+  @Override
+  public @Nullable BlockRecoveries findRecoveries() {
+    RepairScheduler scheduler = context.scheduler;
+    return scheduler == null ? null : scheduler.getRecoveries();
   }
 
   @Override

@@ -90,7 +90,9 @@ final class BlockRecord {
     return count;
   }
 
-  /** Returns the nodes, live or not, that a recovery asks. Corrupt replicas are the last resort. */
+  /**
+   * Returns the nodes, live or not, that may hold the block. Corrupt replicas are the last resort.
+   */
   List<StorageNode> selectPossibleHolders() {
     List<StorageNode> nodes = selectNodes(this::isValid);
     return nodes.isEmpty()
@@ -115,7 +117,8 @@ final class BlockRecord {
           isComplete()
               ? replica.generationStamp == generationStamp && replica.length == length
               : replica.generationStamp >= generationStamp;
-      case UNFINALIZED -> !isComplete() && replica.generationStamp >= generationStamp;
+      case UNFINALIZED, AWAITING_RECOVERY ->
+          !isComplete() && replica.generationStamp >= generationStamp;
       case CORRUPT, DELETED -> false;
     };
   }

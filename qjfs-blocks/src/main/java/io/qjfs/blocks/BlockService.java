@@ -94,6 +94,15 @@ public interface BlockService {
    */
   long[] getReplicaNodeKeys(long blockId);
 
+  /**
+   * Returns every node that may hold a block under construction, responsive ones first, or null if
+   * all of them are live.
+   */
+  long @Nullable [] findHoldersIncludingAbsent(long blockId);
+
+  /** Returns the recoveries of the current epoch, or null on a standby. */
+  @Nullable BlockRecoveries findRecoveries();
+
   /** Marks a replica as corrupt. Ignores unknown replicas and outdated generation stamps. */
   void reportBadReplica(long blockId, long generationStamp, long nodeKey);
 

@@ -66,26 +66,6 @@ final class DatanodeService {
     }
   }
 
-  /** The request names no sender, so the caller must have registered some holder of the block. */
-  void authorizeRecoveryResult(RpcCall call) throws RemoteError {
-    checkHostAllowed(call);
-    long blockId =
-        parseRequest(CommitBlockSynchronizationRequestProto.parser(), call).getBlock().getBlockId();
-    context.edits.applyChanges();
-    BlockRecord block = ThreadBuffers.getBuffers().block();
-    if (context.index.snapshotBlock(blockId, block)
-        && block.countReplicas(replica -> isRegisteredBy(replica.node, call)) == 0) {
-      throw new RemoteError(
-          ErrorType.IO,
-          "address=%s is not a registered holder of blockId=%d"
-              .formatted(call.getCaller().remoteAddress().getHostAddress(), blockId));
-    }
-  }
-
-  private static boolean isRegisteredBy(StorageNode node, RpcCall call) {
-    return node.hasLocation() && node.getLocation().isRegisteredBy(call.getCaller());
-  }
-
   void handleCall(RpcCall call, Executor eventLoop) {
     try {
       checkHostAllowed(call);
@@ -95,6 +75,7 @@ final class DatanodeService {
         case "blockReport" -> handleFullReport(call, eventLoop);
         case "versionRequest" -> handleVersionRequest(call);
         case "registerDatanode" -> handleRegistration(call);
+        case "commitBlockSynchronization" -> handleRecoveryResult(call);
         case "errorReport" -> handleErrorReport(call);
         case "reportBadBlocks" -> handleBadBlocks(call);
         // No cache command is ever issued, so the report is empty.
@@ -298,6 +279,16 @@ final class DatanodeService {
       throw new RemoteError(ErrorType.RETRIABLE, "The server is loading a checkpoint");
     }
     reportProcessor.submitReport(call, eventLoop, true);
+  }
+
+  private void handleRecoveryResult(RpcCall call) throws RemoteError {
+    var result = parseRequest(CommitBlockSynchronizationRequestProto.parser(), call);
+    RepairScheduler scheduler = context.scheduler;
+    if (scheduler == null) {
+      throw new RemoteError(ErrorType.STANDBY, "This namespace server is a standby");
+    }
+    scheduler.getRecoveries().recordResult(result, call.getCaller());
+    call.sendEmptyReply();
   }
 
   private void handleErrorReport(RpcCall call) throws RemoteError {

@@ -120,8 +120,11 @@ final class EditApplier {
       index.unlockBlock(block);
     }
     RepairScheduler scheduler = context.scheduler;
-    if (block.isUnderRecovery() && block.recoveryId != previousRecoveryId && scheduler != null) {
-      scheduler.getRecoveries().addRecovery(block);
+    if (construction != null
+        && block.isUnderRecovery()
+        && block.recoveryId != previousRecoveryId
+        && scheduler != null) {
+      scheduler.getRecoveries().addAttempt(blockId, block.recoveryId, construction.targetKeys());
     }
   }
 
@@ -142,12 +145,14 @@ final class EditApplier {
       long length,
       int replication,
       @Nullable BlockConstruction construction) {
+    boolean isRepeatedRecovery =
+        block.isUnderRecovery() && block.generationStamp == generationStamp;
     block.generationStamp = generationStamp;
     block.length = length;
     block.replication = replication;
     block.constructionState = construction == null ? null : construction.state();
     block.recoveryId = construction == null ? 0 : construction.recoveryId();
-    if (construction == null) {
+    if (construction == null || isRepeatedRecovery) {
       // Expected replicas remain: a client completes a block after its pipeline has finalized it.
       return;
     }

@@ -62,13 +62,21 @@ final class NodeCommands {
                 .addAllStorageTypes(Collections.nCopies(targets.size(), StorageTypeProto.DISK)));
   }
 
-  void addRecovery(BlockRecord block, List<StorageNode> holders) {
+  /**
+   * Makes {@code holder} recover its own replica. A result without a replica names no node, but it
+   * repeats the command's {@code numBytes}, which a DataNode does not use. That field therefore
+   * carries the node's index.
+   */
+  void addRecovery(BlockRecord block, StorageNode holder) {
     LocatedBlockEncoder encoder = ThreadBuffers.getBuffers().encoder();
-    encoder
-        .resetLocations()
-        .addAll(holders.stream().map(node -> node.getLocation().encodedInfo()).toList());
+    encoder.resetLocations().add(holder.getLocation().encodedInfo());
     encoder.encodeBlock(
-        context.encodedBlockPoolId, block.blockId, block.generationStamp, block.length, 0, false);
+        context.encodedBlockPoolId,
+        block.blockId,
+        block.generationStamp,
+        holder.getIndex(),
+        0,
+        false);
     int start = ProtoWriter.beginMessage(recoveries, BlockRecoveryCommandProto.BLOCKS_FIELD_NUMBER);
     ProtoWriter.writeVarintField(
         recoveries, RecoveringBlockProto.NEWGENSTAMP_FIELD_NUMBER, block.recoveryId);

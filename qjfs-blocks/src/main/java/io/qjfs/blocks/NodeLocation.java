@@ -63,7 +63,10 @@ record NodeLocation(
 
   /** Returns a value that two running nodes never share. */
   String getEndpoint() {
-    DatanodeIDProto id = info.getId();
+    return formatEndpoint(info.getId());
+  }
+
+  static String formatEndpoint(DatanodeIDProto id) {
     return id.getHostName() + "/" + id.getIpAddr() + ":" + id.getXferPort();
   }
 }

@@ -1,67 +1,195 @@
 package io.qjfs.blocks;
 
+import io.qjfs.protocol.Caller;
+import io.qjfs.protocol.ErrorType;
+import io.qjfs.protocol.RemoteError;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.CommitBlockSynchronizationRequestProto;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/**
- * Block recoveries journaled in this epoch and not yet issued. The first holder that sends a
- * heartbeat coordinates the recovery. Thread-safe.
- *
- * <p>A recovery ID is issued at most once. In a second run, replicas that already have that stamp
- * refuse to take part, and the coordinator may conclude that the block is empty. Retries, also
- * after a takeover, therefore come from the namespace, each with a new ID.
- */
-final class PendingRecoveries {
-  private static final int MAX_RECOVERIES_PER_HEARTBEAT = 256;
+/** Routes the commands and results of each {@link RecoveryAttempt}, and paces its evaluation. */
+final class PendingRecoveries implements BlockRecoveries {
+  private static final Logger LOG = LoggerFactory.getLogger(PendingRecoveries.class);
+  private static final long LOG_INTERVAL_MILLIS = 60_000;
+  private static final int MAX_RECOVERIES_PER_HEARTBEAT = 1024;
+  private static final int MAX_EVALUATIONS_PER_CALL = 1000;
+  private static final int EVALUATIONS_PER_HEARTBEAT = 4;
 
-  private record Recovery(long recoveryId, List<StorageNode> holders) {}
+  private record ScheduledAttempt(RecoveryAttempt attempt, long dueMillis) {}
 
-  private final BlockContext context;
-  private final Map<Long, Recovery> recoveriesByBlock = new HashMap<>();
-  private final Map<StorageNode, Set<Long>> blocksByHolder = new HashMap<>();
+  private final BlockIndex index;
+  private final NodeRegistry registry;
+  private final NodeEndpoints endpoints;
+  private final ServiceClock clock;
+  private final long heartbeatIntervalMillis;
 
-  PendingRecoveries(BlockContext context) {
-    this.context = context;
+  /** Ordered by {@code dueMillis}. */
+  private final SequencedMap<Long, ScheduledAttempt> attemptsByBlock = new LinkedHashMap<>();
+
+  private final Map<StorageNode, SequencedSet<Long>> blocksByHolder = new HashMap<>();
+  private final BlockRecord block = new BlockRecord();
+  private long nextLogMillis;
+
+  PendingRecoveries(
+      BlockIndex index, NodeRegistry registry, ServiceClock clock, long heartbeatIntervalMillis) {
+    this.index = index;
+    this.registry = registry;
+    endpoints = new NodeEndpoints(registry);
+    this.clock = clock;
+    this.heartbeatIntervalMillis = heartbeatIntervalMillis;
   }
 
-  synchronized void addRecovery(BlockRecord block) {
-    removeRecovery(block.blockId);
-    List<StorageNode> holders = block.selectPossibleHolders();
-    recoveriesByBlock.put(block.blockId, new Recovery(block.recoveryId, holders));
-    for (StorageNode holder : holders) {
-      blocksByHolder.computeIfAbsent(holder, _ -> new LinkedHashSet<>()).add(block.blockId);
+  /** Starts the attempt that a committed edit of this epoch describes. */
+  synchronized void addAttempt(long blockId, long recoveryId, long[] targetKeys) {
+    RecoveryAttempt previous = findAttempt(blockId);
+    removeAttempt(blockId);
+    scheduleAtOnce(
+        blockId,
+        previous == null
+            ? new RecoveryAttempt(
+                registry,
+                endpoints,
+                new RecoveryTimer(clock, heartbeatIntervalMillis),
+                recoveryId,
+                targetKeys)
+            : previous.createSuccessor(recoveryId, targetKeys));
+  }
+
+  private void removeAttempt(long blockId) {
+    ScheduledAttempt scheduled = attemptsByBlock.remove(blockId);
+    if (scheduled != null) {
+      scheduled.attempt().getHolderNodes().forEach(node -> getQueuedBlocks(node).remove(blockId));
     }
   }
 
-  private @Nullable Recovery removeRecovery(long blockId) {
-    Recovery recovery = recoveriesByBlock.remove(blockId);
-    if (recovery != null) {
-      for (StorageNode holder : recovery.holders()) {
-        Objects.requireNonNull(blocksByHolder.get(holder)).remove(blockId);
-      }
-    }
-    return recovery;
+  private @Nullable RecoveryAttempt findAttempt(long blockId) {
+    ScheduledAttempt scheduled = attemptsByBlock.get(blockId);
+    return scheduled == null ? null : scheduled.attempt();
+  }
+
+  private void scheduleAtOnce(long blockId, RecoveryAttempt attempt) {
+    attemptsByBlock.putFirst(blockId, new ScheduledAttempt(attempt, 0));
+  }
+
+  private SequencedSet<Long> getQueuedBlocks(StorageNode node) {
+    return blocksByHolder.computeIfAbsent(node, _ -> new LinkedHashSet<>());
+  }
+
+  /** Loads {@code block}. Returns false if it was removed or has another recovery ID. */
+  private boolean loadBlock(long blockId, RecoveryAttempt attempt) {
+    return index.snapshotBlock(blockId, block) && block.recoveryId == attempt.getRecoveryId();
   }
 
   synchronized void collectCommands(StorageNode node, NodeCommands commands) {
-    Set<Long> blockIds = blocksByHolder.get(node);
-    if (blockIds == null) {
+    // Only the report after a registration shows that the node has restarted.
+    if (!node.getReports().hasReported()) {
       return;
     }
-    BlockRecord block = ThreadBuffers.getBuffers().block();
-    for (long blockId : blockIds.stream().limit(MAX_RECOVERIES_PER_HEARTBEAT).toList()) {
-      Recovery recovery = Objects.requireNonNull(removeRecovery(blockId));
-      if (context.index.snapshotBlock(blockId, block)
-          && block.recoveryId == recovery.recoveryId()) {
-        commands.addRecovery(
-            block,
-            block.selectPossibleHolders().stream().filter(StorageNode::hasLocation).toList());
+    SequencedSet<Long> blockIds = getQueuedBlocks(node);
+    for (int count = 0; count < MAX_RECOVERIES_PER_HEARTBEAT && !blockIds.isEmpty(); count++) {
+      long blockId = blockIds.removeFirst();
+      RecoveryAttempt attempt = findAttempt(blockId);
+      if (attempt != null && loadBlock(blockId, attempt) && attempt.tryBeginCommand(block, node)) {
+        commands.addRecovery(block, node);
       }
+    }
+  }
+
+  /** Records the result of a command of {@link NodeCommands#addRecovery}. */
+  synchronized void recordResult(CommitBlockSynchronizationRequestProto result, Caller sender)
+      throws RemoteError {
+    long blockId = result.getBlock().getBlockId();
+    long nodeIndex = result.getBlock().getNumBytes();
+    long length = result.getDeleteBlock() ? 0 : result.getNewLength();
+    RecoveryAttempt attempt = findAttempt(blockId);
+    if (attempt == null
+        || attempt.getRecoveryId() != result.getNewGenStamp()
+        || length < 0
+        || !attempt.tryRecordResult(nodeIndex, sender, length)) {
+      throw new RemoteError(
+          ErrorType.IO,
+          "No recovery command awaits this result: blockId=%d, newGenStamp=%d, newLength=%d"
+              .formatted(blockId, result.getNewGenStamp(), length));
+    }
+    scheduleAtOnce(blockId, attempt);
+  }
+
+  @Override
+  public List<RecoveryDecision> collectDecisions(StoredAddresses storedAddresses) {
+    List<RecoveryDecision> decisions = new ArrayList<>();
+    int count = 0;
+    while (count < MAX_EVALUATIONS_PER_CALL && evaluateNextAttempt(storedAddresses, decisions)) {
+      count++;
+    }
+    return decisions;
+  }
+
+  /** Returns false if none is due. The monitor, which commits need, is held for one attempt. */
+  private synchronized boolean evaluateNextAttempt(
+      StoredAddresses storedAddresses, List<RecoveryDecision> decisions) {
+    long nowMillis = clock.getTimeMillis();
+    Map.Entry<Long, ScheduledAttempt> entry = attemptsByBlock.firstEntry();
+    if (entry == null || entry.getValue().dueMillis() > nowMillis) {
+      return false;
+    }
+    long blockId = entry.getKey();
+    RecoveryAttempt attempt = entry.getValue().attempt();
+    long delayMillis = Math.ceilDiv(heartbeatIntervalMillis, EVALUATIONS_PER_HEARTBEAT);
+    attemptsByBlock.putLast(blockId, new ScheduledAttempt(attempt, nowMillis + delayMillis));
+    if (!index.snapshotBlock(blockId, block) || !block.isUnderRecovery()) {
+      removeAttempt(blockId);
+    } else if (block.recoveryId == attempt.getRecoveryId()) {
+      RecoveryDecision decision = attempt.findDecision(block, storedAddresses);
+      if (decision == null) {
+        attempt.selectRecipients().forEach(node -> getQueuedBlocks(node).add(blockId));
+        logIfOverdue(blockId, attempt);
+      } else {
+        decisions.add(decision);
+      }
+    }
+    return true;
+  }
+
+  private void logIfOverdue(long blockId, RecoveryAttempt attempt) {
+    if (attempt.isOverdue() && clock.getTimeMillis() >= nextLogMillis) {
+      nextLogMillis = clock.getTimeMillis() + LOG_INTERVAL_MILLIS;
+      LOG.warn(
+          "A block recovery is overdue; 'qjfs admin force-recovery /' lists the files:"
+              + " blockId={}, holders=[{}]",
+          blockId,
+          attempt.describeHolders());
+    }
+  }
+
+  @Override
+  public synchronized boolean isPending(long blockId, long recoveryId) {
+    RecoveryAttempt attempt = findAttempt(blockId);
+    return attempt != null && attempt.getRecoveryId() == recoveryId;
+  }
+
+  @Override
+  public synchronized @Nullable String findObstacle(long blockId) {
+    RecoveryAttempt attempt = findAttempt(blockId);
+    return attempt != null && attempt.isOverdue() ? attempt.describeHolders() : null;
+  }
+
+  @Override
+  public synchronized void forceRecovery(long blockId) {
+    RecoveryAttempt attempt = findAttempt(blockId);
+    if (attempt != null) {
+      LOG.warn(
+          "Forcing a block recovery: blockId={}, holders=[{}]", blockId, attempt.describeHolders());
+      attempt.acceptDataLoss();
+      scheduleAtOnce(blockId, attempt);
     }
   }
 }

@@ -50,7 +50,12 @@ final class RepairScheduler {
     startMillis = context.clock.getTimeMillis();
     this.confirmer = confirmer;
     deletionPolicy = context.deletionPolicy;
-    recoveries = new PendingRecoveries(context);
+    recoveries =
+        new PendingRecoveries(
+            context.index,
+            context.registry,
+            context.clock,
+            context.options.heartbeatIntervalMillis());
   }
 
   long getEpoch() {
@@ -151,8 +156,9 @@ final class RepairScheduler {
 
   /** Adds the node's commands. The caller must confirm the epoch before it sends them. */
   void collectCommands(StorageNode node, int runningTransferCount, NodeCommands commands) {
+    // The journal names the holders of a block under recovery, so no other node's report matters.
+    recoveries.collectCommands(node, commands);
     if (isEnabled) {
-      recoveries.collectCommands(node, commands);
       context.orphans.drainReplicas(node, MAX_ORPHANS_PER_HEARTBEAT, commands::addDeletion);
       collectRepairs(
           node,

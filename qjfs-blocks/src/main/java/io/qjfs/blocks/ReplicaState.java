@@ -5,10 +5,12 @@ enum ReplicaState {
   /** An edit names the node as a pipeline target, and it has not reported a finalized copy. */
   EXPECTED,
   FINALIZED,
-  /** Reported as being written or awaiting recovery. */
+  /** Reported as being written. */
   UNFINALIZED,
   /** Failed checksum verification. */
   CORRUPT,
+  /** Was being written when its node stopped, so it may lack flushed bytes. */
+  AWAITING_RECOVERY,
   /** Reported as deleted. Occurs in incremental reports, never in the index. */
   DELETED
 }

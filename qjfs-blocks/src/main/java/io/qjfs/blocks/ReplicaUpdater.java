@@ -129,12 +129,14 @@ final class ReplicaUpdater {
               case EXPECTED ->
                   state == ReplicaState.UNFINALIZED && !(isFullReport && block.isComplete());
               case FINALIZED -> state == ReplicaState.UNFINALIZED && !isFullReport;
-              case UNFINALIZED, DELETED -> false;
+              case UNFINALIZED, AWAITING_RECOVERY, DELETED -> false;
             };
+    // A recovery must learn of a target that has returned with an old disk.
+    boolean isLostTarget = block.isUnderRecovery() && state != ReplicaState.UNFINALIZED;
     // A target adopts a new stamp before that stamp is journaled, so a lower one is outdated.
     // An incremental report with it may still arrive after the block is complete.
     boolean predatesPipeline =
-        !(isFullReport && block.isComplete())
+        !(isFullReport && (block.isComplete() || isLostTarget))
             && replica.state == ReplicaState.EXPECTED
             && generationStamp < replica.generationStamp;
     if (!isRetained && !predatesPipeline) {

@@ -13,6 +13,7 @@ import java.nio.ByteOrder;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ReceivedDeletedBlockInfoProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.ReplicaStateProto;
 
 /**
  * Streams the replicas of a report request in batches, in constant memory. Invalid input throws
@@ -271,7 +272,11 @@ final class ReportDecoder {
   }
 
   private static ReplicaState convertFullReportState(long state) {
-    return (state & STATE_MASK) == 0 ? ReplicaState.FINALIZED : ReplicaState.UNFINALIZED;
+    return switch ((int) (state & STATE_MASK)) {
+      case ReplicaStateProto.FINALIZED_VALUE -> ReplicaState.FINALIZED;
+      case ReplicaStateProto.RWR_VALUE -> ReplicaState.AWAITING_RECOVERY;
+      default -> ReplicaState.UNFINALIZED;
+    };
   }
 
   /** Decodes a {@code BlockReceivedAndDeletedRequestProto}. */

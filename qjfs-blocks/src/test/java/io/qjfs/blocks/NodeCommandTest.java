@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockCommandProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.CommitBlockSynchronizationRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeCommandProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.BlockProto;
@@ -344,26 +345,57 @@ class NodeCommandTest {
   }
 
   @Test
-  void issuesEachRecoveryIdOnce() {
+  void issuesEachRecoveryIdOncePerHolder() {
     addBlock(BLOCK, 2, 0, 1);
     for (long recoveryId = 1002; recoveryId <= 1003; recoveryId++) {
-      server.listener.onBlockChanged(
-          BLOCK,
-          1001,
-          400,
-          2,
-          new BlockConstruction(
-              BlockConstruction.State.UNDER_TRUNCATION,
-              recoveryId,
-              server.manager.getReplicaNodeKeys(BLOCK)));
-      Map<String, DatanodeCommandProto> commands = collectCommands(nodes.reversed());
-      assertThat(commands).containsOnlyKeys("node-1");
+      Map<String, DatanodeCommandProto> commands = startTruncation(recoveryId);
+      assertThat(commands).containsOnlyKeys("node-0", "node-1");
       RecoveringBlockProto recovery = commands.get("node-1").getRecoveryCmd().getBlocks(0);
       assertThat(recovery.getNewGenStamp()).isEqualTo(recoveryId);
       assertThat(recovery.getTruncateBlock().getNumBytes()).isEqualTo(400);
-      assertThat(recovery.getBlock().getLocsCount()).isEqualTo(2);
+      assertThat(recovery.getBlock().getLocsCount()).isEqualTo(1);
+      server.advanceSeconds(1);
+      assertThat(server.manager.findRecoveries().collectDecisions(StoredAddresses.NONE)).isEmpty();
+      assertThat(collectCommands(nodes)).isEmpty();
       server.becomeActive(recoveryId);
       assertThat(collectCommands(nodes)).isEmpty();
     }
+  }
+
+  @Test
+  void refusesRecoveryResultThatNoCommandAwaits() {
+    addBlock(BLOCK, 2, 0, 1);
+    var result =
+        CommitBlockSynchronizationRequestProto.newBuilder()
+            .setBlock(
+                startTruncation(1003).get("node-1").getRecoveryCmd().getBlocks(0).getBlock().getB())
+            .setNewGenStamp(1003)
+            .setNewLength(400)
+            .setCloseFile(true)
+            .setDeleteBlock(false)
+            .build();
+    for (var invalid :
+        List.of(
+            result.toBuilder().setNewGenStamp(1002),
+            result.toBuilder().setNewLength(-1),
+            result.toBuilder().setBlock(result.getBlock().toBuilder().setNumBytes(3)))) {
+      assertThat(server.sendCall("commitBlockSynchronization", invalid.build()).error)
+          .hasMessageContaining("No recovery command awaits");
+    }
+    assertThat(server.sendCall("commitBlockSynchronization", result).error).isNull();
+  }
+
+  private Map<String, DatanodeCommandProto> startTruncation(long recoveryId) {
+    server.listener.onBlockChanged(
+        BLOCK,
+        1001,
+        400,
+        2,
+        new BlockConstruction(
+            BlockConstruction.State.UNDER_TRUNCATION,
+            recoveryId,
+            server.manager.getReplicaNodeKeys(BLOCK)));
+    server.manager.findRecoveries().collectDecisions(StoredAddresses.NONE);
+    return collectCommands(nodes);
   }
 }

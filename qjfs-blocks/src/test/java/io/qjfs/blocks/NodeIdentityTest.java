@@ -1,13 +1,13 @@
 package io.qjfs.blocks;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.qjfs.blocks.token.BlockKeyRing;
 import io.qjfs.blocks.token.BlockTokens;
 import io.qjfs.protocol.AuthenticationMethod;
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.FakeCall;
+import io.qjfs.store.BlockConstruction;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -152,18 +152,17 @@ class NodeIdentityTest {
             .setNewLength(0)
             .setCloseFile(true)
             .setDeleteBlock(false);
-    request
-        .getBlockBuilder()
-        .setPoolId(server.manager.getBlockPoolId())
-        .setBlockId(BLOCK)
-        .setGenerationStamp(1001);
-    FakeCall call = new FakeCall("commitBlockSynchronization", request.build().toByteArray());
+    var recovery =
+        new BlockConstruction(BlockConstruction.State.UNDER_RECOVERY, 1002, new long[] {node.key});
+    server.becomeActive(1);
+    server.listener.onBlockChanged(BLOCK, 1001, 0, 1, recovery);
+    server.manager.findRecoveries().collectDecisions(StoredAddresses.NONE);
+    var command = sendHeartbeat(fromHost(0), node, false).getCmds(0).getRecoveryCmd().getBlocks(0);
+    request.setBlock(command.getBlock().getB());
 
-    call.caller = fromHost(0);
-    server.manager.authorizeRecoveryResult(call);
-    call.caller = fromHost(1);
-    assertThatThrownBy(() -> server.manager.authorizeRecoveryResult(call))
-        .hasMessageContaining("is not a registered holder");
+    assertThat(sendCall(fromHost(1), "commitBlockSynchronization", request.build()).error)
+        .hasMessageContaining("No recovery command awaits");
+    assertThat(sendCall(fromHost(0), "commitBlockSynchronization", request.build()).error).isNull();
   }
 
   @Test

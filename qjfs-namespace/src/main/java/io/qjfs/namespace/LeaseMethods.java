@@ -1,20 +1,15 @@
 package io.qjfs.namespace;
 
 import static io.qjfs.protocol.ProtoMessages.parseMessage;
-import static java.util.Objects.requireNonNull;
 
 import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.ErrorType;
-import io.qjfs.protocol.Protocols;
 import io.qjfs.protocol.RemoteError;
-import io.qjfs.store.BlockConstruction;
 import io.qjfs.store.EditBuilder;
 import io.qjfs.store.Inode;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.RecoverLeaseRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.RenewLeaseRequestProto;
-import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.CommitBlockSynchronizationRequestProto;
 
-/** The methods that renew a lease, revoke it and finish a block recovery. */
+/** The methods that renew and revoke a lease. */
 final class LeaseMethods {
   private LeaseMethods() {}
 
@@ -26,10 +21,6 @@ final class LeaseMethods {
           context.leaseTimers.renewLease(request.getClientNameBytes().toByteArray());
         });
     methods.registerChange("recoverLease", LeaseMethods::parseRecoverLease);
-    methods.register(
-        Protocols.DATANODE,
-        "commitBlockSynchronization",
-        new ChangeMethod((_, request) -> parseCommitBlockSynchronization(request)));
   }
 
   private static Change parseRecoverLease(Caller caller, byte[] bytes) throws RemoteError {
@@ -47,43 +38,6 @@ final class LeaseMethods {
         return LeaseRecovery.recoverFile(context, file, holder, timeMillis, edit)
             ? Outcomes.TRUE
             : Outcomes.FALSE;
-      }
-    };
-  }
-
-  /** The server must pass on this call only from a host that may run a storage node. */
-  private static Change parseCommitBlockSynchronization(byte[] bytes) throws RemoteError {
-    var request = parseMessage(CommitBlockSynchronizationRequestProto.parser(), bytes);
-    if (!request.getCloseFile()) {
-      // Apache DataNodes always close the file.
-      throw FeatureQueries.createUnsupportedError(
-          "commitBlockSynchronization with closeFile=false");
-    }
-    BlockConstruction holders =
-        BlockConstruction.ofTargets(
-            PipelineMethods.computeTargetKeys(request.getNewTaragetsList()));
-    return new LastBlockChange(request.getBlock()) {
-      @Override
-      byte[] planBlockEdit(CallContext context, Inode file, long timeMillis, EditBuilder edit)
-          throws RemoteError {
-        long recoveryId = requireNonNull(file.getConstruction()).recoveryId();
-        if (!LeaseRecovery.isUnderRecovery(file) || request.getNewGenStamp() != recoveryId) {
-          throw new RemoteError(
-              ErrorType.IO,
-              "newGenStamp=%d is not recoveryId=%d of %s"
-                  .formatted(request.getNewGenStamp(), recoveryId, block));
-        }
-        if (request.getDeleteBlock()) {
-          edit.truncateBlocks(file.getId(), file.getBlockCount() - 1);
-        } else {
-          LeasedFile.checkLastBlockLength(file, request.getNewLength());
-          // The new stamp invalidates every known replica, and a server may get the reports of the
-          // recovered ones late. So the journal names their nodes, as for a pipeline.
-          edit.updateLastBlock(file.getId(), recoveryId, request.getNewLength(), holders);
-          edit.updateLastBlock(file.getId(), recoveryId, request.getNewLength(), null);
-        }
-        edit.closeFile(file.getId(), timeMillis);
-        return Outcomes.EMPTY;
       }
     };
   }

@@ -12,8 +12,8 @@ import java.util.Arrays;
 
 /**
  * Takes an open file from its writer. If the last block is incomplete, the edit marks it as under
- * recovery; the block manager then has a storage node synchronize the replicas and call {@code
- * commitBlockSynchronization}.
+ * recovery; the block manager then has the holders finalize their replicas, and a {@link
+ * RecoveryDecisionChange} closes the file.
  */
 final class LeaseRecovery {
   private LeaseRecovery() {}
@@ -22,6 +22,12 @@ final class LeaseRecovery {
     BlockConstruction construction = file.getConstruction();
     return construction != null
         && construction.state() != BlockConstruction.State.UNDER_CONSTRUCTION;
+  }
+
+  /** Returns 0 unless the file is under recovery. */
+  static long getRecoveryId(Inode file) {
+    BlockConstruction construction = file.getConstruction();
+    return construction == null ? 0 : construction.recoveryId();
   }
 
   /**

@@ -96,6 +96,13 @@ final class PipelineMethods {
         Inode file = leasedFile.getFile(context);
         if (file.getConstruction() != null
             && file.getBlockId(file.getBlockCount() - 1) == request.getB().getBlockId()) {
+          long length = file.getBlockLength(file.getBlockCount() - 1);
+          if (length > 0) {
+            throw new RemoteError(
+                ErrorType.IO,
+                "Cannot abandon a block with synced bytes: length=%d, file=%s"
+                    .formatted(length, leasedFile));
+          }
           edit.truncateBlocks(file.getId(), file.getBlockCount() - 1);
         }
         return Outcomes.EMPTY;
@@ -187,7 +194,7 @@ final class PipelineMethods {
         edit.updateLastBlock(
             file.getId(),
             newBlock.generationStamp(),
-            newBlock.length(),
+            Math.max(newBlock.length(), file.getBlockLength(file.getBlockCount() - 1)),
             BlockConstruction.ofTargets(targetKeys));
         return Outcomes.EMPTY;
       }

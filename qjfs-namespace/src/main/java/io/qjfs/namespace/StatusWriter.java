@@ -183,7 +183,7 @@ final class StatusWriter {
       long length) {
     int lastIndex = file.getBlockCount() - 1;
     long lastOffset = lastIndex < 0 ? 0 : file.getLength() - file.getBlockLength(lastIndex);
-    boolean isLastComplete = lastIndex >= 0 && file.getConstruction() == null;
+    boolean isLastComplete = lastIndex >= 0 && hasFinalLength(file);
     boolean isReady = true;
     int start = beginMessage(output, fieldNumber);
     // Clients ask a storage node for the length of an incomplete block.
@@ -234,6 +234,12 @@ final class StatusWriter {
     return isReady;
   }
 
+  /** During a truncation, some replicas have the old length, so clients must not ask them. */
+  private static boolean hasFinalLength(Inode file) {
+    BlockConstruction construction = file.getConstruction();
+    return construction == null || construction.state() == BlockConstruction.State.UNDER_TRUNCATION;
+  }
+
   private static boolean writeBlock(
       CallContext context,
       Caller caller,
@@ -242,6 +248,23 @@ final class StatusWriter {
       Inode file,
       int index,
       long offset) {
+    if (!hasFinalLength(file)
+        && index == file.getBlockCount() - 1
+        && file.getBlockLength(index) > 0) {
+      // A client reads the block as empty if no listed node has it, so absent ones are listed too.
+      long[] holderKeys = context.blocks.findHoldersIncludingAbsent(file.getBlockId(index));
+      if (holderKeys != null) {
+        return context.blocks.writeLocatedBlock(
+            output,
+            fieldNumber,
+            file.getBlockId(index),
+            file.getBlockGenerationStamp(index),
+            file.getBlockLength(index),
+            offset,
+            holderKeys,
+            nodeKey -> NodeAddresses.findAddress(context.getView(), nodeKey));
+      }
+    }
     return context.blocks.writeLocatedBlock(
         output,
         fieldNumber,

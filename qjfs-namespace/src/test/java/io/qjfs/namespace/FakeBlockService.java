@@ -3,6 +3,7 @@ package io.qjfs.namespace;
 import static io.qjfs.protocol.ProtoWriter.writeBytesField;
 
 import io.netty.buffer.ByteBuf;
+import io.qjfs.blocks.BlockRecoveries;
 import io.qjfs.blocks.BlockService;
 import io.qjfs.blocks.BlockStatistics;
 import io.qjfs.blocks.StoredAddresses;
@@ -23,6 +24,7 @@ final class FakeBlockService implements BlockService {
 
   final Set<Long> unreportedBlockIds = new HashSet<>();
   final Set<Long> badBlockIds = new HashSet<>();
+  final FakeRecoveries recoveries = new FakeRecoveries();
   Runnable reportCallback = () -> {};
   boolean isAwaitingReports;
 
@@ -134,6 +136,16 @@ final class FakeBlockService implements BlockService {
   @Override
   public void reportBadReplica(long blockId, long generationStamp, long nodeKey) {
     badBlockIds.add(blockId);
+  }
+
+  @Override
+  public long[] findHoldersIncludingAbsent(long blockId) {
+    return null;
+  }
+
+  @Override
+  public BlockRecoveries findRecoveries() {
+    return recoveries;
   }
 
   @Override

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.qjfs.blocks.RecoveryDecision;
+import io.qjfs.blocks.RecoveryDecision.Action;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.store.Inode;
 import java.util.ArrayList;
@@ -182,7 +184,7 @@ class FileLifecycleTest {
         "src: '/file' clientName: 'alice' last {%s}",
         block);
     long recoveryId = getRecoveryId(fileId);
-    commitRecovery(block, recoveryId, 7);
+    decideRecovery(Action.CLOSE, block, recoveryId, 7);
     ExtendedBlockProto reopened =
         AppendResponseProto.parseFrom(namespace.callMethod(BOB, "append", APPEND_BY_BOB))
             .getBlock()
@@ -203,7 +205,7 @@ class FileLifecycleTest {
   }
 
   @Test
-  void truncationGetsNewRecoveryIdAfterTimeoutAndAfterTakeover() throws Exception {
+  void truncationIgnoresDecisionOfEarlierAttempt() throws Exception {
     namespace.writeFile(ALICE, "/file", 100, 100, 100);
     long fileId = namespace.getFileInfo("/file").getFs().getFileId();
     assertThat(
@@ -216,15 +218,12 @@ class FileLifecycleTest {
     namespace.callMethod(BOB, "recoverLease", "src: '/file' clientName: 'bob'");
     assertThat(getRecoveryId(fileId)).isEqualTo(firstId);
 
-    namespace.advanceSeconds(20);
+    decideRecovery(Action.RETRY, block, firstId, 30);
     assertThat(getRecoveryId(fileId)).isEqualTo(firstId + 1);
-    namespace.methods.becomeActive(namespace.getView());
-    namespace.advanceSeconds(8);
-    assertThat(getRecoveryId(fileId)).isEqualTo(firstId + 2);
 
-    NamespaceFixture.assertError(ErrorType.IO, () -> commitRecovery(block, firstId, 30));
+    decideRecovery(Action.CLOSE, block, firstId, 30);
     assertThat(namespace.getFileInfo("/file").getFs().getLength()).isEqualTo(200);
-    commitRecovery(block, firstId + 2, 30);
+    decideRecovery(Action.CLOSE, block, firstId + 1, 30);
     assertThat(namespace.isClosed("/file")).isTrue();
     assertThat(namespace.getFileInfo("/file").getFs().getLength()).isEqualTo(130);
   }
@@ -321,14 +320,10 @@ class FileLifecycleTest {
     return file.getConstruction().recoveryId();
   }
 
-  private byte[] commitRecovery(ExtendedBlockProto block, long recoveryId, long length)
+  private void decideRecovery(Action action, ExtendedBlockProto block, long recoveryId, long length)
       throws Exception {
-    return namespace.callMethod(
-        ROOT,
-        NamespaceFixture.COMMIT_RECOVERY,
-        "block {%s} newGenStamp: %d newLength: %d closeFile: true deleteBlock: false",
-        block,
-        recoveryId,
-        length);
+    namespace.blocks.recoveries.decisions.add(
+        new RecoveryDecision(block.getBlockId(), recoveryId, action, length, new long[] {1}));
+    namespace.advanceSeconds(1);
   }
 }

@@ -27,7 +27,6 @@ import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.Create
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetBlockLocationsResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFileInfoResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.IsFileClosedResponseProto;
-import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeProtocolService;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.HdfsFileStatusProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlocksProto;
@@ -40,7 +39,7 @@ final class NamespaceFixture implements AutoCloseable {
   static final Caller ROOT = Caller.createLocal("root");
   static final Caller ALICE = Caller.createLocal("alice", "staff");
   static final Caller BOB = Caller.createLocal("bob", "staff");
-  static final String COMMIT_RECOVERY = "commitBlockSynchronization";
+
   static final long BLOCK_SIZE = 100;
   static final long TIME_MILLIS = 1_800_000_000_000L;
   static final NamespaceOptions OPTIONS = createOptions(true);
@@ -94,10 +93,7 @@ final class NamespaceFixture implements AutoCloseable {
   }
 
   static MethodDescriptor getDescriptor(String method) {
-    return (method.equals(COMMIT_RECOVERY)
-            ? DatanodeProtocolService.getDescriptor()
-            : ClientNamenodeProtocol.getDescriptor())
-        .findMethodByName(method);
+    return ClientNamenodeProtocol.getDescriptor().findMethodByName(method);
   }
 
   static byte[] encodeRequest(String method, String format, Object... arguments) {
@@ -111,8 +107,7 @@ final class NamespaceFixture implements AutoCloseable {
   }
 
   ClientMethod findMethod(String method) {
-    return methods.find(
-        method.equals(COMMIT_RECOVERY) ? Protocols.DATANODE : Protocols.CLIENT, method);
+    return methods.find(Protocols.CLIENT, method);
   }
 
   void setWaitedNanos(long nanos) {

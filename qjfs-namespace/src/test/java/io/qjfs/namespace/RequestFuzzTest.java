@@ -2,7 +2,6 @@ package io.qjfs.namespace;
 
 import static io.qjfs.namespace.NamespaceFixture.ALICE;
 import static io.qjfs.namespace.NamespaceFixture.BOB;
-import static io.qjfs.namespace.NamespaceFixture.COMMIT_RECOVERY;
 import static io.qjfs.namespace.NamespaceFixture.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,8 +32,7 @@ class RequestFuzzTest {
           "append",
           "truncate",
           "concat",
-          "updatePipeline",
-          COMMIT_RECOVERY);
+          "updatePipeline");
   private static final List<String> PATH_CHANGES =
       List.of(
           "create",
@@ -53,7 +51,7 @@ class RequestFuzzTest {
 
   @Test
   void everyRequestYieldsValidReplyOrRemoteError() throws Exception {
-    Set<String> supported = new TreeSet<>(List.of(COMMIT_RECOVERY));
+    Set<String> supported = new TreeSet<>();
     Set<String> succeeded = new TreeSet<>();
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       try (NamespaceFixture namespace = new NamespaceFixture()) {
@@ -86,6 +84,9 @@ class RequestFuzzTest {
         assertThat(error.getMessage()).isNotBlank();
       } catch (Exception e) {
         throw new AssertionError("seed=%d, step=%d, method=%s".formatted(seed, step, method), e);
+      }
+      if (step % 5 == 0) {
+        namespace.blocks.recoveries.decisions.add(generator.generateDecision());
       }
       if (step % 20 == 0) {
         namespace.advanceSeconds(random.nextInt(100) == 0 ? 1300 : 10);

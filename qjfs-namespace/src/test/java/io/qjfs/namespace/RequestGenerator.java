@@ -2,6 +2,7 @@ package io.qjfs.namespace;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.qjfs.blocks.RecoveryDecision;
 import io.qjfs.store.Inode;
 import io.qjfs.store.NamespaceView;
 import java.util.ArrayList;
@@ -126,6 +127,16 @@ final class RequestGenerator {
     };
   }
 
+  /** Returns a decision for the file of the last request. */
+  RecoveryDecision generateDecision() {
+    return new RecoveryDecision(
+        generateNumber("blockId"),
+        Math.max(1, LeaseRecovery.getRecoveryId(openFile)),
+        chooseValue(List.of(RecoveryDecision.Action.values())),
+        random.nextInt(130),
+        new long[random.nextInt(2)]);
+  }
+
   private long generateNumber(String field) {
     if (random.nextInt(25) == 0) {
       return chooseValue(EXTREME_NUMBERS);
@@ -138,8 +149,7 @@ final class RequestGenerator {
           lastIndex < 0 || random.nextInt(4) == 0
               ? view.getLastGenerationStamp()
               : openFile.getBlockGenerationStamp(lastIndex);
-      case "newGenStamp" ->
-          openFile.getConstruction() == null ? 0 : openFile.getConstruction().recoveryId();
+
       case "perm" -> random.nextInt(3) == 0 ? random.nextInt(02000) : 0777;
       case "replication" -> 1 + random.nextInt(3);
       case "blockSize" -> NamespaceFixture.BLOCK_SIZE;

@@ -30,7 +30,7 @@ record ProtocolRouter(
       checkProtocolAllowed(call.getProtocol());
       switch (call.getProtocol()) {
         case Protocols.HA_SERVICE -> haService.handleCall(call, eventLoop);
-        case Protocols.DATANODE, Protocols.NAMENODE -> handleStorageCall(call);
+        case Protocols.DATANODE, Protocols.NAMENODE -> blocks.handleCall(call, eventLoop);
         default -> handleClientCall(call);
       }
     } catch (RemoteError e) {
@@ -55,15 +55,6 @@ record ProtocolRouter(
       call.sendError(new RemoteError(ErrorType.STANDBY, "This namespace server is a standby"));
     } else {
       pipeline.handleCall(call);
-    }
-  }
-
-  private void handleStorageCall(RpcCall call) throws RemoteError {
-    if (call.getMethod().equals("commitBlockSynchronization")) {
-      blocks.authorizeRecoveryResult(call);
-      pipeline.handleCall(call);
-    } else {
-      blocks.handleCall(call, eventLoop);
     }
   }
 

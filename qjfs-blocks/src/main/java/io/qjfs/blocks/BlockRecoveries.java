@@ -1,0 +1,19 @@
+package io.qjfs.blocks;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The block recoveries that this server has journaled in its current epoch. Thread-safe. */
+public interface BlockRecoveries {
+  /** Returns false if the recovery needs a new ID, because an earlier epoch journaled this one. */
+  boolean isPending(long blockId, long recoveryId);
+
+  /** Returns the decisions that are due. Each recurs until its edit is committed. */
+  List<RecoveryDecision> collectDecisions(StoredAddresses storedAddresses);
+
+  /** Returns what an overdue recovery waits for, or null if it is not overdue. */
+  @Nullable String findObstacle(long blockId);
+
+  /** Ends a recovery with the replicas that are reachable now. It can lose synced bytes. */
+  void forceRecovery(long blockId);
+}

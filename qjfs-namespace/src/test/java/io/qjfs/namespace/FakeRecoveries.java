@@ -1,0 +1,34 @@
+package io.qjfs.namespace;
+
+import io.qjfs.blocks.BlockRecoveries;
+import io.qjfs.blocks.RecoveryDecision;
+import io.qjfs.blocks.StoredAddresses;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Recoveries that stay pending until the test adds a decision. */
+final class FakeRecoveries implements BlockRecoveries {
+  final List<RecoveryDecision> decisions = new ArrayList<>();
+
+  @Override
+  public boolean isPending(long blockId, long recoveryId) {
+    return true;
+  }
+
+  @Override
+  public List<RecoveryDecision> collectDecisions(StoredAddresses storedAddresses) {
+    List<RecoveryDecision> result = List.copyOf(decisions);
+    decisions.clear();
+    return result;
+  }
+
+  @Override
+  public String findObstacle(long blockId) {
+    return null;
+  }
+
+  @Override
+  public void forceRecovery(long blockId) {
+    throw new UnsupportedOperationException();
+  }
+}

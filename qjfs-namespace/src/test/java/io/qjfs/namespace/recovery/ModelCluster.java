@@ -1,0 +1,95 @@
+package io.qjfs.namespace.recovery;
+
+import io.qjfs.namespace.recovery.ModelDataNode.Status;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
+
+/** Two servers and some DataNodes on a manual clock. The standby replays with a random lag. */
+final class ModelCluster implements AutoCloseable {
+  static final int STEP_MILLIS = 100;
+
+  final List<ModelDataNode> nodes = new ArrayList<>();
+  private final List<ByteBuffer> journal = new ArrayList<>();
+
+  /** The active is first. */
+  private final List<ModelServer> servers = new ArrayList<>();
+
+  private final Random random;
+  private long timeMillis;
+  private long epoch;
+
+  ModelCluster(int nodeCount, Random random) {
+    this.random = random;
+    for (int index = 0; index < nodeCount; index++) {
+      int firstHeartbeatMillis = random.nextInt(ModelDataNode.HEARTBEAT_MILLIS);
+      nodes.add(new ModelDataNode("node" + index, firstHeartbeatMillis, this::getNode));
+    }
+    servers.addAll(List.of(createServer(), createServer()));
+    getActive().becomeActive(++epoch);
+    advanceSeconds(4);
+  }
+
+  private ModelServer createServer() {
+    return new ModelServer(journal, () -> TimeUnit.MILLISECONDS.toNanos(timeMillis), random);
+  }
+
+  ModelServer getActive() {
+    return servers.getFirst();
+  }
+
+  long getTimeMillis() {
+    return timeMillis;
+  }
+
+  /** Returns the node at the address of {@code location}, whatever its UUID. */
+  ModelDataNode getNode(DatanodeInfoProto location) {
+    return nodes.stream()
+        .filter(node -> node.getId().getHostName().equals(location.getId().getHostName()))
+        .findAny()
+        .orElseThrow();
+  }
+
+  void failOver() {
+    getActive().becomeStandby();
+    Collections.reverse(servers);
+    getActive().becomeActive(++epoch);
+  }
+
+  void restartStandby() {
+    servers.set(1, createServer()).close();
+  }
+
+  void runStep() {
+    timeMillis += STEP_MILLIS;
+    if (random.nextInt(20) == 0) {
+      servers.getLast().replayJournal();
+    }
+    servers.forEach(server -> server.blocks.runMaintenance());
+    getActive().runBackgroundChanges(STEP_MILLIS);
+    nodes.forEach(node -> node.runStep(servers, timeMillis));
+  }
+
+  void advanceSeconds(int seconds) {
+    for (int step = 0; step < seconds * 1000 / STEP_MILLIS; step++) {
+      runStep();
+    }
+  }
+
+  void endNodeFaults() {
+    for (ModelDataNode node : nodes) {
+      node.status = Status.RUNNING;
+      node.commandDelayMillis = 0;
+      node.losesRecoveryResults = false;
+    }
+  }
+
+  @Override
+  public void close() {
+    servers.forEach(ModelServer::close);
+  }
+}

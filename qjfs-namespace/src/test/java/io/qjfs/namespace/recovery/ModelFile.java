@@ -1,0 +1,255 @@
+package io.qjfs.namespace.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.qjfs.namespace.recovery.ModelDataNode.Status;
+import io.qjfs.namespace.recovery.ModelReplica.State;
+import io.qjfs.protocol.RemoteError;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AbandonBlockResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AddBlockResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AppendResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CompleteResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CreateResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.FsyncResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetBlockLocationsResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFileInfoResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.IsFileClosedResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.RecoverLeaseResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.TruncateResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.UpdateBlockForPipelineResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.UpdatePipelineRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.UpdatePipelineResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ReceivedDeletedBlockInfoProto.BlockStatus;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlocksProto;
+import org.apache.hadoop.thirdparty.protobuf.Parser;
+
+/** A file of one block, and the calls with which a stock client writes and reads it. */
+final class ModelFile {
+  static final long READ_FAILURE = -1;
+
+  final String path;
+  final long blockId;
+  List<ModelDataNode> pipeline;
+  long syncedLength;
+  long journaledLength;
+  private final ModelCluster cluster;
+  private final ExtendedBlockProto.Builder block;
+
+  /** Creates the file and allocates its block. */
+  ModelFile(ModelCluster cluster, String path, int replication) throws Exception {
+    this.cluster = cluster;
+    this.path = path;
+    callAsWriter(
+        CreateResponseProto.parser(),
+        "create",
+        "masked {perm: 0666} createFlag: 1 createParent: true blockSize: 1048576 replication: "
+            + replication);
+    LocatedBlockProto located =
+        callAsWriter(AddBlockResponseProto.parser(), "addBlock", "").getBlock();
+    block = located.getB().toBuilder();
+    blockId = block.getBlockId();
+    pipeline = getNodes(located);
+  }
+
+  private <T> T callAsWriter(Parser<T> parser, String method, String fields) throws Exception {
+    return cluster
+        .getActive()
+        .callMethod(parser, method, "src: '%s' clientName: 'writer' %s", path, fields);
+  }
+
+  List<ModelDataNode> getNodes(LocatedBlockProto located) {
+    return located.getLocsList().stream().map(cluster::getNode).toList();
+  }
+
+  ModelReplica getReplica(int pipelineIndex) {
+    return pipeline.get(pipelineIndex).replicas.get(blockId);
+  }
+
+  void createReplicas() {
+    for (ModelDataNode node : pipeline) {
+      node.replicas.put(
+          blockId, new ModelReplica(State.BEING_WRITTEN, block.getGenerationStamp(), 0));
+      node.reportChange(blockId, BlockStatus.RECEIVING);
+    }
+  }
+
+  void syncBytes(long length) {
+    syncedLength = length;
+    block.setNumBytes(length);
+    for (int index = 0; index < pipeline.size(); index++) {
+      getReplica(index).length = length;
+      getReplica(index).survivingLength = length;
+    }
+  }
+
+  /** Calls {@code fsync}, as a stock client does at the first sync of each pipeline. */
+  void journalLength(long length) throws Exception {
+    cluster
+        .getActive()
+        .callMethod(
+            FsyncResponseProto.parser(),
+            "fsync",
+            "src: '%s' client: 'writer' lastBlockLength: %d",
+            path,
+            length);
+    journaledLength = length;
+  }
+
+  /**
+   * Gives a new stamp to {@code newPipeline}. The journal lacks it until {@link #updatePipeline}.
+   */
+  void setUpPipeline(List<ModelDataNode> newPipeline) throws Exception {
+    pipeline = newPipeline;
+    long stamp =
+        cluster
+            .getActive()
+            .callMethod(
+                UpdateBlockForPipelineResponseProto.parser(),
+                "updateBlockForPipeline",
+                "clientName: 'writer' block {%s}",
+                block)
+            .getBlock()
+            .getB()
+            .getGenerationStamp();
+    for (int index = 0; index < pipeline.size(); index++) {
+      ModelReplica replica = getReplica(index);
+      replica.generationStamp = stamp;
+      if (replica.state == State.FINALIZED) {
+        replica.state = State.BEING_WRITTEN;
+        pipeline.get(index).reportChange(blockId, BlockStatus.RECEIVING);
+      }
+    }
+  }
+
+  void updatePipeline() throws Exception {
+    var request =
+        UpdatePipelineRequestProto.newBuilder().setClientName("writer").setOldBlock(block);
+    request.setNewBlock(block.setGenerationStamp(getReplica(0).generationStamp));
+    pipeline.forEach(node -> request.addNewNodes(node.getId()));
+    cluster
+        .getActive()
+        .callMethod(UpdatePipelineResponseProto.parser(), "updatePipeline", "%s", request);
+    journaledLength = syncedLength;
+    excludeOutdatedReplicas();
+  }
+
+  /** No recovery can use a replica whose stamp is older than the journaled one. */
+  void excludeOutdatedReplicas() {
+    long stamp = cluster.getActive().getLastBlockStamp(path);
+    for (ModelDataNode node : cluster.nodes) {
+      ModelReplica replica = node.replicas.get(blockId);
+      if (replica != null && replica.generationStamp < stamp) {
+        replica.survivingLength = 0;
+      }
+    }
+  }
+
+  void finalizeReplica(int pipelineIndex) {
+    getReplica(pipelineIndex).state = State.FINALIZED;
+    pipeline.get(pipelineIndex).reportChange(blockId, BlockStatus.RECEIVED);
+  }
+
+  void closeFile() throws Exception {
+    IntStream.range(0, pipeline.size()).forEach(this::finalizeReplica);
+    cluster.runStep();
+    assertThat(
+            callAsWriter(CompleteResponseProto.parser(), "complete", "last {" + block + "}")
+                .getResult())
+        .isTrue();
+    journaledLength = syncedLength;
+  }
+
+  void reopenFile() throws Exception {
+    pipeline = getNodes(callAsWriter(AppendResponseProto.parser(), "append", "").getBlock());
+  }
+
+  void abandonBlock() throws Exception {
+    cluster
+        .getActive()
+        .callMethod(
+            AbandonBlockResponseProto.parser(),
+            "abandonBlock",
+            "src: '%s' holder: 'writer' b {%s}",
+            path,
+            block);
+  }
+
+  void recoverLease() throws Exception {
+    callAsWriter(RecoverLeaseResponseProto.parser(), "recoverLease", "");
+  }
+
+  void truncateFile(long length) throws Exception {
+    callAsWriter(TruncateResponseProto.parser(), "truncate", "newLength: " + length);
+    syncedLength = length;
+    journaledLength = length;
+  }
+
+  boolean isClosed() throws Exception {
+    return cluster
+        .getActive()
+        .callMethod(IsFileClosedResponseProto.parser(), "isFileClosed", "src: '%s'", path)
+        .getResult();
+  }
+
+  long getLength() throws Exception {
+    return cluster
+        .getActive()
+        .callMethod(GetFileInfoResponseProto.parser(), "getFileInfo", "src: '%s'", path)
+        .getFs()
+        .getLength();
+  }
+
+  LocatedBlocksProto getLocations() throws Exception {
+    return cluster
+        .getActive()
+        .callMethod(
+            GetBlockLocationsResponseProto.parser(),
+            "getBlockLocations",
+            "src: '%s' offset: 0 length: 1",
+            path)
+        .getLocations();
+  }
+
+  /** Returns the number of bytes that a stock client would read, or {@link #READ_FAILURE}. */
+  long readLength() throws Exception {
+    LocatedBlocksProto locations;
+    try {
+      locations = getLocations();
+    } catch (RemoteError _) {
+      return READ_FAILURE;
+    }
+    if (locations.getIsLastBlockComplete() || !locations.hasLastBlock()) {
+      return locations.getFileLength();
+    }
+    List<ModelDataNode> nodes = getNodes(locations.getLastBlock());
+    boolean isUnwritten = !nodes.isEmpty() || locations.getLastBlock().getB().getNumBytes() == 0;
+    for (ModelDataNode node : nodes) {
+      ModelReplica replica = node.replicas.get(blockId);
+      isUnwritten &= node.status == Status.RUNNING && replica == null;
+      if (node.status == Status.RUNNING && hasIntactReplica(node)) {
+        return replica.state == State.FINALIZED ? replica.length : syncedLength;
+      }
+    }
+    return isUnwritten ? 0 : READ_FAILURE;
+  }
+
+  boolean hasIntactReplica(ModelDataNode node) {
+    ModelReplica replica = node.replicas.get(blockId);
+    return replica != null
+        && replica.state != State.AWAITING_RECOVERY
+        && replica.generationStamp >= block.getGenerationStamp();
+  }
+
+  /** Returns the synced bytes that faults have left on the best holder. */
+  long getSurvivingLength() {
+    return cluster.nodes.stream()
+        .map(node -> node.replicas.get(blockId))
+        .mapToLong(replica -> replica == null ? 0 : Math.min(syncedLength, replica.survivingLength))
+        .max()
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,164 @@
+package io.qjfs.namespace.recovery;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.qjfs.blocks.BlockManager;
+import io.qjfs.blocks.BlockOptions;
+import io.qjfs.namespace.BlockedRecovery;
+import io.qjfs.namespace.CallContext;
+import io.qjfs.namespace.Change;
+import io.qjfs.namespace.ChangeMethod;
+import io.qjfs.namespace.ClientMethod;
+import io.qjfs.namespace.ClientMethods;
+import io.qjfs.namespace.NamespaceOptions;
+import io.qjfs.namespace.ReadMethod;
+import io.qjfs.protocol.Caller;
+import io.qjfs.protocol.FakeCall;
+import io.qjfs.protocol.Protocols;
+import io.qjfs.protocol.RemoteError;
+import io.qjfs.store.EditBuilder;
+import io.qjfs.store.Inode;
+import io.qjfs.store.InodeAttributes;
+import io.qjfs.store.NamespaceReader;
+import io.qjfs.store.NamespaceStore;
+import io.qjfs.store.NamespaceView;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.ClientNamenodeProtocol;
+import org.apache.hadoop.thirdparty.protobuf.DynamicMessage;
+import org.apache.hadoop.thirdparty.protobuf.MessageLite;
+import org.apache.hadoop.thirdparty.protobuf.Parser;
+import org.apache.hadoop.thirdparty.protobuf.TextFormat;
+
+/** The production store, client methods and block manager of one server, on one thread. */
+final class ModelServer implements AutoCloseable {
+  private static final Caller ROOT = Caller.createLocal("root");
+
+  final BlockManager blocks;
+  private final List<ByteBuffer> journal;
+  private final NamespaceStore store;
+  private final NamespaceReader reader;
+  private final ClientMethods methods;
+  private final CallContext context;
+  private int appliedCount;
+
+  ModelServer(List<ByteBuffer> journal, LongSupplier nanoClock, Random random) {
+    this.journal = journal;
+    blocks =
+        new BlockManager(
+            BlockOptions.newBuilder(ModelDataNode.CLUSTER_ID).build(),
+            nanoClock,
+            Runnable::run,
+            () -> random);
+    store =
+        NamespaceStore.createEmpty(
+            1L << 30, blocks.getBlockListener(), new InodeAttributes("root", "root", 0777, 0, 0));
+    blocks.finishLoad(0);
+    reader = store.newReader();
+    methods =
+        new ClientMethods(
+            NamespaceOptions.createDefault("root"),
+            blocks,
+            () -> true,
+            () -> CompletableFuture.completedFuture(true));
+    context = methods.newContext();
+  }
+
+  void replayJournal() {
+    while (appliedCount < journal.size()) {
+      store.apply(journal.get(appliedCount++));
+      store.sealVersion(appliedCount);
+      store.publish(appliedCount);
+    }
+  }
+
+  void becomeActive(long epoch) {
+    replayJournal();
+    methods.becomeActive(store.getLatestView());
+    blocks.becomeActive(epoch, () -> CompletableFuture.completedFuture(null));
+  }
+
+  void becomeStandby() {
+    methods.becomeStandby();
+    blocks.becomeStandby();
+  }
+
+  void runBackgroundChanges(long elapsedMillis) {
+    List<Change> changes =
+        methods.collectBackgroundChanges(context.reset(reader.begin(), false), elapsedMillis, 0);
+    reader.end();
+    try {
+      for (Change change : changes) {
+        commitChange(change);
+      }
+    } catch (RemoteError e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private byte[] commitChange(Change change) throws RemoteError {
+    EditBuilder edit = new EditBuilder().reset(store.getLatestView());
+    byte[] outcome = change.plan(context.reset(store.getLatestView(), false), 1, edit);
+    journal.add(ByteBuffer.allocate(edit.getSizeBytes()).put(edit.getPrimitives()).flip());
+    replayJournal();
+    return outcome;
+  }
+
+  /** Calls a client method with a request in protobuf text format. */
+  <T> T callMethod(Parser<T> parser, String name, String format, Object... arguments)
+      throws Exception {
+    var builder =
+        DynamicMessage.newBuilder(
+            ClientNamenodeProtocol.getDescriptor().findMethodByName(name).getInputType());
+    TextFormat.merge(format.formatted(arguments), builder);
+    byte[] request = builder.build().toByteArray();
+    ClientMethod method = methods.find(Protocols.CLIENT, name);
+    ByteBuf reply = Unpooled.buffer();
+    Change change;
+    context.reset(reader.begin(), false);
+    try {
+      if (method instanceof ReadMethod read) {
+        read.execute(context, ROOT, request, reply);
+        return parser.parseFrom(ByteBufUtil.getBytes(reply));
+      }
+      change = ((ChangeMethod) method).parse(ROOT, request);
+      change.prepare(context);
+    } finally {
+      reader.end();
+    }
+    ((ChangeMethod) method).writeReply(commitChange(change), reader, reply);
+    return parser.parseFrom(ByteBufUtil.getBytes(reply));
+  }
+
+  FakeCall sendStorageCall(String method, MessageLite.Builder request) {
+    FakeCall call = new FakeCall(method, request.build().toByteArray());
+    blocks.handleCall(call, Runnable::run);
+    return call;
+  }
+
+  /** Returns 0 if the file, which is in the root directory, has no block. */
+  long getLastBlockStamp(String path) {
+    Inode file = new Inode();
+    store
+        .getLatestView()
+        .lookup(
+            NamespaceView.ROOT_DIRECTORY, path.substring(1).getBytes(StandardCharsets.UTF_8), file);
+    return file.getBlockCount() == 0 ? 0 : file.getBlockGenerationStamp(file.getBlockCount() - 1);
+  }
+
+  List<BlockedRecovery> listBlockedRecoveries(String path) {
+    return BlockedRecovery.listRecoveries(reader, blocks.findRecoveries(), path);
+  }
+
+  @Override
+  public void close() {
+    reader.close();
+    store.close();
+    blocks.close();
+  }
+}

@@ -1,0 +1,292 @@
+package io.qjfs.namespace.recovery;
+
+import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.qjfs.namespace.recovery.ModelDataNode.Status;
+import io.qjfs.namespace.recovery.ModelReplica.State;
+import java.util.Random;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One scripted case per rule of block recovery, with the default heartbeat interval of 3 s. */
+class RecoveryScenarioTest {
+  private static final long JOURNALED_LENGTH = 100;
+  private static final long SYNCED_LENGTH = 900;
+
+  /** Exceeds the time after which a silent node is dead. */
+  private static final int OUTAGE_SECONDS = 700;
+
+  @AutoClose private final ModelCluster cluster = new ModelCluster(3, new Random(1));
+
+  private ModelFile createSyncedFile(int replication) throws Exception {
+    ModelFile file = new ModelFile(cluster, "/file", replication);
+    file.createReplicas();
+    file.syncBytes(JOURNALED_LENGTH);
+    file.closeFile();
+    file.reopenFile();
+    file.setUpPipeline(file.pipeline);
+    file.updatePipeline();
+    file.syncBytes(SYNCED_LENGTH);
+    return file;
+  }
+
+  private void assertClosesWithin(int seconds, ModelFile file, long length) throws Exception {
+    for (int second = 0; second < seconds && !file.isClosed(); second++) {
+      cluster.advanceSeconds(1);
+    }
+    assertThat(file.isClosed()).as("closed within %d s", seconds).isTrue();
+    assertThat(file.getLength()).isEqualTo(length);
+  }
+
+  private void assertBlocked(ModelFile file, String obstacle) {
+    cluster.advanceSeconds(OUTAGE_SECONDS);
+    assertThat(cluster.getActive().listBlockedRecoveries(file.path))
+        .singleElement()
+        .satisfies(blocked -> assertThat(blocked.obstacle()).contains(obstacle));
+  }
+
+  private void forceRecovery(ModelFile file) {
+    cluster.getActive().blocks.findRecoveries().forceRecovery(file.blockId);
+  }
+
+  private void restartServers() {
+    cluster.restartStandby();
+    cluster.failOver();
+    cluster.restartStandby();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "500, false", "500, true"})
+  void waitsForHoldersThatMayHaveMoreBytes(long length, boolean restartsServers) throws Exception {
+    ModelFile file = createSyncedFile(3);
+    cluster.nodes.forEach(ModelDataNode::stopProcess);
+    ModelDataNode first = file.pipeline.getFirst();
+    first.shortenReplica(file.blockId, length);
+    first.replicas.values().removeIf(replica -> replica.length == 0);
+    if (restartsServers) {
+      restartServers();
+    }
+    file.recoverLease();
+    cluster.advanceSeconds(1);
+    first.status = Status.RUNNING;
+
+    assertBlocked(file, "(absent) has not answered");
+    assertThat(file.readLength()).isEqualTo(ModelFile.READ_FAILURE);
+    cluster.failOver();
+    cluster.endNodeFaults();
+
+    assertClosesWithin(10, file, SYNCED_LENGTH);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0, 6", "2, 0, 6", "1, 35, 4", "2, 700, 4"})
+  void doesNotWaitForSilentHolders(int silentCount, int silentSeconds, int maxSeconds)
+      throws Exception {
+    ModelFile file = createSyncedFile(3);
+    file.pipeline.subList(0, silentCount).forEach(node -> node.status = Status.FROZEN);
+    cluster.advanceSeconds(silentSeconds);
+
+    file.recoverLease();
+
+    assertClosesWithin(maxSeconds, file, SYNCED_LENGTH);
+    cluster.endNodeFaults();
+    cluster.runStep();
+    assertThat(file.getNodes(file.getLocations().getLastBlock()))
+        .containsExactlyInAnyOrderElementsOf(file.pipeline.subList(silentCount, 3));
+  }
+
+  @Test
+  void truncationContinuesWithinOneHeartbeatOfTakeover() throws Exception {
+    ModelFile file = createSyncedFile(3);
+    file.closeFile();
+    file.truncateFile(50);
+    assertThat(file.readLength()).isEqualTo(50);
+
+    cluster.failOver();
+
+    assertClosesWithin(4, file, 50);
+    assertThat(file.getLocations().getLastBlock().getLocsCount()).isEqualTo(3);
+  }
+
+  @Test
+  void endsAlthoughEveryCommandTakesMinutes() throws Exception {
+    ModelFile file = createSyncedFile(3);
+    cluster.nodes.forEach(node -> node.commandDelayMillis = 120_000);
+
+    file.recoverLease();
+
+    assertClosesWithin(400, file, SYNCED_LENGTH);
+  }
+
+  @Test
+  void keepsAllReplicasThatDifferOnlyInUnacknowledgedBytes() throws Exception {
+    ModelFile file = createSyncedFile(3);
+    file.getReplica(0).length += 20;
+    file.getReplica(1).length += 10;
+
+    file.recoverLease();
+
+    assertClosesWithin(7, file, SYNCED_LENGTH);
+    assertThat(file.getLocations().getLastBlock().getLocsCount()).isEqualTo(3);
+  }
+
+  @Test
+  void doesNotTruncateToFinalizedReplicaThatLostItsTail() throws Exception {
+    ModelFile file = createSyncedFile(3);
+    file.finalizeReplica(2);
+    file.pipeline.get(2).stopProcess();
+    file.pipeline.get(2).shortenReplica(file.blockId, 500);
+    cluster.endNodeFaults();
+
+    file.recoverLease();
+
+    assertClosesWithin(10, file, SYNCED_LENGTH);
+  }
+
+  @Test
+  void doesNotAcceptResultBelowJournaledLength() throws Exception {
+    ModelFile file = createSyncedFile(3);
+    file.finalizeReplica(2);
+    cluster.nodes.forEach(ModelDataNode::stopProcess);
+    file.pipeline.get(2).shortenReplica(file.blockId, 50);
+    file.pipeline.get(2).status = Status.RUNNING;
+
+    file.recoverLease();
+
+    assertBlocked(file, "has 50 bytes");
+    cluster.endNodeFaults();
+    assertClosesWithin(10, file, SYNCED_LENGTH);
+  }
+
+  @Test
+  void ignoresLengthFromDelayedFsyncOfPreviousBlock() throws Exception {
+    ModelFile file = createSyncedFile(3);
+    file.journalLength(1 << 20);
+
+    file.recoverLease();
+
+    assertClosesWithin(4, file, SYNCED_LENGTH);
+  }
+
+  @Test
+  void doesNotWaitForHolderThatReturnsWithOldDisk() throws Exception {
+    ModelFile file = createSyncedFile(3);
+    cluster.nodes.forEach(ModelDataNode::stopProcess);
+    var oldReplica = new ModelReplica(State.FINALIZED, INITIAL_GENERATION_STAMP, JOURNALED_LENGTH);
+    file.pipeline.getFirst().replicas.put(file.blockId, oldReplica);
+    cluster.endNodeFaults();
+    cluster.advanceSeconds(10);
+
+    file.recoverLease();
+
+    assertClosesWithin(60, file, SYNCED_LENGTH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropsUnwrittenBlockWhoseOnlyTargetHasNoReplica(boolean isReplaced) throws Exception {
+    ModelFile file = new ModelFile(cluster, "/file", 1);
+    file.pipeline.getFirst().stopProcess();
+    if (isReplaced) {
+      file.pipeline.getFirst().replaceDisk();
+    }
+    restartServers();
+    file.recoverLease();
+    assertBlocked(file, "(absent) has not answered");
+
+    cluster.endNodeFaults();
+
+    assertClosesWithin(7, file, 0);
+    assertThat(file.getLocations().hasLastBlock()).isFalse();
+  }
+
+  @Test
+  void dropsUnwrittenBlockAlthoughOneOfThreeTargetsIsSilent() throws Exception {
+    ModelFile file = new ModelFile(cluster, "/file", 3);
+    file.pipeline.getFirst().status = Status.FROZEN;
+
+    file.recoverLease();
+
+    assertClosesWithin(6, file, 0);
+  }
+
+  @Test
+  void keepsBytesOfClientThatJournalsNoLength() throws Exception {
+    ModelFile file = new ModelFile(cluster, "/file", 3);
+    file.createReplicas();
+    file.syncBytes(SYNCED_LENGTH);
+    cluster.nodes.forEach(ModelDataNode::stopProcess);
+    file.pipeline.getFirst().replicas.clear();
+    file.pipeline.getFirst().status = Status.RUNNING;
+
+    file.recoverLease();
+
+    assertBlocked(file, "has no replica");
+    cluster.endNodeFaults();
+    assertClosesWithin(10, file, SYNCED_LENGTH);
+  }
+
+  @Test
+  void closesWithMissingBlockIfEveryReplicaIsLost() throws Exception {
+    ModelFile file = createSyncedFile(1);
+    file.pipeline.getFirst().replaceDisk();
+    cluster.endNodeFaults();
+
+    file.recoverLease();
+
+    assertClosesWithin(7, file, JOURNALED_LENGTH);
+    assertThat(cluster.getActive().blocks.isMissing(file.blockId)).isTrue();
+  }
+
+  @Test
+  void onlyOperatorAcceptsLessThanJournaledLength() throws Exception {
+    ModelFile file = createSyncedFile(1);
+    file.pipeline.getFirst().stopProcess();
+    file.pipeline.getFirst().shortenReplica(file.blockId, 50);
+    cluster.endNodeFaults();
+    file.recoverLease();
+    assertBlocked(file, "has 50 bytes after a restart");
+
+    forceRecovery(file);
+
+    assertClosesWithin(4, file, 50);
+  }
+
+  @Test
+  void forcedRecoveryWithoutAnyHolderDeletesNoReplica() throws Exception {
+    ModelFile file = createSyncedFile(3);
+    cluster.nodes.forEach(ModelDataNode::stopProcess);
+    file.recoverLease();
+    assertBlocked(file, "(absent)");
+
+    forceRecovery(file);
+
+    assertClosesWithin(1, file, JOURNALED_LENGTH);
+    cluster.endNodeFaults();
+    cluster.advanceSeconds(OUTAGE_SECONDS);
+    assertThat(cluster.nodes).allMatch(node -> node.replicas.containsKey(file.blockId));
+  }
+
+  @Test
+  void writerCannotAbandonBlockWithJournaledBytes() throws Exception {
+    ModelFile file = createSyncedFile(3);
+
+    assertThatThrownBy(file::abandonBlock).hasMessageContaining("length=" + JOURNALED_LENGTH);
+  }
+
+  @Test
+  void pipelineRecoveryKeepsJournaledLength() throws Exception {
+    ModelFile file = createSyncedFile(3);
+    file.syncBytes(0);
+
+    file.setUpPipeline(file.pipeline);
+    file.updatePipeline();
+
+    assertThat(file.getLength()).isEqualTo(JOURNALED_LENGTH);
+  }
+}
