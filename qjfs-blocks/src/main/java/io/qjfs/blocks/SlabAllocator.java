@@ -42,14 +42,13 @@ final class SlabAllocator implements AutoCloseable {
   private static final int DESCRIPTOR_BYTES = 16;
   private static final int NO_INDEX = -1;
 
-  private final NativeRegion pages = NativeRegion.reserve((PAGE_LIMIT + 2) * PAGE_BYTES);
+  private final LazyRegion pages = new LazyRegion((PAGE_LIMIT + 2) * PAGE_BYTES);
   private final NativeRegion descriptors =
       NativeRegion.reserveSparse(PAGE_LIMIT * DESCRIPTOR_BYTES);
 
   /** Apart from the descriptors, because readers need nothing else. */
   private final NativeRegion recordSizes = NativeRegion.reserveSparse(PAGE_LIMIT * Character.BYTES);
 
-  private final long pagesAddress = pages.getAddress();
   private final long sizesAddress = recordSizes.getAddress();
 
   /** Per shard and class, the first page that has room. A shard's array is also its monitor. */
@@ -83,7 +82,7 @@ final class SlabAllocator implements AutoCloseable {
 
   long getAddress(long handle) {
     long offset = ((handle & INDEX_MASK) * getSizeBytes(handle)) & (PAGE_BYTES - 1);
-    return pagesAddress + (handle >>> INDEX_BITS) * PAGE_BYTES + offset;
+    return pages.getAddress() + (handle >>> INDEX_BITS) * PAGE_BYTES + offset;
   }
 
   /** Returns the size of the resident pages. */
@@ -170,7 +169,7 @@ final class SlabAllocator implements AutoCloseable {
       firstReleasedPage = getField(page, NEXT_PAGE);
     } else if (lastPage + 1L < PAGE_LIMIT) {
       page = ++lastPage;
-      pages.pretouchAfter((long) page * PAGE_BYTES);
+      pages.ensureReserved().pretouchAfter((long) page * PAGE_BYTES);
     } else {
       throw new IllegalStateException("No page is free for block records: usedBytes=" + usedBytes);
     }
@@ -183,7 +182,7 @@ final class SlabAllocator implements AutoCloseable {
       cachedPages[cachedPageCount++] = page;
       return;
     }
-    pages.releasePages((long) page * PAGE_BYTES, PAGE_BYTES);
+    pages.ensureReserved().releasePages((long) page * PAGE_BYTES, PAGE_BYTES);
     setField(page, NEXT_PAGE, firstReleasedPage);
     firstReleasedPage = page;
     usedBytes -= PAGE_BYTES + DESCRIPTOR_BYTES + Character.BYTES;

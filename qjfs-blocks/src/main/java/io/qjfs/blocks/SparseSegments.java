@@ -1,7 +1,6 @@
 package io.qjfs.blocks;
 
 import io.qjfs.common.memory.NativeMemory;
-import io.qjfs.common.memory.NativeRegion;
 
 /**
  * The row arrays of a {@link SparseTable}. Each segment is a hash table with bidirectional linear
@@ -53,16 +52,19 @@ final class SparseSegments implements AutoCloseable {
   private final boolean isWide;
   private final int rowWords;
   private final long layerBytes;
-  private final NativeRegion region;
-  private final long baseAddress;
+  private final LazyRegion region;
 
   SparseSegments(boolean isWide) {
     this.isWide = isWide;
     rowWords = isWide ? 3 : 2;
     layerBytes =
         (long) SEGMENT_COUNT * LAYER_POSITIONS * rowWords * Long.BYTES + LAYER_PADDING_BYTES;
-    region = NativeRegion.reserve(getSizeBytes(MAX_CAPACITY));
-    baseAddress = region.getAddress();
+    region = new LazyRegion(getSizeBytes(MAX_CAPACITY));
+  }
+
+  /** Must happen before any access to a position. */
+  void reserveAddressSpace() {
+    region.ensureReserved();
   }
 
   long getSizeBytes(int capacity) {
@@ -71,7 +73,7 @@ final class SparseSegments implements AutoCloseable {
 
   long getRowAddress(int segment, int position) {
     long rowIndex = (long) segment * LAYER_POSITIONS + (position & (LAYER_POSITIONS - 1));
-    return baseAddress + getSizeBytes(position) + rowIndex * rowWords * Long.BYTES;
+    return region.getAddress() + getSizeBytes(position) + rowIndex * rowWords * Long.BYTES;
   }
 
   static int getHomePosition(long key, int capacity) {
@@ -234,7 +236,7 @@ final class SparseSegments implements AutoCloseable {
 
   /** Returns the layer that follows {@code capacity} positions to the operating system. */
   void releaseLayer(int capacity) {
-    region.releasePages(getSizeBytes(capacity), layerBytes);
+    region.ensureReserved().releasePages(getSizeBytes(capacity), layerBytes);
   }
 
   @Override

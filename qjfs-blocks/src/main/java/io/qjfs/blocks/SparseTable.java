@@ -307,6 +307,7 @@ final class SparseTable implements RowTable, AutoCloseable {
     }
     if (minCapacity > targetCapacity) {
       int capacity = roundUpCapacity(minCapacity + minCapacity / growthPolicy.growthDivisor());
+      segments.reserveAddressSpace();
       residentCapacity = Math.max(residentCapacity, capacity);
       targetCapacity = capacity;
     }

@@ -192,6 +192,32 @@ class BlockIndexTest {
 
   @ParameterizedTest
   @EnumSource(BlockPopulation.class)
+  void offersNoReplicaWhoseStampOrLengthDiffersInOneBit(BlockPopulation population) {
+    int bitCount = 63;
+    try (TestServer server = new TestServer()) {
+      population.loadBlocks(server.listener, 0, 2 * bitCount, position -> position);
+      server.manager.finishLoad(population.getLastBlockId(2 * bitCount));
+      TestNode node = new TestNode(0, 0);
+      server.joinNodes(List.of(node));
+      for (int number = 0; number < 2 * bitCount; number++) {
+        StoredReplica valid = population.createReplica(number);
+        long bit = 1L << (number % bitCount);
+        server.sendIncrementalReport(
+            node,
+            new StoredReplica(
+                valid.blockId(),
+                valid.generationStamp() ^ (number < bitCount ? bit : 0),
+                valid.length() ^ (number < bitCount ? 0 : bit),
+                ReplicaState.FINALIZED));
+        assertThat(server.manager.isMissing(valid.blockId())).isTrue();
+        server.sendIncrementalReport(node, valid);
+        assertThat(server.manager.getReplicaNodeKeys(valid.blockId())).containsExactly(node.key);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(BlockPopulation.class)
   void reportsComparesLocatesAndScansEveryKindOfBlock(BlockPopulation population) {
     int blockCount = 2000;
     try (TestServer server = new TestServer(options -> options.setMinChecksumReplicas(0))) {
