@@ -91,7 +91,9 @@ final class PendingRecoveries implements BlockRecoveries {
 
   synchronized void collectCommands(StorageNode node, NodeCommands commands) {
     // Only the report after a registration shows that the node has restarted.
-    if (!node.getReports().hasReported()) {
+    NodeReportState reports = node.getReports();
+    if (!reports.hasReported()
+        || reports.deferredReplicas.getMinBlockId() <= index.getLastBlockId()) {
       return;
     }
     SequencedSet<Long> blockIds = getQueuedBlocks(node);
