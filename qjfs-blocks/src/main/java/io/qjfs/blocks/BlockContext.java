@@ -30,6 +30,10 @@ final class BlockContext {
   final EditApplier editApplier;
   final EditQueue edits;
   final ReportedIds reportedIds = new ReportedIds();
+  final UnhealthyBlockCounts counts;
+  final CorruptReplicas corruptReplicas;
+  final ExclusionTable exclusions = new ExclusionTable();
+  final SuspectedReplicas suspects = new SuspectedReplicas();
   final ReportWaiters reportWaiters = new ReportWaiters();
   final DeletionPolicy deletionPolicy = new DeletionPolicy(this);
 
@@ -71,6 +75,8 @@ final class BlockContext {
     leases = new ReportLeases(options, clock, randomSource);
     editApplier = new EditApplier(this);
     edits = new EditQueue(this, editApplier);
+    counts = new UnhealthyBlockCounts(registry);
+    corruptReplicas = new CorruptReplicas(index, registry, edits, exclusions, this::commitBlock);
   }
 
   void setStorageIdentity(StorageIdentity identity) {
@@ -81,17 +87,22 @@ final class BlockContext {
 
   /** Reports that some block may need repair. */
   void requestScan() {
+    counts.recordChange();
     if (!isScanRequested.get()) {
       isScanRequested.set(true);
     }
   }
 
   /**
-   * Requests a scan if the block still exists at the next step. A standby often learns of a
-   * replica's deletion just before it removes the block, which would keep it scanning.
+   * Requests a scan; on a standby only if the block still exists at the next step. A standby often
+   * learns of a replica's deletion just before it removes the block, which would keep it scanning.
    */
-  void requestCheck(long blockId) {
-    if (!uncheckedBlockIds.offer(blockId)) {
+  void requestCheck(BlockRecord block) {
+    if (scheduler != null) {
+      counts.recordBlock(block);
+      requestScan();
+    } else if (!uncheckedBlockIds.offer(block.blockId)) {
+      counts.invalidateCounts();
       requestScan();
     }
   }
@@ -103,6 +114,7 @@ final class BlockContext {
     BlockRecord block = ThreadBuffers.getBuffers().block();
     for (int i = 0; i < checkCount; i++) {
       if (index.readBlock(uncheckedBlockIds.remove(), block)) {
+        counts.recordBlock(block);
         requestScan();
       }
     }
@@ -116,6 +128,7 @@ final class BlockContext {
   void commitBlock(BlockRecord block) {
     index.storeAndUnlock(block);
     if (block.needsRepair()) {
+      counts.recordBlock(block);
       requestScan();
     }
   }

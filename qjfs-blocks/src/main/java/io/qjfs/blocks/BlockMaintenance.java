@@ -74,8 +74,17 @@ final class BlockMaintenance {
     return reportProgress.describeProgress();
   }
 
-  IndexScanner.Result getScanResult() {
-    return scanner.getResult();
+  UnhealthyBlockCounts.Snapshot getCounts() {
+    return context.counts.getSnapshot(isWarmForCurrentBlocks());
+  }
+
+  /** Implements {@link BlockService#refreshBlockCounts}. */
+  boolean refreshCounts() {
+    boolean isExact = getCounts().isExact();
+    if (!isExact) {
+      scanner.requestImmediatePass();
+    }
+    return isExact;
   }
 
   /** Must precede setting {@link BlockContext#isLoaded}. */
@@ -111,7 +120,10 @@ final class BlockMaintenance {
     }
     if (scheduler != null) {
       scheduler.setEnabled(isWarm);
-      scheduler.expireCommands();
+      scheduler.runStep();
+    }
+    if (!isWarm) {
+      context.counts.invalidateCounts();
     }
     scanner.runStep(isWarm, hasOmittedReplicas);
   }

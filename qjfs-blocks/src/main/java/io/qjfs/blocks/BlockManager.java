@@ -2,6 +2,7 @@ package io.qjfs.blocks;
 
 import io.netty.buffer.ByteBuf;
 import io.qjfs.blocks.token.BlockTokens;
+import io.qjfs.blocks.transfer.ReplicaReader;
 import io.qjfs.common.StorageIdentity;
 import io.qjfs.common.ThreadScheduling;
 import io.qjfs.protocol.ErrorType;
@@ -11,6 +12,7 @@ import io.qjfs.store.BlockListener;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -18,6 +20,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -35,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class BlockManager implements BlockService, AutoCloseable {
   private static final long MAINTENANCE_INTERVAL_MILLIS = 20;
   private static final long EDIT_INTERVAL_MILLIS = 10;
+  private static final long VERIFICATION_INTERVAL_MILLIS = 100;
 
   private final BlockContext context;
   private final BlockIdAllocator allocator;
@@ -80,9 +85,33 @@ public final class BlockManager implements BlockService, AutoCloseable {
     manager.ownedExecutors.add(workers);
     manager.context.edits.pretouchQueues();
     manager.startTimer(
-        "block-maintenance", MAINTENANCE_INTERVAL_MILLIS, manager.maintenance::runStep);
-    manager.startTimer("block-edits", EDIT_INTERVAL_MILLIS, manager.context.edits::applyChanges);
+        "block-maintenance",
+        MAINTENANCE_INTERVAL_MILLIS,
+        () -> manager.runGuarded(manager.maintenance::runStep));
+    manager.startTimer(
+        "block-edits",
+        EDIT_INTERVAL_MILLIS,
+        () -> manager.runGuarded(manager.context.edits::applyChanges));
+    manager.startTimer(
+        "replica-verifier", VERIFICATION_INTERVAL_MILLIS, manager::verifyNextReplica);
     return manager;
+  }
+
+  /** Holds no lock while it reads, so that {@link #close} does not wait for a storage node. */
+  void verifyNextReplica() {
+    BiPredicate<Long, BlockRecord> blockReader =
+        (blockId, block) -> {
+          AtomicBoolean isFound = new AtomicBoolean();
+          runGuarded(() -> isFound.set(context.index.snapshotBlock(blockId, block)));
+          return isFound.get();
+        };
+    new ReplicaVerifier(
+            context.suspects,
+            context.registry,
+            blockReader,
+            new ReplicaReader(context.blockPoolId, context.tokens),
+            this::markCorrupt)
+        .verifyNextReplica();
   }
 
   private void startTimer(String threadName, long intervalMillis, Runnable task) {
@@ -90,7 +119,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
         Executors.newSingleThreadScheduledExecutor(
             ThreadScheduling.newAuxiliaryFactory(threadName));
     ownedExecutors.add(timer);
-    timer.scheduleWithFixedDelay(() -> runGuarded(task), 0, intervalMillis, TimeUnit.MILLISECONDS);
+    timer.scheduleWithFixedDelay(task, 0, intervalMillis, TimeUnit.MILLISECONDS);
   }
 
   /**
@@ -210,7 +239,8 @@ public final class BlockManager implements BlockService, AutoCloseable {
     if (targets.isEmpty()) {
       throw new RemoteError(
           ErrorType.IO,
-          "No storage node can take the block: blockSize=%d, liveNodeCount=%d, excludedNodeCount=%d"
+          ("No storage node can take the block on DISK storage: blockSize=%d,"
+                  + " liveNodeCount=%d, excludedNodeCount=%d")
               .formatted(blockSize, context.placement.getLiveNodeCount(), excludedKeys.length));
     }
     return collectKeys(targets);
@@ -329,7 +359,33 @@ public final class BlockManager implements BlockService, AutoCloseable {
 
   @Override
   public void reportBadReplica(long blockId, long generationStamp, long nodeKey) {
-    runGuarded(() -> updater.markCorrupt(blockId, generationStamp, nodeKey));
+    markCorrupt(
+        new ReplicaExclusion(ReplicaExclusion.Reason.CORRUPT, blockId, generationStamp, nodeKey));
+  }
+
+  private void markCorrupt(ReplicaExclusion replica) {
+    runGuarded(() -> context.corruptReplicas.markCorrupt(replica));
+  }
+
+  @Override
+  public void reportSuspectedReplica(String reporter, ReplicaExclusion replica) {
+    context.suspects.addReplica(reporter, replica);
+  }
+
+  @Override
+  public ExclusionTable getExclusions() {
+    return context.exclusions;
+  }
+
+  @Override
+  public void loadExclusions(Collection<ReplicaExclusion> committed) {
+    context.corruptReplicas.loadExclusions(committed);
+  }
+
+  @Override
+  public boolean refreshBlockCounts() {
+    context.edits.applyChanges();
+    return maintenance.refreshCounts();
   }
 
   @Override
@@ -367,7 +423,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
   public BlockStatistics getStatistics() {
     List<StorageNode> nodes = context.registry.getNodes();
     List<StorageNode> liveNodes = nodes.stream().filter(StorageNode::isLive).toList();
-    IndexScanner.Result scan = maintenance.getScanResult();
+    UnhealthyBlockCounts.Snapshot scan = maintenance.getCounts();
     return new BlockStatistics(
         context.index.getTable().getUsedSlotCount(),
         liveNodes.stream().mapToLong(StorageNode::getReplicaCount).sum(),

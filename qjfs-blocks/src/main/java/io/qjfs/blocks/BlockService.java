@@ -3,6 +3,7 @@ package io.qjfs.blocks;
 import io.netty.buffer.ByteBuf;
 import io.qjfs.protocol.RemoteError;
 import java.net.InetAddress;
+import java.util.Collection;
 import java.util.List;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DatanodeStorageReportProto;
 import org.jspecify.annotations.Nullable;
@@ -105,6 +106,18 @@ public interface BlockService {
 
   /** Marks a replica as corrupt. Ignores unknown replicas and outdated generation stamps. */
   void reportBadReplica(long blockId, long generationStamp, long nodeKey);
+
+  /** Marks a replica as corrupt later, if this server reads it and finds a checksum mismatch. */
+  void reportSuspectedReplica(String reporter, ReplicaExclusion replica);
+
+  /** Returns the table whose additions and removals the active must journal. */
+  ExclusionTable getExclusions();
+
+  /** Call it at a takeover, before the first client call or node command. */
+  void loadExclusions(Collection<ReplicaExclusion> committed);
+
+  /** Returns whether the counts of unhealthy blocks are exact. If not, it hastens the next scan. */
+  boolean refreshBlockCounts();
 
   /** Returns whether a complete block has no valid replica on a live node. */
   boolean isMissing(long blockId);

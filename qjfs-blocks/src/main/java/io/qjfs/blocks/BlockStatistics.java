@@ -1,12 +1,14 @@
 package io.qjfs.blocks;
 
 /**
- * Counters for status pages, metrics and {@code getFsStats}.
+ * Counters for status pages, metrics and {@code getFsStats}. A count of unhealthy blocks is 0 only
+ * if that is exact. Otherwise it is the positive result of the last index scan, or {@link
+ * #UNKNOWN_COUNT}.
  *
  * @param replicaCount replicas on live nodes
- * @param missingBlockCount complete blocks without a valid live replica, at the last index scan
- * @param underReplicatedBlockCount complete blocks below their replication, at the last index scan
- * @param corruptBlockCount complete blocks with an invalid replica, at the last index scan
+ * @param missingBlockCount complete blocks without a valid live replica
+ * @param underReplicatedBlockCount complete blocks below their replication
+ * @param corruptBlockCount complete blocks with an invalid replica
  * @param pendingDeletionCount replicas of deleted blocks that await a deletion command
  * @param deferredReplicaCount reported replicas that await the edit of their block
  * @param staleNodeCount live nodes without a recent heartbeat
@@ -32,4 +34,6 @@ public record BlockStatistics(
     long capacityBytes,
     long usedBytes,
     long remainingBytes,
-    long indexBytes) {}
+    long indexBytes) {
+  public static final long UNKNOWN_COUNT = -1;
+}

@@ -21,7 +21,6 @@ import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.RegisterData
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.RegisterDatanodeResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ReportBadBlocksRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
-import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.NNHAStatusHeartbeatProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.NamespaceInfoProto;
@@ -162,6 +161,7 @@ final class DatanodeService {
       accepted.setKeys(tokens.exportKeys());
     }
     context.registry.registerNode(id, call.getCaller());
+    context.corruptReplicas.restoreMarks(NodeKeys.computeKey(id.getDatanodeUuid()));
     call.sendReply(RegisterDatanodeResponseProto.newBuilder().setRegistration(accepted).build());
   }
 
@@ -220,7 +220,7 @@ final class DatanodeService {
     sendHeartbeatReply(call, epoch, 0, isDue ? NodeCommands::writeRegisterCommand : _ -> {});
   }
 
-  private void recordHeartbeat(StorageNode node, HeartbeatRequestProto request) {
+  private void recordHeartbeat(StorageNode node, HeartbeatRequestProto request) throws RemoteError {
     NodeUsage usage = NodeUsage.fromHeartbeat(request);
     if (usage.hasLostStorage(node.getUsage())) {
       handleStorageLoss(node);
@@ -315,11 +315,15 @@ final class DatanodeService {
   private void handleBadBlocks(RpcCall call) throws RemoteError {
     for (LocatedBlockProto block :
         parseRequest(ReportBadBlocksRequestProto.parser(), call).getBlocksList()) {
-      for (DatanodeInfoProto location : block.getLocsList()) {
-        updater.markCorrupt(
-            block.getB().getBlockId(),
-            block.getB().getGenerationStamp(),
-            NodeKeys.computeKey(location.getId().getDatanodeUuid()));
+      for (ReplicaExclusion replica : ReplicaExclusion.fromBadBlock(block)) {
+        StorageNode holder = context.registry.findNode(replica.nodeKey());
+        if (holder != null
+            && holder.hasLocation()
+            && holder.getLocation().isRegisteredBy(call.getCaller())) {
+          context.corruptReplicas.markCorrupt(replica);
+        } else if (context.scheduler != null) {
+          context.suspects.addReplica(call.getCaller().remoteAddress().getHostAddress(), replica);
+        }
       }
     }
     call.sendEmptyReply();

@@ -1,5 +1,7 @@
 package io.qjfs.blocks;
 
+import io.qjfs.blocks.ExclusionTable.State;
+import io.qjfs.blocks.ReplicaExclusion.Reason;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +15,9 @@ import java.util.concurrent.ConcurrentHashMap;
  * ranks a block's holders in the same order, and deletes an intact replica only if those with a
  * higher rank make it redundant. No server ever sends a deletion for the {@code replication}
  * highest-ranked intact replicas that span two racks.
+ *
+ * <p>A replication can rise after a deletion was sent, so each deletion is first journaled as a
+ * {@link ReplicaExclusion}, and no active counts that replica again.
  *
  * <p>The other conditions preserve the full replication, and protect blocks whose replicas are lost
  * or damaged. See journal/replica-deletion.md.
@@ -52,7 +57,7 @@ final class DeletionPolicy {
     return (hash ^ (hash >>> 32)) * 0xBF58_476D_1CE4_E5B9L;
   }
 
-  private boolean hasOutstandingDeletion(BlockRecord block, StorageNode node) {
+  boolean hasOutstandingDeletion(BlockRecord block, StorageNode node) {
     return outstanding.containsKey(new ReplicaId(node, block.blockId));
   }
 
@@ -67,9 +72,33 @@ final class DeletionPolicy {
     List<StorageNode> survivors =
         block.selectNodes(
             replica -> !replica.equals(candidate) && isSurvivor(block, replica, epoch));
-    return block.isValid(candidate)
-        ? isExcessReplicaDeletable(block, candidate.node, survivors)
-        : isInvalidReplicaDeletable(block, candidate, survivors);
+    if (!block.isValid(candidate)) {
+      return isInvalidReplicaDeletable(block, candidate, survivors);
+    }
+    return mayHavePendingDeletion(block, candidate.node)
+        ? isDeletionRepeatable(block, candidate.node, survivors)
+        : isExcessReplicaDeletable(block, candidate.node, survivors);
+  }
+
+  private boolean mayHavePendingDeletion(BlockRecord block, StorageNode node) {
+    State state =
+        context.exclusions.getState(ReplicaExclusion.forReplica(Reason.DELETION, block, node));
+    return state == State.INHERITED || state == State.ISSUED;
+  }
+
+  /** Without a spare node, such replicas are deleted and copied again one at a time. */
+  private boolean isDeletionRepeatable(
+      BlockRecord block, StorageNode holder, List<StorageNode> survivors) {
+    if (survivors.stream().allMatch(node -> hasRecentDeletion(block, node))) {
+      return false;
+    }
+    return survivors.size() >= block.replication
+        || (!context.placement.hasSpareNode(block)
+            && block.selectNodes(block::isReadable).stream()
+                .noneMatch(
+                    other ->
+                        mayHavePendingDeletion(block, other)
+                            && hasHigherRank(block, holder, other)));
   }
 
   private boolean isExcessReplicaDeletable(
@@ -109,8 +138,7 @@ final class DeletionPolicy {
     }
     // A damaged replica may still help a manual repair, so keep it until it has been replaced,
     // unless it occupies the only node that could take the replacement.
-    return survivors.size() >= block.replication
-        || block.selectNodes(Replica::isPresent).size() >= context.placement.getLiveNodeCount();
+    return survivors.size() >= block.replication || !context.placement.hasSpareNode(block);
   }
 
   private boolean isSurvivor(BlockRecord block, Replica replica, long epoch) {
@@ -118,18 +146,34 @@ final class DeletionPolicy {
     return replica.state == ReplicaState.FINALIZED
         && replica.node.getReports().isVerifiedIn(epoch)
         && replica.node.isResponsive()
-        && block.isReadable(replica)
+        && isCounted(block, replica)
         && !hasOutstandingDeletion(block, replica.node);
   }
 
-  /** Asks the block's holders for the reports that a deletion needs. */
-  void requestVerification(BlockRecord block, long epoch) {
-    for (StorageNode node : block.selectNodes(block::isReadable)) {
-      NodeReportState reports = node.getReports();
-      if (!reports.isVerifiedIn(epoch) && reports.hasReported() && !reports.isReportRequired()) {
-        reports.requireReport();
-      }
+  /** Returns whether the replica counts toward the block's replication. */
+  boolean isCounted(BlockRecord block, Replica replica) {
+    return block.isReadable(replica)
+        && !context.exclusions.isExcluded(Reason.DELETION, block, replica.node);
+  }
+
+  /** Asks the node for the report that a deletion needs. */
+  static void requestVerification(StorageNode node, long epoch) {
+    NodeReportState reports = node.getReports();
+    if (!reports.isVerifiedIn(epoch) && reports.hasReported() && !reports.isReportRequired()) {
+      reports.requireReport();
     }
+  }
+
+  /** Requests the journal record that {@link #tryBeginDeletion} requires. */
+  void prepareDeletion(BlockRecord block, Replica replica) {
+    if (replica.generationStamp >= block.generationStamp) {
+      context.exclusions.requestAddition(createExclusion(block, replica));
+    }
+  }
+
+  private static ReplicaExclusion createExclusion(BlockRecord block, Replica replica) {
+    return new ReplicaExclusion(
+        Reason.DELETION, block.blockId, replica.generationStamp, replica.node.getKey());
   }
 
   /** Records a deletion command. Returns false if it must not be sent now. */
@@ -139,9 +183,13 @@ final class DeletionPolicy {
         || !isDeletable(block, replica, epoch)) {
       return false;
     }
+    boolean hasOldStamp = replica.generationStamp < block.generationStamp;
+    if (!hasOldStamp && !context.exclusions.tryIssueCommand(createExclusion(block, replica))) {
+      return false;
+    }
     var replicaId = new ReplicaId(replica.node, block.blockId);
     outstanding.put(replicaId, getDeadlineMillis(COMMAND_TIMEOUT_HEARTBEATS));
-    if (replica.generationStamp >= block.generationStamp) {
+    if (!hasOldStamp) {
       history.putLast(replicaId, getDeadlineMillis(HISTORY_HEARTBEATS));
     }
     if (history.size() > MAX_TRACKED_DELETIONS) {

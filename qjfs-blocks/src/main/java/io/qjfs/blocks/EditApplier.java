@@ -84,6 +84,7 @@ final class EditApplier {
       @Nullable BlockConstruction construction) {
     loadBlock(blockId, generationStamp, length, replication, construction);
     if (construction == null) {
+      context.counts.invalidateCounts();
       context.requestScan();
     }
     index.raiseLastBlockId(blockId);

@@ -11,11 +11,9 @@ import org.agrona.collections.LongArrayList;
 /**
  * Paced sequential scan of the block index. One pass serves all nodes: it removes omitted replicas
  * and those of dead nodes, counts unhealthy blocks and proposes them for repair. Maintenance thread
- * only, except {@link #getResult}.
+ * only, except {@link #requestImmediatePass}.
  */
 final class IndexScanner {
-  /** Block counts of one complete pass. */
-  record Result(long missingCount, long underReplicatedCount, long corruptCount) {}
 
   /** Work per step, in units of one healthy row. */
   private static final int STEP_BUDGET = 1 << 20;
@@ -45,18 +43,16 @@ final class IndexScanner {
 
   private boolean isScanning;
   private boolean isCounting;
-  private long missingCount;
-  private long underReplicatedCount;
-  private long corruptCount;
-  private volatile Result result = new Result(0, 0, 0);
+  private boolean hasRepairableBlocks;
+  private volatile boolean isImmediatePassRequested;
 
   IndexScanner(BlockContext context) {
     this.context = context;
     cursor = new IndexCursor(context.index);
   }
 
-  Result getResult() {
-    return result;
+  void requestImmediatePass() {
+    isImmediatePassRequested = true;
   }
 
   /** Scans the next rows. While {@code isWarm} is false, a pass only removes replicas. */
@@ -66,8 +62,13 @@ final class IndexScanner {
     }
     isCounting &= isWarm;
     byte[] weights = computeWeights();
-    LongPredicate wordFilter = word -> needsVisit(word, weights);
-    Predicate<Row> recordFilter = row -> needsVisit(row, weights);
+    boolean checksRacks =
+        isCounting && context.scheduler != null && context.placement.hasSeveralRacks();
+    int[] rackHashes = computeRackHashes();
+    LongPredicate wordFilter =
+        word -> needsVisit(word, weights) || (checksRacks && mayShareRack(word, rackHashes));
+    Predicate<Row> recordFilter =
+        row -> needsVisit(row, weights) || (checksRacks && mayShareRack(row, rackHashes));
     for (int budget = STEP_BUDGET; budget > 0 && cursor.hasNextRows(); ) {
       budget -= cursor.selectBlocks(wordFilter, recordFilter, selectedBlockIds);
       budget -= DECODED_BLOCK_COST * selectedBlockIds.size();
@@ -77,8 +78,7 @@ final class IndexScanner {
       isScanning = false;
       scheduleNextPass();
       if (isCounting) {
-        result = new Result(missingCount, underReplicatedCount, corruptCount);
-        context.mayCountUnhealthyBlocks = underReplicatedCount + corruptCount > 0;
+        context.mayCountUnhealthyBlocks = context.counts.finishPass();
       }
     }
   }
@@ -94,20 +94,20 @@ final class IndexScanner {
 
   private boolean tryBeginPass(boolean hasOmittedReplicas) {
     long nowMillis = context.clock.getTimeMillis();
-    if (context.takeScanRequest() || hasOmittedReplicas) {
+    if (context.takeScanRequest() || hasOmittedReplicas || hasRepairableBlocks) {
       // The delay lets one pass serve many requests.
       nextPassMillis =
           Math.min(nextPassMillis, nowMillis + context.options.heartbeatIntervalMillis() / 2);
     }
-    if (nowMillis < nextPassMillis) {
+    if (nowMillis < nextPassMillis && !isImmediatePassRequested) {
       return false;
     }
     isScanning = true;
     isCounting = true;
     cursor.restartPass();
-    missingCount = 0;
-    underReplicatedCount = 0;
-    corruptCount = 0;
+    isImmediatePassRequested = false;
+    hasRepairableBlocks = false;
+    context.counts.beginPass();
     previousExpectedSinceMillis = expectedSinceMillis;
     expectedSinceMillis = new HashMap<>();
     return true;
@@ -151,12 +151,42 @@ final class IndexScanner {
         : maxWeight == PURGEABLE_WEIGHT;
   }
 
+  /** Returns the hash of each node's rack, by node index. */
+  private int[] computeRackHashes() {
+    int[] rackHashes = new int[RowFormat.MAX_NODE_INDEX + 1];
+    for (StorageNode node : context.registry.getNodes()) {
+      rackHashes[node.getIndex()] = node.hasLocation() ? node.getRack().hashCode() : 0;
+    }
+    return rackHashes;
+  }
+
+  private static boolean mayShareRack(long word, int[] rackHashes) {
+    int replication = RowFormat.getReplication(word);
+    if (replication < 2) {
+      return false;
+    }
+    int firstHash = rackHashes[RowFormat.getNodeIndex(RowFormat.getCode(word, 0))];
+    int secondHash = rackHashes[RowFormat.getNodeIndex(RowFormat.getCode(word, 1))];
+    int lastHash = rackHashes[RowFormat.getNodeIndex(RowFormat.getCode(word, replication - 1))];
+    return ((firstHash ^ secondHash) | (firstHash ^ lastHash)) == 0;
+  }
+
+  private static boolean mayShareRack(Row row, int[] rackHashes) {
+    int firstHash = rackHashes[RowFormat.getNodeIndex(row.getCode(0))];
+    int difference = 0;
+    for (int position = 1; position < row.getReplication(); position++) {
+      difference |= firstHash ^ rackHashes[RowFormat.getNodeIndex(row.getCode(position))];
+    }
+    return row.getReplication() > 1 && difference == 0;
+  }
+
   private void visitBlock(long blockId) {
     try {
       if (!context.index.lockBlock(blockId, block)) {
         return;
       }
       int replicaCount = block.getReplicaCount();
+      context.counts.previewBlock(block);
       block.purgeReplicas();
       if (isCounting && block.isComplete()) {
         expireExpectedReplicas();
@@ -171,11 +201,13 @@ final class IndexScanner {
     } finally {
       context.index.unlockBlock(block);
     }
-    if (isCounting && block.needsRepair()) {
-      countUnhealthyBlock();
+    if (isCounting && block.isComplete()) {
+      context.counts.countBlock(block);
       RepairScheduler scheduler = context.scheduler;
-      if (scheduler != null && scheduler.proposeBlock(block)) {
-        context.requestScan();
+      if (scheduler != null
+          && (block.needsRepair()
+              || context.placement.needsSecondRack(block, block.selectNodes(block::isReadable)))) {
+        hasRepairableBlocks |= scheduler.proposeBlock(block);
       }
     }
   }
@@ -200,12 +232,5 @@ final class IndexScanner {
     } else if (expectedSinceMillis.size() < MAX_TRACKED_EXPECTED_BLOCKS) {
       expectedSinceMillis.put(block.blockId, sinceMillis);
     }
-  }
-
-  private void countUnhealthyBlock() {
-    int readableCount = block.countReplicas(block::isReadable);
-    missingCount += readableCount == 0 ? 1 : 0;
-    underReplicatedCount += readableCount < block.replication ? 1 : 0;
-    corruptCount += block.countReplicas(Replica::isPresent) > readableCount ? 1 : 0;
   }
 }

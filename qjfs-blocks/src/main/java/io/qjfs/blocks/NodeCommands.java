@@ -14,7 +14,6 @@ import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatRes
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.KeyUpdateCommandProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.BlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfosProto;
-import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageTypeProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageTypesProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageUuidsProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.ExportedBlockKeysProto;
@@ -59,7 +58,10 @@ final class NodeCommands {
                 .addAllStorageUuids(Collections.nCopies(targets.size(), "")))
         .addTargetStorageTypes(
             StorageTypesProto.newBuilder()
-                .addAllStorageTypes(Collections.nCopies(targets.size(), StorageTypeProto.DISK)));
+                .addAllStorageTypes(
+                    targets.stream()
+                        .map(node -> node.getUsage().chooseStorageType(block.length))
+                        .toList()));
   }
 
   /**

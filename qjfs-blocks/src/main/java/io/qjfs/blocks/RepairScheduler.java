@@ -1,12 +1,15 @@
 package io.qjfs.blocks;
 
+import io.qjfs.blocks.ReplicaExclusion.Reason;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.agrona.collections.LongHashSet;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageTypeProto;
 
 /**
  * The replica commands of one epoch. Thread-safe.
@@ -35,6 +38,7 @@ final class RepairScheduler {
   private final long startMillis;
   private final EpochConfirmer confirmer;
   private final DeletionPolicy deletionPolicy;
+  private final ExclusionScanner exclusionScanner;
   private final PendingRecoveries recoveries;
   private final Map<StorageNode, Candidates> candidatesByNode = new HashMap<>();
 
@@ -43,6 +47,7 @@ final class RepairScheduler {
 
   private final BlockRecord candidateBlock = new BlockRecord();
   private volatile boolean isEnabled;
+  private long nextExclusionPassMillis;
 
   RepairScheduler(BlockContext context, long epoch, EpochConfirmer confirmer) {
     this.context = context;
@@ -50,6 +55,9 @@ final class RepairScheduler {
     startMillis = context.clock.getTimeMillis();
     this.confirmer = confirmer;
     deletionPolicy = context.deletionPolicy;
+    exclusionScanner =
+        new ExclusionScanner(
+            context.exclusions, context.index, context.registry, deletionPolicy, epoch);
     recoveries =
         new PendingRecoveries(
             context.index,
@@ -79,7 +87,20 @@ final class RepairScheduler {
     this.isEnabled = isEnabled;
   }
 
-  synchronized void expireCommands() {
+  /** Maintenance thread only. */
+  void runStep() {
+    expireCommands();
+    if (context.clock.getTimeMillis() >= nextExclusionPassMillis) {
+      nextExclusionPassMillis =
+          context.clock.getTimeMillis() + context.options.heartbeatIntervalMillis() / 2;
+      exclusionScanner.beginPass();
+    }
+    if (isEnabled) {
+      exclusionScanner.runStep(this::proposeBlock);
+    }
+  }
+
+  private synchronized void expireCommands() {
     while (!transfersByBlock.isEmpty()
         && transfersByBlock.firstEntry().getValue().deadlineMillis()
             < context.clock.getTimeMillis()) {
@@ -90,14 +111,24 @@ final class RepairScheduler {
 
   /** Proposes a block that needs repair. Returns whether a command could improve it. */
   synchronized boolean proposeBlock(BlockRecord block) {
+    for (Replica replica : block.getReplicas()) {
+      // The report may have reached this server as a standby, or have found the table full.
+      if (replica.state == ReplicaState.CORRUPT
+          && replica.generationStamp == block.generationStamp
+          && replica.isPresent()) {
+        context.exclusions.requestAddition(
+            ReplicaExclusion.forReplica(Reason.CORRUPT, block, replica.node));
+      }
+    }
     List<StorageNode> holders = block.selectNodes(block::isReadable);
     if (holders.isEmpty()) {
       return false;
     }
-    int presentCount = block.selectNodes(Replica::isPresent).size();
+    List<StorageNode> counted = selectCountedHolders(block);
     boolean needsTransfer =
-        holders.size() < block.replication && presentCount < context.placement.getLiveNodeCount();
-    boolean needsDeletion = holders.size() > block.replication || presentCount > holders.size();
+        countRequiredCopies(block, counted) > 0 && context.placement.hasSpareNode(block);
+    boolean needsDeletion =
+        block.countReplicas(Replica::isPresent) > Math.min(counted.size(), block.replication);
     if (needsTransfer && !hasPendingTransfer(block)) {
       proposeTransfer(block, holders);
     }
@@ -105,6 +136,16 @@ final class RepairScheduler {
       proposeDeletion(block);
     }
     return needsTransfer || needsDeletion;
+  }
+
+  private List<StorageNode> selectCountedHolders(BlockRecord block) {
+    return block.selectNodes(replica -> deletionPolicy.isCounted(block, replica));
+  }
+
+  private int countRequiredCopies(BlockRecord block, List<StorageNode> counted) {
+    return Math.max(
+        block.replication - counted.size(),
+        context.placement.needsSecondRack(block, counted) ? 1 : 0);
   }
 
   private void proposeTransfer(BlockRecord block, List<StorageNode> holders) {
@@ -127,16 +168,21 @@ final class RepairScheduler {
   private void proposeDeletion(BlockRecord block) {
     Comparator<Replica> preference =
         Comparator.<Replica, Boolean>comparing(block::isValid)
+            .thenComparing(replica -> deletionPolicy.isCounted(block, replica))
             .thenComparing(replica -> !deletionPolicy.hasRecentDeletion(block, replica.node))
             .thenComparingLong(replica -> replica.node.getUsage().remainingBytes());
     Optional<Replica> choice =
         block.getReplicas().stream()
+            .filter(replica -> !deletionPolicy.hasOutstandingDeletion(block, replica.node))
             .filter(replica -> deletionPolicy.isDeletable(block, replica, epoch))
             .min(preference);
     if (choice.isEmpty()) {
-      deletionPolicy.requestVerification(block, epoch);
+      block
+          .selectNodes(block::isReadable)
+          .forEach(node -> DeletionPolicy.requestVerification(node, epoch));
       return;
     }
+    deletionPolicy.prepareDeletion(block, choice.get());
     LongHashSet blockIds = getCandidates(choice.get().node).deletions;
     if (blockIds.size() < MAX_DELETION_CANDIDATES) {
       blockIds.add(block.blockId);
@@ -194,22 +240,38 @@ final class RepairScheduler {
         || hasPendingTransfer(block)) {
       return;
     }
-    List<StorageNode> nodes = block.selectNodes(block::isReadable);
-    int holderCount = nodes.size();
-    if (nodes.contains(source)) {
-      context.placement.addTargets(
-          nodes,
-          block.replication - holderCount,
-          block.length,
-          null,
-          node -> block.findReplica(node) != null);
-    }
-    if (nodes.size() > holderCount) {
-      List<StorageNode> targets = List.copyOf(nodes.subList(holderCount, nodes.size()));
+    List<StorageNode> targets =
+        block.selectNodes(block::isReadable).contains(source)
+            ? chooseCopyTargets(block)
+            : List.of();
+    if (!targets.isEmpty()) {
       long deadlineMillis = context.clock.getTimeMillis() + context.options.transferTimeoutMillis();
       transfersByBlock.putLast(blockId, new Transfer(targets, deadlineMillis));
       commands.addTransfer(block, targets);
     }
+  }
+
+  /** Follows the HOT policy: copies go to ARCHIVE storage only if no DISK storage takes them. */
+  private List<StorageNode> chooseCopyTargets(BlockRecord block) {
+    List<StorageNode> nodes = selectCountedHolders(block);
+    int holderCount = nodes.size();
+    int requiredCount = holderCount + countRequiredCopies(block, nodes);
+    Predicate<StorageNode> isExcluded =
+        node ->
+            (holderCount >= block.replication && node.getRack().equals(nodes.getFirst().getRack()))
+                || block.findReplica(node) != null
+                || context.exclusions.isExcluded(Reason.DELETION, block, node)
+                || context.exclusions.isExcluded(Reason.CORRUPT, block, node);
+    // If a recent deletion was sent twice, the second command would delete the new replica.
+    Predicate<StorageNode> isAvoided =
+        isExcluded.or(node -> deletionPolicy.hasRecentDeletion(block, node));
+    for (StorageTypeProto type : List.of(StorageTypeProto.DISK, StorageTypeProto.ARCHIVE)) {
+      for (Predicate<StorageNode> filter : List.of(isAvoided, isExcluded)) {
+        context.placement.addTargets(
+            nodes, requiredCount - nodes.size(), type, block.length, null, filter);
+      }
+    }
+    return List.copyOf(nodes.subList(holderCount, nodes.size()));
   }
 
   private void addDeletion(StorageNode node, long blockId, NodeCommands commands) {

@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageTypeProto;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,22 @@ final class ReplicaPlacement {
     return getTopology().nodes().size();
   }
 
+  boolean hasSeveralRacks() {
+    return getTopology().nodesByRack().size() > 1;
+  }
+
+  /** Returns whether {@code holders} share one rack although the block could span two. */
+  boolean needsSecondRack(BlockRecord block, List<StorageNode> holders) {
+    return block.replication > 1 && !spansRacks(holders) && hasSeveralRacks();
+  }
+
+  /** Returns whether a live node with a usable storage type has no replica of {@code block}. */
+  boolean hasSpareNode(BlockRecord block) {
+    List<StorageNode> holders = block.selectNodes(Replica::isPresent);
+    return getTopology().nodes().stream()
+        .anyMatch(node -> node.getUsage().hasUsableStorage() && !holders.contains(node));
+  }
+
   private Topology getTopology() {
     Topology topology = cachedTopology;
     long version = registry.getMembershipVersion();
@@ -62,11 +79,22 @@ final class ReplicaPlacement {
       long blockSize,
       @Nullable InetAddress writerAddress,
       Predicate<StorageNode> isExcluded) {
+    addTargets(
+        chosen, additionalCount, StorageTypeProto.DISK, blockSize, writerAddress, isExcluded);
+  }
+
+  void addTargets(
+      List<StorageNode> chosen,
+      int additionalCount,
+      StorageTypeProto storageType,
+      long blockSize,
+      @Nullable InetAddress writerAddress,
+      Predicate<StorageNode> isExcluded) {
     Topology topology = getTopology();
     Predicate<StorageNode> isUsable =
         node ->
             node.isLive()
-                && node.getUsage().maxBlockBytes() >= Math.max(blockSize, 1)
+                && node.getUsage().hasSpace(storageType, blockSize)
                 && !chosen.contains(node)
                 && !isExcluded.test(node);
     Predicate<StorageNode> isPreferred = node -> node.isResponsive() && isUsable.test(node);

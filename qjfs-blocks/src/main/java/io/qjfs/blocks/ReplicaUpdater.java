@@ -93,7 +93,7 @@ final class ReplicaUpdater {
     } else if (state == ReplicaState.DELETED) {
       block.removeReplicas(entry -> entry.node.equals(node));
       index.storeAndUnlock(block);
-      context.requestCheck(blockId);
+      context.requestCheck(block);
       context.deletionPolicy.finishDeletion(node, blockId);
     } else {
       if (block.needsRepair()) {
@@ -164,23 +164,5 @@ final class ReplicaUpdater {
     deferredCount.addAndGet(-deferred.getReplicaCount());
     deferred.clear();
     context.orphans.discardAllReplicas(node);
-  }
-
-  /** Needs no exclusive right, because it changes neither marks nor counters. */
-  void markCorrupt(long blockId, long generationStamp, long nodeKey) {
-    context.edits.applyChanges();
-    StorageNode node = context.registry.findNode(nodeKey);
-    BlockRecord block = new BlockRecord();
-    if (node != null && index.lockBlock(blockId, block)) {
-      try {
-        Replica replica = block.findReplica(node);
-        if (replica != null && replica.generationStamp == generationStamp) {
-          replica.state = ReplicaState.CORRUPT;
-        }
-        context.commitBlock(block);
-      } finally {
-        index.unlockBlock(block);
-      }
-    }
   }
 }

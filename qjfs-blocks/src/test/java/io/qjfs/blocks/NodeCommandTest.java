@@ -165,7 +165,7 @@ class NodeCommandTest {
     server.advanceSeconds(2);
     assertThat(server.manager.getStatistics().missingBlockCount())
         .as("the scan is incomplete")
-        .isZero();
+        .isEqualTo(BlockStatistics.UNKNOWN_COUNT);
     assertThat(server.sendHeartbeat(node, false).getCmds(0).getBlkCmd().getBlocksCount())
         .isEqualTo(1024);
     server.advanceSeconds(5);
@@ -278,10 +278,16 @@ class NodeCommandTest {
     TestNode holder = addBlockWithExcessReplica().getLast();
     server.manager.reportBadReplica(BLOCK, 1001, holder.key);
     assertThat(collectCommands(nodes)).containsOnlyKeys(holder.uuid);
-    server.sendIncrementalReport(
-        holder, holder.storeReplica(BLOCK).withState(ReplicaState.DELETED));
+    StoredReplica replica = holder.storeReplica(BLOCK);
+    server.sendIncrementalReport(holder, replica.withState(ReplicaState.DELETED));
+    server.sendIncrementalReport(holder, replica);
+    assertThat(collectCommands(nodes))
+        .as("while its exclusion exists")
+        .containsOnlyKeys(holder.uuid);
 
-    server.sendIncrementalReport(holder, holder.storeReplica(BLOCK));
+    server.sendIncrementalReport(holder, replica.withState(ReplicaState.DELETED));
+    server.advanceSeconds(5);
+    server.sendIncrementalReport(holder, replica);
     assertThat(collectCommands(nodes)).isEmpty();
   }
 
@@ -291,9 +297,13 @@ class NodeCommandTest {
     assertThat(collectCommands(nodes)).containsOnlyKeys(holders.getFirst().uuid);
 
     server.manager.reportBadReplica(BLOCK, 1001, holders.getLast().key);
+    List<DatanodeCommandProto> commands = new ArrayList<>();
     for (int i = 0; i < 20; i++) {
-      assertThat(collectCommands(nodes)).isEmpty();
+      commands.addAll(collectCommands(nodes).values());
     }
+    assertThat(commands)
+        .extracting(command -> command.getBlkCmd().getAction())
+        .containsOnly(BlockCommandProto.Action.TRANSFER);
   }
 
   @Test

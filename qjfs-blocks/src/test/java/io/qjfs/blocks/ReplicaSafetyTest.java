@@ -10,10 +10,13 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -39,15 +42,33 @@ class ReplicaSafetyTest {
   @ParameterizedTest
   @CsvSource({Long.MAX_VALUE + ", 1", "0, 1", "0, 2", "0, 3"})
   void neverDeletesRequiredReplicaAndConverges(long minChecksumReplicas, int minReplication) {
-    int firstSeed = Integer.getInteger("qjfs.firstSeed", 0);
-    int seedCount = Integer.getInteger("qjfs.seedCount", 150);
     long liveDeletionCount =
-        IntStream.range(firstSeed, firstSeed + seedCount)
-            .parallel()
+        getSeeds()
             .mapToLong(
                 seed -> runScenario(seed, minChecksumReplicas, minReplication).liveDeletionCount())
             .sum();
-    assertThat(liveDeletionCount).isGreaterThan(10L * seedCount);
+    assertThat(liveDeletionCount).isGreaterThan(10 * getSeeds().count());
+  }
+
+  @Test
+  void neverOffersCorruptReplicaAndReplacesIt() {
+    getSeeds()
+        .forEach(
+            seed -> {
+              try (Scenario scenario = new Scenario(seed, 0, 2)) {
+                scenario.corruptReplicas();
+                scenario.runFaults(8000);
+                scenario.checkConvergence();
+              } catch (AssertionError e) {
+                throw new AssertionError("Failed with seed=" + seed + ": " + e.getMessage(), e);
+              }
+            });
+  }
+
+  private static IntStream getSeeds() {
+    int firstSeed = Integer.getInteger("qjfs.firstSeed", 0);
+    return IntStream.range(firstSeed, firstSeed + Integer.getInteger("qjfs.seedCount", 150))
+        .parallel();
   }
 
   @Test
@@ -59,7 +80,8 @@ class ReplicaSafetyTest {
 
   private static Result runScenario(int seed, long minChecksumReplicas, int minReplication) {
     try (Scenario scenario = new Scenario(seed, minChecksumReplicas, minReplication)) {
-      scenario.runFaults();
+      scenario.runFaults(20_000);
+      scenario.checkReplicationWhileDisksAreStalled();
       scenario.checkConvergence();
       return new Result(
           scenario.liveDeletionCount,
@@ -100,6 +122,16 @@ class ReplicaSafetyTest {
     /** Block IDs of the deletions that wait for the disk. Reports still list these replicas. */
     final List<Long> acceptedDeletions = new ArrayList<>();
 
+    final Set<Long> corruptBlockIds = new HashSet<>();
+
+    /** By block ID: the deletion commands sent, less the replicas deleted. */
+    final Map<Long, Integer> unusedCommandCounts = new HashMap<>();
+
+    /**
+     * Replicas that a repeated command for an earlier copy may delete, which no server can know.
+     */
+    final Set<Long> recreatedBlockIds = new HashSet<>();
+
     boolean isDiskStalled;
     Session activeSession;
     long activeTxid;
@@ -136,6 +168,16 @@ class ReplicaSafetyTest {
         pendingHeartbeat =
             server.process.sendCall(
                 "sendHeartbeat", node.storage.buildHeartbeat(isReportDue && leaseId == 0));
+        for (DatanodeCommandProto command :
+            pendingHeartbeat.parseReply(HeartbeatResponseProto.parser()).getCmdsList()) {
+          if (command.getBlkCmd().getAction() == BlockCommandProto.Action.INVALIDATE) {
+            command
+                .getBlkCmd()
+                .getBlocksList()
+                .forEach(
+                    block -> node.unusedCommandCounts.merge(block.getBlockId(), 1, Integer::sum));
+          }
+        }
         return;
       }
       HeartbeatResponseProto reply = pendingHeartbeat.parseReply(HeartbeatResponseProto.parser());
@@ -187,8 +229,9 @@ class ReplicaSafetyTest {
   }
 
   private static final class Scenario implements AutoCloseable {
-    private static final int STEP_COUNT = 20_000;
+    private static final int BLOCK_COUNT = 8;
 
+    final TestJournal journal = new TestJournal();
     final Random random;
     final int diskStallTenths;
     final List<Server> servers;
@@ -202,6 +245,7 @@ class ReplicaSafetyTest {
     long epoch;
     long nextBlockId = BlockIds.FIRST_ID;
     int liveDeletionCount;
+    boolean hasCorruption;
 
     Scenario(long seed, long minChecksumReplicas, int minReplication) {
       this.minReplication = minReplication;
@@ -221,13 +265,43 @@ class ReplicaSafetyTest {
       return elements.get(random.nextInt(elements.size()));
     }
 
-    void runFaults() {
-      for (int step = 0; step < STEP_COUNT; step++) {
+    /** Corrupts one replica of each block, and tells only the active. */
+    void corruptReplicas() {
+      for (int i = 0; i < BLOCK_COUNT; i++) {
+        changeNamespace();
+      }
+      runWithoutFaults(10, false);
+      hasCorruption = true;
+      for (long blockId : replicationByBlock.keySet()) {
+        Node holder =
+            chooseElement(
+                nodes.stream().filter(node -> node.storage.replicas.containsKey(blockId)).toList());
+        holder.corruptBlockIds.add(blockId);
+        active.process.manager.reportBadReplica(
+            blockId, INITIAL_GENERATION_STAMP, holder.storage.key);
+        lowestReplicationByBlock.merge(blockId, -1, Integer::sum);
+      }
+      active.process.advanceSeconds(1);
+    }
+
+    void checkCorruptReplicasAreExcluded(Node node) {
+      for (long blockId : node.corruptBlockIds) {
+        if (!active.process.locateBlock(blockId).getCorrupt()) {
+          assertThat(active.process.getLocations(blockId))
+              .as("locations of blockId=%d", blockId)
+              .doesNotContain(node.storage.uuid);
+        }
+      }
+    }
+
+    void runFaults(int stepCount) {
+      for (int step = 0; step < stepCount; step++) {
         Session session = chooseElement(sessions);
+        checkCorruptReplicasAreExcluded(session.node);
         int choice = random.nextInt(100);
         if (choice < 2) {
           injectFault(session);
-        } else if (choice < 4) {
+        } else if (choice < 4 && !hasCorruption) {
           changeNamespace();
         } else if (choice < 8) {
           session.server.process.advanceSeconds(1);
@@ -281,6 +355,8 @@ class ReplicaSafetyTest {
       applyEdits(server, committedEdits.size());
       active = server;
       long claimedEpoch = ++epoch;
+      server.process.journal = journal;
+      journal.changeWriter(server.process.manager);
       server.process.manager.becomeActive(
           claimedEpoch,
           () ->
@@ -307,7 +383,7 @@ class ReplicaSafetyTest {
 
     void changeNamespace() {
       int replication = minReplication + random.nextInt(3);
-      if (replicationByBlock.size() < 8) {
+      if (replicationByBlock.size() < BLOCK_COUNT) {
         long blockId = nextBlockId++;
         List<Node> targets =
             random
@@ -357,9 +433,8 @@ class ReplicaSafetyTest {
           continue;
         }
         if (blocks.getAction() == BlockCommandProto.Action.TRANSFER) {
-          blocks
-              .getTargets(i)
-              .getDatanodesList()
+          blocks.getTargets(i).getDatanodesList().stream()
+              .filter(_ -> !node.corruptBlockIds.contains(blockId))
               .forEach(target -> copyReplica(blockId, target.getId().getDatanodeUuid()));
         } else {
           node.acceptedDeletions.add(blockId);
@@ -376,6 +451,7 @@ class ReplicaSafetyTest {
             .filteredOn(
                 node ->
                     node.storage.replicas.containsKey(blockId)
+                        && !node.corruptBlockIds.contains(blockId)
                         && !node.acceptedDeletions.contains(blockId))
             .hasSizeGreaterThanOrEqualTo(lowestReplicationByBlock.get(blockId));
       }
@@ -387,6 +463,8 @@ class ReplicaSafetyTest {
         StoredReplica replica = node.storage.replicas.remove(blockId);
         if (replica != null) {
           node.recordChange(replica.withState(ReplicaState.DELETED));
+          node.corruptBlockIds.remove(blockId);
+          node.unusedCommandCounts.merge(blockId, -1, Integer::sum);
           liveDeletionCount += replicationByBlock.containsKey(blockId) ? 1 : 0;
         }
       }
@@ -396,6 +474,9 @@ class ReplicaSafetyTest {
       for (Node node : nodes) {
         if (node.storage.uuid.equals(targetUuid) && !node.storage.replicas.containsKey(blockId)) {
           node.recordChange(node.storage.storeReplica(blockId));
+          if (node.unusedCommandCounts.getOrDefault(blockId, 0) > 0) {
+            node.recreatedBlockIds.add(blockId);
+          }
         }
       }
     }
@@ -407,9 +488,31 @@ class ReplicaSafetyTest {
           .toList();
     }
 
-    void checkConvergence() {
+    /**
+     * Replicas whose deletion is pending must have been replaced, also after a raised replication.
+     */
+    void checkReplicationWhileDisksAreStalled() {
+      runWithoutFaults(60, true);
+      replicationByBlock.forEach(
+          (blockId, replication) -> {
+            List<Node> candidates =
+                nodes.stream()
+                    .filter(
+                        node ->
+                            !node.storage.replicas.containsKey(blockId)
+                                || !node.acceptedDeletions.contains(blockId)
+                                || node.recreatedBlockIds.contains(blockId))
+                    .toList();
+            assertThat(candidates)
+                .as("durable holders of blockId=%d", blockId)
+                .filteredOn(node -> node.storage.replicas.containsKey(blockId))
+                .hasSizeGreaterThanOrEqualTo(Math.min(replication, candidates.size()));
+          });
+    }
+
+    void runWithoutFaults(int seconds, boolean areDisksStalled) {
       servers.forEach(server -> applyEdits(server, committedEdits.size()));
-      for (int second = 0; second < 120; second++) {
+      for (int second = 0; second < seconds; second++) {
         servers.forEach(server -> server.process.advanceSeconds(1));
         for (Session session : sessions) {
           // One periodic report finds the orphans whose deletion command was lost.
@@ -420,12 +523,18 @@ class ReplicaSafetyTest {
           while (!session.commands.isEmpty()) {
             executeCommand(session);
           }
-          while (!session.node.acceptedDeletions.isEmpty()) {
+          while (!areDisksStalled && !session.node.acceptedDeletions.isEmpty()) {
             finishDeletion(session.node);
           }
           session.sendReports();
         }
       }
+    }
+
+    void checkConvergence() {
+      runWithoutFaults(120, false);
+      assertThat(journal.records).isEmpty();
+      nodes.forEach(node -> assertThat(node.corruptBlockIds).isEmpty());
       nodes.forEach(
           node ->
               assertThat(node.storage.replicas.keySet()).isSubsetOf(replicationByBlock.keySet()));
@@ -433,10 +542,12 @@ class ReplicaSafetyTest {
           (blockId, replication) -> {
             List<String> holders = findHolders(blockId);
             assertThat(holders).as("holders of blockId=%d", blockId).hasSize(replication);
-            servers.forEach(
-                server ->
-                    assertThat(server.process.getLocations(blockId))
-                        .containsExactlyInAnyOrderElementsOf(holders));
+            // A former active may keep a corrupt mark until its next takeover.
+            (hasCorruption ? List.of(active) : servers)
+                .forEach(
+                    server ->
+                        assertThat(server.process.getLocations(blockId))
+                            .containsExactlyInAnyOrderElementsOf(holders));
           });
     }
 

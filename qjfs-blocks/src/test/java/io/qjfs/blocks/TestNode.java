@@ -20,6 +20,7 @@ import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.RegisterData
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.StorageBlockReportProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.StorageReceivedDeletedBlocksProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageTypeProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.StorageInfoProto;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.apache.hadoop.thirdparty.protobuf.MessageLite;
@@ -45,6 +46,7 @@ final class TestNode {
   final long key;
   final TreeMap<Long, StoredReplica> replicas = new TreeMap<>();
   int storageCount = 1;
+  StorageTypeProto storageType = StorageTypeProto.DISK;
   long remainingBytes = 1L << 40;
   private final DatanodeRegistrationProto registration;
   private long lastReportId;
@@ -103,6 +105,7 @@ final class TestNode {
           .setStorageUuid("")
           .setRemaining(remainingBytes)
           .getStorageBuilder()
+          .setStorageType(storageType)
           .setStorageUuid("storage-" + i);
     }
     return request.build();

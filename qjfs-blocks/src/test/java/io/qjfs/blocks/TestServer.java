@@ -31,6 +31,7 @@ final class TestServer implements AutoCloseable {
   final BlockManager manager;
   final BlockListener listener;
   Executor workers = Runnable::run;
+  TestJournal journal = new TestJournal();
   long timeNanos;
 
   TestServer() {
@@ -54,6 +55,7 @@ final class TestServer implements AutoCloseable {
   }
 
   void becomeActive(long epoch) {
+    journal.changeWriter(manager);
     manager.becomeActive(epoch, () -> CompletableFuture.completedFuture(null));
   }
 
@@ -66,6 +68,7 @@ final class TestServer implements AutoCloseable {
     for (int i = 0; i < 2 * seconds; i++) {
       timeNanos += TimeUnit.MILLISECONDS.toNanos(500);
       manager.runMaintenance();
+      journal.commitChanges(manager);
     }
   }
 

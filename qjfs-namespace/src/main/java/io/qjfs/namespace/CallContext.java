@@ -72,6 +72,10 @@ public final class CallContext {
     waitedNanos = nanos;
   }
 
+  long getWaitedNanos() {
+    return waitedNanos;
+  }
+
   /** Offers the current call a path that was resolved ahead of it. Cleared by {@link #reset}. */
   public void setPathHint(PathHint hint) {
     pathHint = hint;

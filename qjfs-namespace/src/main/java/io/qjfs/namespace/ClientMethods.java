@@ -155,6 +155,7 @@ public final class ClientMethods {
     leaseTimers.restartTimers();
     leaseMonitor.becomeActive();
     replicaWaits.removeAllWaits();
+    blocks.loadExclusions(ExclusionRecords.readExclusions(latestView));
     accessChanges.startLogging(latestView);
   }
 
@@ -179,6 +180,7 @@ public final class ClientMethods {
     suspendedChecks.removeIdleWalks(leaseTimers.getTimeMillis());
     List<Change> changes = new ArrayList<>(leaseMonitor.collectRecoveries(context));
     changes.addAll(trashEmptier.collectChanges(context));
+    changes.addAll(ExclusionRecords.collectChanges(context));
     int freeWorkLimit = freeRate.computeWorkLimit(elapsedMillis, editCount);
     if (context.getView().hasDetachedDirectories()) {
       changes.add(new FreeDetachedChange(freeWorkLimit));

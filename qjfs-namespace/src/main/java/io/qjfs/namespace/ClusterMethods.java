@@ -3,7 +3,6 @@ package io.qjfs.namespace;
 import static io.qjfs.protocol.ProtoMessages.parseMessage;
 import static io.qjfs.protocol.ProtoMessages.writeMessage;
 
-import io.qjfs.blocks.BlockService;
 import io.qjfs.blocks.BlockStatistics;
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.RemoteError;
@@ -20,16 +19,15 @@ import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFsR
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFsStatsResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetServerDefaultsResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.HAServiceStateResponseProto;
-import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.ReportBadBlocksRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ChecksumTypeProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.FsServerDefaultsProto;
-import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
 
 /** The methods about the cluster's settings, storage nodes and replicas. */
 final class ClusterMethods {
   private static final int BYTES_PER_CHECKSUM = 512;
   private static final int WRITE_PACKET_BYTES = 65_536;
   private static final int FILE_BUFFER_BYTES = 4096;
+  private static final long SCAN_TIMEOUT_NANOS = 400_000_000;
 
   private ClusterMethods() {}
 
@@ -42,11 +40,11 @@ final class ClusterMethods {
     methods.registerRead(
         "getFsStats",
         (context, _, _, reply) ->
-            writeMessage(reply, getFileSystemStatistics(context.blocks.getStatistics())));
+            writeMessage(reply, getFileSystemStatistics(waitForStatistics(context))));
     methods.registerRead(
         "getFsReplicatedBlockStats",
         (context, _, _, reply) ->
-            writeMessage(reply, getBlockStatistics(context.blocks.getStatistics())));
+            writeMessage(reply, getBlockStatistics(waitForStatistics(context))));
     methods.registerRead(
         "getDatanodeReport",
         (context, caller, bytes, reply) -> {
@@ -67,8 +65,7 @@ final class ClusterMethods {
                   .addAllDatanodeStorageReports(reports)
                   .build());
         });
-    methods.registerRead(
-        "reportBadBlocks", (context, _, bytes, _) -> reportBadBlocks(context.blocks, bytes));
+    methods.registerChange("reportBadBlocks", BadBlockReport::parse);
     methods.registerRead("listCorruptFileBlocks", CorruptFileListing::listCorruptFileBlocks);
     methods.registerRead("getHAServiceState", createStateQuery(HAServiceStateProto.ACTIVE));
   }
@@ -99,6 +96,7 @@ final class ClusterMethods {
         .setUsed(statistics.usedBytes())
         .setRemaining(statistics.remainingBytes())
         .setUnderReplicated(statistics.underReplicatedBlockCount())
+        .setMissingReplOneBlocks(getMissingUnreplicatedCount(statistics))
         .setCorruptBlocks(statistics.corruptBlockCount())
         .setMissingBlocks(statistics.missingBlockCount())
         .setPendingDeletionBlocks(statistics.pendingDeletionCount())
@@ -112,8 +110,9 @@ final class ClusterMethods {
         .setCorruptBlocks(statistics.corruptBlockCount())
         .setMissingBlocks(statistics.missingBlockCount())
         .setPendingDeletionBlocks(statistics.pendingDeletionCount())
-        // Required fields that qjfs does not track.
-        .setMissingReplOneBlocks(0)
+        .setMissingReplOneBlocks(getMissingUnreplicatedCount(statistics))
+        // A required field that qjfs does not track.
+
         .setBlocksInFuture(0)
         .build();
   }
@@ -131,13 +130,15 @@ final class ClusterMethods {
     return reports;
   }
 
-  private static void reportBadBlocks(BlockService blocks, byte[] request) throws RemoteError {
-    for (LocatedBlockProto block :
-        parseMessage(ReportBadBlocksRequestProto.parser(), request).getBlocksList()) {
-      for (long nodeKey : PipelineMethods.computeNodeKeys(block.getLocsList())) {
-        blocks.reportBadReplica(
-            block.getB().getBlockId(), block.getB().getGenerationStamp(), nodeKey);
-      }
-    }
+  /** The same reply serves {@code df}, so it does not wait for the scan of a large index. */
+  private static BlockStatistics waitForStatistics(CallContext context) throws NotReadyException {
+    context.waitUntil(
+        context.blocks.refreshBlockCounts() || context.getWaitedNanos() > SCAN_TIMEOUT_NANOS);
+    return context.blocks.getStatistics();
+  }
+
+  /** Missing blocks of replication 1 are not counted separately. */
+  private static long getMissingUnreplicatedCount(BlockStatistics statistics) {
+    return statistics.missingBlockCount() == 0 ? 0 : BlockStatistics.UNKNOWN_COUNT;
   }
 }

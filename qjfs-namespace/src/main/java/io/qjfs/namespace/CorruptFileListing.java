@@ -23,9 +23,6 @@ import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.CorruptFileBlocksProto;
  * depth-first, in slices, and replies after the first slice that finds a file.
  */
 final class CorruptFileListing {
-  /** Larger subtrees are scanned only if the count of missing blocks, which lags, is not 0. */
-  static final int ALWAYS_SCANNED_INODES = 1000;
-
   /** Bounds the key of a suspended scan. */
   private static final int MAX_REQUEST_BYTES = 1 << 20;
 
@@ -50,11 +47,13 @@ final class CorruptFileListing {
     var request = parseMessage(ListCorruptFileBlocksRequestProto.parser(), bytes);
     Permissions.checkSuperuser(context, caller);
     Limits.checkRange("requestBytes", bytes.length, 0, MAX_REQUEST_BYTES);
-    context.waitUntil(context.blocks.isWarm());
+    context.waitForLocations(context.blocks.isWarm());
     PathLookup lookup = new PathLookup(caller, request.getPathBytes());
     Inode root = lookup.resolvePath(context, context.inode);
     var listing = new CorruptFileListing(request.getCookie());
-    if (root != null && root.isDirectory() && needsScan(context, root)) {
+    if (root != null
+        && root.isDirectory()
+        && context.blocks.getStatistics().missingBlockCount() != 0) {
       var directory = new VisitedDirectory(null, lookup.getPath().toString(), root.getDirectory());
       listing =
           context.suspendedListings.finishWalk(
@@ -67,15 +66,11 @@ final class CorruptFileListing {
       listing.paths.add(lookup.getPath().toString());
       listing.cookie = ".";
     }
+    // Operators delete the listed files, so none is listed while its replicas may be unreported.
+    context.waitForLocations(listing.paths.isEmpty() || !context.blocks.isAwaitingReports());
     var page =
         CorruptFileBlocksProto.newBuilder().addAllFiles(listing.paths).setCookie(listing.cookie);
     writeMessage(reply, ListCorruptFileBlocksResponseProto.newBuilder().setCorrupt(page).build());
-  }
-
-  private static boolean needsScan(CallContext context, Inode root) {
-    return Quotas.countNames(context.getView().getSummary(root.getDirectory()))
-            <= ALWAYS_SCANNED_INODES
-        || context.blocks.getStatistics().missingBlockCount() > 0;
   }
 
   /** Returns whether the scan has ended or found a file. Clients take an empty page as the end. */

@@ -6,8 +6,12 @@ import io.netty.buffer.ByteBuf;
 import io.qjfs.blocks.BlockRecoveries;
 import io.qjfs.blocks.BlockService;
 import io.qjfs.blocks.BlockStatistics;
+import io.qjfs.blocks.ExclusionTable;
+import io.qjfs.blocks.ReplicaExclusion;
 import io.qjfs.blocks.StoredAddresses;
 import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,6 +31,26 @@ final class FakeBlockService implements BlockService {
   final FakeRecoveries recoveries = new FakeRecoveries();
   Runnable reportCallback = () -> {};
   boolean isAwaitingReports;
+  boolean areCountsKnown = true;
+  final List<ReplicaExclusion> suspects = new ArrayList<>();
+
+  @Override
+  public void reportSuspectedReplica(String reporter, ReplicaExclusion replica) {
+    suspects.add(replica);
+  }
+
+  @Override
+  public ExclusionTable getExclusions() {
+    return new ExclusionTable();
+  }
+
+  @Override
+  public void loadExclusions(Collection<ReplicaExclusion> committed) {}
+
+  @Override
+  public boolean refreshBlockCounts() {
+    return areCountsKnown;
+  }
 
   @Override
   public String getBlockPoolId() {
@@ -165,7 +189,24 @@ final class FakeBlockService implements BlockService {
 
   @Override
   public BlockStatistics getStatistics() {
-    return new BlockStatistics(0, 0, badBlockIds.size(), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    return new BlockStatistics(
+        0,
+        0,
+        areCountsKnown ? badBlockIds.size() : BlockStatistics.UNKNOWN_COUNT,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0);
   }
 
   @Override

@@ -261,11 +261,15 @@ class FileLifecycleTest {
   void reportedBadBlockAppearsInCorruptFileListing() throws Exception {
     namespace.writeFile(ALICE, "/a/intact", 10);
     namespace.writeFile(ALICE, "/a/b/corrupt", 10);
-    namespace.callMethod(
-        ALICE,
-        "reportBadBlocks",
-        "blocks {%s}",
-        namespace.getLocations("/a/b/corrupt", 0, 1).getLastBlock());
+    var block = namespace.getLocations("/a/b/corrupt", 0, 1).getLastBlock();
+    namespace.callMethod(ALICE, "reportBadBlocks", "blocks {%s}", block);
+    assertThat(namespace.blocks.suspects).hasSize(1);
+    assertThat(listCorruptFiles("").getFilesList()).isEmpty();
+
+    namespace.callMethod(ROOT, "reportBadBlocks", "blocks {%s}", block);
+    namespace.blocks.isAwaitingReports = true;
+    NamespaceFixture.assertError(ErrorType.RETRIABLE, () -> listCorruptFiles(""));
+    namespace.blocks.isAwaitingReports = false;
 
     CorruptFileBlocksProto page = listCorruptFiles("");
 
@@ -275,6 +279,7 @@ class FileLifecycleTest {
 
   @Test
   void corruptFileListingYieldsAndResumesInLargeSubtree() throws Exception {
+    namespace.blocks.areCountsKnown = false;
     for (int index = 0; index < 60; index++) {
       namespace.makeDirectory(ALICE, "/large/" + index + "/d".repeat(99), 0755);
     }

@@ -70,9 +70,15 @@ class RequestFuzzTest {
       throws Exception {
     Random random = new Random(seed);
     RequestGenerator generator = new RequestGenerator(random);
+    byte[] lastSetXattr = null;
     for (int step = 0; step < 20_000; step++) {
       String method = generator.chooseValue(random.nextBoolean() ? WRITE_METHODS : methods);
       byte[] request = generator.generateRequest(method, namespace.getView());
+      if (method.equals("removeXAttr") && lastSetXattr != null && random.nextBoolean()) {
+        // Both requests start with the same fields, and a random one rarely names an existing
+        // attribute.
+        request = lastSetXattr;
+      }
       if (random.nextInt(5) == 0) {
         request = generator.corruptRequest(request);
       }
@@ -80,6 +86,7 @@ class RequestFuzzTest {
         byte[] reply = namespace.callMethod(generator.chooseValue(CALLERS), method, request, false);
         DynamicMessage.parseFrom(NamespaceFixture.getDescriptor(method).getOutputType(), reply);
         succeeded.add(method);
+        lastSetXattr = method.equals("setXAttr") ? request : lastSetXattr;
       } catch (RemoteError error) {
         assertThat(error.getMessage()).isNotBlank();
       } catch (Exception e) {

@@ -121,11 +121,11 @@ final class StatusText {
         "%,d files, %,d directories".formatted(namespace.fileCount(), namespace.directoryCount()));
     table.addRow(
         "Blocks",
-        "%,d; %,d missing, %,d under-replicated"
+        "%,d; %s missing, %s under-replicated"
             .formatted(
                 blocks.blockCount(),
-                blocks.missingBlockCount(),
-                blocks.underReplicatedBlockCount()));
+                formatBlockCount(blocks.missingBlockCount()),
+                formatBlockCount(blocks.underReplicatedBlockCount())));
     table.addRow(
         "Storage nodes",
         "%,d live, %,d stale, %,d dead"
@@ -154,5 +154,9 @@ final class StatusText {
           Units.formatMicros(phases.replayMicros()));
     }
     return table;
+  }
+
+  private static String formatBlockCount(long count) {
+    return count == BlockStatistics.UNKNOWN_COUNT ? "(not known yet)" : "%,d".formatted(count);
   }
 }

@@ -158,16 +158,19 @@ final class ServerMetrics {
         phase);
   }
 
+  private void addBlockCount(String name, String help, long count) {
+    metrics.addGauge(
+        name, help, count == BlockStatistics.UNKNOWN_COUNT ? Double.NaN : (double) count);
+  }
+
   private void addBlocks(BlockStatistics blocks) {
     metrics.addGauge("blocks", "Blocks.", blocks.blockCount());
-    metrics.addGauge(
-        "missing_blocks", "Blocks without a live replica.", blocks.missingBlockCount());
-    metrics.addGauge(
+    addBlockCount("missing_blocks", "Blocks without a live replica.", blocks.missingBlockCount());
+    addBlockCount(
         "under_replicated_blocks",
         "Blocks with too few replicas.",
         blocks.underReplicatedBlockCount());
-    metrics.addGauge(
-        "corrupt_blocks", "Blocks with an invalid replica.", blocks.corruptBlockCount());
+    addBlockCount("corrupt_blocks", "Blocks with an invalid replica.", blocks.corruptBlockCount());
     metrics.addGauge(
         "storage_capacity_bytes", "Capacity of the live storage nodes.", blocks.capacityBytes());
     metrics.addGauge(

@@ -116,7 +116,7 @@ function renderTotals(namespace, digestsAgree) {
       ["Files", formatCount(namespace.fileCount)],
       ["Directories", formatCount(namespace.directoryCount)],
       ["Blocks", formatCount(blockCount)],
-      ["Missing blocks", formatCount(missingBlockCount), missingBlockCount > 0],
+      ["Missing blocks", missingBlockCount < 0 ? "not known yet" : formatCount(missingBlockCount), missingBlockCount > 0],
       ["Live storage nodes", nodeCounts.join(" of "), deadNodeCount > 0]);
   }
   getElement("totals").replaceChildren(...totals.map(([label, value, isBad]) =>

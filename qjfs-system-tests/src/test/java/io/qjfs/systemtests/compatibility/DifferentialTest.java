@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
@@ -90,14 +92,25 @@ class DifferentialTest {
       for (int step = 1; step <= OPERATIONS_PER_SEED; step++) {
         Operation operation = generator.generateOperation(tree);
         // A block recovery waits for a heartbeat, so run both sides at once.
-        CompletableFuture<Object> hdfsResult =
-            CompletableFuture.supplyAsync(() -> operation.runOn(hdfs));
-        Object actual = operation.runOn(qjfs);
-        String expected = ResultFormatter.formatResult(hdfsResult.join());
+        CompletableFuture<Object> qjfsResult =
+            CompletableFuture.supplyAsync(() -> operation.runOn(qjfs));
+        if (operation.arguments().contains("OVERWRITE")
+            && isOverwriteDenied(operation, qjfsResult.join())) {
+          continue;
+        }
+        Object hdfsResult = operation.runOn(hdfs);
+        Object actual = qjfsResult.join();
+        String expected = ResultFormatter.formatResult(hdfsResult);
+        if (operation.name().matches("getBlockLocations|read")
+            && expected.endsWith("FileNotFoundException")
+            && String.valueOf(actual).contains("access=EXECUTE")) {
+          // A documented difference: HDFS reports the missing file before the denied traversal.
+          continue;
+        }
         assertThat(ResultFormatter.formatResult(actual))
             .as(
                 "seed=%d, step=%d, %.900s%nqjfs: %.400s%nHDFS: %.400s",
-                seed, step, operation, actual, hdfsResult.join())
+                seed, step, operation, actual, hdfsResult)
             .isEqualTo(expected);
         String outcome =
             actual instanceof Exception ? expected.replaceAll(".*[.$]", "") : "success";
@@ -121,6 +134,15 @@ class DifferentialTest {
         }
       }
     }
+  }
+
+  /** A documented difference: HDFS does not apply the sticky bit to an overwritten entry. */
+  private static boolean isOverwriteDenied(Operation operation, Object result) {
+    Matcher denial =
+        Pattern.compile("denied by sticky bit.*path=\"(.*)\"").matcher(String.valueOf(result));
+    return denial.find()
+        && (operation.name().equals("create")
+            || operation.arguments().endsWith(", " + denial.group(1) + ", [OVERWRITE]]"));
   }
 
   private static void assertSameTree(

@@ -2,23 +2,31 @@ package io.qjfs.systemtests.datanodes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.server.datanode.DataNode;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -186,6 +194,111 @@ class DataNodeTest {
     assertContent(path, data);
     fileSystem.delete(path, false);
     waitForReplicaCount(List.of(block), DATA_NODES, 0);
+  }
+
+  @Test
+  void replacesOnlyTheDamagedReplicaThatAnOrdinaryUserReports() throws Exception {
+    byte[] data = createData(300_000);
+    Path path = writeFile("/reported", data);
+    fileSystem.setPermission(path, new FsPermission((short) 0600));
+    fileSystem.setReplication(path, (short) DATA_NODES.size());
+    LocatedBlock block = waitForLocations(path, DATA_NODES.size());
+    java.nio.file.Path damagedFile =
+        findReplicaFiles(block, List.of(getNodeId(block.getLocations()[DATA_NODES.size() - 1])))
+            .getFirst();
+    Map<java.nio.file.Path, FileTime> intactFileTimes = new HashMap<>();
+    for (java.nio.file.Path file : findReplicaFiles(block, DATA_NODES)) {
+      intactFileTimes.put(file, Files.getLastModifiedTime(file));
+    }
+    intactFileTimes.remove(damagedFile);
+    byte[] damagedData = data.clone();
+    damagedData[data.length - 1] ^= 1;
+    Files.write(damagedFile, damagedData);
+
+    try (DistributedFileSystem reporter = cluster.openFileSystem("bob")) {
+      reporter.getClient().reportBadBlocks(new LocatedBlock[] {block});
+    }
+
+    // The server verifies the locations in their order, so the damaged one is the last.
+    Polling.waitUntil(
+        "the new copy",
+        TIMEOUT,
+        () -> Files.exists(damagedFile) && Arrays.equals(Files.readAllBytes(damagedFile), data));
+    for (var entry : intactFileTimes.entrySet()) {
+      assertThat(Files.getLastModifiedTime(entry.getKey())).isEqualTo(entry.getValue());
+    }
+    waitForLocations(path, DATA_NODES.size());
+    fileSystem.delete(path, false);
+  }
+
+  @Test
+  void keepsCorruptReplicaExcludedAcrossFailoverAndRestart() throws Exception {
+    Path path = new Path("/only-replica");
+    try (FSDataOutputStream stream = fileSystem.create(path, (short) 1)) {
+      stream.write(createData(5000));
+    }
+    fileSystem.getClient().reportBadBlocks(getBlocks(path).toArray(LocatedBlock[]::new));
+    assertThat(fileSystem.getMissingBlocksCount()).isNotZero();
+
+    for (List<String> servers : List.of(List.of(cluster.waitForActive()), List.of("ns1", "ns2"))) {
+      cluster.killNodes(servers);
+      restoreCluster();
+      assertThat(getBlocks(path).getFirst().isCorrupt()).isTrue();
+      assertThat(fileSystem.getMissingBlocksCount()).isNotZero();
+    }
+
+    fileSystem.delete(path, false);
+    Polling.waitUntil("no missing block", TIMEOUT, () -> fileSystem.getMissingBlocksCount() == 0);
+  }
+
+  @Test
+  void usesArchiveStorageOnlyForCopies(@TempDir java.nio.file.Path directory) throws Exception {
+    byte[] data = createData(5000);
+    Path path = new Path("/archived");
+    int replication = DATA_NODES.size() + 1;
+    DataNode archiveNode =
+        startDataNode("[ARCHIVE]%1$s/archive,[SSD]%1$s/ssd".formatted(directory));
+    try {
+      Polling.waitUntil("a heartbeat", TIMEOUT, () -> archiveNode.isDatanodeFullyStarted(true));
+      Configuration configuration = cluster.loadClientConfiguration();
+      configuration.setInt("dfs.client.block.write.retries", 0);
+      try (FileSystem writer = FileSystem.newInstance(configuration);
+          FSDataOutputStream stream = writer.create(path, (short) replication)) {
+        stream.write(data);
+        stream.hflush();
+        assertThat(getBlocks(path).getFirst().getLocations()).hasSameSizeAs(DATA_NODES);
+      }
+      waitForLocations(path, replication);
+      assertContent(path, data);
+      fileSystem.delete(path, false);
+    } finally {
+      archiveNode.shutdown();
+    }
+  }
+
+  private static DataNode startDataNode(String dataDirectories) throws IOException {
+    Configuration configuration = cluster.loadClientConfiguration();
+    for (var server :
+        ClusterConfig.load(cluster.getDirectory().resolve("qjfs.yaml")).namespaceServers()) {
+      configuration.set(
+          "dfs.namenode.servicerpc-address.%s.%s"
+              .formatted(configuration.get("dfs.nameservices"), server.id()),
+          "127.0.0.1:" + server.storagePort());
+    }
+    configuration.set("dfs.datanode.data.dir", dataDirectories);
+    configuration.set("dfs.datanode.hostname", "127.0.0.1");
+    for (String key : List.of("address", "ipc.address", "http.address")) {
+      configuration.set("dfs.datanode." + key, "127.0.0.1:0");
+    }
+    return DataNode.createDataNode(new String[0], configuration);
+  }
+
+  private static LocatedBlock waitForLocations(Path path, int expectedCount) {
+    return Polling.waitForValue(
+        expectedCount + " locations of " + path,
+        TIMEOUT,
+        () -> getBlocks(path).getFirst(),
+        block -> !block.isCorrupt() && block.getLocations().length == expectedCount);
   }
 
   private static byte[] createData(int length) {

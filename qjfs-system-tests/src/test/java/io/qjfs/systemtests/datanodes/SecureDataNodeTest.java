@@ -279,6 +279,36 @@ class SecureDataNodeTest {
 
     assertContent(writeFile("/encrypted", DATA.length), DATA.length);
     assertThat(fileSystem.getClient().getEncryptionKey()).isNotNull();
+    assertReportIsVerified("/encrypted-report");
+  }
+
+  @Test
+  void verifiesAReportedReplicaWithAToken() throws Exception {
+    assertReportIsVerified("/report");
+  }
+
+  private void assertReportIsVerified(String name) throws Exception {
+    Path path = writeFile(name, BLOCK_SIZE);
+    LocatedBlock block = getBlocks(path).getFirst();
+    byte[] damagedData = Arrays.copyOf(DATA, BLOCK_SIZE);
+    damagedData[BLOCK_SIZE - 1] ^= 1;
+    for (String id : LocalCluster.createIds("dn", NODE_COUNT)) {
+      try (var files = Files.walk(cluster.getDataDirectory(id))) {
+        for (var file :
+            files.filter(each -> each.endsWith(block.getBlock().getBlockName())).toList()) {
+          Files.write(file, damagedData);
+        }
+      }
+    }
+    var configuration = cluster.loadClientConfiguration();
+    try (var reporter =
+        runAs(
+            realm.logIn("alice"),
+            () -> (DistributedFileSystem) FileSystem.newInstance(configuration))) {
+      reporter.getClient().reportBadBlocks(new LocatedBlock[] {block});
+    }
+    Polling.waitUntil("the verification", TIMEOUT, () -> getBlocks(path).getFirst().isCorrupt());
+    fileSystem.delete(path, false);
   }
 
   private static NamespaceServerConfig getServer(String id) {
