@@ -149,9 +149,10 @@ public final class BlockManager implements BlockService, AutoCloseable {
     return context.reportedIds;
   }
 
-  /** Returns the off-heap memory of the index, in constant time. */
+  /** Returns the off-heap memory that the index needs for all published edits, in constant time. */
   public long getIndexBytes() {
-    return context.index.getUsedBytes();
+    // In this order, a change that is being applied counts at least once.
+    return context.edits.getPendingBytes() + context.index.getUsedBytes();
   }
 
   /** Returns the reported replicas and the estimated time left, while {@link #isWarm} is false. */
@@ -173,7 +174,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
     if (context.isLoaded) {
       throw new IllegalStateException("finishLoad was already called: lastBlockId=" + lastBlockId);
     }
-    context.editApplier.finishLoad(lastBlockId);
+    context.index.finishLoad(lastBlockId);
     maintenance.finishLoad();
     context.isLoaded = true;
   }
@@ -425,7 +426,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
     List<StorageNode> liveNodes = nodes.stream().filter(StorageNode::isLive).toList();
     UnhealthyBlockCounts.Snapshot scan = maintenance.getCounts();
     return new BlockStatistics(
-        context.index.getTable().getUsedSlotCount(),
+        context.index.getBlockCount(),
         liveNodes.stream().mapToLong(StorageNode::getReplicaCount).sum(),
         scan.missingCount(),
         scan.underReplicatedCount(),

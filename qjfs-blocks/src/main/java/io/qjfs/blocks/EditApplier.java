@@ -190,8 +190,4 @@ final class EditApplier {
     }
     requiredReplicaCount.add(-block.replication);
   }
-
-  void finishLoad(long lastBlockId) {
-    index.finishLoad(lastBlockId);
-  }
 }

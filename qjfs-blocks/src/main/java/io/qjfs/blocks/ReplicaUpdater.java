@@ -17,7 +17,7 @@ final class ReplicaUpdater {
     this.context = context;
     index = context.index;
     standardRows = new StandardRows(context);
-    admission = new ReplicaAdmission(index, 64 << 20);
+    admission = new ReplicaAdmission(index, context.options.minSurplusBytes());
   }
 
   long getDeferredCount() {
