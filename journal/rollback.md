@@ -41,6 +41,14 @@ Half of all first rollbacks give block IDs whose varint has nine bytes, so the r
 bytes, after at least 63 rollbacks, take the slow path. The heartbeat txid was `epoch << 32`, which would overflow; it is now
 linear above incarnation 0. Delegation tokens need nothing, because their sequence numbers are random.
 
+| Decoding 500,000 replicas, ns each (medians of three alternating runs, 4-core virtual machine) | Before | After |
+|---|---|---|
+| Lap 1 | 8.0, 8.1, 9.1 | 7.9, 9.1, 7.2 |
+| Lap 3,000,000 | 41.3, 46.8, 48.5 | 9.3, 8.5, 7.1 |
+
+The block index learns of the raised counter from the first new block or a checkpoint load, so the lost edits' replicas are deleted
+only then. The first version of the restore test expected that earlier.
+
 ## Servers that return
 
 A txid no longer names one edit, so states and checkpoints carry their epoch. Deriving the incarnation from the counters was
