@@ -55,7 +55,10 @@ final class ReplicaUpdater {
       }
       context.reportedIds.recordReplica(batch.blockIds[i], batch.generationStamps[i]);
       if (batch.blockIds[i] > lastBlockId) {
-        if (deferredCount.get() + newDeferredCount < context.options.maxDeferredReplicas()) {
+        // Without its entry, a recovery would take a restarted replica for an intact one.
+        int limitFactor = batch.getState(i) == ReplicaState.AWAITING_RECOVERY ? 2 : 1;
+        if (deferredCount.get() + newDeferredCount
+            < limitFactor * context.options.maxDeferredReplicas()) {
           node.getReports().deferredReplicas.addReplica(batch, i);
           newDeferredCount++;
         } else {

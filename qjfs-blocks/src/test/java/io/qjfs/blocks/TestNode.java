@@ -137,7 +137,13 @@ final class TestNode {
       ProtoWriter.writeVarint(bytes, ProtoWriter.encodeZigZag(replica.blockId()));
       ProtoWriter.writeVarint(bytes, replica.length());
       ProtoWriter.writeVarint(bytes, replica.generationStamp());
-      ProtoWriter.writeVarint(bytes, replica.state() == ReplicaState.FINALIZED ? 0 : 1);
+      ProtoWriter.writeVarint(
+          bytes,
+          switch (replica.state()) {
+            case FINALIZED -> 0;
+            case AWAITING_RECOVERY -> 2;
+            default -> 1;
+          });
       count++;
     }
     var storage = StorageBlockReportProto.newBuilder().setNumberOfBlocks(count);
