@@ -4,21 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.qjfs.checkpoint.CheckpointReader;
-import io.qjfs.common.PrivateFiles;
 import io.qjfs.harness.LocalCluster;
-import io.qjfs.harness.PortRange;
 import io.qjfs.systemtests.clients.KerberosRealm;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.UUID;
-import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
-import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.hdfs.security.token.delegation.DelegationTokenIdentifier;
 import org.apache.hadoop.security.token.Token;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,51 +30,31 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ValueSource(strings = {"0.1.0", "0.2.0"})
 @Timeout(300)
 class ReleasedDataTest {
-  /** The last two digits of a fixture's port are its offset in the range. */
-  private static final Pattern PORT_PATTERN = Pattern.compile("(-port[:=] ?)\\d+(\\d\\d)");
 
   @Parameter String release;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
 
-  @AutoClose private final PortRange ports = PortRange.reserveFreeRange();
-  private final Path markDirectory = Path.of("/dev/shm/qjfs-" + UUID.randomUUID());
+  @AutoClose private ReleaseArchive archive;
 
   @BeforeEach
   void unpackFixture() throws Exception {
-    FileUtil.unZip(
-        getClass().getResourceAsStream("/releases/" + release + ".zip"), directory.toFile());
+    archive = new ReleaseArchive(release, directory);
     // Only the keytab is needed: servers never contact the KDC.
     new KerberosRealm(directory).close();
-    UnaryOperator<String> replacePorts =
-        text ->
-            PORT_PATTERN
-                .matcher(text)
-                .replaceAll(
-                    match ->
-                        match.group(1) + (ports.getBasePort() + Integer.parseInt(match.group(2))));
-    editFile(
-        "qjfs.yaml",
-        yaml -> replacePorts.apply(yaml).replaceAll("/dev/shm/[\\w-]+", markDirectory.toString()));
+
     // Blocks without locations are served only once absent storage nodes would count as dead.
-    editFile(
+    archive.editFile(
         "qjfs.yaml",
         yaml -> yaml.replace("storage: {", "storage: {stale-timeout: 1s, dead-timeout: 1s, "));
     // The first step of the upgrade of a Kerberos site. New block token keys would change the
     // digest.
-    editFile(
+    archive.editFile(
         "qjfs.yaml", yaml -> yaml.replace("kerberos: {", "kerberos: {secure-storage: false, "));
     // Storage nodes would finish the block recoveries.
-    editFile(
-        "launcher.properties",
-        text -> replacePorts.apply(text).replaceAll("(storage-nodes|simulators)=\\d+", "$1=0"));
-    LocalCluster.runQjfs("certificates", "generate", "--dir=" + directory).getOutputOrThrow();
-  }
-
-  @AfterEach
-  void deleteMarks() throws IOException {
-    PrivateFiles.deleteTree(markDirectory);
+    archive.editFile(
+        "launcher.properties", text -> text.replaceAll("(storage-nodes|simulators)=\\d+", "$1=0"));
   }
 
   @Test
@@ -91,19 +64,7 @@ class ReleasedDataTest {
 
   @Test
   void restoresBackup() throws IOException {
-    for (String id : List.of("ns1", "ns2", "jn1", "jn2", "jn3")) {
-      PrivateFiles.deleteTree(directory.resolve(id));
-    }
-    LocalCluster.runQjfs(
-            "restore",
-            "--dir=" + directory,
-            "--id=ns1",
-            "--id=ns2",
-            "--id=jn1",
-            "--id=jn2",
-            "--id=jn3",
-            directory.resolve(ReleaseFixture.BACKUP_FILE).toString())
-        .getOutputOrThrow();
+    archive.restoreBackup();
     // A server loads a checkpoint only if the loaded state has the digest in its header.
     try (var files = Files.walk(directory.resolve("ns1"))) {
       Path restored =
@@ -158,10 +119,5 @@ class ReleasedDataTest {
     var token = new Token<DelegationTokenIdentifier>();
     token.decodeFromUrlString(text);
     return token;
-  }
-
-  private void editFile(String name, UnaryOperator<String> edit) throws IOException {
-    Path file = directory.resolve(name);
-    Files.writeString(file, edit.apply(Files.readString(file)));
   }
 }
