@@ -160,6 +160,11 @@ public final class BlockManager implements BlockService, AutoCloseable {
     return maintenance.describeReportProgress();
   }
 
+  /** Returns a value that is at most 100 ms old. */
+  public StorageReach getStorageReach() {
+    return maintenance.getReach();
+  }
+
   BlockContext getContext() {
     return context;
   }

@@ -227,6 +227,7 @@ final class DatanodeService {
     }
     node.setUsage(usage);
     node.getReports().recordHeartbeat();
+    node.getHeartbeats().recordArrival(context.clock.getTimeMillis(), context.options);
     context.registry.recordContact(node);
   }
 

@@ -71,6 +71,7 @@ class ArchitectureTest {
             "io.qjfs.journal.client",
             "io.qjfs.journal.server",
             "io.qjfs.journal.log",
+            "io.qjfs.server.failover",
             "io.qjfs.server.pipeline",
             "io.qjfs.server.retry",
             "io.qjfs.server.state")

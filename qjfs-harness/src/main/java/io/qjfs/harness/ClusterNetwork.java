@@ -30,6 +30,7 @@ public final class ClusterNetwork implements AutoCloseable {
   private final Path clusterDirectory;
   private final Supplier<ClusterConfig> config;
   private final List<Link> links = new ArrayList<>();
+  private final List<Link> delayedLinks = new ArrayList<>();
 
   /** {@code config} is first evaluated when a connection arrives. */
   public ClusterNetwork(Path clusterDirectory, Supplier<ClusterConfig> config) {
@@ -100,20 +101,32 @@ public final class ClusterNetwork implements AutoCloseable {
     }
   }
 
+  /** Delays both directions of every link of {@code id}, until {@link #unblockTraffic}. */
+  public void delayTraffic(String id, Duration delay) {
+    delayedLinks.addAll(getLinks(id));
+    getLinks(id).forEach(link -> link.proxy().setDelay(delay));
+  }
+
   /** Closes every connection from or to {@code id}. */
   public void resetConnections(String id) {
-    links.stream()
-        .filter(link -> link.source().equals(id) || link.target().equals(id))
-        .forEach(link -> link.proxy().resetConnections());
+    getLinks(id).forEach(link -> link.proxy().resetConnections());
   }
 
   public void unblockTraffic() {
     links.forEach(link -> link.proxy().unblockDirections());
+    delayedLinks.forEach(link -> link.proxy().setDelay(Duration.ZERO));
+    delayedLinks.clear();
   }
 
   @Override
   public void close() {
     links.forEach(link -> link.proxy().close());
+  }
+
+  private List<Link> getLinks(String id) {
+    return links.stream()
+        .filter(link -> link.source().equals(id) || link.target().equals(id))
+        .toList();
   }
 
   private void overridePort(String source, String listKey, String target, String portKey)

@@ -60,8 +60,8 @@ public final class TcpProxy implements AutoCloseable {
   }
 
   /**
-   * Delays the bytes of each direction without limiting their rate. Connections that were opened
-   * before the first call are never delayed.
+   * Delays the bytes of each direction without limiting their rate. On a connection that was opened
+   * before the first call, the delay starts after the next bytes.
    */
   public void setDelay(Duration delay) {
     this.delay = delay;
@@ -128,13 +128,13 @@ public final class TcpProxy implements AutoCloseable {
   }
 
   private void copyBytes(Socket input, Socket output, Direction direction) {
-    if (delay != null) {
-      copyDelayedBytes(input, output, direction);
-      return;
-    }
     byte[] buffer = new byte[BUFFER_BYTES];
     int length;
     do {
+      if (delay != null) {
+        copyDelayedBytes(input, output, direction);
+        return;
+      }
       length = readBytes(input, buffer);
       waitUntilUnblocked(direction);
     } while (length >= 0 && writeBytes(output, buffer, length));

@@ -2,6 +2,7 @@ package io.qjfs.journal;
 
 import io.qjfs.journal.protocol.LogPosition;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,12 @@ public interface JournalClient {
    * @return false, with no effect, if this client is not active or no such standby is eligible
    */
   boolean handOver(@Nullable String successorId);
+
+  /** Sends this server's {@link PeerReport}. Call it several times per second in every role. */
+  void publishReport(boolean isPreferred, List<Long> values);
+
+  /** Returns the current view. Its lag is as precise as the interval between calls. */
+  PeerView samplePeerView();
 
   /** Reports, on the active, that a client call has arrived since the last report. */
   void reportClientContact();

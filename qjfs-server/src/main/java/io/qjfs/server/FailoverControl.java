@@ -8,6 +8,7 @@ import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.common.placement.CpuPlacement;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalServerStatus;
+import io.qjfs.server.failover.FailoverMonitor;
 import io.qjfs.server.status.AdminApi;
 import io.qjfs.server.status.AdminApi.FailoverReply;
 import io.qjfs.server.status.AdminApi.FailoverRequest;
@@ -114,18 +115,25 @@ record FailoverControl(ClusterConfig config, String localId, AdminClient adminCl
     }
   }
 
+  /** Waits briefly, because a node that starts or stops affects each server at another time. */
   private String selectSuccessor(NamespaceService service, @Nullable String targetId)
       throws AdminException {
-    StringBuilder obstacles = new StringBuilder();
-    for (String id :
-        listCandidates(service.callJournal(JournalClient::getStatus).standbys(), targetId)) {
-      String obstacle = findObstacle(id);
-      if (obstacle == null) {
-        return id;
+    long deadlineNanos = System.nanoTime() + READINESS_TIMEOUT.toNanos();
+    while (true) {
+      StringBuilder reasons = new StringBuilder();
+      for (String id :
+          listCandidates(service.callJournal(JournalClient::getStatus).standbys(), targetId)) {
+        String reason = findNotReadyReason(id);
+        if (reason == null) {
+          return id;
+        }
+        reasons.append("; ").append(id).append(": ").append(reason);
       }
-      obstacles.append("; ").append(id).append(": ").append(obstacle);
+      if (reasons.isEmpty() || System.nanoTime() - deadlineNanos > 0) {
+        throw new AdminException(AdminException.CONFLICT, describeRefusal(targetId) + reasons);
+      }
+      LockSupport.parkNanos(FailoverMonitor.PERIOD_NANOS);
     }
-    throw new AdminException(AdminException.CONFLICT, describeRefusal(targetId) + obstacles);
   }
 
   /** Returns the IDs of the permitted successors, the most caught-up first. */
@@ -138,7 +146,7 @@ record FailoverControl(ClusterConfig config, String localId, AdminClient adminCl
         .toList();
   }
 
-  private @Nullable String findObstacle(String serverId) {
+  private @Nullable String findNotReadyReason(String serverId) {
     try {
       return fetchStatus(serverId, READINESS_TIMEOUT).takeoverObstacle();
     } catch (IOException | IllegalArgumentException e) {
@@ -174,7 +182,8 @@ record FailoverControl(ClusterConfig config, String localId, AdminClient adminCl
   void requestHandover(NamespaceService service) throws IOException {
     String holderId = service.getJournalStatus().leaseHolderId();
     if (holderId == null) {
-      throw new IOException("No server holds the lease: " + service.findTakeoverObstacle());
+      throw new IOException(
+          "No server holds the lease: " + service.getReadiness().getNotReadyReason());
     }
     adminClient.call(
         config.getNamespaceServer(holderId).getAdminAddress(),

@@ -18,9 +18,9 @@ record HaService(
     switch (call.getMethod()) {
       case "getServiceStatus" -> call.sendReply(getServiceStatus());
       case "monitorHealth" -> {
-        String obstacle = service.findTakeoverObstacle();
-        if (obstacle != null) {
-          throw new RemoteError(ErrorType.HEALTH_CHECK_FAILED, obstacle);
+        String notReadyReason = service.getReadiness().getNotReadyReason();
+        if (notReadyReason != null) {
+          throw new RemoteError(ErrorType.HEALTH_CHECK_FAILED, notReadyReason);
         }
         call.sendEmptyReply();
       }
@@ -42,13 +42,13 @@ record HaService(
           .setNotReadyReason("epoch=" + epoch)
           .build();
     }
-    String obstacle = service.findTakeoverObstacle();
-    if (obstacle != null) {
-      status.setNotReadyReason(obstacle);
+    String notReadyReason = service.getReadiness().getNotReadyReason();
+    if (notReadyReason != null) {
+      status.setNotReadyReason(notReadyReason);
     }
     return status
         .setState(HAServiceStateProto.STANDBY)
-        .setReadyToBecomeActive(obstacle == null)
+        .setReadyToBecomeActive(notReadyReason == null)
         .build();
   }
 

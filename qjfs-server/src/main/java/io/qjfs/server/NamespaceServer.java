@@ -16,6 +16,7 @@ import io.qjfs.server.checkpoint.CheckpointRequirement;
 import io.qjfs.server.checkpoint.Checkpointer;
 import io.qjfs.server.checkpoint.JournalIdFile;
 import io.qjfs.server.checkpoint.JournalPurger;
+import io.qjfs.server.failover.Readiness;
 import io.qjfs.server.monitor.ClusterReporter;
 import io.qjfs.server.monitor.ServerReport;
 import io.qjfs.server.state.StateLoader;
@@ -111,25 +112,19 @@ public final class NamespaceServer implements AutoCloseable {
   /** Does not block. */
   public NamespaceServerStatus getStatus() {
     NamespaceService current = service;
-    String obstacle = current == null ? loadObstacle : current.findTakeoverObstacle();
-    if (current != null
-        && obstacle == null
-        && !current.isActive()
-        && preparation.needsWarmUp(current)) {
-      obstacle = "it is warming up its serving path";
-    }
-    State state;
-    if (current == null) {
-      state = State.LOADING;
-    } else if (obstacle == null) {
-      state = current.isActive() ? State.ACTIVE : State.STANDBY;
-    } else {
-      state = current.hasDigestMismatch() ? State.DIVERGED : State.CATCHING_UP;
-    }
+    Readiness readiness = current == null ? null : current.getReadiness();
+    State state =
+        switch (readiness) {
+          case null -> State.LOADING;
+          case Readiness.Ready _ ->
+              current != null && current.isActive() ? State.ACTIVE : State.STANDBY;
+          case Readiness.Diverged _ -> State.DIVERGED;
+          default -> State.CATCHING_UP;
+        };
     return new NamespaceServerStatus(
         context.server().id(),
         state,
-        obstacle,
+        readiness == null ? loadObstacle : readiness.getNotReadyReason(),
         loader.getProgress(),
         current == null ? null : current.getStatus(),
         context.rebuildRequests().getDigestMismatchCount(),
@@ -260,6 +255,7 @@ public final class NamespaceServer implements AutoCloseable {
           journalIdFile.completeIdentity(loaded.identity()),
           loaded.state(),
           blocks,
+          preparation::needsWarmUp,
           this::startCheckpoint);
     }
     throw new InterruptedException();

@@ -1,6 +1,5 @@
 package io.qjfs.server;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.EventLoop;
@@ -22,9 +21,11 @@ import io.qjfs.journal.runtime.JournalEndpoint;
 import io.qjfs.namespace.ClientMethods;
 import io.qjfs.namespace.token.StoreTokenVerifier;
 import io.qjfs.protocol.RpcHandler;
-import io.qjfs.protocol.RpcLimits;
 import io.qjfs.protocol.RpcServer;
 import io.qjfs.server.checkpoint.SnapshotSource;
+import io.qjfs.server.failover.FailoverMonitor;
+import io.qjfs.server.failover.HandoverPolicy;
+import io.qjfs.server.failover.Readiness;
 import io.qjfs.server.pipeline.BackgroundChanges;
 import io.qjfs.server.pipeline.PipelineListener;
 import io.qjfs.server.pipeline.RequestPipeline;
@@ -44,15 +45,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /** One loaded namespace in service: the request pipeline with its threads, sockets and journal. */
 final class NamespaceService implements PipelineListener, AutoCloseable {
-  private static final long STATUS_PERIOD_MILLIS = 50;
   private static final long TASK_TIMEOUT_SECONDS = 120;
-
-  /** A standby that is further behind is not reported as ready: about 100 ms of replay. */
-  private static final long MAX_READY_LAG_EDITS = 100_000;
 
   private final ServerContext context;
   private final ReplicatedState state;
@@ -62,6 +59,7 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
   private final NettyScheduler maintenanceThread;
   private final ClientMethods methods;
   private final RequestPipeline pipeline;
+  private final FailoverMonitor failoverMonitor;
   private final SnapshotSource snapshots;
   private final JournalClientRuntime journal;
   private final RpcServer clientServer;
@@ -80,6 +78,7 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
       ClusterIdentity loadedIdentity,
       ReplicatedState state,
       BlockManager blocks,
+      Predicate<NamespaceService> needsWarmUp,
       Function<NamespaceService, CompletableFuture<?>> checkpointStarter)
       throws IOException {
     this.context = context;
@@ -125,22 +124,31 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
             new StoreTokenVerifier(
                 state.getStore().newReader(), InstantSource.system(), this::confirmActive));
     context.security().enableBlockTokens(methods, blocks, state.getStore().getLatestView());
+    failoverMonitor =
+        new FailoverMonitor(
+            blocks,
+            this::hasDigestMismatch,
+            () -> needsWarmUp.test(this),
+            new HandoverPolicy(
+                config.storage().heartbeatInterval(), context.takeovers()::logHandover),
+            System::nanoTime);
     journal = connectJournal();
     journalStatus = callJournal(JournalClient::getStatus);
+    var descriptors = new DescriptorBudget(Transport.getDescriptorLimit());
     storageServer =
         RpcServer.start(
             context.server().getBindAddress(context.server().storagePort()),
             storageLoops,
             eventLoop -> createRouter(eventLoop, false),
             context.security().getStorageAuthentication(),
-            RpcLimits.DEFAULT);
+            descriptors.getStorageLimits());
     clientServer =
         RpcServer.start(
             context.server().getBindAddress(context.server().clientPort()),
             clientLoops,
             eventLoop -> createRouter(eventLoop, true),
             context.security().getClientAuthentication(),
-            RpcLimits.DEFAULT);
+            descriptors.getClientLimits());
     pipeline.start(journal.getClient(), journal.getExecutor());
     maintenanceThread.execute(() -> refreshStatus(state.getStore().newReader()));
     new BackgroundChanges(
@@ -179,27 +187,13 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
     return true;
   }
 
-  /** Returns the journal client's status, at most STATUS_PERIOD_MILLIS old. */
+  /** Returns the journal client's status, at most FailoverMonitor.PERIOD_NANOS old. */
   JournalStatus getJournalStatus() {
     return journalStatus;
   }
 
-  /** Returns why a takeover would now fail or be slow; null on the active and a ready standby. */
-  @Nullable String findTakeoverObstacle() {
-    JournalStatus status = journalStatus;
-    long lagEdits = status.commitTxid() - state.getCommittedVersion().txid();
-    if (isActive()) {
-      return null;
-    } else if (hasDigestMismatch) {
-      return "its digest differs from the journaled one";
-    } else if (status.claimObstacle() != null) {
-      return status.claimObstacle();
-    } else if (lagEdits > MAX_READY_LAG_EDITS) {
-      return "it is %,d edits behind".formatted(lagEdits);
-    }
-    return blocks.isWarm()
-        ? null
-        : "it is waiting for block reports (" + blocks.describeReportProgress() + ")";
+  Readiness getReadiness() {
+    return isActive() ? new Readiness.Ready() : failoverMonitor.getReadiness();
   }
 
   NamespaceServerStatus.Namespace getStatus() {
@@ -359,13 +353,18 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
       ReportedIds reported = blocks.getReportedIds();
       pipeline.checkReportedIds(epoch, reported.getBlockId(), reported.getGenerationStamp());
     }
-    journal.getExecutor().execute(() -> journalStatus = journal.getClient().getStatus());
+    journal
+        .getExecutor()
+        .execute(
+            () -> {
+              journalStatus = journal.getClient().getStatus();
+              failoverMonitor.update(journal.getClient(), journalStatus);
+            });
     blockIndexBytes = blocks.getIndexBytes();
     NamespaceView view = reader.begin();
     rootSummary = view.getSummary(NamespaceView.ROOT_DIRECTORY);
     context.security().refreshBlockKeys(view);
     reader.end();
-    maintenanceThread.scheduleTask(
-        () -> refreshStatus(reader), MILLISECONDS.toNanos(STATUS_PERIOD_MILLIS));
+    maintenanceThread.scheduleTask(() -> refreshStatus(reader), FailoverMonitor.PERIOD_NANOS);
   }
 }

@@ -170,7 +170,12 @@ final class StandbyWarmUp {
             JournalId.createUnassigned(0, state.getCommittedVersion().digest()),
             StorageIdentity.deriveFrom(context.config().clusterId()));
     return new NamespaceService(
-        context, identity, state, blocks, _ -> CompletableFuture.completedFuture(state));
+        context,
+        identity,
+        state,
+        blocks,
+        _ -> false,
+        _ -> CompletableFuture.completedFuture(state));
   }
 
   static ClusterConfig createScratchConfig(Path directory) throws IOException {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.qjfs.journal.JournalStatus;
+import io.qjfs.server.failover.HandoverPolicy;
 import io.qjfs.server.pipeline.ServerRole;
 import io.qjfs.server.pipeline.TaskScheduler;
 import io.qjfs.server.status.NamespaceServerStatus.ClientPhases;
@@ -43,6 +44,14 @@ final class TakeoverHistory {
   void recordRetriedCall(long latencyNanos) {
     long nowNanos = System.nanoTime();
     meter.recordRetriedCall(nowNanos - latencyNanos, nowNanos);
+  }
+
+  void logHandover(HandoverPolicy.Handover handover) {
+    log.warn(
+        "Handing over: successorId={}, cause={}, {}",
+        handover.successorId(),
+        handover.cause(),
+        handover.details());
   }
 
   void logRoleChange(ServerRole newRole) {

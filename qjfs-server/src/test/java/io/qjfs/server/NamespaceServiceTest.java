@@ -81,7 +81,12 @@ class NamespaceServiceTest {
     blocks.finishLoad(0);
     service =
         new NamespaceService(
-            context, ClusterIdentity.LEGACY, state, blocks, _ -> new CompletableFuture<>());
+            context,
+            ClusterIdentity.LEGACY,
+            state,
+            blocks,
+            _ -> false,
+            _ -> new CompletableFuture<>());
     repository = CheckpointRepository.open(directory.resolve("checkpoints"), config.clusterId());
     checkpointer = new Checkpointer(new CheckpointPeers(config, server, repository, null), 1);
   }
@@ -127,7 +132,7 @@ class NamespaceServiceTest {
     interceptors.clear();
     // The sequencer pins this snapshot after it has handled the mismatch.
     checkpointer.verifyState(service.getSnapshots());
-    assertThat(service.findTakeoverObstacle()).contains("digest differs");
+    assertThat(service.getReadiness().getNotReadyReason()).contains("digest differs");
     assertThat(repository.listCheckpoints()).isEmpty();
   }
 

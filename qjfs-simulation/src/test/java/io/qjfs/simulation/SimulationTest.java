@@ -28,6 +28,8 @@ class SimulationTest {
         .containsEntry("run.seeds", (long) SEED_COUNT)
         .containsKeys(
             "client.read_checked",
+            "handover.storage_nodes",
+            "handover.journal_round_trip",
             "checkpoint.purge_checked",
             "method.getQuotaUsage",
             "client.outcome_evicted",

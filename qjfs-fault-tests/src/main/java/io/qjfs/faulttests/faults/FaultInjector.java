@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 public record FaultInjector(FaultCluster cluster, RandomGenerator random, String activeId) {
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration ISOLATION_DURATION = Duration.ofSeconds(2);
+  private static final Duration NETWORK_DELAY = Duration.ofMillis(150);
   private static final Duration REPLY_LOSS_DURATION = Duration.ofMillis(100);
 
   /** Injects one fault and returns a description of its targets. */
@@ -49,6 +50,22 @@ public record FaultInjector(FaultCluster cluster, RandomGenerator random, String
       }
       case ONE_WAY_PARTITION -> blockOneDirection(server);
       case ISOLATED_ACTIVE -> isolateActive();
+      case STORAGE_PARTITION -> {
+        cluster.getNetwork().partitionNode(activeId, List.of(ClusterNetwork.STORAGE));
+        Polling.sleepFor(
+            cluster
+                .getConfig()
+                .storage()
+                .heartbeatInterval()
+                .multipliedBy(2)
+                .plus(ISOLATION_DURATION));
+        yield activeId;
+      }
+      case SLOW_NETWORK -> {
+        cluster.getNetwork().delayTraffic(server, NETWORK_DELAY);
+        Polling.sleepFor(ISOLATION_DURATION);
+        yield server;
+      }
       case LOST_REPLIES -> {
         cluster.getNetwork().blockTraffic(activeId, CLIENTS);
         Polling.sleepFor(REPLY_LOSS_DURATION);

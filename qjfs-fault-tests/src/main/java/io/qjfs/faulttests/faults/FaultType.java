@@ -20,6 +20,10 @@ public enum FaultType {
   ONE_WAY_PARTITION,
   /** The active hears no journal server until it has timed out, but still hears its clients. */
   ISOLATED_ACTIVE,
+  /** The active is cut from the storage nodes for long enough to hand over. */
+  STORAGE_PARTITION,
+  /** The round trips of one server take 300 ms longer. */
+  SLOW_NETWORK,
   /** Replies to clients are discarded, and then their connections are reset. */
   LOST_REPLIES,
   /** The connections of one server are reset. */

@@ -14,7 +14,8 @@ record ClientContext(
     ServerLinks links,
     Tailer tailer,
     ClaimPolicy claimPolicy,
-    ClientContactMonitor contactMonitor) {
+    ClientContactMonitor contactMonitor,
+    PeerExchange peers) {
 
   JournalOptions getOptions() {
     return environment.options();

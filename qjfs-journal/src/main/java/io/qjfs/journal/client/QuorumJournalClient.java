@@ -5,6 +5,7 @@ import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalListener;
 import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.JournalStatus;
+import io.qjfs.journal.PeerView;
 import io.qjfs.journal.io.TickClock;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Message;
@@ -48,7 +49,15 @@ public final class QuorumJournalClient implements JournalClient {
     policy = new ClaimPolicy(clientId, links, tailer, quorums, clock, environment);
     context =
         new ClientContext(
-            environment, listener, clock, quorums, links, tailer, policy, contactMonitor);
+            environment,
+            listener,
+            clock,
+            quorums,
+            links,
+            tailer,
+            policy,
+            contactMonitor,
+            new PeerExchange(clientId, links, quorums, environment.scheduler()));
     role = new Standby(context);
   }
 
@@ -111,6 +120,17 @@ public final class QuorumJournalClient implements JournalClient {
                 standby -> successorId == null || successorId.equals(standby.id()));
     advanceRole();
     return started;
+  }
+
+  @Override
+  public void publishReport(boolean isPreferred, List<Long> values) {
+    context.peers().publishReport(isPreferred, values);
+  }
+
+  @Override
+  public PeerView samplePeerView() {
+    long appliedTxid = role instanceof Active ? Long.MAX_VALUE : tailer.getAppliedTxid();
+    return context.peers().sampleView(tailer.getKnownCommitTxid(), appliedTxid);
   }
 
   @Override
@@ -254,6 +274,8 @@ public final class QuorumJournalClient implements JournalClient {
     public void handleMessage(ServerLink link, Message message) {
       if (message instanceof Message.Edits edits) {
         tailer.handleEdits(link, edits);
+      } else if (message instanceof Message.Published published) {
+        context.peers().handleAnswer(link, published);
       } else if (message instanceof Message.RolledBack(LogPosition rollback)) {
         tailer.handleRolledBack(link, rollback);
       } else {
@@ -265,6 +287,7 @@ public final class QuorumJournalClient implements JournalClient {
     @Override
     public void handleLinkClosed(ServerLink link) {
       tailer.handleLinkClosed(link);
+      context.peers().handleLinkClosed(link);
       role.handleLinkClosed(link);
       advanceRole();
     }

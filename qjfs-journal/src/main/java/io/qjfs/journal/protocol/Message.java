@@ -1,6 +1,7 @@
 package io.qjfs.journal.protocol;
 
 import io.qjfs.journal.JournalServerStatus;
+import io.qjfs.journal.PeerReport;
 import java.util.List;
 
 /** The journal protocol. docs/journal-protocol.md describes the exchanges. */
@@ -106,4 +107,10 @@ public sealed interface Message {
    */
   record Edits(long afterTxid, long commitTxid, boolean continued, List<Batch> batches)
       implements Message {}
+
+  /** Replaces the sender's report. {@code sentNanos} is on the sender's clock. */
+  record Publish(long sentNanos, PeerReport report) implements Message {}
+
+  /** Answers a {@link Publish} with the reports of all namespace servers that are not silent. */
+  record Published(long sentNanos, long commitTxid, List<PeerReport> reports) implements Message {}
 }

@@ -3,11 +3,13 @@ package io.qjfs.journal.protocol;
 import io.netty.buffer.ByteBuf;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalServerStatus;
+import io.qjfs.journal.PeerReport;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +53,8 @@ public final class MessageCodec {
   private static final int INCARNATION_PROBE = 45;
   private static final int INCARNATION_TAIL = 46;
   private static final int ROLLED_BACK = 47;
+  private static final int PUBLISH = 50;
+  private static final int PUBLISHED = 51;
 
   private MessageCodec() {}
 
@@ -119,6 +123,13 @@ public final class MessageCodec {
         output.writeByte(RELEASE).writeLong(release.epoch()).writeLong(release.commitTxid());
         writeString(output, release.successorId());
       }
+      case Message.Publish publish ->
+          writeReport(output.writeByte(PUBLISH).writeLong(publish.sentNanos()), publish.report());
+      case Message.Published published -> {
+        output.writeByte(PUBLISHED).writeLong(published.sentNanos());
+        output.writeLong(published.commitTxid()).writeShort(published.reports().size());
+        published.reports().forEach(report -> writeReport(output, report));
+      }
       case Message.Tail tail ->
           writeType(output, TAIL, INCARNATION_TAIL, tail.incarnation()).writeLong(tail.afterTxid());
       case Message.RolledBack(LogPosition rollback) ->
@@ -185,6 +196,10 @@ public final class MessageCodec {
       case REPAIR_NEEDED -> new Message.RepairNeeded(input.readLong(), input.readLong());
       case REPAIR -> new Message.Repair(input.readLong(), readBatches(input));
       case RELEASE -> new Message.Release(input.readLong(), input.readLong(), readString(input));
+      case PUBLISH -> new Message.Publish(input.readLong(), readReport(input));
+      case PUBLISHED ->
+          new Message.Published(
+              input.readLong(), input.readLong(), readList(input, MessageCodec::readReport));
       case TAIL -> readTail(input, 0);
       case INCARNATION_TAIL -> readTail(input, input.readLong());
       case ROLLED_BACK ->
@@ -251,17 +266,36 @@ public final class MessageCodec {
         input.readInt(),
         input.readLong(),
         readOptionalString(input),
-        readStandbys(input));
+        readList(input, MessageCodec::readStandby));
   }
 
-  private static List<JournalServerStatus.Standby> readStandbys(ByteBuf input) {
-    List<JournalServerStatus.Standby> standbys = new ArrayList<>();
+  private static JournalServerStatus.Standby readStandby(ByteBuf input) {
+    return new JournalServerStatus.Standby(
+        readString(input), input.readLong(), input.readBoolean());
+  }
+
+  private static void writeReport(ByteBuf output, PeerReport report) {
+    writeString(output, report.id());
+    output.writeBoolean(report.isPreferred()).writeLong(report.roundTripNanos());
+    output.writeShort(report.values().size());
+    report.values().forEach(output::writeLong);
+  }
+
+  private static PeerReport readReport(ByteBuf input) {
+    return new PeerReport(
+        readString(input),
+        input.readBoolean(),
+        input.readLong(),
+        readList(input, ByteBuf::readLong));
+  }
+
+  /** Reads an unsigned 16-bit count and that many elements. */
+  private static <T> List<T> readList(ByteBuf input, Function<ByteBuf, T> elementReader) {
+    List<T> elements = new ArrayList<>();
     for (int remaining = input.readUnsignedShort(); remaining > 0; remaining--) {
-      standbys.add(
-          new JournalServerStatus.Standby(
-              readString(input), input.readLong(), input.readBoolean()));
+      elements.add(elementReader.apply(input));
     }
-    return List.copyOf(standbys);
+    return List.copyOf(elements);
   }
 
   private static void writeBatches(ByteBuf output, List<Batch> batches) {

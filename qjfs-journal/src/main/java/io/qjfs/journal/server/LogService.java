@@ -5,6 +5,7 @@ import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.JournalMember;
 import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.JournalServerStatus;
+import io.qjfs.journal.PeerReport;
 import io.qjfs.journal.io.Connection;
 import io.qjfs.journal.io.TickClock;
 import io.qjfs.journal.log.JournalLog;
@@ -99,6 +100,7 @@ final class LogService {
     switch (message) {
       case Message.WriterRequest request -> handleWriterRequest(peer, request);
       case Message.Tail tail -> peer.pendingTail = tail;
+      case Message.Publish publish -> handlePublish(peer, publish);
       case Message.Probe probe -> handleProbe(peer, probe);
       case Message.NewEpoch request -> handleNewEpoch(peer, request.epoch());
       case Message.OpenStream request -> handleOpenStream(peer, request);
@@ -106,6 +108,22 @@ final class LogService {
       default -> rejectMessage(peer, message);
     }
     pushEdits();
+  }
+
+  private void handlePublish(Peer sender, Message.Publish publish) {
+    sender.lastReport = publish.report();
+    List<PeerReport> reports = new ArrayList<>();
+    for (Peer peer : peers.values()) {
+      if (peer.lastReport != null && !isSilent(peer)) {
+        reports.add(peer.lastReport);
+      }
+    }
+    sender.connection.send(
+        new Message.Published(publish.sentNanos(), log.getCommitTxid(), reports));
+  }
+
+  private boolean isSilent(Peer peer) {
+    return clock.hasElapsed(peer.lastMessageNanos, options.leaseTimeout());
   }
 
   private void handleProbe(Peer peer, Message.Probe probe) {
@@ -311,7 +329,7 @@ final class LogService {
     List<JournalServerStatus.Standby> standbys = new ArrayList<>();
     for (Peer peer : peers.values()) {
       Message.Probe probe = peer.lastProbe;
-      if (probe.eligible() && !clock.hasElapsed(peer.lastMessageNanos, options.leaseTimeout())) {
+      if (probe.eligible() && !isSilent(peer)) {
         standbys.add(
             new JournalServerStatus.Standby(
                 peer.clientId, probe.appliedTxid(), probe.hasRetriedCalls()));

@@ -1,6 +1,7 @@
 package io.qjfs.journal.server;
 
 import io.qjfs.common.JournalId;
+import io.qjfs.journal.PeerReport;
 import io.qjfs.journal.io.Connection;
 import io.qjfs.journal.protocol.Message;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,8 @@ final class Peer {
   JournalId journalId = JournalId.UNKNOWN;
   long lastMessageNanos;
   Message.Probe lastProbe = new Message.Probe(0, false, 0, false, 0, 0);
+
+  @Nullable PeerReport lastReport;
 
   /** The request that waits for committed batches. */
   Message.@Nullable Tail pendingTail;

@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.qjfs.common.JournalId;
 import io.qjfs.journal.JournalServerStatus;
+import io.qjfs.journal.PeerReport;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +22,7 @@ class MessageCodecTest {
 
   private static final JournalIdentity IDENTITY =
       new JournalIdentity(new JournalId(1, 2, 3), List.of("jn1", "jn2"));
+  private static final PeerReport REPORT = new PeerReport("ns1", true, 1, List.of(2L, 3L));
   private static final List<Message> SAMPLES =
       List.of(
           new Message.Hello("cluster", "jn1", "ns\u00e9", IDENTITY),
@@ -44,6 +46,8 @@ class MessageCodecTest {
           new Message.Repair(1, List.of(BATCH)),
           new Message.Release(1, 2, "ns2"),
           new Message.Tail(1, 0),
+          new Message.Publish(1, REPORT),
+          new Message.Published(1, 2, List.of(REPORT, REPORT)),
           new Message.Tail(1, 2),
           new Message.RolledBack(new LogPosition(1, 2)),
           new Message.Edits(1, 2, true, List.of(BATCH, BATCH)));

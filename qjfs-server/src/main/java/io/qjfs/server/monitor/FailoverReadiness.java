@@ -41,11 +41,7 @@ public record FailoverReadiness(
             .orElse(null);
     List<String> standbyIds =
         namespaceServers.stream()
-            .filter(
-                server ->
-                    server.status() != null
-                        && server.status().state() == State.STANDBY
-                        && findTakeoverObstacle(server).isEmpty())
+            .filter(server -> server.status() != null && server.status().state() == State.STANDBY)
             .map(ServerReport::id)
             .toList();
     List<String> journalObstacles =
@@ -93,12 +89,8 @@ public record FailoverReadiness(
     if (status == null) {
       return describeUnreachable(server);
     }
-    String obstacle =
-        status.state() == State.STANDBY
-            ? requireNonNull(status.namespace()).journal().claimObstacle()
-            : status.takeoverObstacle();
-    return Optional.ofNullable(obstacle)
-        .map(reason -> server.id() + " cannot take over: " + reason);
+    return Optional.ofNullable(status.takeoverObstacle())
+        .map(reason -> server.id() + " is not ready to take over: " + reason);
   }
 
   static Optional<String> findVotingObstacle(ServerReport<JournalProcessStatus> server) {

@@ -2,8 +2,10 @@ package io.qjfs.simulation.cluster;
 
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalStatus;
+import io.qjfs.journal.PeerView;
 import io.qjfs.journal.protocol.LogPosition;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,16 @@ record ObservedClient(SimulatedCluster cluster, JournalClient client) implements
   @Override
   public boolean handOver(@Nullable String successorId) {
     return client.handOver(successorId);
+  }
+
+  @Override
+  public void publishReport(boolean isPreferred, List<Long> values) {
+    client.publishReport(isPreferred, values);
+  }
+
+  @Override
+  public PeerView samplePeerView() {
+    return client.samplePeerView();
   }
 
   @Override

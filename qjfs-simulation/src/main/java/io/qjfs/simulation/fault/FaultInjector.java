@@ -79,6 +79,13 @@ public final class FaultInjector {
       }
       case STOPPED_CLOCK -> changeClockRate(node, 0, durationNanos);
       case FAST_CLOCK -> changeClockRate(node, 20, durationNanos / 4);
+      case DELAYED_PACKETS ->
+          cluster
+              .getNetwork()
+              .delayHost(
+                  node.getId(),
+                  world.getRandom().nextLong(350 * World.MILLISECOND),
+                  world.getTimeNanos() + durationNanos);
       case ISOLATION -> partitionNodes(List.of(node), false, durationNanos);
       case PARTITION, ONE_WAY_PARTITION -> {
         List<Node> side = cluster.getNodes().stream().filter(_ -> world.drawBoolean(0.5)).toList();
@@ -169,6 +176,9 @@ public final class FaultInjector {
     switch (type) {
       case STALLED_SEQUENCER -> node.stallSequencerUntil(untilNanos);
       case HANDOVER -> node.callClient(client -> client.handOver(null));
+      case STORAGE_PARTITION ->
+          STORAGE_HOSTS.forEach(
+              host -> cluster.getNetwork().blockRoute(host, node.getId(), untilNanos));
       case CLIENT_PARTITION -> {
         String host = world.drawBoolean(0.5) ? CLIENT_HOST : world.drawElement(STORAGE_HOSTS);
         cluster.getNetwork().blockRoute(node.getId(), host, untilNanos);

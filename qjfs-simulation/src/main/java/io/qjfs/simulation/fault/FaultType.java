@@ -15,6 +15,7 @@ enum FaultType {
   ISOLATION,
   PARTITION,
   ONE_WAY_PARTITION,
+  DELAYED_PACKETS,
   EMPTY_DISK,
 
   // Journal servers only.
@@ -31,5 +32,6 @@ enum FaultType {
   // Namespace servers only.
   STALLED_SEQUENCER,
   CLIENT_PARTITION,
+  STORAGE_PARTITION,
   HANDOVER
 }

@@ -8,6 +8,9 @@ import io.qjfs.namespace.ClientMethods;
 import io.qjfs.namespace.NamespaceOptions;
 import io.qjfs.protocol.Protocols;
 import io.qjfs.protocol.RpcHandler;
+import io.qjfs.server.failover.FailoverMonitor;
+import io.qjfs.server.failover.HandoverPolicy;
+import io.qjfs.server.failover.Readiness;
 import io.qjfs.server.pipeline.BackgroundChanges;
 import io.qjfs.server.pipeline.PipelineListener;
 import io.qjfs.server.pipeline.RequestPipeline;
@@ -27,6 +30,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -76,6 +80,7 @@ final class PipelineServer implements PipelineListener {
   private final ReplicatedState state;
   private final ClientMethods methods;
   private final RequestPipeline pipeline;
+  private final FailoverMonitor failoverMonitor;
   private final List<ClientLoop> loops = new ArrayList<>();
   private final List<StateSnapshot> pinnedSnapshots = new ArrayList<>();
   private boolean active;
@@ -105,6 +110,17 @@ final class PipelineServer implements PipelineListener {
             blocks,
             () -> true,
             CompletableFuture::new);
+    failoverMonitor =
+        new FailoverMonitor(
+            blocks,
+            () -> false,
+            () -> false,
+            new HandoverPolicy(
+                StorageSession.HEARTBEAT_INTERVAL,
+                handover ->
+                    world.countPath(
+                        "handover." + handover.cause().name().toLowerCase(Locale.ROOT))),
+            process::getClockNanos);
     pipeline =
         new RequestPipeline(
             state,
@@ -163,6 +179,10 @@ final class PipelineServer implements PipelineListener {
         });
   }
 
+  Readiness getReadiness() {
+    return failoverMonitor.getReadiness();
+  }
+
   void receiveCall(String sourceHost, SimulatedCall call) {
     ClientLoop loop = world.drawElement(loops);
     process.addExitHandler(
@@ -198,6 +218,7 @@ final class PipelineServer implements PipelineListener {
   private void runMaintenance() {
     maintenance.schedule(MAINTENANCE_NANOS, this::runMaintenance);
     blocks.runMaintenance();
+    node.callClient(client -> failoverMonitor.update(client, client.getStatus()));
     workload.checkpoints.purgeJournal(node);
     if (workload.checkpoints.isCheckpointDue()) {
       // The snapshot stays pinned while edits, step-downs and takeovers go on.

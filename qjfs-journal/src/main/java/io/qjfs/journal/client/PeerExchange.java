@@ -1,0 +1,116 @@
+package io.qjfs.journal.client;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.qjfs.journal.PeerReport;
+import io.qjfs.journal.PeerView;
+import io.qjfs.journal.io.Scheduler;
+import io.qjfs.journal.protocol.Message;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exchanges {@link PeerReport}s through the journal servers, and measures the round trip and the
+ * lag from their answers. Unlike timeouts, these measurements include this process's own pauses.
+ */
+final class PeerExchange {
+  /** An answer to a report that is older than this describes neither the journal nor the peers. */
+  private static final long MAX_AGE_NANOS = SECONDS.toNanos(1);
+
+  private record Answer(Message.Published message, long roundTripNanos) {}
+
+  private record CommitSample(long commitTxid, long timeNanos) {}
+
+  private final String clientId;
+  private final ServerLinks links;
+  private final Quorums quorums;
+  private final Scheduler scheduler;
+  private final Map<ServerLink, Answer> answers = new HashMap<>();
+  private boolean isPreferred;
+  private @Nullable CommitSample unappliedSample;
+  private @Nullable CommitSample appliedSample;
+
+  PeerExchange(String clientId, ServerLinks links, Quorums quorums, Scheduler scheduler) {
+    this.clientId = clientId;
+    this.links = links;
+    this.quorums = quorums;
+    this.scheduler = scheduler;
+  }
+
+  void publishReport(boolean newIsPreferred, List<Long> values) {
+    isPreferred = newIsPreferred;
+    var report = new PeerReport(clientId, isPreferred, getRoundTripNanos(), values);
+    var message = new Message.Publish(scheduler.getTimeNanos(), report);
+    links.getOpenLinks().forEach(link -> link.connection.send(message));
+  }
+
+  void handleAnswer(ServerLink link, Message.Published message) {
+    link.advanceCommit(message.commitTxid());
+    answers.put(link, new Answer(message, scheduler.getTimeNanos() - message.sentNanos()));
+  }
+
+  void handleLinkClosed(ServerLink link) {
+    answers.remove(link);
+  }
+
+  /** Returns whether another standby should claim first. */
+  boolean isPeerPreferred() {
+    return !isPreferred && getReports().stream().anyMatch(PeerReport::isPreferred);
+  }
+
+  /** The lag is as precise as the interval between calls. */
+  PeerView sampleView(long commitTxid, long appliedTxid) {
+    long roundTripNanos = getRoundTripNanos();
+    return new PeerView(
+        roundTripNanos,
+        roundTripNanos == PeerView.UNKNOWN ? PeerView.UNKNOWN : sampleLag(commitTxid, appliedTxid),
+        getReports());
+  }
+
+  private long sampleLag(long commitTxid, long appliedTxid) {
+    var current = new CommitSample(commitTxid, scheduler.getTimeNanos());
+    if (appliedTxid >= commitTxid) {
+      appliedSample = current;
+      unappliedSample = null;
+    } else if (unappliedSample == null) {
+      unappliedSample = current;
+    } else if (appliedTxid >= unappliedSample.commitTxid()) {
+      appliedSample = unappliedSample;
+      unappliedSample = current;
+    }
+    return appliedSample == null
+        ? PeerView.UNKNOWN
+        : current.timeNanos() - appliedSample.timeNanos();
+  }
+
+  private long getRoundTripNanos() {
+    return getCurrentAnswers().stream()
+        .mapToLong(Answer::roundTripNanos)
+        .sorted()
+        .skip(quorums.getMajority() - 1)
+        .findFirst()
+        .orElse(PeerView.UNKNOWN);
+  }
+
+  private List<PeerReport> getReports() {
+    Map<String, PeerReport> reports = new TreeMap<>();
+    for (Answer answer : getCurrentAnswers()) {
+      answer.message().reports().forEach(report -> reports.put(report.id(), report));
+    }
+    reports.remove(clientId);
+    return List.copyOf(reports.values());
+  }
+
+  private List<Answer> getCurrentAnswers() {
+    long nowNanos = scheduler.getTimeNanos();
+    return links.getOpenLinks().stream()
+        .map(answers::get)
+        .filter(Objects::nonNull)
+        .filter(answer -> nowNanos - answer.message().sentNanos() <= MAX_AGE_NANOS)
+        .toList();
+  }
+}

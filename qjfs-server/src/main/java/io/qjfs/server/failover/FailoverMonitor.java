@@ -1,0 +1,124 @@
+package io.qjfs.server.failover;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.qjfs.blocks.BlockManager;
+import io.qjfs.blocks.StorageReach;
+import io.qjfs.journal.JournalClient;
+import io.qjfs.journal.JournalStatus;
+import io.qjfs.journal.PeerView;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+
+/**
+ * Computes this server's {@link Readiness} relative to the active, publishes what the server
+ * reaches, and on the active runs the {@link HandoverPolicy}.
+ */
+public final class FailoverMonitor {
+  /** The interval at which {@link #update} must be called. */
+  public static final long PERIOD_NANOS = MILLISECONDS.toNanos(50);
+
+  /** A lagging server is caught up once its lag is at most this. */
+  private static final long CAUGHT_UP_LAG_NANOS = MILLISECONDS.toNanos(200);
+
+  /** A caught-up server is lagging once its lag exceeds this. */
+  private static final long MAX_LAG_NANOS = SECONDS.toNanos(1);
+
+  /** A standby may lack this fraction of the active's nodes and replicas. */
+  private static final int TOLERANCE_DIVISOR = 100;
+
+  /** Two servers count replicas at different instants, between which blocks change. */
+  private static final long MIN_REPLICA_TOLERANCE = 1024;
+
+  private record Evaluation(Readiness readiness, long timeNanos) {}
+
+  private final BlockManager blocks;
+  private final BooleanSupplier hasDigestMismatch;
+  private final BooleanSupplier needsWarmUp;
+  private final HandoverPolicy handoverPolicy;
+  private final LongSupplier nanoClock;
+  private boolean isCaughtUp;
+  private volatile Evaluation evaluation;
+
+  public FailoverMonitor(
+      BlockManager blocks,
+      BooleanSupplier hasDigestMismatch,
+      BooleanSupplier needsWarmUp,
+      HandoverPolicy handoverPolicy,
+      LongSupplier nanoClock) {
+    this.blocks = blocks;
+    this.hasDigestMismatch = hasDigestMismatch;
+    this.needsWarmUp = needsWarmUp;
+    this.handoverPolicy = handoverPolicy;
+    this.nanoClock = nanoClock;
+    evaluation = new Evaluation(new Readiness.Lagging(0), nanoClock.getAsLong());
+  }
+
+  /** Returns the readiness that this server has as a standby. Callable from any thread. */
+  public Readiness getReadiness() {
+    Evaluation latest = evaluation;
+    if (hasDigestMismatch.getAsBoolean()) {
+      return new Readiness.Diverged();
+    }
+    boolean wasPaused = nanoClock.getAsLong() - latest.timeNanos() > MAX_LAG_NANOS;
+    return wasPaused ? new Readiness.Lagging(0) : latest.readiness();
+  }
+
+  /** Runs on the executor of {@code journal}, whose current status is {@code status}. */
+  public void update(JournalClient journal, JournalStatus status) {
+    long nowNanos = nanoClock.getAsLong();
+    PeerView peers = journal.samplePeerView();
+    StorageReach reach = blocks.getStorageReach();
+    isCaughtUp = peers.lagNanos() <= (isCaughtUp ? MAX_LAG_NANOS : CAUGHT_UP_LAG_NANOS);
+    evaluation = new Evaluation(evaluateReadiness(status, peers, reach), nowNanos);
+
+    boolean isActive = status.role() == JournalStatus.Role.ACTIVE;
+    Readiness readiness = getReadiness();
+    // Slow code is better than an active that cannot serve.
+    boolean canServe =
+        readiness instanceof Readiness.Ready || readiness instanceof Readiness.WarmingUp;
+    journal.publishReport(canServe && !isActive, reach.toValues());
+    if (isActive) {
+      handoverPolicy.checkActive(journal, peers, reach, nowNanos);
+    } else {
+      handoverPolicy.clearObservation();
+    }
+  }
+
+  private Readiness evaluateReadiness(JournalStatus status, PeerView peers, StorageReach reach) {
+    if (status.claimObstacle() != null) {
+      return new Readiness.NoClaimQuorum(status.claimObstacle());
+    }
+    if (!isCaughtUp) {
+      return new Readiness.Lagging(status.commitTxid() - status.appliedTxid());
+    }
+    if (!blocks.isWarm()) {
+      return new Readiness.AwaitingReports(blocks.describeReportProgress());
+    }
+    Optional<StorageReach> activeReach =
+        peers.reports().stream()
+            .filter(report -> report.id().equals(status.leaseHolderId()))
+            .map(report -> StorageReach.fromValues(report.values()))
+            .findFirst();
+    long expectedNodeCount = activeReach.map(StorageReach::reportedNodeCount).orElse(0L);
+    if (reach.reportedNodeCount() < expectedNodeCount - expectedNodeCount / TOLERANCE_DIVISOR) {
+      return new Readiness.MissingNodes(reach.reportedNodeCount(), expectedNodeCount);
+    }
+    boolean lacksReplicas =
+        activeReach
+            .map(active -> lacksReplicasOf(active, reach))
+            .orElse(reach.reportedNodeCount() == 0 && reach.missingReplicaCount() > 0);
+    if (lacksReplicas) {
+      return new Readiness.AwaitingReports(
+          "%,d replicas are missing".formatted(reach.missingReplicaCount()));
+    }
+    return needsWarmUp.getAsBoolean() ? new Readiness.WarmingUp() : new Readiness.Ready();
+  }
+
+  private static boolean lacksReplicasOf(StorageReach active, StorageReach standby) {
+    return standby.missingReplicaCount() - active.missingReplicaCount()
+        > Math.max(MIN_REPLICA_TOLERANCE, standby.requiredReplicaCount() / TOLERANCE_DIVISOR);
+  }
+}
