@@ -31,6 +31,13 @@ The rank rule stays, because a repeated command can still delete a *later* copy 
 therefore avoid nodes for which this server has sent a deletion of the block in the last hour. With no other
 node, or after a failover, such a copy can be lost and is then repaired like any other.
 
+CI's 150 seeds passed at once, and 1,500 found two more things:
+
+- Seed 886: a deletion went to a pipeline target that had not reported yet. Its entry then expired, which passed for
+  the deletion, so the record went too early. Such a target now gets no deletion until it has reported.
+- Seed 430: an excess replica stayed, because the higher-ranked one was a new copy on a node with a recent deletion.
+  That is the one-hour rule, so the new test was wrong. In that case it now waits for the hour.
+
 The cost, by calculation: a record lives for about two heartbeats, so 65,536 records allow about 11,000 deletions
 of excess replicas per second. Replicas of deleted files need no record.
 

@@ -66,7 +66,9 @@ final class DeletionPolicy {
   }
 
   synchronized boolean isDeletable(BlockRecord block, Replica candidate, long epoch) {
-    if (!block.isComplete() || !candidate.isPresent()) {
+    // The entry of an unreported target can expire, which would pass for its deletion.
+    boolean isUnreported = candidate.state == ReplicaState.EXPECTED && block.isValid(candidate);
+    if (!block.isComplete() || !candidate.isPresent() || isUnreported) {
       return false;
     }
     List<StorageNode> survivors =

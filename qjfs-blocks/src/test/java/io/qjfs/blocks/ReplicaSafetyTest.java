@@ -533,6 +533,12 @@ class ReplicaSafetyTest {
 
     void checkConvergence() {
       runWithoutFaults(120, false);
+      if (hasCorruption
+          && replicationByBlock.entrySet().stream()
+              .anyMatch(block -> findHolders(block.getKey()).size() > block.getValue())) {
+        // A new copy on the node of a deleted replica justifies no deletion for 1,200 heartbeats.
+        runWithoutFaults(1200, false);
+      }
       assertThat(journal.records).isEmpty();
       nodes.forEach(node -> assertThat(node.corruptBlockIds).isEmpty());
       nodes.forEach(
