@@ -50,6 +50,11 @@ and the local launcher showed it as `up`.
   instead, so two tests that tailed a single journal server now start with a known ID.
 - **One state file suffices.** If the newer copy is damaged, the older one would present a full log without an ID. Both are written.
 
+## Checks
+
+Simulation seeds 0 to 7,999 passed with 11,922 formatted disks and 3,689 disks of another format. Restores are scripted scenarios
+only: a random restore loses acknowledged changes, which every invariant forbids. The nine `identity-*` mutations are caught.
+
 ## Remaining limits
 
 - Two formats by releases 0.1.0 or 0.2.0 have the same identity.
