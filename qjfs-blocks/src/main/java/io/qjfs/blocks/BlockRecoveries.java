@@ -5,8 +5,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The block recoveries that this server has journaled in its current epoch. Thread-safe. */
 public interface BlockRecoveries {
-  /** Returns false if the recovery needs a new ID, because an earlier epoch journaled this one. */
-  boolean isPending(long blockId, long recoveryId);
+  /**
+   * Returns whether an earlier epoch journaled {@code recoveryId}, and a storage node has
+   * registered that could execute a new attempt.
+   */
+  boolean needsNewId(long blockId, long recoveryId);
 
   /** Returns the decisions that are due. Each recurs until its edit is committed. */
   List<RecoveryDecision> collectDecisions(StoredAddresses storedAddresses);

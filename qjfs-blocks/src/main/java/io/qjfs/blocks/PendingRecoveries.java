@@ -173,9 +173,10 @@ final class PendingRecoveries implements BlockRecoveries {
   }
 
   @Override
-  public synchronized boolean isPending(long blockId, long recoveryId) {
+  public synchronized boolean needsNewId(long blockId, long recoveryId) {
     RecoveryAttempt attempt = findAttempt(blockId);
-    return attempt != null && attempt.getRecoveryId() == recoveryId;
+    return (attempt == null || attempt.getRecoveryId() != recoveryId)
+        && registry.getMembershipVersion() > 0;
   }
 
   @Override

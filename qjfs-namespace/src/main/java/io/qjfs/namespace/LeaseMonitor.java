@@ -58,7 +58,7 @@ final class LeaseMonitor {
               boolean isDue =
                   recoveryId == 0
                       ? isHardLimitExpired(context, file)
-                      : !recoveries.isPending(
+                      : recoveries.needsNewId(
                           file.getBlockId(file.getBlockCount() - 1), recoveryId);
               if (isDue && changes.size() < MAX_RECOVERIES_PER_SCAN) {
                 changes.add(new RecoveryChange(file.getId(), recoveryId));

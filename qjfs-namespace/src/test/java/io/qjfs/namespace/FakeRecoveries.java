@@ -11,8 +11,8 @@ final class FakeRecoveries implements BlockRecoveries {
   final List<RecoveryDecision> decisions = new ArrayList<>();
 
   @Override
-  public boolean isPending(long blockId, long recoveryId) {
-    return true;
+  public boolean needsNewId(long blockId, long recoveryId) {
+    return false;
   }
 
   @Override

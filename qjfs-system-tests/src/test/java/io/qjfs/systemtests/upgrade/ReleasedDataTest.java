@@ -92,9 +92,7 @@ class ReleasedDataTest {
                 fixture.probe.getStatus(fixture.activeId).requiredAt("/namespace/digest").asLong())
             .isEqualTo(readDigest(directory.resolve(ReleaseFixture.BACKUP_FILE)));
       }
-      assertThat(fixture.listState())
-          .containsExactlyElementsOf(
-              Files.readAllLines(directory.resolve(ReleaseFixture.LISTING_FILE)));
+      assertThat(fixture.listState()).containsExactlyElementsOf(readExpectedListing());
 
       List<String> tokens = Files.readAllLines(directory.resolve(ReleaseFixture.TOKEN_FILE));
       for (int index = 0; index < tokens.size(); index += 2) {
@@ -113,6 +111,13 @@ class ReleasedDataTest {
       ReleaseFixture.createFile(fixture.newCall(), "/upgraded/file");
       assertThat(fixture.probe.compareDigests()).isEmpty();
     }
+  }
+
+  /** Until 0.2.0, clients were told to ask a storage node for the length under truncation. */
+  private List<String> readExpectedListing() throws IOException {
+    return Files.readAllLines(directory.resolve(ReleaseFixture.LISTING_FILE)).stream()
+        .map(line -> line.replaceFirst("(/truncating .*isLastBlockComplete=)false", "$1true"))
+        .toList();
   }
 
   private static Token<DelegationTokenIdentifier> decodeToken(String text) throws IOException {
