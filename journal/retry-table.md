@@ -42,6 +42,32 @@ and then omitted that target, so the retry's reply differed from the first.
 | Addresses in each outcome | An address contains a UUID and a host name, so three would take several times the budget of 64 bytes. |
 | One generic record per node, written by the first `addBlock` that chooses it at that address | Chosen. It needs no new format, and older code keeps the records without reading them. |
 
-A node object remembers that its address was found in a committed version, so later calls need no lookup. Records are not
-removed; there is one per node UUID that was ever a target. The wait remains for outcomes of earlier releases.
+A node object remembers that its address was found in a committed version, so later calls need no lookup. Records were at first never
+removed; now two hourly scans must find the node neither live nor a target of an open file. The wait remains for outcomes of earlier releases.
 The simulation now compares all replies byte for byte.
+
+## Many short-lived clients
+
+A client's record stays for an hour after its last eviction, and half of the 2^21 records could have outcomes. So 290
+new clients per second filled the table for good, and one user filled it in 39 s.
+
+| Option | Assessment |
+|---|---|
+| Forget the oldest clients, and answer every retry of an unknown client with "Outcome unknown" | At each failover, the first change of every new client would fail. |
+| Keep forgotten clients in a Bloom filter | One user can saturate it, and false positives fail the calls of others. |
+| Move idle clients to a log of 26-byte fingerprints | A third of the memory, but new batch and checkpoint formats, and a client could be in both tables. |
+| The same records in off-heap pages, 2^25 of them, with [a share per user](memory-admission.md) | Chosen. Nothing is forgotten earlier than before, and no format or digest changes. |
+
+At that size no step may scan or copy the table: linear hashing, a bitmap of full pages, one list per second of
+eviction times, and copy-on-write pages for checkpoints. The hash chains have a random seed per process, because the
+digest's hash can be inverted.
+
+Long errors let one user evict everybody's outcomes in 170,000 calls. They are now cut once they take a sixteenth of
+the table beyond the mean size, which raises that to about 4 million calls (calculated).
+
+## A counter that advances by more than 2^30
+
+The next call then looks older than the evicted ones. Treating it as a jump forward would make retries of the earlier
+calls look new, so sequences stay as they were, and so does the rule for retries. Only a declared first attempt is
+executed when it is more than 2^24 below the highest evicted call. A second mark detects delayed first attempts among
+those calls. It needs no replication, since a first attempt reaches only the process to which it was sent.

@@ -191,6 +191,8 @@ public final class BlockManager implements BlockService, AutoCloseable {
 
   /** Starts issuing commands. Every edit of earlier epochs must have reached the listener. */
   public void becomeActive(long epoch, EpochConfirmer confirmer) {
+    // Another active may have removed address records.
+    context.registry.getNodes().forEach(StorageNode::clearStoredAddress);
     context.scheduler = new RepairScheduler(context, epoch, confirmer);
     context.requestScan();
   }
@@ -310,6 +312,12 @@ public final class BlockManager implements BlockService, AutoCloseable {
         context.encodedBlockPoolId, blockId, generationStamp, length, offset, false);
     encoder.writeField(output, fieldNumber);
     return locations.size() == nodeKeys.length || !maintenance.isAwaitingRegistrations();
+  }
+
+  @Override
+  public boolean isNodeLive(long nodeKey) {
+    StorageNode node = context.registry.findNode(nodeKey);
+    return node != null && node.isLive();
   }
 
   @Override

@@ -72,6 +72,9 @@ public interface BlockService {
    */
   byte @Nullable [] findUnstoredAddress(long nodeKey, StoredAddresses committedAddresses);
 
+  /** Returns whether the node has registered with this server and is not dead. */
+  boolean isNodeLive(long nodeKey);
+
   /** Returns whether a live node has reported a finalized replica with this stamp and length. */
   boolean hasFinalizedReplica(long blockId, long generationStamp, long length);
 

@@ -38,7 +38,7 @@ final class StorageNode {
   private final HeartbeatSchedule heartbeats = new HeartbeatSchedule();
   private final DeletionQueue deletions = new DeletionQueue();
   private final RegisterCommandBackoff registerBackoff = new RegisterCommandBackoff();
-  private volatile long key;
+  private final long key;
 
   private volatile int currentMark;
   private volatile int omittedMark = NO_MARK;
@@ -65,10 +65,6 @@ final class StorageNode {
 
   long getKey() {
     return key;
-  }
-
-  void setKey(long key) {
-    this.key = key;
   }
 
   NodeReportState getReports() {
@@ -140,6 +136,10 @@ final class StorageNode {
     }
     storedLocation = current;
     return null;
+  }
+
+  void clearStoredAddress() {
+    storedLocation = null;
   }
 
   String getRack() {

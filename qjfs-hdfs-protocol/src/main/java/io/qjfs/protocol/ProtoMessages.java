@@ -1,20 +1,44 @@
 package io.qjfs.protocol;
 
 import io.netty.buffer.ByteBuf;
+import org.apache.hadoop.thirdparty.protobuf.Descriptors.Descriptor;
 import org.apache.hadoop.thirdparty.protobuf.InvalidProtocolBufferException;
+import org.apache.hadoop.thirdparty.protobuf.Message;
 import org.apache.hadoop.thirdparty.protobuf.MessageLite;
 import org.apache.hadoop.thirdparty.protobuf.Parser;
 
 /** Parses and writes Hadoop's generated protobuf messages, for calls that are not hot. */
 public final class ProtoMessages {
+  /** A shorter message cannot exceed {@link #MAX_PARSED_BYTES}. */
+  private static final int MIN_CHECKED_BYTES = 64 << 10;
+
+  /** Enough for the descriptions of 16,384 storage nodes. */
+  private static final long MAX_PARSED_BYTES = 40 << 20;
+
   private ProtoMessages() {}
 
   /** Example: {@code parseMessage(MkdirsRequestProto.parser(), call.getRequest())}. */
   public static <T> T parseMessage(Parser<T> parser, byte[] bytes) throws RemoteError {
     try {
+      if (bytes.length >= MIN_CHECKED_BYTES
+          && parser.parsePartialFrom(new byte[0]) instanceof Message empty) {
+        checkParsedSize(empty.getDescriptorForType(), bytes);
+      }
       return parser.parseFrom(bytes);
+    } catch (MalformedMessageException e) {
+      throw e.toRemoteError();
     } catch (InvalidProtocolBufferException e) {
       throw new MalformedMessageException(String.valueOf(e.getMessage())).toRemoteError();
+    }
+  }
+
+  private static void checkParsedSize(Descriptor type, byte[] bytes) throws RemoteError {
+    long parsedBytes = ParsedSizeEstimator.estimateBytes(new ProtoReader(bytes), type);
+    if (parsedBytes > MAX_PARSED_BYTES) {
+      throw new RemoteError(
+          ErrorType.IO,
+          "%s has too many fields: parsedBytes=%d, limit=%d"
+              .formatted(type.getName(), parsedBytes, MAX_PARSED_BYTES));
     }
   }
 

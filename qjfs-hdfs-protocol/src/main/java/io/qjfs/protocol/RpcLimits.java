@@ -27,6 +27,17 @@ public record RpcLimits(
       new RpcLimits(
           100_000, 128 << 20, 256, 512L << 20, Duration.ofHours(1), Duration.ofMinutes(1));
 
+  /** Returns these limits with at most the given sizes. */
+  public RpcLimits limitBytes(long requestBytes, long bufferedBytes) {
+    return new RpcLimits(
+        maxConnections,
+        (int) Math.min(maxRequestBytes, requestBytes),
+        maxCallsPerUser,
+        Math.min(maxBufferedBytes, bufferedBytes),
+        idleTimeout,
+        stallTimeout);
+  }
+
   /** Returns these limits with at most {@code connectionCount} connections. */
   public RpcLimits limitConnections(long connectionCount) {
     return new RpcLimits(

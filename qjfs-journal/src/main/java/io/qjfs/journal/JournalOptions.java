@@ -34,6 +34,7 @@ public record JournalOptions(
     int readBytes) {
 
   private static final int MIN_LEASE_MILLIS = 20;
+  private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   /** The production defaults. */
   public static final JournalOptions DEFAULTS =
@@ -74,9 +75,12 @@ public record JournalOptions(
         DEFAULTS.readBytes);
   }
 
-  /** Returns the unapplied bytes at which a standby stops requesting edits: 64 MiB by default. */
+  /**
+   * Returns the unapplied bytes at which a standby stops requesting edits: 64 MiB by default, and
+   * less with a small heap, because their compacted form can be several times larger.
+   */
   public long getMaxUnappliedBytes() {
-    return 4L * windowBytes;
+    return Math.min(4L * windowBytes, MAX_HEAP_BYTES / 32);
   }
 
   /** Returns the period at which timeouts are checked: 10 ms by default. */

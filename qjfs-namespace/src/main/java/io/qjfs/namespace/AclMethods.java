@@ -98,9 +98,6 @@ final class AclMethods {
                 ErrorType.ACL,
                 "Invalid ACL: a file cannot have default entries: " + lookup.getPath());
           }
-          if (acl.entries().size() > extension.aclEntries().size()) {
-            context.checkCapacity();
-          }
           edit.setAttributes(inode, attributes.withPermission(acl.mode()));
           edit.setExtension(inode, extension.withAclEntries(acl.entries()).toBytes());
           return Outcomes.EMPTY;

@@ -92,7 +92,6 @@ final class AddBlockChange extends BlockCommitChange {
         && !isAppendAtBlockBoundary(file)) {
       return repeatAllocation(file);
     }
-    context.checkCapacity();
     Limits.checkRange("blockCount", file.getBlockCount() + 1L, 1, Limits.MAX_BLOCKS_PER_FILE);
     if (targetKeys.length == 0) {
       targetKeys = chooseTargets(context, file);

@@ -86,7 +86,6 @@ final class AppendChange extends PathChange {
         && !LeaseRecovery.recoverExpiredLease(context, path, file, holder, timeMillis, edit)) {
       return LeaseRecovery.encodeRecoveryStarted(path);
     }
-    context.checkCapacity();
     edit.openFile(file, holder.name(), holder.host());
     ByteBuf response = Unpooled.buffer();
     if (file.getBlockCount() > 0) {

@@ -6,4 +6,7 @@ import java.util.List;
 @FunctionalInterface
 public interface BackgroundTask {
   List<? extends Change> collectChanges(CallContext context, long elapsedMillis);
+
+  /** Runs on the sequencer at each takeover. */
+  default void becomeActive() {}
 }

@@ -9,7 +9,6 @@ import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.Inode;
 import io.qjfs.store.NamespaceView;
 import io.qjfs.store.PathHint;
-import java.util.function.BooleanSupplier;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.ListCorruptFileBlocksRequestProto;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +33,7 @@ public final class CallContext {
   final FileTemplate.Cache fileTemplates = new FileTemplate.Cache();
 
   private final ReplicaWaits replicaWaits;
-  private final BooleanSupplier hasCapacity;
+  private final MemoryAdmission admission;
   private @Nullable NamespaceView view;
   private @Nullable PathHint pathHint;
   private boolean waitingAllowed;
@@ -48,7 +47,7 @@ public final class CallContext {
       AccessChangeLog accessChanges,
       SuspendedWalks<SubtreeAccessCheck.Subject, SubtreeAccessCheck> suspendedChecks,
       SuspendedWalks<ListCorruptFileBlocksRequestProto, CorruptFileListing> suspendedListings,
-      BooleanSupplier hasCapacity) {
+      MemoryAdmission admission) {
     this.options = options;
     this.blocks = blocks;
     this.leaseTimers = leaseTimers;
@@ -56,7 +55,7 @@ public final class CallContext {
     this.accessChanges = accessChanges;
     this.suspendedChecks = suspendedChecks;
     this.suspendedListings = suspendedListings;
-    this.hasCapacity = hasCapacity;
+    this.admission = admission;
   }
 
   /** Starts a call. With {@code waitingAllowed}, it may throw {@link NotReadyException}. */
@@ -127,12 +126,8 @@ public final class CallContext {
     return !isTimedOut && waitingAllowed;
   }
 
-  /** Rejects a change that adds data to a full store. Sequencer only. */
-  public void checkCapacity() throws RemoteError {
-    if (!hasCapacity.getAsBoolean()) {
-      throw new RemoteError(
-          ErrorType.IO,
-          "The namespace server has reached its memory limit. Delete files or raise the limit.");
-    }
+  /** Sequencer only. */
+  public MemoryAdmission getAdmission() {
+    return admission;
   }
 }

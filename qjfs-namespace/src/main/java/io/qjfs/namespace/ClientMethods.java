@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.hadoop.ha.proto.HAServiceProtocolProtos.HAServiceStateProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.ListCorruptFileBlocksRequestProto;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClientMethods {
   private final NamespaceOptions options;
   private final BlockService blocks;
-  private final BooleanSupplier hasCapacity;
+  private final MemoryAdmission admission;
   private final LeaseTimers leaseTimers = new LeaseTimers();
   private final LeaseMonitor leaseMonitor = new LeaseMonitor();
   private final TrashEmptier trashEmptier = new TrashEmptier();
@@ -36,17 +35,16 @@ public final class ClientMethods {
   /**
    * Creates the table.
    *
-   * @param hasCapacity whether the store accepts more data; called on the sequencer
    * @param saveCheckpoint starts a checkpoint for {@code saveNamespace}; must not block
    */
   public ClientMethods(
       NamespaceOptions options,
       BlockService blocks,
-      BooleanSupplier hasCapacity,
+      MemoryAdmission admission,
       Supplier<CompletableFuture<?>> saveCheckpoint) {
     this.options = options;
     this.blocks = blocks;
-    this.hasCapacity = hasCapacity;
+    this.admission = admission;
     registerDirectoryMethods();
     registerWriteMethods();
     StatusMethods.registerMethods(this);
@@ -57,6 +55,7 @@ public final class ClientMethods {
     ClusterMethods.registerMethods(this);
     FeatureQueries.registerMethods(this);
     SafeMode.registerMethods(this, saveCheckpoint);
+    addBackgroundTask(new NodeAddressExpiry());
   }
 
   private void registerDirectoryMethods() {
@@ -147,7 +146,7 @@ public final class ClientMethods {
         accessChanges,
         suspendedChecks,
         suspendedListings,
-        hasCapacity);
+        admission);
   }
 
   /** Restarts the lease timers. Call it at takeover, before the first client call. */
@@ -157,6 +156,7 @@ public final class ClientMethods {
     replicaWaits.removeAllWaits();
     blocks.loadExclusions(ExclusionRecords.readExclusions(latestView));
     accessChanges.startLogging(latestView);
+    backgroundTasks.forEach(BackgroundTask::becomeActive);
   }
 
   /** Call it when the active steps down, before it replays an edit. */

@@ -14,6 +14,9 @@ import org.apache.hadoop.thirdparty.protobuf.ByteString;
 
 /** {@code concat}: moves the blocks of the sources to the end of the target. */
 final class ConcatChange extends PathChange {
+  /** Planning loads every source, with its ACL and extended attributes. */
+  private static final int MAX_SOURCE_EXTENSION_BYTES = 16 << 20;
+
   private final List<PathLookup> sources = new ArrayList<>();
 
   private ConcatChange(Caller caller, ConcatRequestProto request) throws RemoteError {
@@ -46,9 +49,12 @@ final class ConcatChange extends PathChange {
     List<Inode> files = new ArrayList<>(List.of(target));
     long blockCount = target.getBlockCount();
     long spaceDelta = 0;
+    long extensionBytes = 0;
     for (PathLookup source : sources) {
       Inode file = getSource(context, source, target);
       files.add(file);
+      extensionBytes += file.getExtension().length;
+      Limits.checkRange("sourceAclAndXattrBytes", extensionBytes, 0, MAX_SOURCE_EXTENSION_BYTES);
       blockCount += file.getBlockCount();
       Limits.checkRange("blockCount", blockCount, 0, Limits.MAX_BLOCKS_PER_FILE);
       spaceDelta +=

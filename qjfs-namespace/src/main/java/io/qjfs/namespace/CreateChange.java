@@ -88,7 +88,6 @@ final class CreateChange extends PathChange {
           ? Outcomes.encodeError(error)
           : LeaseRecovery.encodeRecoveryStarted(lookup.getPath());
     }
-    context.checkCapacity();
     if (existing == null) {
       InodeCreator.checkNewNames(context, lookup);
     } else {

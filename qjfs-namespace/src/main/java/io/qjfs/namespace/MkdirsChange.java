@@ -42,7 +42,6 @@ final class MkdirsChange extends PathChange {
     if (!createsParents) {
       lookup.requireParent();
     }
-    context.checkCapacity();
     InodeCreator.checkNewNames(context, lookup);
     var parentMode =
         new RequestedMode(InodeCreator.getImplicitParentMode(mode.masked()), mode.unmasked());

@@ -1,11 +1,14 @@
 package io.qjfs.namespace;
 
 import io.qjfs.blocks.StoredAddresses;
+import io.qjfs.store.BlockConstruction;
 import io.qjfs.store.EditBuilder;
+import io.qjfs.store.Inode;
 import io.qjfs.store.NamespaceReader;
 import io.qjfs.store.NamespaceView;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +40,26 @@ final class NodeAddresses {
         edit.putRecord(RECORD_TYPE, encodeKey(nodeKey), address);
       }
     }
+  }
+
+  /**
+   * Returns whether a request may name the node as a target of the last block of {@code file}. An
+   * edit makes every server reserve one of its limited node indexes for each target.
+   */
+  static boolean isKnownNode(CallContext context, Inode file, long nodeKey) {
+    BlockConstruction construction = file.getConstruction();
+    return context.blocks.isNodeLive(nodeKey)
+        || findAddress(context.getView(), nodeKey) != null
+        || (construction != null
+            && Arrays.stream(construction.targetKeys()).anyMatch(key -> key == nodeKey));
+  }
+
+  static void forEachNodeKey(NamespaceView view, LongConsumer visitor) {
+    view.forEachRecord(RECORD_TYPE, (key, _) -> visitor.accept(ByteBuffer.wrap(key).getLong()));
+  }
+
+  static void removeAddress(long nodeKey, EditBuilder edit) {
+    edit.removeRecord(RECORD_TYPE, encodeKey(nodeKey));
   }
 
   static byte @Nullable [] readAddress(NamespaceReader reader, long nodeKey) {

@@ -13,6 +13,7 @@ import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.BlockConstruction;
 import io.qjfs.store.EditBuilder;
 import io.qjfs.store.Inode;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AbandonBlockRequestProto;
@@ -182,6 +183,14 @@ final class PipelineMethods {
     Limits.checkRange("targetCount", targetKeys.length, 1, Limits.MAX_REPLICATION);
     return new LastBlockChange(request.getOldBlock()) {
       @Override
+      public void prepare(CallContext context) throws NotReadyException {
+        // After a restart, storage nodes are still registering.
+        context.waitUntil(
+            context.blocks.isWarm()
+                || Arrays.stream(targetKeys).allMatch(context.blocks::isNodeLive));
+      }
+
+      @Override
       byte[] planBlockEdit(CallContext context, Inode file, long timeMillis, EditBuilder edit)
           throws RemoteError {
         checkWriter(file, caller, request.getClientNameBytes());
@@ -191,6 +200,12 @@ final class PipelineMethods {
             file.getBlockGenerationStamp(file.getBlockCount() - 1) + 1,
             context.getView().getLastGenerationStamp());
         LeasedFile.checkLastBlockLength(file, newBlock.length());
+        for (int index = 0; index < targetKeys.length; index++) {
+          if (!NodeAddresses.isKnownNode(context, file, targetKeys[index])) {
+            throw new RemoteError(
+                ErrorType.IO, "The storage node newNodes[" + index + "] has not registered");
+          }
+        }
         edit.updateLastBlock(
             file.getId(),
             newBlock.generationStamp(),

@@ -91,7 +91,6 @@ final class XattrMethods {
           if (inode.isDirectory() && xattr.equals(UNREADABLE_BY_SUPERUSER)) {
             throw new RemoteError(ErrorType.IO, formatName(xattr) + " applies to files only");
           }
-          context.checkCapacity();
           edit.setExtension(inode, extension.withXattrs(xattrs).toBytes());
           return Outcomes.EMPTY;
         });

@@ -22,7 +22,7 @@ import org.apache.hadoop.security.proto.SecurityProtos.TokenProto;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 
 /** A block service with one storage node, which holds every block except the unreported ones. */
-final class FakeBlockService implements BlockService {
+public final class FakeBlockService implements BlockService {
   static final String POOL_ID = "BP-test";
   private static final long[] NODE_KEYS = {-7};
 
@@ -31,6 +31,7 @@ final class FakeBlockService implements BlockService {
   final FakeRecoveries recoveries = new FakeRecoveries();
   Runnable reportCallback = () -> {};
   boolean isAwaitingReports;
+  final Set<Long> unregisteredNodeKeys = new HashSet<>();
   boolean areCountsKnown = true;
   final List<ReplicaExclusion> suspects = new ArrayList<>();
 
@@ -180,6 +181,11 @@ final class FakeBlockService implements BlockService {
   @Override
   public boolean isAwaitingReports() {
     return isAwaitingReports;
+  }
+
+  @Override
+  public boolean isNodeLive(long nodeKey) {
+    return !unregisteredNodeKeys.contains(nodeKey);
   }
 
   @Override

@@ -68,7 +68,7 @@ class MethodBenchmark {
       new ClientMethods(
           NamespaceFixture.OPTIONS,
           new FakeBlockService(),
-          store::hasCapacity,
+          MemoryAdmission.createUnlimited(store),
           CompletableFuture::new);
   private final NamespaceReader reader = store.newReader();
   private final CallContext context = methods.newContext();
@@ -233,6 +233,7 @@ class MethodBenchmark {
               context.reset(latest, false),
               NamespaceFixture.TIME_MILLIS + txid,
               edit.reset(latest));
+          context.getAdmission().admitEdit(edit.getCost(), () -> false);
           store.apply(edit.getPrimitives());
         });
     store.sealVersion(++txid);

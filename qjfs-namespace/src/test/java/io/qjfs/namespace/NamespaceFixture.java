@@ -13,6 +13,7 @@ import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.BlockListener;
 import io.qjfs.store.EditBuilder;
 import io.qjfs.store.InodeAttributes;
+import io.qjfs.store.MemoryUsage;
 import io.qjfs.store.NamespaceReader;
 import io.qjfs.store.NamespaceStore;
 import io.qjfs.store.NamespaceView;
@@ -45,7 +46,10 @@ final class NamespaceFixture implements AutoCloseable {
   static final NamespaceOptions OPTIONS = createOptions(true);
 
   final FakeBlockService blocks = new FakeBlockService();
-  boolean hasCapacity = true;
+
+  /** Counts against the memory limit, and belongs to no user. */
+  long blockIndexBytes;
+
   final ClientMethods methods;
 
   private final NamespaceStore store = createStore();
@@ -61,15 +65,29 @@ final class NamespaceFixture implements AutoCloseable {
   }
 
   NamespaceFixture(NamespaceOptions options) {
+    this(options, MemoryLimits.UNLIMITED);
+  }
+
+  NamespaceFixture(NamespaceOptions options, MemoryLimits limits) {
     methods =
         new ClientMethods(
-            options, blocks, () -> hasCapacity, () -> CompletableFuture.completedFuture(true));
+            options,
+            blocks,
+            new MemoryAdmission(limits, store, () -> blockIndexBytes, () -> 0),
+            () -> CompletableFuture.completedFuture(true));
     context = methods.newContext();
   }
 
   private static NamespaceStore createStore() {
+    BlockListener blockIndex =
+        new BlockListener() {
+          @Override
+          public int getIndexBytesPerBlock(int replication) {
+            return 4 * replication;
+          }
+        };
     return NamespaceStore.createEmpty(
-        1L << 30, BlockListener.NONE, new InodeAttributes("root", "supergroup", 0777, 0, 0));
+        1L << 30, blockIndex, new InodeAttributes("root", "supergroup", 0777, 0, 0));
   }
 
   static NamespaceOptions createOptions(boolean closeWaitsForReport) {
@@ -132,7 +150,7 @@ final class NamespaceFixture implements AutoCloseable {
     if (findMethod(method) instanceof ChangeMethod changeMethod) {
       Change change = changeMethod.parse(caller, request);
       prepareChange(change, waitingAllowed);
-      return commitChange(method, change);
+      return commitChange(method, change, context.isSuperuser(caller));
     }
     // Changes cover path resolution without a hint.
     PathHint hint = ReadMethod.findPathHint(request);
@@ -198,22 +216,41 @@ final class NamespaceFixture implements AutoCloseable {
   }
 
   byte[] commitChange(String method, Change change) throws RemoteError {
+    return commitChange(method, change, false);
+  }
+
+  private byte[] commitChange(String method, Change change, boolean isSuperuser)
+      throws RemoteError {
+    byte[] outcome = planChange(change);
+    context.getAdmission().admitEdit(edit.getCost(), () -> isSuperuser);
+    applyEdit();
     ByteBuf reply = Unpooled.buffer();
-    ((ChangeMethod) findMethod(method)).writeReply(applyChange(change), reader, reply);
+    ((ChangeMethod) findMethod(method)).writeReply(outcome, reader, reply);
     return ByteBufUtil.getBytes(reply);
   }
 
-  private byte[] applyChange(Change change) throws RemoteError {
+  private byte[] planChange(Change change) throws RemoteError {
     assertThat(change.getDescription().source()).isNotEmpty();
     change.addPrefetchHints(store.getPrefetcher());
     store.getPrefetcher().prefetchAll();
-    byte[] outcome =
-        change.plan(context.reset(getView(), false), timeMillis, edit.reset(getView()));
+    return change.plan(context.reset(getView(), false), timeMillis, edit.reset(getView()));
+  }
+
+  /** Also requires that the edit's cost covers what it adds to the open files and the index. */
+  private void applyEdit() {
+    MemoryUsage usage = store.getMemoryUsage();
+    long maxOpenFileBytes = usage.getOpenFileBytes() + edit.getCost().getOpenFileBytes();
+    long maxIndexBytes = usage.getBlockIndexBytes() + edit.getCost().getTotalBytes();
     store.apply(edit.getPrimitives());
     store.sealVersion(++txid);
     store.publish(txid);
     replayChecker.addEdit(edit.getPrimitives());
-    return outcome;
+    assertThat(usage.getOpenFileBytes()).isLessThanOrEqualTo(maxOpenFileBytes);
+    assertThat(usage.getBlockIndexBytes()).isLessThanOrEqualTo(maxIndexBytes);
+  }
+
+  MemoryStatistics getMemoryStatistics() {
+    return context.getAdmission().getStatistics();
   }
 
   /** Runs the periodic task once per simulated second. */
@@ -230,7 +267,8 @@ final class NamespaceFixture implements AutoCloseable {
             context.reset(reader.begin(), false), elapsedMillis, editCount);
     reader.end();
     for (Change change : changes) {
-      applyChange(change);
+      planChange(change);
+      applyEdit();
     }
   }
 

@@ -21,7 +21,7 @@ class NamespaceLimitsTest {
   @Test
   void fullStoreRefusesGrowthButAllowsCloseAndDelete() throws Exception {
     namespace.createFile(ALICE, "/file");
-    namespace.hasCapacity = false;
+    namespace.blockIndexBytes = MemoryLimits.UNLIMITED.totalBytes();
 
     assertThatThrownBy(() -> namespace.createFile(ALICE, "/new"))
         .hasMessageContaining("memory limit");

@@ -13,11 +13,11 @@ record DescriptorBudget(long descriptorLimit) {
   private static final int STORAGE_DIVISOR = 3;
 
   RpcLimits getStorageLimits() {
-    return RpcLimits.DEFAULT.limitConnections(getConnectionCount() / STORAGE_DIVISOR);
+    return HeapBudget.STORAGE_RPC_LIMITS.limitConnections(getConnectionCount() / STORAGE_DIVISOR);
   }
 
   RpcLimits getClientLimits() {
-    return RpcLimits.DEFAULT.limitConnections(
+    return HeapBudget.CLIENT_RPC_LIMITS.limitConnections(
         getConnectionCount() - getStorageLimits().maxConnections());
   }
 

@@ -19,6 +19,8 @@ import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.runtime.JournalClientRuntime;
 import io.qjfs.journal.runtime.JournalEndpoint;
 import io.qjfs.namespace.ClientMethods;
+import io.qjfs.namespace.MemoryAdmission;
+import io.qjfs.namespace.MemoryLimits;
 import io.qjfs.namespace.token.StoreTokenVerifier;
 import io.qjfs.protocol.RpcHandler;
 import io.qjfs.protocol.RpcServer;
@@ -55,6 +57,7 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
   private final ReplicatedState state;
   private final BlockManager blocks;
   private final long memoryLimitBytes;
+  private final MemoryAdmission admission;
   private final List<EventLoopGroup> threadGroups = new ArrayList<>();
   private final NettyScheduler maintenanceThread;
   private final ClientMethods methods;
@@ -68,7 +71,6 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
   private volatile ClusterIdentity clusterIdentity;
   private volatile JournalStatus journalStatus;
   private volatile Summary rootSummary;
-  private volatile long blockIndexBytes;
   private volatile long rejectionEndNanos = System.nanoTime();
   private volatile boolean hasDigestMismatch;
 
@@ -87,6 +89,12 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
     setClusterIdentity(loadedIdentity);
     ClusterConfig config = context.config();
     memoryLimitBytes = ServerSettings.getMemoryLimitBytes(config);
+    admission =
+        new MemoryAdmission(
+            new MemoryLimits(memoryLimitBytes, HeapBudget.OPEN_FILE_BYTES),
+            state.getStore(),
+            blocks::getIndexBytes,
+            state.getRetryTable()::getClientRecordBytes);
     rootSummary = state.getStore().getLatestView().getSummary(NamespaceView.ROOT_DIRECTORY);
     maintenanceThread =
         new NettyScheduler(addThreads(Transport.newEventLoopGroup("maintenance", 1)).next());
@@ -94,7 +102,7 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
         new ClientMethods(
             ServerSettings.getNamespaceOptions(config),
             blocks,
-            this::hasCapacity,
+            admission,
             () -> checkpointStarter.apply(this));
     pipeline =
         new RequestPipeline(
@@ -205,6 +213,7 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
         rootSummary.directoryCount(),
         state.getStore().getUsedBytes(),
         memoryLimitBytes,
+        admission.getStatistics(),
         journalStatus,
         blocks.getStatistics(),
         clientServer.getStatistics());
@@ -283,11 +292,6 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
     group.shutdownGracefully(0, 0, SECONDS).awaitUninterruptibly();
   }
 
-  private boolean hasCapacity() {
-    return state.getStore().hasCapacity()
-        && state.getStore().getUsedBytes() + blockIndexBytes < memoryLimitBytes;
-  }
-
   private EventLoopGroup addThreads(EventLoopGroup group) {
     threadGroups.add(group);
     return group;
@@ -360,7 +364,6 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
               journalStatus = journal.getClient().getStatus();
               failoverMonitor.update(journal.getClient(), journalStatus);
             });
-    blockIndexBytes = blocks.getIndexBytes();
     NamespaceView view = reader.begin();
     rootSummary = view.getSummary(NamespaceView.ROOT_DIRECTORY);
     context.security().refreshBlockKeys(view);

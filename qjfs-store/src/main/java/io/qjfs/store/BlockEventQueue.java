@@ -32,6 +32,10 @@ final class BlockEventQueue {
     return events.getTailPosition();
   }
 
+  long getSizeBytes() {
+    return (events.getTailPosition() - events.getHeadPosition()) * Long.BYTES;
+  }
+
   void addLastBlockEvent(int type, OpenFile file) {
     addEvent(
         type,

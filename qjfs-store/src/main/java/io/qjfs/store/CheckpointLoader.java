@@ -25,6 +25,7 @@ final class CheckpointLoader implements NamespaceLoader {
   private final Tables tables;
   private final DirectoryTable directories;
   private final BlockListener listener;
+  private final MemoryAccounts accounts;
   private final ConcurrentLinkedDeque<SlabAllocator> idleAllocators = new ConcurrentLinkedDeque<>();
   private final ConcurrentLinkedDeque<TableBuilder> finishedBuilders =
       new ConcurrentLinkedDeque<>();
@@ -39,6 +40,7 @@ final class CheckpointLoader implements NamespaceLoader {
   CheckpointLoader(Tables tables, BlockListener listener) {
     this.tables = tables;
     this.listener = listener;
+    accounts = new MemoryAccounts(listener);
     directories = tables.directories;
   }
 
@@ -70,6 +72,7 @@ final class CheckpointLoader implements NamespaceLoader {
         case ChunkFormat.RECORDS_CHUNK -> decoder.decodeRecords(chunk);
         default -> throw new StoreFormatException("Unknown chunk type: chunkType=" + chunkType);
       }
+      mergeAccounts(builder.accounts);
       finishedBuilders.add(builder);
       idleAllocators.addFirst(allocator);
     } catch (StoreFormatException e) {
@@ -110,6 +113,11 @@ final class CheckpointLoader implements NamespaceLoader {
     }
   }
 
+  private synchronized void mergeAccounts(MemoryAccounts chunkAccounts) {
+    chunkAccounts.transferTo(accounts);
+    accounts.commitBefore(accounts.sealChanges());
+  }
+
   private LatestVersion buildLatestVersion(int threadCount) throws IOException {
     ChunkFormat.Header expected = header;
     if (expected == null) {
@@ -131,7 +139,7 @@ final class CheckpointLoader implements NamespaceLoader {
         "A directory has no entry in a parent");
     counters.detachedDirectoryCount = numbers.getDetachedCount();
     addOpenFiles(builders, counters.openFileCount);
-    return new LatestVersion(tables, counters, numbers, listener);
+    return new LatestVersion(tables, counters, accounts, numbers, listener);
   }
 
   private static Counters sumCounters(List<TableBuilder> builders, ChunkFormat.Header expected) {

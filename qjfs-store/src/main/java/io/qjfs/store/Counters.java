@@ -9,6 +9,10 @@ final class Counters {
   long lastBlockId;
   long lastGenerationStamp = NamespaceView.INITIAL_GENERATION_STAMP;
   long blockCount;
+
+  /** Sum of the charges of all files that have ceased to be open. Local to this store. */
+  long releasedOpenFileBytes;
+
   int openFileCount;
   int extendedDirectoryCount;
   int detachedDirectoryCount;
@@ -19,6 +23,7 @@ final class Counters {
     lastBlockId = other.lastBlockId;
     lastGenerationStamp = other.lastGenerationStamp;
     blockCount = other.blockCount;
+    releasedOpenFileBytes = other.releasedOpenFileBytes;
     openFileCount = other.openFileCount;
     extendedDirectoryCount = other.extendedDirectoryCount;
     detachedDirectoryCount = other.detachedDirectoryCount;

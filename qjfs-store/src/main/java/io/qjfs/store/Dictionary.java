@@ -91,6 +91,10 @@ final class Dictionary<T> {
     return table.getPlain(getHomeSlot(hash, table.length() - 1));
   }
 
+  boolean isFull() {
+    return isFull;
+  }
+
   synchronized int getLastIndex() {
     return lastIndex;
   }

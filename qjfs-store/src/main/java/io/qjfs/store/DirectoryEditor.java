@@ -66,6 +66,7 @@ final class DirectoryEditor {
     int directory = inode.directory;
     long identity = DirectoryRow.packIdentity(inode);
     counters.recordDigest += Digests.hashDirectory(inode);
+    latest.accounts.addDirectory(inode, 1);
     counters.extendedDirectoryCount += inode.hasExtension() ? 1 : 0;
     summaries.addDelta(directory, 0, 0, 0, inode.attributes.computeOwnerChecksum());
     table.beginUpdate(directory);
@@ -171,6 +172,7 @@ final class DirectoryEditor {
   private void retractFields(int directory, Inode inode) {
     latest.readDirectory(directory, inode);
     counters.recordDigest -= Digests.hashDirectory(inode);
+    latest.accounts.addDirectory(inode, -1);
     counters.extendedDirectoryCount -= inode.hasExtension() ? 1 : 0;
     if (DirectoryRow.hasMetadataEntry(table.getField(directory, IDENTITY))) {
       scratch.directory = directory;

@@ -5,6 +5,9 @@ package io.qjfs.store;
  * The active and a standby share this code; a standby leaves closed files to {@link FileStager}.
  */
 final class EditApplier {
+  /** A primitive of a few bytes can change every block of a file. */
+  private static final int MAX_REPLAY_EVENT_BYTES = 1 << 20;
+
   private final EntryEditor entries;
   private final BlockEventQueue blockEvents;
   private final FileStager stager;
@@ -25,15 +28,23 @@ final class EditApplier {
     tables = latest.tables;
     counters = latest.counters;
     blockEvents = latest.blockEvents;
-    entries = new EntryEditor(tables, counters, latest.allocator);
+    entries = new EntryEditor(tables, counters, latest.accounts, latest.allocator);
     files = new FileEditor(latest, entries);
     directories = new DirectoryEditor(latest, entries, files, this::insertStagedFiles);
   }
 
-  /** Applies a range of bytes. It may hold local opcodes only if {@code isCompacted}. */
-  void applyPrimitives(byte[] bytes, int start, int end, boolean isCompacted) {
+  /** Returns whether a replay must deliver its block events before it continues. */
+  boolean isEventQueueFull() {
+    return blockEvents.getSizeBytes() >= MAX_REPLAY_EVENT_BYTES;
+  }
+
+  /**
+   * Applies a range of bytes and returns the position reached. Only if {@code isCompacted} may the
+   * range hold local opcodes, and does the call stop once {@link #isEventQueueFull}.
+   */
+  int applyPrimitives(byte[] bytes, int start, int end, boolean isCompacted) {
     primitives.wrapArray(bytes, start, end);
-    while (primitives.getRemainingBytes() > 0) {
+    while (primitives.getRemainingBytes() > 0 && !(isCompacted && isEventQueueFull())) {
       int opcode = primitives.readByte();
       primitives.readSlice(operands);
       if (isCompacted) {
@@ -47,6 +58,7 @@ final class EditApplier {
                 .formatted(opcode, operands.getRemainingBytes()));
       }
     }
+    return primitives.getPosition();
   }
 
   private void applyCompactedPrimitive(int opcode) {

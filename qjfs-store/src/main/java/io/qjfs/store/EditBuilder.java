@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Encodes the primitives of one edit for {@link NamespaceStore#apply}. Building changes nothing, so
  * the view does not show earlier primitives of the same edit. Reusable; not thread-safe.
  *
- * <p>An {@link Inode} argument only identifies the inode by its current location. A {@code time}
+ * <p>An {@link Inode} argument identifies the inode by its current location. A {@code time}
  * argument also raises the modification time of each parent directory involved, if it is later.
  * Inode IDs, block IDs, stamps and recovery IDs raise the view's counters by themselves.
  */
@@ -19,12 +19,14 @@ public final class EditBuilder {
 
   private final ByteWriter output = new ByteWriter();
   private final ByteWriter operands = new ByteWriter();
+  private final EditCost cost = new EditCost();
   private @Nullable NamespaceView latestView;
   private int lastAddedDirectory;
 
   /** Starts an empty edit that will be applied to {@code view}, the store's latest view. */
   public EditBuilder reset(NamespaceView view) {
     latestView = view;
+    cost.reset(view);
     lastAddedDirectory = NamespaceView.ROOT_DIRECTORY;
     output.clear();
     operands.clear();
@@ -34,6 +36,11 @@ public final class EditBuilder {
   /** Returns the encoded primitives, valid until the next change to this builder. */
   public ByteBuffer getPrimitives() {
     return output.asByteBuffer();
+  }
+
+  /** Returns the cost of the primitives, valid until the next change to this builder. */
+  public EditCost getCost() {
+    return cost;
   }
 
   public int getSizeBytes() {
@@ -54,6 +61,7 @@ public final class EditBuilder {
     writeNewInode(parent, name, inodeId, attributes, time, extension);
     operands.writeVarint(lastAddedDirectory);
     endPrimitive(Opcode.ADD_DIRECTORY);
+    cost.addDirectory(attributes, extension);
     return lastAddedDirectory;
   }
 
@@ -71,12 +79,14 @@ public final class EditBuilder {
     operands.writeByteString(holder);
     operands.writeByteString(clientMachine);
     endPrimitive(Opcode.ADD_FILE);
+    cost.addFile(name, attributes, extension, holder, clientMachine);
   }
 
   public void setAttributes(Inode inode, InodeAttributes attributes) {
     writeInodeReference(inode);
     operands.writeByteString(attributes.encoding);
     endPrimitive(Opcode.SET_ATTRIBUTES);
+    cost.setAttributes(inode, attributes);
   }
 
   public void setTimes(Inode inode, long modificationTime, long accessTime) {
@@ -84,6 +94,7 @@ public final class EditBuilder {
     operands.writeVarint(modificationTime);
     operands.writeVarint(accessTime);
     endPrimitive(Opcode.SET_TIMES);
+    cost.rewriteEntry(inode, inode.name.length);
   }
 
   /** Replaces the opaque extension. An empty array removes it. */
@@ -91,6 +102,7 @@ public final class EditBuilder {
     writeInodeReference(inode);
     operands.writeByteString(extension);
     endPrimitive(Opcode.SET_EXTENSION);
+    cost.setExtension(inode, extension);
   }
 
   /** Opens a closed file, or replaces the holder of an open one. */
@@ -99,6 +111,7 @@ public final class EditBuilder {
     operands.writeByteString(holder);
     operands.writeByteString(clientMachine);
     endPrimitive(Opcode.OPEN_FILE);
+    cost.openFile(file, holder, clientMachine);
   }
 
   /** Adds a block to an open file whose blocks are all complete. Null means complete. */
@@ -112,6 +125,7 @@ public final class EditBuilder {
     operands.writeVarint(blockId);
     writeBlockState(generationStamp, length, construction);
     endPrimitive(Opcode.APPEND_BLOCK);
+    cost.appendBlock(inodeId, construction);
   }
 
   /** Replaces the stamp, length and state of an open file's last block. Null means complete. */
@@ -120,6 +134,7 @@ public final class EditBuilder {
     operands.writeVarint(inodeId);
     writeBlockState(generationStamp, length, construction);
     endPrimitive(Opcode.UPDATE_LAST_BLOCK);
+    cost.updateLastBlock(inodeId, construction);
   }
 
   /** Removes all but the first {@code blockCount} blocks of an open file. */
@@ -134,6 +149,7 @@ public final class EditBuilder {
     operands.writeVarint(inodeId);
     operands.writeVarint(modificationTime);
     endPrimitive(Opcode.CLOSE_FILE);
+    cost.closeFile();
   }
 
   /**
@@ -145,6 +161,7 @@ public final class EditBuilder {
     writeLocation(target);
     operands.writeVarint(time);
     endPrimitive(Opcode.CONCAT);
+    cost.concatFiles(target, source);
   }
 
   /** Moves an inode that was loaded with its name to an unused name outside its own subtree. */
@@ -153,6 +170,7 @@ public final class EditBuilder {
     writeLocation(newParent, newName, newName.length);
     operands.writeVarint(time);
     endPrimitive(Opcode.MOVE);
+    cost.rewriteEntry(inode, newName.length);
   }
 
   /**
@@ -176,6 +194,7 @@ public final class EditBuilder {
     writeRecordKey(recordType, key);
     operands.writeByteString(value);
     endPrimitive(Opcode.PUT_RECORD);
+    cost.putRecord(recordType, key, value);
   }
 
   /** Removes a record if it exists. */

@@ -53,10 +53,9 @@ final class EditReplayer {
 
   private void applySlice(ByteWriter primitives) {
     int limit = Math.min(primitives.getSize(), position + SLICE_BYTES);
-    while (position < limit) {
+    while (position < limit && !applier.isEventQueueFull()) {
       int end = prefetcher.prefetchGroup(primitives.getArray(), position, primitives.getSize());
-      applier.applyPrimitives(primitives.getArray(), position, end, true);
-      position = end;
+      position = applier.applyPrimitives(primitives.getArray(), position, end, true);
     }
   }
 }

@@ -1,21 +1,26 @@
 package io.qjfs.store;
 
 /**
- * Changes single tree entries of the latest version, and their terms of the digest. {@link
- * #replaceEntry}, {@link #moveEntry} and {@link #removeEntry} act at the position of the preceding
- * search. Not thread-safe.
+ * Changes single tree entries of the latest version, their terms of the digest and their charges.
+ * {@link #replaceEntry}, {@link #moveEntry} and {@link #removeEntry} act at the position of the
+ * preceding search. Not thread-safe.
  */
 final class EntryEditor {
   private final DirectoryTable directories;
   private final Counters counters;
+  private final MemoryAccounts accounts;
   private final TreeCursor cursor;
   private final TreeWriter writer;
   private int currentDirectory;
   private long currentEntryHash;
+  private int currentAccountKey;
+  private long currentTableBytes;
+  private long currentIndexBytes;
 
-  EntryEditor(Tables tables, Counters counters, TreeAllocator allocator) {
+  EntryEditor(Tables tables, Counters counters, MemoryAccounts accounts, TreeAllocator allocator) {
     directories = tables.directories;
     this.counters = counters;
+    this.accounts = accounts;
     cursor = new TreeCursor(tables);
     writer = new TreeWriter(tables, allocator, cursor);
   }
@@ -59,17 +64,18 @@ final class EntryEditor {
       throw new StoreFormatException(
           "Entry already exists: parent=%d, name=%s".formatted(entry.parent, entry.name));
     }
-    counters.recordDigest += hashEntry(entry);
+    addToTotals(entry);
     setRoot(writer.insertEntry(entry));
   }
 
   void replaceEntry(Inode entry) {
-    counters.recordDigest += hashEntry(entry) - currentEntryHash;
+    removeCurrentFromTotals();
+    addToTotals(entry);
     setRoot(writer.replaceEntry(entry));
   }
 
   void removeEntry() {
-    counters.recordDigest -= currentEntryHash;
+    removeCurrentFromTotals();
     setRoot(writer.removeEntries(1));
   }
 
@@ -80,7 +86,7 @@ final class EntryEditor {
   void removeLastFiles(Inode entry, NamespaceView.InodeVisitor visitor) {
     int removedCount = 0;
     do {
-      counters.recordDigest -= currentEntryHash;
+      removeCurrentFromTotals();
       removedCount++;
     } while (visitor.visitInode(entry) && moveToPreviousFile(entry));
     setRoot(writer.removeEntries(removedCount));
@@ -110,6 +116,25 @@ final class EntryEditor {
   private void readCurrentValue(Inode entry) {
     cursor.readValue(entry);
     currentEntryHash = hashEntry(entry);
+    currentTableBytes = 0;
+    if (entry.isClosedFileEntry()) {
+      currentAccountKey = entry.attributes.accountKey;
+      currentTableBytes = MemoryCharges.computeClosedFileBytes(entry);
+      currentIndexBytes =
+          accounts.computeIndexBytes(entry.getBlockCount(), entry.attributes.getReplication());
+    }
+  }
+
+  private void addToTotals(Inode entry) {
+    counters.recordDigest += hashEntry(entry);
+    accounts.addEntry(entry);
+  }
+
+  private void removeCurrentFromTotals() {
+    counters.recordDigest -= currentEntryHash;
+    if (currentTableBytes != 0) {
+      accounts.addDelta(currentAccountKey, -currentTableBytes, 0, -currentIndexBytes);
+    }
   }
 
   private void setRoot(int root) {

@@ -8,6 +8,7 @@ final class FileEditor {
   private final EntryEditor entries;
   private final OpenFileTable openFiles;
   private final Counters counters;
+  private final MemoryAccounts accounts;
   private final SummaryBuffer summaries;
   private final BlockEventQueue blockEvents;
   private final Inode scratch = new Inode();
@@ -16,6 +17,7 @@ final class FileEditor {
     this.entries = entries;
     openFiles = latest.tables.openFiles;
     counters = latest.counters;
+    accounts = latest.accounts;
     summaries = latest.summaries;
     blockEvents = latest.blockEvents;
   }
@@ -171,28 +173,34 @@ final class FileEditor {
   }
 
   private void addToTotals(OpenFile file, int sign) {
-    counters.recordDigest += sign * file.computeHash();
+    addDigestAndCharge(file, sign);
     counters.blockCount += (long) sign * file.blockCount;
     summaries.addDelta(
         file.header.parent(), 0, sign * file.getLength(), sign * file.getSpaceConsumed(), 0);
   }
 
+  private void addDigestAndCharge(OpenFile file, int sign) {
+    counters.recordDigest += sign * file.computeHash();
+    accounts.addOpenFile(file, sign);
+  }
+
   private void replaceHeader(Inode inode) {
     OpenFile file = openFiles.beginUpdate(requireOpenFile(inode.id));
-    counters.recordDigest -= file.computeHash();
+    addDigestAndCharge(file, -1);
     file.header = OpenFile.Header.copyFrom(inode);
-    counters.recordDigest += file.computeHash();
+    addDigestAndCharge(file, 1);
     openFiles.finishUpdate(file);
   }
 
   private void addOpenFile(Inode file) {
     file.construction = null;
-    counters.recordDigest += openFiles.addFile(file).computeHash();
+    addDigestAndCharge(openFiles.addFile(file), 1);
     counters.openFileCount++;
   }
 
   private void removeOpenFile(OpenFile file) {
-    counters.recordDigest -= file.computeHash();
+    addDigestAndCharge(file, -1);
+    counters.releasedOpenFileBytes += MemoryCharges.computeOpenFileBytes(file);
     counters.openFileCount--;
     openFiles.removeFile(file);
   }

@@ -108,6 +108,7 @@ final class FileStager {
       }
     } finally {
       latest.counters.recordDigest += worker.takeDigestDelta();
+      worker.accounts.transferTo(latest.accounts);
     }
   }
 

@@ -145,6 +145,11 @@ public final class Inode {
     return isOpen() ? construction : null;
   }
 
+  /** Returns whether this is a closed file, and not the metadata entry of a directory. */
+  boolean isClosedFileEntry() {
+    return type == EntryType.FILE && name.length > 0;
+  }
+
   /** Turns a directory into the {@link DirectoryRow metadata entry} that holds its fields. */
   void convertToMetadataEntry() {
     type = EntryType.FILE;

@@ -26,6 +26,12 @@ public final class InodeAttributes {
 
   final long hash;
 
+  /** The length of {@code encoding}, which can be read without a cache miss. */
+  final int encodedLength;
+
+  /** The owner's key in {@link MemoryAccounts}. */
+  final int accountKey;
+
   /**
    * Creates attributes.
    *
@@ -55,6 +61,8 @@ public final class InodeAttributes {
     output.writeVarint(blockSize);
     encoding = Arrays.copyOf(output.getArray(), output.getSize());
     hash = Hashing.mixBytes(0, encoding);
+    encodedLength = encoding.length;
+    accountKey = (int) (hashOwner(ownerBytes) >>> (Long.SIZE - MemoryAccounts.ACCOUNT_KEY_BITS));
   }
 
   static InodeAttributes decodeAttributes(byte[] bytes, int offset, int length) {

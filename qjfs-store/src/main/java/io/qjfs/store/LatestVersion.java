@@ -10,6 +10,7 @@ final class LatestVersion extends AbstractView {
   final VersionedAllocator allocator;
   final SummaryBuffer summaries;
   final BlockEventQueue blockEvents;
+  final MemoryAccounts accounts;
   final DirectoryChangeTracker directoryChanges = new DirectoryChangeTracker();
 
   private long versionNumber = 1;
@@ -19,9 +20,14 @@ final class LatestVersion extends AbstractView {
   private byte @Nullable [] absentRecordKey;
 
   LatestVersion(
-      Tables tables, Counters counters, DirectoryNumbers directoryNumbers, BlockListener listener) {
+      Tables tables,
+      Counters counters,
+      MemoryAccounts accounts,
+      DirectoryNumbers directoryNumbers,
+      BlockListener listener) {
     super(tables);
     this.counters = counters;
+    this.accounts = accounts;
     this.directoryNumbers = directoryNumbers;
     allocator = new VersionedAllocator(tables.heap);
     summaries = new SummaryBuffer(tables.directories);
@@ -40,9 +46,10 @@ final class LatestVersion extends AbstractView {
             allocator.getAllocationPosition(),
             allocator.getRetirementPosition(),
             blockEvents.getTailPosition(),
-            getUsedBytes(),
-            tables.heap.getResidentBytes()
-                + (long) directoryNumbers.getDirectoryLimit() * DirectoryRow.SIZE_BYTES);
+            accounts.sealChanges(),
+            accounts.getOpenFileBytes(),
+            accounts.getBlockIndexBytes(),
+            getResidentBytes());
     allocator.beginVersion(versionNumber);
     tables.openFiles.beginVersion(versionNumber);
     return sealed;
@@ -55,6 +62,7 @@ final class LatestVersion extends AbstractView {
     tables.openFiles.rollBackTo(published.number());
     allocator.rollBackTo(published.retirementPosition());
     blockEvents.discardEvents();
+    accounts.rollBack();
     invalidateAbsentRecord();
     counters.copyFrom(published.counters());
     return sealVersion(published.txid());
@@ -63,6 +71,11 @@ final class LatestVersion extends AbstractView {
   long getUsedBytes() {
     return tables.heap.getUsedBytes()
         + (long) directoryNumbers.getUsedCount() * DirectoryRow.SIZE_BYTES;
+  }
+
+  long getResidentBytes() {
+    return tables.heap.getResidentBytes()
+        + (long) directoryNumbers.getDirectoryLimit() * DirectoryRow.SIZE_BYTES;
   }
 
   void recordDirectoryChange(int directory) {

@@ -9,12 +9,6 @@ import java.util.stream.IntStream;
 /** Moves versions through their life cycle: latest, sealed, published, reclaimed. */
 final class MultiVersionStore implements NamespaceStore {
 
-  /** Open files are on the Java heap, at about 570 bytes each. They may use 30% of it. */
-  private static final long MAX_OPEN_FILE_COUNT = Runtime.getRuntime().maxMemory() / 2000;
-
-  /** Leaves an eighth of the address space for snapshots, fragmentation and deletes. */
-  private static final long MAX_NODE_BYTES = NodeHeap.MAX_CAPACITY_BYTES / 8 * 7;
-
   private final Tables tables;
   private final LatestVersion latest;
   private final EditApplier applier;
@@ -22,11 +16,14 @@ final class MultiVersionStore implements NamespaceStore {
   private final EditReplayer replayer;
   private final ReaderRegistry registry;
   private final SnapshotRetention retention;
+  private final MemoryUsage memoryUsage;
 
   private final ArrayDeque<Version> unpublishedVersions = new ArrayDeque<>();
 
   /** Published versions whose predecessors may still have readers. */
   private final ArrayDeque<Version> unreclaimedVersions = new ArrayDeque<>();
+
+  private volatile long usedBytes;
 
   MultiVersionStore(LatestVersion latest, long txid) {
     this.latest = latest;
@@ -37,6 +34,8 @@ final class MultiVersionStore implements NamespaceStore {
     replayer = new EditReplayer(latest, applier, stager, prefetcher);
     registry = new ReaderRegistry(tables, latest.sealVersion(txid));
     retention = new SnapshotRetention(tables, latest.allocator);
+    memoryUsage = new LatestMemoryUsage(latest, registry);
+    usedBytes = latest.getUsedBytes();
   }
 
   @Override
@@ -108,10 +107,8 @@ final class MultiVersionStore implements NamespaceStore {
   }
 
   @Override
-  public boolean hasCapacity() {
-    return latest.getUsedBytes() < tables.memoryLimitBytes
-        && tables.heap.getUsedBytes() < MAX_NODE_BYTES
-        && latest.counters.openFileCount < MAX_OPEN_FILE_COUNT;
+  public MemoryUsage getMemoryUsage() {
+    return memoryUsage;
   }
 
   @Override
@@ -147,7 +144,17 @@ final class MultiVersionStore implements NamespaceStore {
 
   @Override
   public long getUsedBytes() {
-    return registry.getPublished().usedBytes();
+    return usedBytes;
+  }
+
+  @Override
+  public long getOpenFileBytes() {
+    return registry.getPublished().openFileBytes();
+  }
+
+  @Override
+  public long getBlockIndexBytes() {
+    return registry.getPublished().blockIndexBytes();
   }
 
   @Override
@@ -163,6 +170,7 @@ final class MultiVersionStore implements NamespaceStore {
   private void publishVersion(Version version) {
     latest.blockEvents.deliverEventsBefore(version.blockEventPosition());
     latest.allocator.commitAllocationsBefore(version.allocationPosition());
+    latest.accounts.commitBefore(version.accountsPosition());
     registry.publishVersion(version);
     unreclaimedVersions.addLast(version);
   }
@@ -177,5 +185,6 @@ final class MultiVersionStore implements NamespaceStore {
       tables.openFiles.reclaimRevisions(version.number());
     }
     retention.drainReleasedSnapshots();
+    usedBytes = latest.getUsedBytes();
   }
 }

@@ -14,7 +14,8 @@ public interface NamespaceStore extends AutoCloseable {
   /**
    * Creates a store at txid 0 that holds only the root directory.
    *
-   * @param memoryLimitBytes off-heap use at which {@link #hasCapacity} turns false
+   * @param memoryLimitBytes the server's memory limit, which determines the address space to
+   *     reserve
    */
   static NamespaceStore createEmpty(
       long memoryLimitBytes, BlockListener listener, InodeAttributes rootAttributes) {
@@ -24,8 +25,7 @@ public interface NamespaceStore extends AutoCloseable {
 
   /** Starts loading a checkpoint. The parameters are those of {@link #createEmpty}. */
   static NamespaceLoader newLoader(long memoryLimitBytes, BlockListener listener) {
-    return new CheckpointLoader(
-        new Tables(memoryLimitBytes, Tables.MAX_ATTRIBUTES_INDEX), listener);
+    return new CheckpointLoader(new Tables(memoryLimitBytes, Tables.MAX_DICTIONARY_SIZE), listener);
   }
 
   /** Returns the view that includes every applied edit. It is always the same object. */
@@ -63,8 +63,8 @@ public interface NamespaceStore extends AutoCloseable {
   /** Drops every edit after the published version. */
   void rollback();
 
-  /** Returns false when edits that add data should be refused. {@link #apply} keeps working. */
-  boolean hasCapacity();
+  /** Returns the memory of the latest version. No limit applies to {@link #apply}. */
+  MemoryUsage getMemoryUsage();
 
   /** Pins the published version. */
   NamespaceSnapshot pinSnapshot();
@@ -78,8 +78,14 @@ public interface NamespaceStore extends AutoCloseable {
   /** Returns the digest of the published version. Any thread. */
   long getPublishedDigest();
 
-  /** Returns the off-heap bytes in use when the published version was sealed. Any thread. */
+  /** Returns the off-heap bytes in use after the last publication. Any thread. */
   long getUsedBytes();
+
+  /** Returns {@link MemoryUsage#getOpenFileBytes} of the published version. Any thread. */
+  long getOpenFileBytes();
+
+  /** Returns {@link MemoryUsage#getBlockIndexBytes} of the published version. Any thread. */
+  long getBlockIndexBytes();
 
   /** Returns the owners in the attribute dictionary, which may include former ones. Any thread. */
   Set<String> getKnownOwners();

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OpenFile {
   private static final long[] NO_BLOCKS = {0};
+  private static final Header CLOSED_HEADER = Header.copyFrom(new Inode());
 
   /** The fields that adding a block leaves unchanged. */
   record Header(
@@ -26,7 +27,9 @@ final class OpenFile {
       byte[] extension,
       byte[] holder,
       byte[] clientMachine,
-      long hash) {
+      long hash,
+      int accountKey,
+      long chargedBytes) {
     static Header copyFrom(Inode file) {
       return new Header(
           file.parent,
@@ -40,7 +43,10 @@ final class OpenFile {
           file.extension,
           file.holder,
           file.clientMachine,
-          Digests.hashOpenFileHeader(file));
+          Digests.hashOpenFileHeader(file),
+          file.attributes.accountKey,
+          MemoryCharges.computeHeaderBytes(
+              file.name.length, file.attributes, file.extension, file.holder, file.clientMachine));
     }
   }
 
@@ -95,6 +101,13 @@ final class OpenFile {
     earlierBlocks = older.earlierBlocks;
     earlierLength = older.earlierLength;
     earlierHash = older.earlierHash;
+  }
+
+  /** Drops the large fields, because one replayed version can reopen a file many times. */
+  void markClosed() {
+    isClosed = true;
+    header = CLOSED_HEADER;
+    earlierBlocks = NO_BLOCKS;
   }
 
   long getLength() {

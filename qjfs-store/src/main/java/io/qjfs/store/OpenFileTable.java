@@ -69,7 +69,7 @@ final class OpenFileTable {
   }
 
   void removeFile(OpenFile newest) {
-    beginUpdate(newest).isClosed = true;
+    beginUpdate(newest).markClosed();
   }
 
   /** Drops what only versions before {@code oldestVisibleVersion} can see. */

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * independently, so {@link FileStager} runs them in parallel.
  *
  * <p>{@link EditCompactor} reports every location that a primitive names, in order. It cannot know
- * the type of an existing entry: a directory or an open file gets no value, and stays in its tree.
+ * the type of an existing entry: a directory, an open file or a large file gets no value, and stays
+ * in its tree.
  */
 final class StagedFiles {
   /** The file index of an entry that is known to stay in its tree. */

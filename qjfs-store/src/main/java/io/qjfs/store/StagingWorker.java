@@ -8,7 +8,11 @@ import io.qjfs.store.StagedFiles.Location;
  * writable. Not thread-safe, but different workers may change different directories concurrently.
  */
 final class StagingWorker {
+  /** A larger file stays in its tree: its value would use far more heap than its edit. */
+  private static final int MAX_EXTRACTED_FILE_BYTES = 384;
+
   final WorkerAllocator allocator;
+  final MemoryAccounts accounts;
 
   private final Counters counters = new Counters();
   private final EntryEditor entries;
@@ -20,15 +24,18 @@ final class StagingWorker {
 
   StagingWorker(LatestVersion latest) {
     allocator = new WorkerAllocator(latest.tables.heap, latest.allocator);
-    entries = new EntryEditor(latest.tables, counters, allocator);
+    accounts = latest.accounts.newWorkerAccounts();
+    entries = new EntryEditor(latest.tables, counters, accounts, allocator);
     attributes = latest.tables.attributes.newReader();
   }
 
-  /** Removes the closed files among the task's entries, and stores their values. */
+  /** Removes the small closed files among the task's entries, and stores their values. */
   void extractFiles(StagedFiles staged, DirectoryTask task) {
     while (!task.locations.isEmpty()) {
       int fileIndex = selectLocation(task.locations.removeFirst());
-      if (entries.findEntry(file) && file.type == EntryType.FILE) {
+      if (entries.findEntry(file)
+          && file.type == EntryType.FILE
+          && MemoryCharges.computeClosedFileBytes(file) <= MAX_EXTRACTED_FILE_BYTES) {
         entries.removeEntry();
         addToSummary(task, -1);
         output.clear();

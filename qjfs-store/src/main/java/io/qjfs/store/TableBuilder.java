@@ -20,6 +20,7 @@ final class TableBuilder {
   record PartialRun(int directory, List<Subtree> leaves) {}
 
   final Counters counters = new Counters();
+  final MemoryAccounts accounts;
   final List<PartialRun> partialRuns = new ArrayList<>();
   final List<OpenFile> openFiles = new ArrayList<>();
   int directoryCount;
@@ -45,6 +46,7 @@ final class TableBuilder {
     this.allocator = allocator;
     leafBuilder = new LeafBuilder(tables, allocator);
     blocks = new LoadedBlocks(listener);
+    accounts = new MemoryAccounts(listener);
   }
 
   void beginDirectory(Inode inode) {
@@ -55,6 +57,7 @@ final class TableBuilder {
     expectedChildCount = inode.childCount;
     directoryCount++;
     counters.recordDigest += Digests.hashDirectory(inode);
+    accounts.addDirectory(inode, 1);
     counters.extendedDirectoryCount += inode.hasExtension() ? 1 : 0;
     long identity = DirectoryRow.packIdentity(inode);
     directories.setField(directory, DirectoryRow.IDENTITY, identity);
@@ -79,6 +82,7 @@ final class TableBuilder {
 
   void addEntry(Inode entry) {
     counters.recordDigest += Digests.hashEntry(entry);
+    accounts.addEntry(entry);
     leafBuilder.addEntry(entry);
     if (entry.type == EntryType.FILE) {
       fileCount++;
@@ -119,6 +123,7 @@ final class TableBuilder {
     var openFile = new OpenFile(file, 0);
     openFiles.add(openFile);
     counters.recordDigest += openFile.computeHash();
+    accounts.addOpenFile(openFile, 1);
     addLengths(file.parent, file.getLength(), file.getSpaceConsumed());
     reportBlocks(file);
   }

@@ -5,6 +5,10 @@ final class Tables implements AutoCloseable {
   static final int ATTRIBUTES_INDEX_BITS = 19;
   static final int MAX_ATTRIBUTES_INDEX = (1 << ATTRIBUTES_INDEX_BITS) - 1;
 
+  /** An entry and its share of the name templates take about 512 bytes: an eighth of the heap. */
+  static final int MAX_DICTIONARY_SIZE =
+      (int) Math.min(MAX_ATTRIBUTES_INDEX, Runtime.getRuntime().maxMemory() / 4096);
+
   private static final long MIN_HEADROOM_BYTES = 1L << 30;
   private static final int READ_EXECUTE_PERMISSIONS = 0555;
   private static final int STICKY_BIT = 01000;

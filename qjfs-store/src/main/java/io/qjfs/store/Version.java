@@ -14,5 +14,7 @@ record Version(
     long allocationPosition,
     long retirementPosition,
     long blockEventPosition,
-    long usedBytes,
+    long accountsPosition,
+    long openFileBytes,
+    long blockIndexBytes,
     long residentBytes) {}

@@ -152,6 +152,7 @@ class EditCompactorTest {
     writerListener.events.clear();
     replicaListener.events.clear();
     assertEqualSummaries(ROOT_DIRECTORY);
+    assertThat(StoreFixtures.listCharges(replica)).isEqualTo(StoreFixtures.listCharges(writer));
     assertThat(replica.getLatestView().getBlockCount())
         .isEqualTo(writer.getLatestView().getBlockCount());
     return compacted;

@@ -96,13 +96,13 @@ class MemoryUsageTest {
   void appliesEditsPastMemoryLimitAndRegainsCapacity() {
     try (NamespaceStore store =
         NamespaceStore.createEmpty(200_000, BlockListener.NONE, DIRECTORY_ATTRIBUTES)) {
-      assertThat(store.hasCapacity()).isTrue();
+      assertThat(store.getMemoryUsage().getTableBytes()).isLessThan(200_000);
       addFiles(store, 20_000);
-      assertThat(store.hasCapacity()).isFalse();
+      assertThat(store.getMemoryUsage().getTableBytes()).isGreaterThan(200_000);
 
       files.forEach(file -> removeInode(store, file.directory, file.name));
       commitVersion(store);
-      assertThat(store.hasCapacity()).isTrue();
+      assertThat(store.getMemoryUsage().getTableBytes()).isLessThan(200_000);
     }
   }
 

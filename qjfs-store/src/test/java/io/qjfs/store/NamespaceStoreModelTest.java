@@ -34,7 +34,11 @@ class NamespaceStoreModelTest {
   private final List<Pin> pins = new ArrayList<>();
   private List<byte[]> unsealedEdits = new ArrayList<>();
   private NamespaceModel model = new NamespaceModel();
-  private NamespaceStore replica = StoreFixtures.createStore();
+  private NamespaceStore replica =
+      NamespaceStore.createEmpty(
+          StoreFixtures.MEMORY_LIMIT_BYTES,
+          new RecordingBlockListener(),
+          StoreFixtures.DIRECTORY_ATTRIBUTES);
   private NamespaceStore store;
   private Random random;
 
@@ -58,6 +62,7 @@ class NamespaceStoreModelTest {
             createLoader(listener), StoreFixtures.DIRECTORY_ATTRIBUTES);
     committed.add(new SealedVersion(0, store.getPublishedDigest(), model.copyModel(), List.of()));
     long emptyBytes = store.getUsedBytes();
+    List<Long> emptyCharges = StoreFixtures.listCharges(store);
     var generator = new RandomEditGenerator(random);
     try (NamespaceReader reader = store.newReader()) {
       NamespaceView readerView = reader.begin();
@@ -90,7 +95,10 @@ class NamespaceStoreModelTest {
     }
     replayOnReplica();
     committed.getLast().model.assertMatches(replica.getLatestView());
+    rollBack();
+    assertThat(StoreFixtures.listCharges(replica)).isEqualTo(StoreFixtures.listCharges(store));
     removeEverything();
+    assertThat(StoreFixtures.listCharges(store)).isEqualTo(emptyCharges);
     assertThat(listener.blocks).isEmpty();
     assertThat(store.getUsedBytes()).isEqualTo(emptyBytes);
   }

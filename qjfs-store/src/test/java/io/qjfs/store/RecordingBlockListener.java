@@ -29,6 +29,11 @@ final class RecordingBlockListener implements BlockListener {
   }
 
   @Override
+  public int getIndexBytesPerBlock(int replication) {
+    return 10 + replication;
+  }
+
+  @Override
   public void onBlockRemoved(long blockId, long stamp) {
     events.add("removed " + blockId);
     assertEquals(blocks.remove(blockId).generationStamp(), stamp);

@@ -45,6 +45,18 @@ final class StoreFixtures {
     return new CheckpointLoader(new Tables(MEMORY_LIMIT_BYTES, maxAttributesCount), listener);
   }
 
+  /** Returns every sum of the latest version's charges, for the owners that the tests use. */
+  static List<Long> listCharges(NamespaceStore store) {
+    MemoryUsage usage = store.getMemoryUsage();
+    var charges = new ArrayList<>(List.of(usage.getOpenFileBytes(), usage.getBlockIndexBytes()));
+    for (int number = 0; number < 10; number++) {
+      InodeAttributes owner = FILE_ATTRIBUTES.withOwnership("user" + number, "");
+      charges.add(usage.getOwnerBytes(owner));
+      charges.add(usage.getOwnerOpenFileBytes(owner));
+    }
+    return charges;
+  }
+
   static void applyEdit(NamespaceStore store, Consumer<EditBuilder> edit) {
     EditBuilder builder = new EditBuilder().reset(store.getLatestView());
     edit.accept(builder);

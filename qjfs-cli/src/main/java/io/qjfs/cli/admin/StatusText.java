@@ -62,7 +62,7 @@ final class StatusText {
             namespace.journal().epoch(),
             namespace.appliedTxid(),
             Math.max(0, namespace.journal().commitTxid() - namespace.appliedTxid()),
-            Units.formatBytes(namespace.storeBytes() + namespace.blocks().indexBytes())
+            Units.formatBytes(namespace.getUsedBytes())
                 + " of "
                 + Units.formatBytes(namespace.memoryLimitBytes()),
             checkpoint == null

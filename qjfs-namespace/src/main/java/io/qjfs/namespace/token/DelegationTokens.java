@@ -40,6 +40,7 @@ public final class DelegationTokens {
   private final long renewIntervalMillis;
   private final long maxLifetimeMillis;
   private final SecureRandom random = new SecureRandom();
+  private final TokenUsage usage = new TokenUsage();
 
   public DelegationTokens(
       PrincipalMapper principalMapper, Duration renewInterval, Duration maxLifetime) {
@@ -54,7 +55,7 @@ public final class DelegationTokens {
     methods.register(Protocols.CLIENT, "renewDelegationToken", new ChangeMethod(RenewChange::new));
     methods.register(
         Protocols.CLIENT, "cancelDelegationToken", new ChangeMethod(CancelChange::new));
-    methods.addBackgroundTask(new TokenExpiry());
+    methods.addBackgroundTask(new TokenExpiry(usage));
   }
 
   /** Otherwise the holder of a token could extend its access without limit. */
@@ -102,7 +103,6 @@ public final class DelegationTokens {
 
     @Override
     public byte[] plan(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
-      context.checkCapacity();
       String realUser = Objects.requireNonNullElse(caller.realUser(), "");
       TokenIdentifier identifier =
           new TokenIdentifier(
@@ -116,6 +116,7 @@ public final class DelegationTokens {
         // Another token of this millisecond has the same random sequence number.
         return plan(context, timeMillis + 1, edit);
       }
+      usage.addToken(identifier, context.getAdmission());
       putToken(edit, identifier, password, timeMillis);
       TokenProto.Builder token =
           TokenProto.newBuilder()
@@ -180,7 +181,7 @@ public final class DelegationTokens {
     }
   }
 
-  private static final class CancelChange extends PresentedTokenChange {
+  private final class CancelChange extends PresentedTokenChange {
     CancelChange(Caller caller, byte[] request) throws RemoteError {
       super(caller, parseMessage(CancelDelegationTokenRequestProto.parser(), request).getToken());
     }
@@ -194,6 +195,7 @@ public final class DelegationTokens {
             "User " + user + " is neither the token's owner nor its renewer");
       }
       edit.removeRecord(RECORD_TYPE, identifier.toKey());
+      usage.removeToken(identifier);
       return new byte[0];
     }
   }

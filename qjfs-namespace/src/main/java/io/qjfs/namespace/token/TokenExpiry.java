@@ -6,37 +6,57 @@ import io.qjfs.namespace.BackgroundTask;
 import io.qjfs.namespace.CallContext;
 import io.qjfs.namespace.Change;
 import io.qjfs.namespace.ChangeDescription;
+import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.EditBuilder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Gatherers;
 
-/** Frees the records of expired tokens. Verification refuses them whether or not this has run. */
+/**
+ * Recounts the tokens of each user, and frees the records of expired tokens. Verification refuses
+ * those whether or not this has run.
+ */
 final class TokenExpiry implements BackgroundTask {
   static final long SCAN_INTERVAL_MILLIS = 600_000;
   private static final int MAX_TOKENS_PER_EDIT = 100;
   private static final int MAX_TOKENS_PER_SCAN = 20_000;
 
+  private final TokenUsage usage;
+  private final AtomicBoolean isNewlyActive = new AtomicBoolean();
   private long millisSinceScan;
+
+  TokenExpiry(TokenUsage usage) {
+    this.usage = usage;
+  }
+
+  @Override
+  public void becomeActive() {
+    isNewlyActive.set(true);
+  }
 
   @Override
   public List<? extends Change> collectChanges(CallContext context, long elapsedMillis) {
     millisSinceScan += elapsedMillis;
-    if (millisSinceScan < SCAN_INTERVAL_MILLIS) {
+    if (!isNewlyActive.getAndSet(false) && millisSinceScan < SCAN_INTERVAL_MILLIS) {
       return List.of();
     }
     long timeMillis = System.currentTimeMillis();
     List<byte[]> expiredKeys = new ArrayList<>();
+    var totals = new TokenUsage.Totals();
+    usage.beginScan();
     context
         .getView()
         .forEachRecord(
             RECORD_TYPE,
             (key, value) -> {
-              if (expiredKeys.size() < MAX_TOKENS_PER_SCAN
-                  && StoredToken.parseBytes(value).isExpired(timeMillis)) {
+              StoredToken token = StoredToken.parseBytes(value);
+              totals.addToken(parseIdentifier(token), 1);
+              if (expiredKeys.size() < MAX_TOKENS_PER_SCAN && token.isExpired(timeMillis)) {
                 expiredKeys.add(key);
               }
             });
+    usage.finishScan(totals);
     if (expiredKeys.size() < MAX_TOKENS_PER_SCAN) {
       millisSinceScan = 0;
     }
@@ -44,6 +64,14 @@ final class TokenExpiry implements BackgroundTask {
         .gather(Gatherers.windowFixed(MAX_TOKENS_PER_EDIT))
         .map(RemovalChange::new)
         .toList();
+  }
+
+  private static TokenIdentifier parseIdentifier(StoredToken token) {
+    try {
+      return TokenIdentifier.parseBytes(token.identifier());
+    } catch (RemoteError e) {
+      throw new IllegalStateException("A stored token has a malformed identifier", e);
+    }
   }
 
   private record RemovalChange(List<byte[]> keys) implements Change {

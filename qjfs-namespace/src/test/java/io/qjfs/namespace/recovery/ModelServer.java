@@ -11,6 +11,7 @@ import io.qjfs.namespace.Change;
 import io.qjfs.namespace.ChangeMethod;
 import io.qjfs.namespace.ClientMethod;
 import io.qjfs.namespace.ClientMethods;
+import io.qjfs.namespace.MemoryAdmission;
 import io.qjfs.namespace.NamespaceOptions;
 import io.qjfs.namespace.ReadMethod;
 import io.qjfs.protocol.Caller;
@@ -64,7 +65,7 @@ final class ModelServer implements AutoCloseable {
         new ClientMethods(
             NamespaceOptions.createDefault("root"),
             blocks,
-            () -> true,
+            MemoryAdmission.createUnlimited(store),
             () -> CompletableFuture.completedFuture(true));
     context = methods.newContext();
   }

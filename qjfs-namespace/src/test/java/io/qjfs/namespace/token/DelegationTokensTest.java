@@ -7,6 +7,9 @@ import io.qjfs.namespace.CallContext;
 import io.qjfs.namespace.Change;
 import io.qjfs.namespace.ChangeMethod;
 import io.qjfs.namespace.ClientMethods;
+import io.qjfs.namespace.FakeBlockService;
+import io.qjfs.namespace.MemoryAdmission;
+import io.qjfs.namespace.MemoryLimits;
 import io.qjfs.namespace.NamespaceOptions;
 import io.qjfs.protocol.AuthenticationMethod;
 import io.qjfs.protocol.Caller;
@@ -47,7 +50,11 @@ class DelegationTokensTest {
           1 << 28, BlockListener.NONE, new InodeAttributes("root", "root", 0755, 0, 0));
 
   private final ClientMethods methods =
-      new ClientMethods(NamespaceOptions.createDefault("root"), null, () -> true, null);
+      new ClientMethods(
+          NamespaceOptions.createDefault("root"),
+          new FakeBlockService(),
+          new MemoryAdmission(new MemoryLimits(100_000, 0), store, () -> 0, () -> 0),
+          null);
   private long timeMillis;
   private CompletableFuture<?> confirmRound = CompletableFuture.completedFuture(null);
   private final TokenVerifier verifier =
@@ -85,6 +92,12 @@ class DelegationTokensTest {
     var request = GetDelegationTokenRequestProto.newBuilder().setRenewer("alice");
     return GetDelegationTokenResponseProto.parseFrom(callMethod("getDelegationToken", request))
         .getToken();
+  }
+
+  private void issueTokens(int tokenCount) throws Exception {
+    for (int index = 0; index < tokenCount; index++) {
+      issueToken();
+    }
   }
 
   private long renewToken(TokenProto token) throws Exception {
@@ -137,6 +150,25 @@ class DelegationTokensTest {
     commitChange(removals.getFirst());
     assertThat(renewToken(renewed)).isEqualTo(210);
     assertThatThrownBy(() -> renewToken(expired)).hasMessageContaining("unknown");
+  }
+
+  @Test
+  void oneUserCannotTakeAllTokensEvenAfterARecount() throws Exception {
+    TokenProto first = issueToken();
+    assertThatThrownBy(() -> issueTokens(2000))
+        .hasMessageContaining("delegation tokens of user=alice");
+    methods.becomeActive(store.getLatestView());
+    methods.collectBackgroundChanges(createContext(), 0, 0);
+    assertThatThrownBy(() -> issueTokens(50))
+        .hasMessageContaining("delegation tokens of user=alice");
+
+    var bob =
+        new Caller("bob", Set.of(), ALICE.remoteAddress(), AuthenticationMethod.KERBEROS, null);
+    byte[] request =
+        GetDelegationTokenRequestProto.newBuilder().setRenewer("bob").build().toByteArray();
+    commitChange(
+        ((ChangeMethod) methods.find(Protocols.CLIENT, "getDelegationToken")).parse(bob, request));
+    assertThat(renewToken(first)).isEqualTo(100);
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.qjfs.blocks.BlockStatistics;
 import io.qjfs.common.tls.TlsIdentity;
 import io.qjfs.journal.JournalServerStatus;
 import io.qjfs.journal.JournalStatus;
+import io.qjfs.namespace.MemoryStatistics;
 import io.qjfs.server.status.JournalProcessStatus;
 import io.qjfs.server.status.NamespaceServerStatus;
 import io.qjfs.server.status.ProcessStatus;
@@ -60,10 +61,16 @@ final class ClusterWarnings {
         .filter(Objects::nonNull)
         .forEach(warnings::add);
     BlockStatistics blocks = namespace.blocks();
-    long memoryPercent =
-        100 * (namespace.storeBytes() + blocks.indexBytes()) / namespace.memoryLimitBytes();
+    long memoryPercent = 100 * namespace.getUsedBytes() / namespace.memoryLimitBytes();
     if (memoryPercent >= MAX_MEMORY_PERCENT) {
       warnings.add("%s uses %d%% of its memory limit".formatted(status.id(), memoryPercent));
+    }
+    MemoryStatistics memory = namespace.memory();
+    long openFilePercent =
+        memory == null ? 0 : 100 * memory.openFileBytes() / memory.openFileLimitBytes();
+    if (openFilePercent >= MAX_MEMORY_PERCENT) {
+      warnings.add(
+          "%s uses %d%% of its memory for open files".formatted(status.id(), openFilePercent));
     }
     if (status.state() == NamespaceServerStatus.State.ACTIVE) {
       if (blocks.missingBlockCount() > 0) {

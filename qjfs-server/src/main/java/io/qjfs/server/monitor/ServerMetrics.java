@@ -6,6 +6,7 @@ import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.JournalServerStatus;
 import io.qjfs.journal.JournalStatus;
+import io.qjfs.namespace.MemoryStatistics;
 import io.qjfs.protocol.RpcStatistics;
 import io.qjfs.server.status.JournalProcessStatus;
 import io.qjfs.server.status.NamespaceServerStatus;
@@ -104,18 +105,29 @@ final class ServerMetrics {
                     statistic));
   }
 
+  private void addMemory(MemoryStatistics memory) {
+    metrics.addGauge("open_file_bytes", "Java heap of the open files.", memory.openFileBytes());
+    metrics.addGauge(
+        "open_file_limit_bytes", "Limit for the open files.", memory.openFileLimitBytes());
+    metrics.addGauge(
+        "client_record_bytes", "Client records of the retry table.", memory.clientRecordBytes());
+    metrics.addCounter(
+        "memory_refusals", "Changes refused for lack of memory.", memory.refusalCount());
+  }
+
   private void addNamespace(NamespaceServerStatus.Namespace namespace) {
     metrics.addGauge("applied_txid", "Last applied edit.", namespace.appliedTxid());
     metrics.addGauge("files", "Files.", namespace.fileCount());
     metrics.addGauge("directories", "Directories.", namespace.directoryCount());
     metrics.addGauge(
         "memory_used_bytes",
-        "Memory of the inode and block tables.",
-        namespace.storeBytes() + namespace.blocks().indexBytes());
+        "Memory of inodes, blocks, open files and client records.",
+        namespace.getUsedBytes());
     metrics.addGauge(
-        "memory_limit_bytes",
-        "Limit for the inode and block tables.",
-        namespace.memoryLimitBytes());
+        "memory_limit_bytes", "Limit for the used memory.", namespace.memoryLimitBytes());
+    if (namespace.memory() != null) {
+      addMemory(namespace.memory());
+    }
     RpcStatistics rpc = namespace.clientRpc();
     metrics.addGauge("client_connections", "Open client connections.", rpc.openConnections());
     metrics.addCounter(

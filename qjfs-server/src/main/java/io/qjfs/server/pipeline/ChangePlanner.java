@@ -41,7 +41,7 @@ final class ChangePlanner {
    */
   byte[] planCall(PendingChange.FromClient request, long timeMillis) {
     int callId = request.callId();
-    return switch (state.getRetryTable().findCall(request.clientKey(), callId)) {
+    return switch (state.getRetryTable().findCall(request.clientKey(), callId, request.isRetry())) {
       case RetryLookup.Absent.NEW_CALL -> executeCall(request, timeMillis);
       case RetryLookup.Recorded(byte[] outcome, _) -> addEmptyEdit(outcome);
       case RetryLookup.Absent.POSSIBLY_EVICTED ->
@@ -49,10 +49,7 @@ final class ChangePlanner {
               ErrorType.IO,
               "Outcome unknown: callId=%d is older than the retry table's outcomes for this client"
                   .formatted(callId));
-      case RetryLookup.Absent.CLIENT_LIMIT_REACHED ->
-          refuseCall(
-              ErrorType.RETRIABLE,
-              "The retry table is full: clientCount=" + state.getRetryTable().getClientCount());
+      case RetryLookup.Absent.NEW_CLIENT -> executeFirstCall(request, timeMillis);
     };
   }
 
@@ -80,14 +77,38 @@ final class ChangePlanner {
     }
   }
 
+  private byte[] executeFirstCall(PendingChange.FromClient request, long timeMillis) {
+    RetryTable retryTable = state.getRetryTable();
+    try {
+      context
+          .getAdmission()
+          .admitClient(
+              request.call().rpc().getCaller().user(),
+              retryTable.getUserRecordBytes(request.clientKey()),
+              retryTable.getFreeRecordBytes(),
+              RetryTable.CLIENT_RECORD_BYTES);
+    } catch (RemoteError refusal) {
+      // The refusal cannot be recorded, so a delayed earlier attempt may still be executed.
+      return refuseCall(
+          ErrorType.IO, (request.isRetry() ? "Outcome unknown: " : "") + refusal.getMessage());
+    }
+    return executeCall(request, timeMillis);
+  }
+
   private byte[] executeCall(PendingChange.FromClient request, long timeMillis) {
     byte[] outcome;
     ByteBuffer primitives;
     try {
       outcome = Outcomes.encodeResult(request.methodName(), planEdit(request.change(), timeMillis));
+      context
+          .getAdmission()
+          .admitEdit(edit.getCost(), () -> context.isSuperuser(request.call().rpc().getCaller()));
       primitives = edit.getPrimitives();
     } catch (RemoteError error) {
-      outcome = Outcomes.encodeError(error);
+      outcome =
+          state.getRetryTable().exceedsMeanOutcomeSize()
+              ? Outcomes.encodeShortError(error)
+              : Outcomes.encodeError(error);
       primitives = NO_PRIMITIVES;
     }
     batch.addCallEdit(request.clientKey(), request.callId(), outcome, primitives);

@@ -34,6 +34,9 @@ final class ChangeQueue {
 
   private static final int MAX_UNCOMMITTED_BYTES = 4 << 20;
 
+  /** A small edit can queue an event for each block of a file, or retain a large open file. */
+  private static final int MAX_UNPUBLISHED_HEAP_BYTES = 8 << 20;
+
   /** Queue length from which the calls of closed connections are removed. */
   private static final int MIN_PURGE_THRESHOLD = 16_384;
 
@@ -56,7 +59,7 @@ final class ChangeQueue {
   /** Retries whose originals are in uncommittedBatches. */
   private final List<PendingChange> waitingRetries = new ArrayList<>();
 
-  private final long[] keyDigests = new long[PREFETCH_GROUP_SIZE];
+  private final long[] keyHashes = new long[PREFETCH_GROUP_SIZE];
 
   /** Written so that the compiler keeps the prefetching loads. */
   int prefetchedSum;
@@ -101,7 +104,7 @@ final class ChangeQueue {
    */
   private boolean handleRetry(PendingChange.FromClient request) {
     if (!request.isRetry()
-        || !(state.getRetryTable().findCall(request.clientKey(), request.callId())
+        || !(state.getRetryTable().findCall(request.clientKey(), request.callId(), true)
             instanceof RetryLookup.Recorded original)) {
       return false;
     }
@@ -128,7 +131,9 @@ final class ChangeQueue {
   }
 
   boolean canWriteBatch(long nowNanos) {
-    if (queuedChanges.isEmpty() || uncommittedBytes > MAX_UNCOMMITTED_BYTES) {
+    if (queuedChanges.isEmpty()
+        || uncommittedBytes > MAX_UNCOMMITTED_BYTES
+        || (!uncommittedBatches.isEmpty() && exceedsUnpublishedHeap())) {
       return false;
     }
     return needsRollback
@@ -169,7 +174,9 @@ final class ChangeQueue {
         needsRollback = true;
         return;
       }
-      if (++editCount == MAX_BATCH_EDITS || batchWriter.getSizeBytes() >= MAX_BATCH_BYTES) {
+      if (++editCount == MAX_BATCH_EDITS
+          || batchWriter.getSizeBytes() >= MAX_BATCH_BYTES
+          || exceedsUnpublishedHeap()) {
         break;
       }
     }
@@ -183,6 +190,10 @@ final class ChangeQueue {
     journalAppender.accept(batch);
   }
 
+  private boolean exceedsUnpublishedHeap() {
+    return state.getStore().getMemoryUsage().getUnpublishedBytes() > MAX_UNPUBLISHED_HEAP_BYTES;
+  }
+
   private void prefetchGroup(Iterator<PendingChange> changes) {
     PendingChange[] group = new PendingChange[PREFETCH_GROUP_SIZE];
     int changeCount = 0;
@@ -194,10 +205,10 @@ final class ChangeQueue {
     for (int i = 0; i < changeCount; i++) {
       prefetchedSum += group[i].change().getClass().getModifiers();
       if (group[i] instanceof PendingChange.FromClient request) {
-        keyDigests[keyCount++] = request.clientKey().computeDigest();
+        keyHashes[keyCount++] = request.clientKey().computeLocalHash();
       }
     }
-    state.getRetryTable().prefetchClients(keyDigests, keyCount);
+    state.getRetryTable().prefetchClients(keyHashes, keyCount);
     NamespacePrefetcher prefetcher = state.getStore().getPrefetcher();
     for (int i = 0; i < changeCount; i++) {
       group[i].change().addPrefetchHints(prefetcher);

@@ -14,6 +14,7 @@ import java.util.Arrays;
 final class Outcomes {
   private static final char ERROR_TAG = 0;
   private static final int MAX_ERROR_CHARACTERS = 2000;
+  private static final int MAX_SHORT_ERROR_BYTES = 256;
 
   private Outcomes() {}
 
@@ -26,6 +27,12 @@ final class Outcomes {
     return prependTag(
         ERROR_TAG,
         text.substring(0, Math.min(text.length(), MAX_ERROR_CHARACTERS)).getBytes(UTF_8));
+  }
+
+  /** Like {@link #encodeError}, with a truncated message. */
+  static byte[] encodeShortError(RemoteError error) {
+    byte[] outcome = encodeError(error);
+    return Arrays.copyOf(outcome, Math.min(outcome.length, MAX_SHORT_ERROR_BYTES));
   }
 
   /** Returns the method's result, or throws the recorded error. */

@@ -25,6 +25,11 @@ public record ClientKey(long clientIdHigh, long clientIdLow, long userHash) {
     buffer.putLong(clientIdHigh).putLong(clientIdLow).putLong(userHash);
   }
 
+  /** Returns the hash for {@link RetryTable#prefetchClients}. */
+  public long computeLocalHash() {
+    return Hashes.hashLocally(clientIdHigh, clientIdLow, userHash);
+  }
+
   public long computeDigest() {
     return Hashes.combine(Hashes.combine(Hashes.combine(0, clientIdHigh), clientIdLow), userHash);
   }

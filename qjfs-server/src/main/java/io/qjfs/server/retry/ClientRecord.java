@@ -1,11 +1,15 @@
 package io.qjfs.server.retry;
 
 /**
- * Replicated state of one client. A sequence is a call ID extended to 64 bits, so that an outcome
- * from before the call IDs wrapped never matches a new call.
+ * State of one client. A sequence is a call ID extended to 64 bits, so that an outcome from before
+ * the call IDs wrapped never matches a new call. If the client's counter advances by more than 2^30
+ * between two changes, its new sequences lie far below its earlier ones.
  *
  * @param evictedSequence highest evicted sequence, or {@link #NO_SEQUENCE}
  * @param evictionServiceMillis service time of the latest eviction
+ * @param wrappedEvictedSequence highest evicted sequence far below evictedSequence, or {@link
+ *     #NO_SEQUENCE}. It is not replicated: it only detects delayed first attempts, which arrive on
+ *     a connection that this process had before it applied the eviction.
  */
 record ClientRecord(
     ClientKey key,
@@ -13,11 +17,15 @@ record ClientRecord(
     int outcomeCount,
     long highestSequence,
     long evictedSequence,
-    long evictionServiceMillis) {
+    long evictionServiceMillis,
+    long wrappedEvictedSequence) {
   static final long NO_SEQUENCE = Long.MIN_VALUE;
 
+  /** A first attempt that is this far below the highest evicted sequence has a wrapped call ID. */
+  private static final long MAX_FIRST_ATTEMPT_LAG = 1 << 24;
+
   static ClientRecord create(ClientKey key, int callId) {
-    return new ClientRecord(key, key.computeDigest(), 0, callId, NO_SEQUENCE, 0);
+    return new ClientRecord(key, key.computeDigest(), 0, callId, NO_SEQUENCE, 0, NO_SEQUENCE);
   }
 
   /** Returns the sequence nearest to highestSequence that equals callId modulo 2^31. */
@@ -25,24 +33,45 @@ record ClientRecord(
     return highestSequence + (((callId - (int) highestSequence) << 1) >> 1);
   }
 
+  /** Returns whether a call without an outcome in the table may have been executed. */
+  boolean isPossiblyEvicted(long sequence, boolean isRetry) {
+    return sequence <= evictedSequence
+        && (isRetry || !isWrapped(sequence) || sequence <= wrappedEvictedSequence);
+  }
+
   ClientRecord addOutcome(long sequence) {
-    long highest = Math.max(highestSequence, sequence);
     return new ClientRecord(
-        key, keyDigest, outcomeCount + 1, highest, evictedSequence, evictionServiceMillis);
+        key,
+        keyDigest,
+        outcomeCount + 1,
+        Math.max(highestSequence, sequence),
+        evictedSequence,
+        evictionServiceMillis,
+        wrappedEvictedSequence);
   }
 
   ClientRecord evictOutcome(long sequence, long serviceMillis) {
-    long evicted = Math.max(evictedSequence, sequence);
     return new ClientRecord(
-        key, keyDigest, outcomeCount - 1, highestSequence, evicted, serviceMillis);
+        key,
+        keyDigest,
+        outcomeCount - 1,
+        highestSequence,
+        Math.max(evictedSequence, sequence),
+        serviceMillis,
+        isWrapped(sequence) ? Math.max(wrappedEvictedSequence, sequence) : wrappedEvictedSequence);
   }
 
   ClientRecord clearEvictedSequence() {
-    return new ClientRecord(key, keyDigest, outcomeCount, highestSequence, NO_SEQUENCE, 0);
+    return new ClientRecord(
+        key, keyDigest, outcomeCount, highestSequence, NO_SEQUENCE, 0, NO_SEQUENCE);
   }
 
   long computeDigest() {
     long hash = Hashes.combine(Hashes.combine(keyDigest, outcomeCount), highestSequence);
     return Hashes.combine(Hashes.combine(hash, evictedSequence), evictionServiceMillis);
+  }
+
+  private boolean isWrapped(long sequence) {
+    return sequence + MAX_FIRST_ATTEMPT_LAG < evictedSequence;
   }
 }

@@ -91,7 +91,7 @@ final class OutcomeIndex {
   }
 
   private int getBucketIndex(int clientIndex, long sequence) {
-    long hash = Hashes.combine(Hashes.combine(0, clientIndex), sequence >> BUCKET_SEQUENCE_SHIFT);
+    long hash = Hashes.hashLocally(clientIndex, sequence >> BUCKET_SEQUENCE_SHIFT, 0);
     return (int) hash & (buckets.length - 1);
   }
 }

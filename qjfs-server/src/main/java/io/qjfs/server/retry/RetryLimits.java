@@ -5,15 +5,21 @@ package io.qjfs.server.retry;
  * limits still hold the same table.
  *
  * @param maxOutcomeCount outcomes retained, newest first
- * @param maxClientCount clients known at once; the oldest outcomes are evicted while more than half
- *     as many clients have outcomes in the table
+ * @param maxClientCount clients known at once
  * @param clientExpiryMillis service time for which a client's highest evicted call ID is retained
  */
 public record RetryLimits(int maxOutcomeCount, int maxClientCount, long clientExpiryMillis) {
-  public static final RetryLimits DEFAULT = new RetryLimits(1 << 24, 1 << 21, 3_600_000);
+  public static final RetryLimits DEFAULT = new RetryLimits(1 << 24, 1 << 25, 3_600_000);
+
+  static final long MEAN_OUTCOME_BYTES = 64;
+
+  /** The oldest outcomes are evicted while more clients have one, so that those clients expire. */
+  int getMaxClientsWithOutcomes() {
+    return Math.min(maxClientCount / 2, 1 << 22);
+  }
 
   /** Bounds memory when outcomes are long error messages: 1 GiB by default. */
   public long getMaxOutcomeBytes() {
-    return Math.max(64L * maxOutcomeCount, 1 << 20);
+    return Math.max(MEAN_OUTCOME_BYTES * maxOutcomeCount, 1 << 20);
   }
 }

@@ -11,7 +11,7 @@ public sealed interface RetryLookup {
     NEW_CALL,
     /** The call may have been executed and evicted, so it must not be executed. */
     POSSIBLY_EVICTED,
-    /** The call comes from a new client, and the table has no capacity for another client. */
-    CLIENT_LIMIT_REACHED
+    /** Like {@link #NEW_CALL}, but its outcome would also add a client record. */
+    NEW_CLIENT
   }
 }

@@ -22,13 +22,13 @@ public final class RetrySnapshot implements AutoCloseable {
   private static final int MAX_CHUNK_BYTES = 4 << 20;
 
   private final RetryTable.Counters counters;
-  private final ClientTable clients;
+  private final ClientRows clients;
   private final OutcomeLog log;
   private final Runnable releaseAction;
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
   RetrySnapshot(
-      RetryTable.Counters counters, ClientTable clients, OutcomeLog log, Runnable releaseAction) {
+      RetryTable.Counters counters, ClientRows clients, OutcomeLog log, Runnable releaseAction) {
     this.counters = counters;
     this.clients = clients;
     this.log = log;
@@ -41,7 +41,7 @@ public final class RetrySnapshot implements AutoCloseable {
    */
   public long writeChunks(ChunkSink sink) throws IOException {
     long totalBytes =
-        (clients.getClientCount() + 1L) * CLIENT_BYTES
+        (clients.getRowCount() + 1L) * CLIENT_BYTES
             + counters.endPosition()
             - counters.startPosition();
     ByteBuffer chunk = ByteBuffer.allocate((int) Math.min(totalBytes, MAX_CHUNK_BYTES));

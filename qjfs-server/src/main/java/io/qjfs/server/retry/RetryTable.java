@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RetryTable {
   public static final int MAX_OUTCOME_BYTES = 32 * 1024;
+  public static final long CLIENT_RECORD_BYTES = ClientRows.ROW_BYTES;
 
   private static final long INITIAL_COUNTERS_HASH = Hashes.combine(Hashes.combine(0, 0), 0);
 
@@ -24,6 +25,14 @@ public final class RetryTable {
         table.removeRecord(clientIndex);
       } else {
         table.putRecord(clientIndex, previous);
+      }
+    }
+
+    void restoreRow(ClientRows rows) {
+      if (previous == null) {
+        rows.removeRecord(clientIndex);
+      } else {
+        rows.putRecord(clientIndex, previous);
       }
     }
   }
@@ -81,16 +90,15 @@ public final class RetryTable {
   }
 
   /** Loads the rows of the first keyCount clients into the cache. Affects speed only. */
-  public void prefetchClients(long[] keyDigests, int keyCount) {
-    clients.prefetchRows(keyDigests, keyCount);
+  public void prefetchClients(long[] keyHashes, int keyCount) {
+    clients.keyIndex.prefetchRows(keyHashes, keyCount);
   }
 
-  public RetryLookup findCall(ClientKey key, int callId) {
-    int clientIndex = clients.findIndex(key);
+  /** Looks up a call. isRetry is false only if the client declares it a first attempt. */
+  public RetryLookup findCall(ClientKey key, int callId, boolean isRetry) {
+    int clientIndex = clients.keyIndex.findIndex(key);
     if (clientIndex < 0) {
-      return clients.getClientCount() < limits.maxClientCount()
-          ? RetryLookup.Absent.NEW_CALL
-          : RetryLookup.Absent.CLIENT_LIMIT_REACHED;
+      return RetryLookup.Absent.NEW_CLIENT;
     }
     ClientRecord client = clients.getRecord(clientIndex);
     long sequence = client.toSequence(callId);
@@ -103,22 +111,22 @@ public final class RetryTable {
       log.copyOutcome(position, ByteBuffer.wrap(outcome));
       return new RetryLookup.Recorded(outcome, position < getCommittedCounters().endPosition());
     }
-    return sequence <= client.evictedSequence()
+    return client.isPossiblyEvicted(sequence, isRetry)
         ? RetryLookup.Absent.POSSIBLY_EVICTED
         : RetryLookup.Absent.NEW_CALL;
   }
 
   /** Records the outcome that occupies length bytes of source at offset. */
   public void recordOutcome(ClientKey key, int callId, ByteBuffer source, int offset, int length) {
-    int clientIndex = clients.findIndex(key);
+    int clientIndex = clients.keyIndex.findIndex(key);
     if (clientIndex < 0) {
-      clientIndex = clients.findFreeIndex();
-      recordUndo(clientIndex, true);
+      clientIndex = clients.rows.findFreeIndex();
+      recordUndo(clientIndex, null);
       clients.putRecord(clientIndex, ClientRecord.create(key, callId));
     }
     ClientRecord client = clients.getRecord(clientIndex);
     long sequence = client.toSequence(callId);
-    updateClient(clientIndex, client.addOutcome(sequence));
+    updateClient(clientIndex, client, client.addOutcome(sequence));
     indexEntry(log.append(clientIndex, sequence, source, offset, length), clientIndex, sequence);
     // The copy in the log is still on its way to the cache, so the source is hashed.
     outcomeDigest +=
@@ -134,14 +142,16 @@ public final class RetryTable {
     return serviceMillis;
   }
 
-  public RetryLimits getLimits() {
-    return limits;
+  /** Returns whether long outcomes are about to displace many others. */
+  public boolean exceedsMeanOutcomeSize() {
+    return log.getEndPosition() - startPosition
+        > RetryLimits.MEAN_OUTCOME_BYTES * getOutcomeCount() + limits.getMaxOutcomeBytes() / 16;
   }
 
   public boolean exceedsLimits() {
     return getOutcomeCount() > limits.maxOutcomeCount()
         || log.getEndPosition() - startPosition > limits.getMaxOutcomeBytes()
-        || clients.getClientsWithOutcomes() > limits.maxClientCount() / 2;
+        || clients.getClientsWithOutcomes() > limits.getMaxClientsWithOutcomes();
   }
 
   public void evictOldestOutcome() {
@@ -152,19 +162,23 @@ public final class RetryTable {
     int clientIndex = log.getClientIndex(position);
     ClientRecord client = clients.getRecord(clientIndex);
     outcomeDigest -= computeEntryDigest(log, position, client, firstOrdinal++);
-    updateClient(clientIndex, client.evictOutcome(log.getSequence(position), serviceMillis));
+    updateClient(
+        clientIndex, client, client.evictOutcome(log.getSequence(position), serviceMillis));
     startPosition = log.getEntryEnd(position);
+  }
+
+  /** Returns a cutoff that expires about one second's clients, or 0 if none is due. */
+  public long findExpiryCutoffMillis() {
+    long cutoffMillis = clients.expiryIndex.getFirstIntervalEndMillis();
+    return cutoffMillis <= serviceMillis - limits.clientExpiryMillis() ? cutoffMillis : 0;
   }
 
   /** Removes evicted call IDs from before cutoffServiceMillis, and clients with no other state. */
   public void expireClients(long cutoffServiceMillis) {
-    for (int index = clients.findUsedIndex(0);
-        index >= 0;
-        index = clients.findUsedIndex(index + 1)) {
+    for (int index : clients.expiryIndex.collectRowsBefore(cutoffServiceMillis)) {
       ClientRecord client = clients.getRecord(index);
-      if (client.evictedSequence() != ClientRecord.NO_SEQUENCE
-          && client.evictionServiceMillis() < cutoffServiceMillis) {
-        updateClient(index, client.clearEvictedSequence());
+      if (client.evictionServiceMillis() < cutoffServiceMillis) {
+        updateClient(index, client, client.clearEvictedSequence());
         if (client.outcomeCount() == 0) {
           clients.removeRecord(index);
         }
@@ -198,8 +212,8 @@ public final class RetryTable {
 
   /** Captures the committed state for a checkpoint, which another thread then writes. */
   public RetrySnapshot pinSnapshot() {
-    ClientTable records = clients.copyTable();
-    getClientUndos().forEach(undo -> undo.restoreRecord(records));
+    ClientRows records = clients.rows.shareRows();
+    getClientUndos().forEach(undo -> undo.restoreRow(records));
     openSnapshotCount.incrementAndGet();
     return new RetrySnapshot(
         getCommittedCounters(), records, log.createReadView(), openSnapshotCount::decrementAndGet);
@@ -209,8 +223,18 @@ public final class RetryTable {
     return nextOrdinal - firstOrdinal;
   }
 
-  public int getClientCount() {
-    return clients.getClientCount();
+  /** Any thread. */
+  public long getClientRecordBytes() {
+    return CLIENT_RECORD_BYTES * clients.rows.getRowCount();
+  }
+
+  /** Returns the bytes of the client records that have the user of key. */
+  public long getUserRecordBytes(ClientKey key) {
+    return CLIENT_RECORD_BYTES * clients.getUserClientCount(key);
+  }
+
+  public long getFreeRecordBytes() {
+    return CLIENT_RECORD_BYTES * limits.maxClientCount() - getClientRecordBytes();
   }
 
   /** Returns the digest of the latest state, uncommitted changes included; 0 for a new table. */
@@ -238,17 +262,17 @@ public final class RetryTable {
     outcomeIndex.addEntry(position, clientIndex, sequence, committedStartPosition);
     if (openSnapshotCount.get() == 0) {
       log.releaseBefore(committedStartPosition);
+      clients.rows.endSharing();
     }
   }
 
-  private void updateClient(int clientIndex, ClientRecord record) {
-    recordUndo(clientIndex, false);
-    clients.putRecord(clientIndex, record);
+  private void updateClient(int clientIndex, ClientRecord previous, ClientRecord record) {
+    recordUndo(clientIndex, previous);
+    clients.replaceRecord(clientIndex, previous, record);
   }
 
-  private void recordUndo(int clientIndex, boolean isNewClient) {
+  private void recordUndo(int clientIndex, @Nullable ClientRecord previous) {
     if (!savepoints.isEmpty()) {
-      ClientRecord previous = isNewClient ? null : clients.getRecord(clientIndex);
       savepoints.getLast().clientUndos().add(new ClientUndo(clientIndex, previous));
     }
   }

@@ -63,7 +63,8 @@ public final class RetryTableLoader implements ChunkSink {
               chunk.getInt(),
               chunk.getLong(),
               chunk.getLong(),
-              chunk.getLong()));
+              chunk.getLong(),
+              ClientRecord.NO_SEQUENCE));
     }
   }
 

@@ -10,14 +10,10 @@ import java.util.Arrays;
  * applied from its encoded bytes before it can reach the journal.
  */
 public final class BatchWriter {
-  /** Expiry scans every client, so it runs only this many times per expiry period. */
-  private static final int EXPIRY_SCANS_PER_PERIOD = 16;
-
   private final ReplicatedState state;
   private final RetryTable retryTable;
   private ByteBuffer payload = ByteBuffer.allocate(1024);
   private int editCount;
-  private long nextExpiryServiceMillis;
 
   public BatchWriter(ReplicatedState state) {
     this.state = state;
@@ -58,11 +54,8 @@ public final class BatchWriter {
       retryTable.evictOldestOutcome();
     }
     long serviceMillis = retryTable.getServiceMillis();
-    long expiryMillis = retryTable.getLimits().clientExpiryMillis();
-    long expiryCutoffMillis = 0;
-    if (serviceMillis > Math.max(expiryMillis, nextExpiryServiceMillis)) {
-      nextExpiryServiceMillis = serviceMillis + expiryMillis / EXPIRY_SCANS_PER_PERIOD;
-      expiryCutoffMillis = serviceMillis - expiryMillis;
+    long expiryCutoffMillis = retryTable.findExpiryCutoffMillis();
+    if (expiryCutoffMillis > 0) {
       retryTable.expireClients(expiryCutoffMillis);
     }
     StateVersion version = state.sealUncommittedVersion(editCount);

@@ -3,6 +3,7 @@ package io.qjfs.server.status;
 import io.qjfs.blocks.BlockStatistics;
 import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.journal.JournalStatus;
+import io.qjfs.namespace.MemoryStatistics;
 import io.qjfs.protocol.RpcStatistics;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,8 @@ public record NamespaceServerStatus(
    *
    * @param digest the digest at {@code appliedTxid}
    * @param storeBytes off-heap memory of the inode tables
-   * @param memoryLimitBytes limit for {@code storeBytes} plus the block index
+   * @param memoryLimitBytes limit for {@link #getUsedBytes}
+   * @param memory null in the status of release 0.2.0
    */
   public record Namespace(
       long appliedTxid,
@@ -58,9 +60,14 @@ public record NamespaceServerStatus(
       long directoryCount,
       long storeBytes,
       long memoryLimitBytes,
+      @Nullable MemoryStatistics memory,
       JournalStatus journal,
       BlockStatistics blocks,
-      RpcStatistics clientRpc) {}
+      RpcStatistics clientRpc) {
+    public long getUsedBytes() {
+      return memory == null ? storeBytes + blocks.indexBytes() : memory.usedBytes();
+    }
+  }
 
   /**
    * Counts since the process started, and the rate and server-side latencies of the last second.

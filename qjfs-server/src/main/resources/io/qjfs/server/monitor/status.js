@@ -61,7 +61,7 @@ function getNamespaceCells(status, timeMillis) {
     return [state, `${amount} from ${progress.source}, ${progress.remainingSeconds} s left`];
   }
   if (!namespace) return [state];
-  const usedBytes = namespace.storeBytes + namespace.blocks.indexBytes;
+  const usedBytes = namespace.usedBytes;
   return [
     state,
     namespace.journal.epoch,

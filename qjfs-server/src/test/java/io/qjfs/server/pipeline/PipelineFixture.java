@@ -6,6 +6,8 @@ import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.protocol.Batch;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.namespace.ClientMethods;
+import io.qjfs.namespace.MemoryAdmission;
+import io.qjfs.namespace.MemoryLimits;
 import io.qjfs.namespace.NamespaceOptions;
 import io.qjfs.protocol.FakeCall;
 import io.qjfs.protocol.RpcHandler;
@@ -34,9 +36,17 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
       new ReplicatedState(
           NamespaceStore.createEmpty(
               1 << 26, blocks.getBlockListener(), new InodeAttributes("root", "root", 0755, 0, 0)),
-          new RetryTable(new RetryLimits(4, 16, 1000)));
+          new RetryTable(new RetryLimits(4, 100, 1000)));
   final ClientMethods methods =
-      new ClientMethods(NamespaceOptions.createDefault("root"), blocks, () -> true, () -> null);
+      new ClientMethods(
+          NamespaceOptions.createDefault("root"),
+          blocks,
+          new MemoryAdmission(
+              new MemoryLimits(1 << 26, 1 << 20),
+              state.getStore(),
+              blocks::getIndexBytes,
+              state.getRetryTable()::getClientRecordBytes),
+          () -> null);
   final RequestPipeline pipeline =
       new RequestPipeline(state, methods, this, InstantSource.system(), this);
   final RpcHandler handler = pipeline.createHandler(this, (_, _, _, _) -> {});

@@ -1,7 +1,7 @@
 package io.qjfs.server.retry;
 
-import static io.qjfs.server.retry.RetryLookup.Absent.CLIENT_LIMIT_REACHED;
 import static io.qjfs.server.retry.RetryLookup.Absent.NEW_CALL;
+import static io.qjfs.server.retry.RetryLookup.Absent.NEW_CLIENT;
 import static io.qjfs.server.retry.RetryLookup.Absent.POSSIBLY_EVICTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,7 +27,7 @@ class RetryTableTest {
     RetryTable table = new RetryTable(new RetryLimits(8, 8, 100));
     recordCall(table, new Call(ALICE, 7, OUTCOME));
     assertRecorded(table, new Call(ALICE, 7, OUTCOME));
-    assertThat(table.findCall(ClientKey.of(1, 2, "bob"), 7)).isEqualTo(NEW_CALL);
+    assertThat(table.findCall(ClientKey.of(1, 2, "bob"), 7, true)).isEqualTo(NEW_CLIENT);
   }
 
   @Test
@@ -36,13 +36,13 @@ class RetryTableTest {
     table.setServiceMillis(50);
     recordCall(table, new Call(ALICE, Integer.MAX_VALUE, OUTCOME));
     recordCall(table, new Call(ClientKey.of(3, 4, "bob"), 1, OUTCOME));
-    assertThat(table.findCall(ALICE, Integer.MAX_VALUE - 5)).isEqualTo(POSSIBLY_EVICTED);
-    assertThat(table.findCall(ALICE, 0)).isEqualTo(NEW_CALL);
+    assertThat(table.findCall(ALICE, Integer.MAX_VALUE - 5, true)).isEqualTo(POSSIBLY_EVICTED);
+    assertThat(table.findCall(ALICE, 0, true)).isEqualTo(NEW_CALL);
     table.expireClients(50);
-    assertThat(table.findCall(ALICE, Integer.MAX_VALUE)).isEqualTo(POSSIBLY_EVICTED);
+    assertThat(table.findCall(ALICE, Integer.MAX_VALUE, true)).isEqualTo(POSSIBLY_EVICTED);
     table.expireClients(51);
-    assertThat(table.findCall(ALICE, Integer.MAX_VALUE)).isEqualTo(NEW_CALL);
-    assertThat(table.getClientCount()).isEqualTo(1);
+    assertThat(table.findCall(ALICE, Integer.MAX_VALUE, true)).isEqualTo(NEW_CLIENT);
+    assertThat(table.getClientRecordBytes()).isEqualTo(RetryTable.CLIENT_RECORD_BYTES);
   }
 
   @Test
@@ -51,8 +51,46 @@ class RetryTableTest {
     for (int callId : new int[] {5, 700_000_000, 1_400_000_000, 2_100_000_000, 6}) {
       recordCall(table, new Call(ALICE, callId, OUTCOME));
     }
-    assertThat(table.findCall(ALICE, 5)).isEqualTo(NEW_CALL);
+    assertThat(table.findCall(ALICE, 5, true)).isEqualTo(NEW_CALL);
     assertRecorded(table, new Call(ALICE, 2_100_000_000, OUTCOME));
+  }
+
+  @Test
+  void changeAfterMoreThanHalfOfAllCallIdsIsExecutedExactlyOnce() {
+    RetryTable table = new RetryTable(new RetryLimits(1, 8, 100));
+    recordCall(table, new Call(ALICE, 5, OUTCOME));
+    recordCall(table, new Call(ALICE, 6, OUTCOME));
+    int callId = (1 << 30) + 1000;
+    assertThat(table.findCall(ALICE, callId, false)).isEqualTo(NEW_CALL);
+    assertThat(table.findCall(ALICE, callId, true)).isEqualTo(POSSIBLY_EVICTED);
+    recordCall(table, new Call(ALICE, callId, OUTCOME));
+    assertRecorded(table, new Call(ALICE, callId, OUTCOME));
+
+    recordCall(table, new Call(ALICE, callId + 1, OUTCOME));
+    for (int evictedId : new int[] {5, 6, callId}) {
+      assertThat(table.findCall(ALICE, evictedId, false)).isEqualTo(POSSIBLY_EVICTED);
+      assertThat(table.findCall(ALICE, evictedId, true)).isEqualTo(POSSIBLY_EVICTED);
+    }
+    assertThat(table.findCall(ALICE, callId + 2, false)).isEqualTo(NEW_CALL);
+  }
+
+  @Test
+  void steadyRateOfNewClientsNeedsABoundedTableAndForgetsNoneEarly() {
+    int clientsPerSecond = 100;
+    int expirySeconds = 60;
+    RetryTable table = new RetryTable(new RetryLimits(1, 1 << 20, 1000L * expirySeconds));
+    for (int number = 0; number < 1000 * clientsPerSecond; number++) {
+      table.setServiceMillis(1000L * number / clientsPerSecond);
+      recordCall(table, new Call(ClientKey.of(number, 0, "u"), 0, OUTCOME));
+      long cutoffMillis = table.findExpiryCutoffMillis();
+      if (cutoffMillis > 0) {
+        table.expireClients(cutoffMillis);
+      }
+      var oldestKey = ClientKey.of(Math.max(0, number - expirySeconds * clientsPerSecond), 0, "u");
+      assertThat(table.findCall(oldestKey, 0, true)).isNotIn(NEW_CALL, NEW_CLIENT);
+    }
+    assertThat(table.getClientRecordBytes() / RetryTable.CLIENT_RECORD_BYTES)
+        .isLessThan((expirySeconds + 2L) * clientsPerSecond);
   }
 
   @Test
@@ -61,7 +99,7 @@ class RetryTableTest {
     var counters = new RetryTable.Counters(0, 0, 0, 0, 0, 0);
     try (var snapshot =
         new RetrySnapshot(
-            counters, new ClientTable(), new OutcomeLog(), releaseCount::incrementAndGet)) {
+            counters, new ClientRows(), new OutcomeLog(), releaseCount::incrementAndGet)) {
       snapshot.writeChunks((_, _) -> {});
       assertThat(releaseCount).hasValue(1);
     }
@@ -75,7 +113,7 @@ class RetryTableTest {
       recordCall(table, new Call(ClientKey.of(callId / 100, 0, "u"), callId, new byte[20_000]));
     }
     assertThat(table.getOutcomeCount()).isBetween(40L, 53L);
-    assertThat(table.findCall(ALICE, 0)).isEqualTo(CLIENT_LIMIT_REACHED);
+    assertThat(table.getFreeRecordBytes()).isZero();
   }
 
   @Test
@@ -106,7 +144,8 @@ class RetryTableTest {
           assertThat(active.getDigest()).as("seed=%d", seed).isEqualTo(replica.getDigest());
           int evictedCount = Math.max(0, committed.size() - limits.maxOutcomeCount());
           for (Call call : committed.subList(0, evictedCount)) {
-            assertThat(active.findCall(call.key(), call.callId())).isEqualTo(POSSIBLY_EVICTED);
+            assertThat(active.findCall(call.key(), call.callId(), true))
+                .isEqualTo(POSSIBLY_EVICTED);
           }
           for (Call call : committed.subList(evictedCount, committed.size())) {
             assertRecorded(active, call);
@@ -158,7 +197,8 @@ class RetryTableTest {
       random.nextBytes(outcome);
       Call call =
           new Call(ClientKey.of(random.nextInt(6), 0, "u"), step * 4 + random.nextInt(60), outcome);
-      if (table.findCall(call.key(), call.callId()) == NEW_CALL) {
+      RetryLookup lookup = table.findCall(call.key(), call.callId(), true);
+      if (lookup == NEW_CALL || lookup == NEW_CLIENT) {
         recordCall(table, call);
         calls.add(call);
       }
@@ -198,7 +238,7 @@ class RetryTableTest {
   }
 
   private static void assertRecorded(RetryTable table, Call call) {
-    assertThat(table.findCall(call.key(), call.callId()))
+    assertThat(table.findCall(call.key(), call.callId(), true))
         .isInstanceOfSatisfying(
             RetryLookup.Recorded.class,
             recorded -> assertThat(recorded.outcome()).isEqualTo(call.outcome()));

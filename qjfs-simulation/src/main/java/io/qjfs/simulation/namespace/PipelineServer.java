@@ -5,6 +5,7 @@ import io.qjfs.blocks.BlockOptions;
 import io.qjfs.common.ClusterIdentity;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.namespace.ClientMethods;
+import io.qjfs.namespace.MemoryAdmission;
 import io.qjfs.namespace.NamespaceOptions;
 import io.qjfs.protocol.Protocols;
 import io.qjfs.protocol.RpcHandler;
@@ -108,7 +109,7 @@ final class PipelineServer implements PipelineListener {
         new ClientMethods(
             NamespaceOptions.createDefault(SimulatedCall.CALLER.user()),
             blocks,
-            () -> true,
+            MemoryAdmission.createUnlimited(state.getStore()),
             CompletableFuture::new);
     failoverMonitor =
         new FailoverMonitor(

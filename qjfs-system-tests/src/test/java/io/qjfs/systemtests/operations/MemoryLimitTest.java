@@ -38,8 +38,8 @@ class MemoryLimitTest {
       cluster.killNode(activeId);
       assertThat(cluster.waitForActive()).isEqualTo(standbyId);
       var file = new Path("/file");
-      assertThatThrownBy(() -> fileSystem.create(file).close())
-          .hasMessageContaining(EXPECTED_ERROR);
+      // What was too little for one attribute suffices for a few files.
+      assertThatThrownBy(() -> openFiles(fileSystem, 32)).hasMessageContaining(EXPECTED_ERROR);
       assertThat(fileSystem.getXAttr(new Path("/full/0"), XATTR_NAME)).isEqualTo(XATTR_VALUE);
 
       assertThat(fileSystem.delete(new Path("/full"), true)).isTrue();
@@ -61,6 +61,12 @@ class MemoryLimitTest {
             .getOutputOrThrow();
 
     assertThat(flags).contains("MaxHeapSize=" + (1L << 30), "MaxDirectMemorySize=" + (6L << 30));
+  }
+
+  private static void openFiles(FileSystem fileSystem, int count) throws IOException {
+    for (int index = 0; index < count; index++) {
+      fileSystem.create(new Path("/open" + index));
+    }
   }
 
   private static void addDirectories(FileSystem fileSystem, int count) throws IOException {

@@ -1,0 +1,143 @@
+package io.qjfs.store;
+
+import org.agrona.collections.Long2LongCounterMap;
+
+/**
+ * Sums of {@link MemoryCharges} by the owner of the inode. This is derived state: it is in neither
+ * the digest nor a checkpoint. Not thread-safe.
+ */
+final class MemoryAccounts {
+  /** Bounds the maps. Owners whose hashes agree in these bits share an account. */
+  static final int ACCOUNT_KEY_BITS = 20;
+
+  private final BlockListener blockIndex;
+  private final Long2LongCounterMap totalBytesByAccount = new Long2LongCounterMap(0);
+  private final Long2LongCounterMap openFileBytesByAccount = new Long2LongCounterMap(0);
+
+  /** The arguments of {@link #applyDelta} for each delta that can still be reverted. */
+  private final LongQueue undoLog = new LongQueue();
+
+  private long openFileBytes;
+  private long blockIndexBytes;
+
+  // Consecutive changes usually have one owner, and then form one delta.
+  private long pendingKey;
+  private long pendingTableBytes;
+  private long pendingOpenFileBytes;
+  private long pendingIndexBytes;
+
+  MemoryAccounts(BlockListener blockIndex) {
+    this.blockIndex = blockIndex;
+  }
+
+  /** Returns empty accounts for another thread, which {@link #transferTo} later merges. */
+  MemoryAccounts newWorkerAccounts() {
+    return new MemoryAccounts(blockIndex);
+  }
+
+  long computeIndexBytes(long blockCount, int replication) {
+    return blockCount * blockIndex.getIndexBytesPerBlock(replication);
+  }
+
+  /** Charges a closed file. Directories and open files are charged apart from their entries. */
+  void addEntry(Inode entry) {
+    if (entry.isClosedFileEntry()) {
+      addDelta(
+          entry.attributes.accountKey,
+          MemoryCharges.computeClosedFileBytes(entry),
+          0,
+          computeIndexBytes(entry.getBlockCount(), entry.attributes.getReplication()));
+    }
+  }
+
+  void addDirectory(Inode directory, int sign) {
+    long sizeBytes = MemoryCharges.computeDirectoryBytes(directory.attributes, directory.extension);
+    addDelta(directory.attributes.accountKey, sign * sizeBytes, 0, 0);
+  }
+
+  void addOpenFile(OpenFile file, int sign) {
+    addDelta(
+        file.header.accountKey(),
+        0,
+        sign * MemoryCharges.computeOpenFileBytes(file),
+        sign * computeIndexBytes(file.blockCount, file.header.replication()));
+  }
+
+  void addDelta(long accountKey, long tableDelta, long openFileDelta, long indexDelta) {
+    if (accountKey != pendingKey) {
+      flushDelta();
+      pendingKey = accountKey;
+    }
+    pendingTableBytes += tableDelta;
+    pendingOpenFileBytes += openFileDelta;
+    pendingIndexBytes += indexDelta;
+  }
+
+  long getTotalBytes(int accountKey) {
+    flushDelta();
+    return totalBytesByAccount.get(accountKey);
+  }
+
+  long getOpenFileBytes(int accountKey) {
+    flushDelta();
+    return openFileBytesByAccount.get(accountKey);
+  }
+
+  long getOpenFileBytes() {
+    return openFileBytes + pendingOpenFileBytes;
+  }
+
+  long getBlockIndexBytes() {
+    return blockIndexBytes + pendingIndexBytes;
+  }
+
+  /** Returns the position after all changes so far, for {@link #commitBefore}. */
+  long sealChanges() {
+    flushDelta();
+    return undoLog.getTailPosition();
+  }
+
+  void commitBefore(long position) {
+    undoLog.discardBefore(position);
+  }
+
+  /** Reverts the uncommitted changes. */
+  void rollBack() {
+    transferTo(newWorkerAccounts());
+  }
+
+  /** Moves the uncommitted changes to {@code target}. */
+  void transferTo(MemoryAccounts target) {
+    flushDelta();
+    while (!undoLog.isEmpty()) {
+      long accountKey = undoLog.removeFirst();
+      long tableDelta = undoLog.removeFirst();
+      long openFileDelta = undoLog.removeFirst();
+      long indexDelta = undoLog.removeFirst();
+      applyDelta(accountKey, -tableDelta, -openFileDelta, -indexDelta);
+      target.addDelta(accountKey, tableDelta, openFileDelta, indexDelta);
+    }
+  }
+
+  private void flushDelta() {
+    if ((pendingTableBytes | pendingOpenFileBytes | pendingIndexBytes) != 0) {
+      applyDelta(pendingKey, pendingTableBytes, pendingOpenFileBytes, pendingIndexBytes);
+      undoLog.addLast(pendingKey);
+      undoLog.addLast(pendingTableBytes);
+      undoLog.addLast(pendingOpenFileBytes);
+      undoLog.addLast(pendingIndexBytes);
+      pendingTableBytes = 0;
+      pendingOpenFileBytes = 0;
+      pendingIndexBytes = 0;
+    }
+  }
+
+  private void applyDelta(long accountKey, long tableDelta, long openFileDelta, long indexDelta) {
+    totalBytesByAccount.addAndGet(accountKey, tableDelta + openFileDelta + indexDelta);
+    if (openFileDelta != 0) {
+      openFileBytesByAccount.addAndGet(accountKey, openFileDelta);
+    }
+    openFileBytes += openFileDelta;
+    blockIndexBytes += indexDelta;
+  }
+}
