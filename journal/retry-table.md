@@ -62,6 +62,11 @@ At that size no step may scan or copy the table: linear hashing, a bitmap of ful
 eviction times, and copy-on-write pages for checkpoints. The hash chains have a random seed per process, because the
 digest's hash can be inverted.
 
+One run of the table alone (4 cores, shared with a build) took 5,000 new clients per second for three hours of service
+time: 54 million clients at 5.5 µs each, with eviction and expiry. It levelled off at 22.2 million records. Pinning them
+for a checkpoint took 21 ms, and the slowest batch 127 ms. Loading is serial: a checkpoint with 2.2 million records
+took 5 s.
+
 Long errors let one user evict everybody's outcomes in 170,000 calls. They are now cut once they take a sixteenth of
 the table beyond the mean size, which raises that to about 4 million calls (calculated).
 

@@ -8,7 +8,7 @@ import java.util.Optional;
  * @param clientThreads event loops for client calls; by default three for every eight cores, 24 at
  *     most
  * @param cpuPlacement whether busy event loops reserve CPUs, on a machine with 16 or more
- * @param memoryLimitBytes size of the inode and block tables at which creates are refused; by
+ * @param memoryLimitBytes limit for inodes, blocks, open files, tokens and client records; by
  *     default the machine's memory less the maximum heap, the retry table and 1 GiB, and at least
  *     an eighth of it
  * @param retryTableOutcomes outcomes of changes that are retained for retries
