@@ -102,18 +102,19 @@ final class MaintenanceScenarios {
       ScenarioRun.sleepSeconds(run.getSeconds());
       result.putFigure("checkpointSeconds", checkpoint.join());
       LoadSample sample = run.finishLoad();
-      checkRemainingFiles(
-          load, fileSystem, model.getFileCount() - subtree.getSummary().fileCount());
+      checkRemainingFiles(load, model.getFileCount() - subtree.getSummary().fileCount());
       return sample;
     }
   }
 
-  private static void checkRemainingFiles(
-      SiteLoad load, DistributedFileSystem fileSystem, long expectedCount) throws IOException {
+  private static void checkRemainingFiles(SiteLoad load, long expectedCount) throws IOException {
     var benchDirectory = new org.apache.hadoop.fs.Path(SiteLoad.BENCH_DIRECTORY);
-    long count =
-        fileSystem.getContentSummary(ROOT).getFileCount()
-            - fileSystem.getContentSummary(benchDirectory).getFileCount();
+    long count;
+    try (DistributedFileSystem fileSystem = load.openSuperuserFileSystem()) {
+      count =
+          fileSystem.getContentSummary(ROOT).getFileCount()
+              - fileSystem.getContentSummary(benchDirectory).getFileCount();
+    }
     if (count != expectedCount) {
       load.recordWrongAnswer(
           "Files outside %s: expected=%d, actual=%d"

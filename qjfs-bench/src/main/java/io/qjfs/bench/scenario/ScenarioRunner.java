@@ -52,6 +52,11 @@ public final class ScenarioRunner {
   private double warmupSeconds;
   private boolean failed;
 
+  // Failovers count from the end of the previous measurement, so none between two is missed.
+  private long failoverBaselineMillis = System.currentTimeMillis();
+  private int failoverBaselineCount;
+  private boolean previousScenarioAborted;
+
   public ScenarioRunner(TargetCluster cluster, SiteLoad load, ProgressLog log, Settings settings)
       throws IOException {
     this.cluster = cluster;
@@ -119,6 +124,7 @@ public final class ScenarioRunner {
         verifyNamespace(result);
       } catch (IOException | RuntimeException e) {
         failed = true;
+        previousScenarioAborted = true;
         result.putValue("error", Failures.describeFailure(e));
       }
       Measurement errors = load.takeErrors();
@@ -141,6 +147,11 @@ public final class ScenarioRunner {
       load.stopLoad();
     }
     cluster.waitUntilHealthy();
+    if (previousScenarioAborted) {
+      // Its own fault may have caused a failover.
+      resetFailoverBaseline();
+      previousScenarioAborted = false;
+    }
     double seconds =
         Objects.requireNonNullElse(
             settings.seconds().apply(scenario), (double) scenario.getDefaultSeconds());
@@ -148,8 +159,7 @@ public final class ScenarioRunner {
     if (settings.activeCoreCount() != null && settings.activeCoreCount() < cores.size()) {
       cluster.confineActive(run.findActive(), cores, settings.activeCoreCount());
     }
-    long preparationMillis = System.currentTimeMillis();
-    int startFailoverCount = load.getFailoverCount();
+
     if (scenario.restartsServer()) {
       if (load.getNamespace().getModel().getParameters().isAged()) {
         CheckpointAging.ageCheckpoint(run);
@@ -170,7 +180,9 @@ public final class ScenarioRunner {
     // Clients miss a server that takes over from itself, and a restarted server forgets its own.
     int failoverCount =
         Math.max(
-            load.getFailoverCount() - startFailoverCount, putTakeovers(preparationMillis, result));
+            load.getFailoverCount() - failoverBaselineCount,
+            putTakeovers(failoverBaselineMillis, result));
+    resetFailoverBaseline();
     result.putValue("failovers", failoverCount);
     // The faults that an operator injects into a running cluster are unknown.
     if (cluster.isLocal()) {
@@ -193,6 +205,11 @@ public final class ScenarioRunner {
             run.getFaultNanos());
       }
     }
+  }
+
+  private void resetFailoverBaseline() {
+    failoverBaselineMillis = System.currentTimeMillis();
+    failoverBaselineCount = load.getFailoverCount();
   }
 
   private void failIfPositive(String description, long count) {

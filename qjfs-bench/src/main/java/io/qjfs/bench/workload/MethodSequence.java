@@ -109,7 +109,7 @@ public final class MethodSequence {
           defineRead("getSnapshottableDirListing", "", ""),
           defineRead("listEncryptionZones", "id: 0", "hasMore: false"),
           defineRead("getDelegationToken", "renewer: 'yarn'", ""),
-          defineRead("reportBadBlocks", "", ""));
+          defineChange("reportBadBlocks", "", ""));
 
   /** The life of a file with a block that receives no data. It needs a storage node. */
   public static final List<MethodCall> BLOCK_CALLS =

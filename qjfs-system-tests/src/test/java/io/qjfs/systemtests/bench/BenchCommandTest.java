@@ -5,9 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.qjfs.harness.ClusterStatus;
 import io.qjfs.harness.Commands;
 import io.qjfs.harness.LocalCluster;
+import io.qjfs.harness.Polling;
+import io.qjfs.harness.Signal;
+import io.qjfs.harness.StockClients;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.security.AccessControlException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -52,6 +63,8 @@ class BenchCommandTest {
     JsonNode failover = results.get(2);
     assertThat(failover.required("failovers").asInt()).isPositive();
     assertThat(failover.required("stallMs").asDouble()).isPositive();
+    assertThat(failover.required("defaultTimeoutStallMs").asDouble()).isPositive();
+    assertThat(failover.required("checkpointAgeEdits").asLong()).isGreaterThanOrEqualTo(100);
     assertThat(failover.required("digestsEqual").asBoolean()).isTrue();
     assertThat(results.get(5).required("liveHeapBytes").asLong()).isPositive();
     assertThat(results.get(5).required("loadInodesPerSecond").asDouble()).isPositive();
@@ -59,7 +72,68 @@ class BenchCommandTest {
   }
 
   @Test
-  void loadsARunningClusterAndDetectsADifferentNamespace(@TempDir Path directory) {
+  void failsAfterAFalseFailoverOrADroppedAuditEntry(@TempDir Path directory) throws IOException {
+    Path auditDirectory =
+        Files.createSymbolicLink(
+            directory.resolve("audit"), Files.createDirectory(directory.resolve("audit-files")));
+    CompletableFuture<Commands.Result> bench =
+        CompletableFuture.supplyAsync(
+            () ->
+                runBench(
+                    "steady",
+                    "--site=fresh",
+                    "--set=audit.directory=" + auditDirectory,
+                    "--set=audit.max-file-bytes=10000",
+                    "--dir=" + directory.resolve("cluster")));
+    try {
+      Polling.waitForValue(
+          "the rotation of an audit file",
+          Duration.ofMinutes(5),
+          () -> auditDirectory.toFile().list((_, name) -> !name.endsWith("0001.jsonl")),
+          names -> names != null && names.length > 0);
+      long driverPid =
+          ProcessHandle.current()
+              .children()
+              .filter(
+                  child ->
+                      child.info().commandLine().orElse("").contains(auditDirectory.toString()))
+              .findAny()
+              .orElseThrow()
+              .pid();
+      // The run must not end before both faults have occurred.
+      Signal.STOP.sendTo(driverPid);
+      try {
+        // The servers cannot create further audit files.
+        Files.move(
+            Files.createFile(directory.resolve("file")),
+            auditDirectory,
+            StandardCopyOption.ATOMIC_MOVE);
+        overflowAuditQueue(directory.resolve("cluster/client"));
+        Polling.waitForValue(
+            "a handover",
+            Duration.ofMinutes(5),
+            () ->
+                LocalCluster.runQjfs(
+                    "admin", "failover", "--config=" + directory.resolve("cluster/qjfs.yaml")),
+            result -> result.exitCode() == 0);
+      } finally {
+        Signal.CONT.sendTo(driverPid);
+      }
+    } finally {
+      bench.join();
+    }
+
+    Commands.Result run = bench.join();
+    assertThat(run.exitCode()).as("%s", run).isEqualTo(3);
+    assertThat(run.errorOutput())
+        .contains("False failovers fail the run", "Dropped audit entries fail the run")
+        .doesNotContain("Wrong answer", "Failed call");
+    assertThat(parseResults(run).getFirst().has("error")).as("%s", run).isFalse();
+  }
+
+  @Test
+  void loadsARunningClusterAndDetectsADifferentNamespace(@TempDir Path directory)
+      throws IOException {
     try (LocalCluster cluster =
         LocalCluster.newBuilder(directory)
             .addArguments("--generate-scale", SCALE, "--generate-seed", "1")
@@ -72,6 +146,8 @@ class BenchCommandTest {
       runBench("steady", "--seed=1", clientOption, configOption, simulatorOption)
           .getOutputOrThrow();
 
+      assertRestrictedProjects(cluster);
+
       Commands.Result run = runBench("steady", "--seed=2", clientOption, simulatorOption);
       assertThat(run.exitCode()).as("%s", run).isEqualTo(3);
       assertThat(parseResults(run).getFirst().required("wrongAnswers").asLong()).isPositive();
@@ -83,6 +159,32 @@ class BenchCommandTest {
     Commands.Result run = runBench("steady", "--connections=0");
     assertThat(run.exitCode()).isEqualTo(2);
     assertThat(run.errorOutput()).contains("--connections must be a positive number");
+  }
+
+  /** Makes changes whose requests exceed the 32 MiB that the queue of audit entries retains. */
+  private static void overflowAuditQueue(Path clientDirectory) throws IOException {
+    try (DistributedFileSystem fileSystem =
+        StockClients.openFileSystem(
+            StockClients.loadConfiguration(clientDirectory), System.getProperty("user.name"))) {
+      for (int count = 0; count < 2300; count++) {
+        fileSystem.setXAttr(new org.apache.hadoop.fs.Path("/"), "user.filler", new byte[16_000]);
+      }
+    }
+  }
+
+  /** The benchmark's users may read everything, so this tries a user outside their groups. */
+  private static void assertRestrictedProjects(LocalCluster cluster) throws IOException {
+    int deniedCount = 0;
+    try (DistributedFileSystem fileSystem = cluster.openFileSystem("visitor")) {
+      for (FileStatus project : fileSystem.globStatus(new org.apache.hadoop.fs.Path("/*/*"))) {
+        try {
+          fileSystem.listStatus(project.getPath());
+        } catch (AccessControlException e) {
+          deniedCount++;
+        }
+      }
+    }
+    assertThat(deniedCount).isEqualTo(20);
   }
 
   private static Commands.Result runBench(String... arguments) {
