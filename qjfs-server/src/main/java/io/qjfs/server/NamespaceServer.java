@@ -187,6 +187,10 @@ public final class NamespaceServer implements AutoCloseable {
     admin.addHandler(
         AdminApi.CHECKPOINT_PATH, () -> checkpointer.writeCheckpoint(getService().getSnapshots()));
     admin.addHandler(
+        AdminApi.FORCE_RECOVERY_PATH,
+        AdminApi.RecoveryRequest.class,
+        request -> getService().forceRecoveries(request));
+    admin.addHandler(
         AdminApi.VERIFY_PATH, () -> checkpointer.verifyState(getService().getSnapshots()));
     var forcedClaims =
         new ForcedClaims(loader, checkpointer, resources.checkpoints(), context.rebuildRequests());

@@ -6,8 +6,10 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutorGroup;
 import io.qjfs.blocks.BlockManager;
+import io.qjfs.blocks.BlockRecoveries;
 import io.qjfs.blocks.ReportedIds;
 import io.qjfs.common.ClusterIdentity;
+import io.qjfs.common.admin.AdminException;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.net.Transport;
 import io.qjfs.common.placement.CpuPlacement;
@@ -18,6 +20,7 @@ import io.qjfs.journal.JournalStatus;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.runtime.JournalClientRuntime;
 import io.qjfs.journal.runtime.JournalEndpoint;
+import io.qjfs.namespace.BlockedRecovery;
 import io.qjfs.namespace.ClientMethods;
 import io.qjfs.namespace.MemoryAdmission;
 import io.qjfs.namespace.MemoryLimits;
@@ -34,6 +37,7 @@ import io.qjfs.server.pipeline.RequestPipeline;
 import io.qjfs.server.pipeline.ServerRole;
 import io.qjfs.server.state.ReplicatedState;
 import io.qjfs.server.state.StateVersion;
+import io.qjfs.server.status.AdminApi;
 import io.qjfs.server.status.NamespaceServerStatus;
 import io.qjfs.store.NamespaceReader;
 import io.qjfs.store.NamespaceView;
@@ -242,6 +246,22 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
 
   void purgeJournal(long txid) {
     journal.getExecutor().execute(() -> journal.getClient().purge(txid));
+  }
+
+  AdminApi.RecoveryReply forceRecoveries(AdminApi.RecoveryRequest request) throws AdminException {
+    BlockRecoveries recoveries = blocks.findRecoveries();
+    if (recoveries == null) {
+      throw new AdminException(AdminException.UNAVAILABLE, "The server is not active");
+    }
+    try (var reader = state.getStore().newReader()) {
+      var files = BlockedRecovery.listRecoveries(reader, recoveries, request.path());
+      if (request.acceptsDataLoss()) {
+        for (BlockedRecovery file : files) {
+          recoveries.forceRecovery(file.blockId());
+        }
+      }
+      return new AdminApi.RecoveryReply(files, files.size() < BlockedRecovery.MAX_LISTED_COUNT);
+    }
   }
 
   @Override

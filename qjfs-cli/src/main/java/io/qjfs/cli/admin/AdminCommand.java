@@ -28,7 +28,7 @@ import picocli.CommandLine.Option;
     name = "admin",
     description = "Show the status of a running cluster, and control it.",
     footer = "%nExample:%n  qjfs admin status",
-    subcommands = {VerifyCommand.class, ForceClaimCommand.class})
+    subcommands = {VerifyCommand.class, ForceClaimCommand.class, ForceRecoveryCommand.class})
 public final class AdminCommand {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 

@@ -1,5 +1,7 @@
 package io.qjfs.server.status;
 
+import io.qjfs.namespace.BlockedRecovery;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,15 @@ public final class AdminApi {
    * replies with an {@link OverrideReply}.
    */
   public static final String FORCE_CLAIM_PATH = "/force-claim";
+
+  /** On the active: takes a {@link RecoveryRequest} and replies with a {@link RecoveryReply}. */
+  public static final String FORCE_RECOVERY_PATH = "/force-recovery";
+
+  /** Selects the overdue block recoveries at or below {@code path}. */
+  public record RecoveryRequest(String path, boolean acceptsDataLoss) {}
+
+  /** Unless {@code isComplete}, further files may match. */
+  public record RecoveryReply(List<BlockedRecovery> files, boolean isComplete) {}
 
   /** A null target selects the most caught-up standby. */
   public record FailoverRequest(@Nullable String target) {}
