@@ -57,6 +57,20 @@ had merged `RBW` and `RWR`.
 - **The journaled length is no strict lower bound.** With several threads on one stream, a delayed `fsync` can record the
   previous block's length. As a strict bound it would block recoveries that have three intact replicas.
 
+## Measurements
+
+Three Apache DataNodes with 3 s heartbeats, two namespace servers and one journal server on a machine with 4 cores. The time
+runs from the first of 10 lease recoveries and 10 truncations until all 20 files are closed.
+
+| Fault | Three runs, in seconds |
+|---|---|
+| None | 2.0, 2.6, 2.2 |
+| One DataNode is frozen just before | 5.6, 5.8, 4.7 |
+| Two are frozen just before | 5.2, 4.5, 3.3 |
+| The active is killed after the calls | 0.9, 2.8, 3.2 |
+
+With two frozen DataNodes, 0.2.0 had not closed the first file of `BlockRecoveryTest` after 90 s.
+
 ## What the model test found
 
 - A truncation whose targets were all lost ignored a third replica, which the index had marked as corrupt for its length.
