@@ -11,6 +11,7 @@ import java.util.Set;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.AccessModeProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the empty tokens in an encoded response.
@@ -18,15 +19,22 @@ import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
  * @param path for each level of nesting, the numbers of the fields that lead to located blocks
  */
 record BlockTokenInserter(BlockTokens tokens, AccessModeProto mode, List<Set<Integer>> path) {
+  /** The previous token of a response, in which a file's last block usually occurs twice. */
+  private static final class PreviousToken {
+    long blockId;
+    byte @Nullable [] encoded;
+  }
+
   /** Rewrites the response that begins at {@code startIndex} and ends with {@code reply}. */
   void insertTokens(ByteBuf reply, int startIndex) throws RemoteError {
     byte[] response = ByteBufUtil.getBytes(reply, startIndex, reply.writerIndex() - startIndex);
-    copyMessage(new ProtoReader(response), reply.writerIndex(startIndex), 0);
+    copyMessage(new ProtoReader(response), reply.writerIndex(startIndex), 0, new PreviousToken());
   }
 
-  private void copyMessage(ProtoReader input, ByteBuf output, int depth) throws RemoteError {
+  private void copyMessage(ProtoReader input, ByteBuf output, int depth, PreviousToken previous)
+      throws RemoteError {
     if (depth == path.size()) {
-      copyLocatedBlock(input, output);
+      copyLocatedBlock(input, output, previous);
       return;
     }
     while (input.hasRemaining()) {
@@ -35,7 +43,7 @@ record BlockTokenInserter(BlockTokens tokens, AccessModeProto mode, List<Set<Int
       if (path.get(depth).contains(tag >>> 3)) {
         int enclosingLimit = input.beginMessage();
         int contentIndex = ProtoWriter.beginMessage(output, tag >>> 3);
-        copyMessage(input, output, depth + 1);
+        copyMessage(input, output, depth + 1, previous);
         ProtoWriter.endMessage(output, contentIndex);
         input.endMessage(enclosingLimit);
       } else {
@@ -45,22 +53,22 @@ record BlockTokenInserter(BlockTokens tokens, AccessModeProto mode, List<Set<Int
     }
   }
 
-  private void copyLocatedBlock(ProtoReader input, ByteBuf output) throws RemoteError {
+  private void copyLocatedBlock(ProtoReader input, ByteBuf output, PreviousToken previous)
+      throws RemoteError {
     int messageStart = input.getPosition();
     skipToField(input, LocatedBlockProto.B_FIELD_NUMBER);
     var block = new MessageFields(input.readBytes(), ExtendedBlockProto.NUMBYTES_FIELD_NUMBER);
     int tokenStart = skipToField(input, LocatedBlockProto.BLOCKTOKEN_FIELD_NUMBER);
     input.skipBytes(input.readLength());
     output.writeBytes(input.getArray(), messageStart, tokenStart - messageStart);
+    long blockId = block.getLong(ExtendedBlockProto.BLOCKID_FIELD_NUMBER);
+    if (previous.encoded == null || previous.blockId != blockId) {
+      String poolId = block.getString(ExtendedBlockProto.POOLID_FIELD_NUMBER);
+      previous.blockId = blockId;
+      previous.encoded = tokens.createToken(poolId, blockId, mode).toByteArray();
+    }
     ProtoWriter.writeBytesField(
-        output,
-        LocatedBlockProto.BLOCKTOKEN_FIELD_NUMBER,
-        tokens
-            .createToken(
-                block.getString(ExtendedBlockProto.POOLID_FIELD_NUMBER),
-                block.getLong(ExtendedBlockProto.BLOCKID_FIELD_NUMBER),
-                mode)
-            .toByteArray());
+        output, LocatedBlockProto.BLOCKTOKEN_FIELD_NUMBER, previous.encoded);
     output.writeBytes(
         input.getArray(), input.getPosition(), input.getLimit() - input.getPosition());
   }
