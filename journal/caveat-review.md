@@ -11,9 +11,9 @@ or a leak under the default settings.
 | A lowered and raised replication protects only the lower count | Fixed: [replica-exclusions.md](replica-exclusions.md) |
 | A checksum failure is forgotten at a failover | The same |
 | `reportBadBlocks` needs no permission | The same |
-| Servers that disagree about racks can delete one replica too many | Every active now knows the deletions of the earlier ones. |
-| Deleting a damaged replica can rely on a replica whose deletion is pending | The same |
-| A block whose replicas share a rack is never spread | The index scan finds it (`ReplicaRepairTest`). |
+| Servers that disagree about racks can delete one replica too many | Every active now knows the deletions of the earlier ones, except a repeated command that meets a later copy. This is argued; no test gives servers different racks. |
+| Deleting a damaged replica can rely on a replica whose deletion is pending | The same, with the same exception; `ReplicaSafetyTest` now has corrupt replicas. |
+| A block whose replicas share a rack is never spread | The index scan finds it (`ReplicaRepairTest`). With 20 million blocks on a busy 8-core machine, four alternating passes took 4.7 to 5.2 ns of CPU per block without the check and 7.8 to 12.3 with it. Only an active with several racks checks. |
 | No storage types | Placement chose nodes without a DISK storage, so writes failed. It now follows the HOT policy that the server had always reported. |
 | `listCorruptFileBlocks` is empty until the next scan | See below. |
 | Users lose their groups while the name service fails | See below. |

@@ -3,6 +3,7 @@ package io.qjfs.blocks;
 import static io.qjfs.blocks.BlockStatistics.UNKNOWN_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.qjfs.blocks.ReplicaExclusion.Reason;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -202,5 +203,16 @@ class ReplicaRepairTest {
 
     assertThat(server.manager.getStatistics().missingBlockCount()).isZero();
     assertThat(server.manager.getStatistics().underReplicatedBlockCount()).isEqualTo(UNKNOWN_COUNT);
+  }
+
+  @Test
+  void boundsExclusionsPerNodeAndInTotal() {
+    ExclusionTable table = new ExclusionTable();
+    for (int blockId = 0; blockId < 200_000; blockId++) {
+      table.requestAddition(new ReplicaExclusion(Reason.DELETION, blockId, 1001, blockId / 5000));
+    }
+
+    assertThat(table.getExclusions(Reason.DELETION, 0)).hasSize(ExclusionTable.MAX_COUNT_PER_NODE);
+    assertThat(table.getExclusions()).hasSize(ExclusionTable.MAX_COUNT_PER_REASON);
   }
 }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,7 +49,7 @@ class RackLossTest {
           TIMEOUT,
           fileSystem::getLowRedundancyBlocksCount,
           count -> count == 0);
-      assertThat(fileSystem.getMissingBlocksCount()).isZero();
+      assertThat(waitForKnownCount(fileSystem::getMissingBlocksCount)).isZero();
 
       cluster.killNode(cluster.waitUntilHealthy().active());
       simulator.startRack(TOPOLOGY, 0);
@@ -59,8 +60,12 @@ class RackLossTest {
               simulator::getStatistics,
               statistics -> statistics.replicaCount() <= initialReplicaCount);
       assertThat(result.replicaCount()).isEqualTo(initialReplicaCount);
-      assertThat(fileSystem.getMissingBlocksCount()).isZero();
-      assertThat(fileSystem.getLowRedundancyBlocksCount()).isZero();
+      assertThat(waitForKnownCount(fileSystem::getMissingBlocksCount)).isZero();
+      assertThat(waitForKnownCount(fileSystem::getLowRedundancyBlocksCount)).isZero();
     }
+  }
+
+  private static long waitForKnownCount(Callable<Long> query) {
+    return Polling.waitForValue("a known count", TIMEOUT, query, count -> count >= 0);
   }
 }
