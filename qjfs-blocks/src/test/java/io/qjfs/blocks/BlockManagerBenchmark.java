@@ -220,7 +220,7 @@ final class BlockManagerBenchmark {
     server.addCompleteBlock(lastBlockId, 3);
     server.advanceSeconds(12);
     long startNanos = System.nanoTime();
-    while (server.manager.getStatistics().missingBlockCount() == 0) {
+    while (server.manager.getStatistics().missingBlockCount() <= 0) {
       server.manager.runMaintenance();
     }
     System.out.printf(
