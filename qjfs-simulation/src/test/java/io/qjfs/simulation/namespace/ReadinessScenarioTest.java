@@ -1,5 +1,6 @@
 package io.qjfs.simulation.namespace;
 
+import static io.qjfs.journal.JournalOptions.DEFAULTS;
 import static io.qjfs.simulation.environment.World.MICROSECOND;
 import static io.qjfs.simulation.environment.World.MILLISECOND;
 import static io.qjfs.simulation.environment.World.SECOND;
@@ -23,13 +24,25 @@ import org.junit.jupiter.api.Test;
 
 /** Readiness and automatic handovers of three loaded namespace servers, in simulated time. */
 class ReadinessScenarioTest {
+  private static final JournalOptions OPTIONS =
+      new JournalOptions(
+          DEFAULTS.leaseTimeout(),
+          DEFAULTS.confirmTimeout(),
+          DEFAULTS.commitTimeout(),
+          DEFAULTS.progressTimeout(),
+          DEFAULTS.clientContactTimeout(),
+          DEFAULTS.scrubInterval(),
+          8192,
+          DEFAULTS.cacheBytes(),
+          DEFAULTS.windowBytes(),
+          DEFAULTS.readBytes());
+
   private final World world = new World(1, null);
 
   @AutoClose
   private final SimulatedCluster cluster =
       new SimulatedCluster(
-          world,
-          new ClusterSettings(3, 3, JournalOptions.DEFAULTS, 200 * MICROSECOND, 400 * MICROSECOND));
+          world, new ClusterSettings(3, 3, OPTIONS, 200 * MICROSECOND, 400 * MICROSECOND));
 
   private NamespaceWorkload workload;
   private NamespaceNode active;
