@@ -49,6 +49,10 @@ retain as much again. Moving open files off the heap was not tried: it replaces 
 | An empty repeated message has 2 bytes and becomes an object | Gigabytes per request | Reading | The objects are estimated first. |
 | The inode tables keep freed memory, which the block index cannot use | Twice the limit | Reading | It counts beyond an eighth of the limit. |
 
+The first form of the last rule refused everybody. A replay keeps the old and the new nodes of a large version at
+once, so `ClientLimitsTest` restarted into a server with more freed memory than the active had ever had, where even a
+user with one file could not create another. Users below 1/64 of the limit are now exempt.
+
 ## Not solved
 
 - Each heap bound holds alone, but their sum exceeds the heap: three copies of the open files, four request budgets

@@ -36,6 +36,9 @@ public final class MemoryAdmission {
   /** Freed memory that stays resident may exceed the limit by this fraction of it. */
   private static final int FRAGMENTATION_DIVISOR = 8;
 
+  /** Fragmentation never stops a user who holds less than 1/64 of the limit. */
+  private static final int MIN_FREE_RESIDENT_DIVISOR = 64 * SHARE_FACTOR;
+
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private enum Table {
@@ -104,8 +107,7 @@ public final class MemoryAdmission {
     String user = owner.getOwner();
     long userBytes = usage.getOwnerBytes(owner);
     checkShare(Table.TOTAL, user, userBytes, cost.getTotalBytes(), freeBytes, isExtended);
-    long freeResidentBytes =
-        freeBytes + limits.totalBytes() / FRAGMENTATION_DIVISOR - usage.getFreedTableBytes();
+    long freeResidentBytes = computeFreeResidentBytes(freeBytes);
     checkShare(
         Table.RESIDENT, user, userBytes, cost.getTotalBytes(), freeResidentBytes, isExtended);
     if (cost.getOpenFileBytes() > 0) {
@@ -167,6 +169,14 @@ public final class MemoryAdmission {
             sampledIndexBytes,
             usage.getOpenFileBytes());
     return Math.min(limits.totalBytes() - usedBytes, usage.getFreeAddressBytes());
+  }
+
+  /** Open files are left out, because the heap has its own allowance. */
+  private long computeFreeResidentBytes(long freeBytes) {
+    long allowedBytes =
+        freeBytes + usage.getOpenFileBytes() + limits.totalBytes() / FRAGMENTATION_DIVISOR;
+    return Math.max(
+        allowedBytes - usage.getFreedTableBytes(), limits.totalBytes() / MIN_FREE_RESIDENT_DIVISOR);
   }
 
   /** The index grows only after a commit or a report, so its expected size counts until then. */

@@ -80,6 +80,9 @@ class MemoryAdmissionTest {
     }
     fillBlockIndex();
     assertThat(namespace.getMemoryStatistics().usedBytes()).isLessThan(LIMITS.totalBytes() / 4);
+
+    // A replay can leave more memory resident than the active ever admitted.
+    namespace.blockIndexBytes = LIMITS.totalBytes() / 2;
     namespace.writeFile(BOB, "/bob", 10);
   }
 
