@@ -130,10 +130,7 @@ class SecureDataNodeTest {
     assertThat(readWithSasl(getBlocks(path).getLast(), token)).isEqualTo(Status.ERROR_ACCESS_TOKEN);
     token.getPassword()[0] ^= 1;
     assertThatIOException().isThrownBy(() -> readWithSasl(block, token));
-    try (Socket socket = new Socket("127.0.0.1", block.getLocations()[0].getXferPort())) {
-      var streams = new IOStreamPair(socket.getInputStream(), socket.getOutputStream());
-      assertThatIOException().isThrownBy(() -> readBlock(streams, block, new Token<>()));
-    }
+    assertThatIOException().isThrownBy(() -> readWithoutCredentials(block));
     try (IOStreamPair streams =
         connectWithSasl(block, getBlocks(path).getFirst().getBlockToken())) {
       assertThat(readBlock(streams, block, new Token<>())).isEqualTo(Status.ERROR_ACCESS_TOKEN);
@@ -258,28 +255,36 @@ class SecureDataNodeTest {
 
   @Test
   @Order(Integer.MAX_VALUE)
-  void encryptsTransfersWithADataEncryptionKey() throws Exception {
+  void protectsAndEncryptsFilesFromBeforeSecureStorage() throws Exception {
+    restartCluster("security.kerberos.secure-storage=false");
+    Path path = writeFile("/insecure", DATA.length);
+    assertThat(readWithoutCredentials(getBlocks(path).getFirst())).isEqualTo(Status.SUCCESS);
+
+    restartCluster(
+        "security.kerberos.secure-storage=true",
+        "security.kerberos.protection=authentication",
+        "security.kerberos.encrypt-data-transfer=true");
+    assertContent(path, DATA.length);
+    LocatedBlock block = getBlocks(path).getFirst();
+    assertThatIOException().isThrownBy(() -> readWithoutCredentials(block));
+    assertContent(writeFile("/encrypted", DATA.length), DATA.length);
+    assertThat(fileSystem.getClient().getEncryptionKey()).isNotNull();
+    assertReportIsVerified("/encrypted-report");
+  }
+
+  private void restartCluster(String... overrides) throws Exception {
+    fileSystem.close();
     cluster.stopAllNodes();
     java.nio.file.Path configFile = clusterDirectory.resolve("qjfs.yaml");
     Files.writeString(
-        configFile,
-        ClusterConfig.applyOverrides(
-            Files.readString(configFile),
-            List.of(
-                "security.kerberos.protection=authentication",
-                "security.kerberos.encrypt-data-transfer=true")));
+        configFile, ClusterConfig.applyOverrides(Files.readString(configFile), List.of(overrides)));
     LocalCluster.runQjfs(
             "client-config",
             "--config=" + configFile,
             "--force",
             "--output=" + clusterDirectory.resolve("client"))
         .getOutputOrThrow();
-    fileSystem.close();
     restoreCluster();
-
-    assertContent(writeFile("/encrypted", DATA.length), DATA.length);
-    assertThat(fileSystem.getClient().getEncryptionKey()).isNotNull();
-    assertReportIsVerified("/encrypted-report");
   }
 
   @Test
@@ -393,6 +398,15 @@ class SecureDataNodeTest {
       throws IOException {
     try (IOStreamPair streams = connectWithSasl(block, token)) {
       return readBlock(streams, block, token);
+    }
+  }
+
+  private static Status readWithoutCredentials(LocatedBlock block) throws IOException {
+    try (Socket socket = new Socket("127.0.0.1", block.getLocations()[0].getXferPort())) {
+      return readBlock(
+          new IOStreamPair(socket.getInputStream(), socket.getOutputStream()),
+          block,
+          new Token<>());
     }
   }
 
