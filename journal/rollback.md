@@ -54,8 +54,10 @@ only then. The first version of the restore test expected that earlier.
 A txid no longer names one edit, so states and checkpoints carry their epoch. Deriving the incarnation from the counters was
 rejected: between the epoch-start record and the edit that raises them, a valid state would look rolled back.
 
-A journal server renames the segments that it rolls back, and copies only the one that it shortens. Copying all of them would
-need free space, and could outlast the writer's timeout.
+A journal server keeps hard links to the segments that it rolls back, and copies only the one that it shortens. Copying all of them
+would need free space, and could outlast the writer's timeout. The first version renamed them. One seed of 8,000 (15594) filled the
+disk between the renaming and the write of the state file, and the server then promised a log position that it no longer held. The change to links
+first omitted the deletion of an emptied log, so a new segment overwrote its own copy; the power-loss scenario caught that.
 
 Wrong guess: that a standby's pending tail request reveals a rollback by itself. In a scripted test it stayed at the journal
 server that had missed the rollback, and nobody told the standby. Requests at such servers no longer count as pending.

@@ -94,6 +94,7 @@ class ForcedClaimScenarioTest extends ScenarioTestBase {
     jn3.getDisk().scheduleCrash(operationCount, jn3::cutPower);
     reconnect(ns1, jn3);
     runUntil(() -> jn3.getProcess() == null);
+    assertThat(jn3.hasDamagedSegment()).isFalse();
     jn3.start();
     waitUntilJn3HasCaughtUp();
     assertThat(jn3.getDisk().listFiles())

@@ -20,6 +20,9 @@ public interface Disk {
   /** Renames atomically, replacing {@code targetName}. */
   void renameFile(String sourceName, String targetName) throws IOException;
 
+  /** Adds the hard link {@code linkName}, which must not exist. */
+  void linkFile(String name, String linkName) throws IOException;
+
   /** Deletes a file if it exists. */
   void deleteFile(String name) throws IOException;
 

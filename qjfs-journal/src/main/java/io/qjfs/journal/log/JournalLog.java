@@ -190,6 +190,9 @@ public final class JournalLog {
     commitTxid = Math.min(commitTxid, txid);
     finalTxid = Math.min(finalTxid, txid);
     persistState(() -> {});
+    if (becomesEmpty) {
+      queue.submitWrite(files -> files.deleteSegments(affected), () -> {});
+    }
     truncateAfter(txid);
   }
 

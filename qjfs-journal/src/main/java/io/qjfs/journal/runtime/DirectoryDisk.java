@@ -59,6 +59,11 @@ record DirectoryDisk(Path directory) implements Disk {
   }
 
   @Override
+  public void linkFile(String name, String linkName) throws IOException {
+    Files.createLink(directory.resolve(linkName), directory.resolve(name));
+  }
+
+  @Override
   public void deleteFile(String name) throws IOException {
     Files.deleteIfExists(directory.resolve(name));
   }

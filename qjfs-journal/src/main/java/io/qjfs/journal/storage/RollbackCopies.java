@@ -17,24 +17,25 @@ public final class RollbackCopies {
   private RollbackCopies() {}
 
   /**
-   * Renames those of {@code segmentTxids} that start after {@code lastTxid}, and copies the others.
-   * It proceeds from the end of the log, because recovery deletes the segments after a gap.
+   * Links those of {@code segmentTxids} that start after {@code lastTxid}, and copies the others.
+   * The log stays intact, because the state file still describes it.
    */
   static void saveSegments(Disk disk, NavigableSet<Long> segmentTxids, long lastTxid, long epoch)
       throws IOException {
     NavigableSet<Long> existing = SegmentFormat.listSegments(disk);
     existing.retainAll(segmentTxids);
-    for (long segmentTxid : existing.reversed()) {
+    for (long segmentTxid : existing) {
       String name = SegmentFormat.getFileName(segmentTxid);
       String copyName = NAME_PREFIX + epoch + "-" + name;
       if (segmentTxid > lastTxid) {
-        disk.renameFile(name, copyName);
+        disk.deleteFile(copyName);
+        disk.linkFile(name, copyName);
       } else {
         copyFile(disk, name);
         disk.renameFile(TEMPORARY_NAME, copyName);
       }
-      disk.syncDirectory();
     }
+    disk.syncDirectory();
   }
 
   private static void copyFile(Disk disk, String name) throws IOException {

@@ -130,6 +130,12 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
+  public void linkFile(String name, String linkName) throws IOException {
+    FileContent content = getContent(name);
+    changeEntries("link", entries -> entries.put(linkName, content));
+  }
+
+  @Override
   public void deleteFile(String name) {
     if (files.containsKey(name)) {
       changeEntries("delete", entries -> entries.remove(name));
