@@ -56,7 +56,7 @@ final class SparseTable implements RowTable, AutoCloseable {
   private static final int SHRINK_DIVISOR = 12;
 
   private static final int SHRINK_STEP_POSITIONS = 1 << 18;
-  private static final int MIN_PARALLEL_ROW_COUNT = 1 << 20;
+  private static final int MIN_PARALLEL_ROW_COUNT = 1 << 15;
 
   /** Most rows are at most this far from their home position. */
   private static final int PREFETCH_DISTANCE = 4;
