@@ -234,12 +234,32 @@ public final class LocalCluster implements AutoCloseable {
     waitForExit(id);
   }
 
+  /** Stops the node and its watchdog, so that its connections stay open and silent. */
   public void freezeNode(String id) {
+    signalChildren(id, Signal.STOP);
+    freezeJvm(id);
+  }
+
+  /** Stops only the node's own process. A namespace server's watchdog resets its connections. */
+  public void freezeJvm(String id) {
     sendSignal(id, Signal.STOP);
   }
 
   public void resumeNode(String id) {
     sendSignal(id, Signal.CONT);
+    signalChildren(id, Signal.CONT);
+  }
+
+  private void signalChildren(String id, Signal signal) {
+    for (ProcessHandle child : ProcessHandle.of(getPid(id)).orElseThrow().children().toList()) {
+      try {
+        signal.sendTo(child.pid());
+      } catch (IllegalStateException e) {
+        if (child.isAlive()) {
+          throw e;
+        }
+      }
+    }
   }
 
   /** Deletes the data directory of a stopped node, as if its disk had been replaced. */

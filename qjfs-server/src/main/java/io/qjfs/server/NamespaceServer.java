@@ -24,6 +24,7 @@ import io.qjfs.server.status.AdminApi;
 import io.qjfs.server.status.JournalProcessStatus;
 import io.qjfs.server.status.NamespaceServerStatus;
 import io.qjfs.server.status.NamespaceServerStatus.State;
+import io.qjfs.server.watchdog.Watchdog.HeartbeatListener;
 import io.qjfs.store.BlockListener;
 import io.qjfs.store.NamespaceSnapshot;
 import io.qjfs.store.NamespaceStore;
@@ -62,11 +63,15 @@ public final class NamespaceServer implements AutoCloseable {
   private final ScheduledExecutorService backgroundThreads =
       Executors.newScheduledThreadPool(
           5, Thread.ofPlatform().name("background-", 0).daemon().factory());
+  private final HeartbeatListener watchdog;
   private final Thread supervisorThread;
   private volatile @Nullable NamespaceService service;
   private volatile String loadObstacle = "it is loading a checkpoint";
 
-  private NamespaceServer(ClusterConfig config, NamespaceServerConfig server) throws IOException {
+  private NamespaceServer(
+      ClusterConfig config, NamespaceServerConfig server, HeartbeatListener watchdog)
+      throws IOException {
+    this.watchdog = watchdog;
     resources = ServerResources.open(config, server);
     context = ServerContext.open(config, server, resources.identity());
     loader =
@@ -105,8 +110,9 @@ public final class NamespaceServer implements AutoCloseable {
   }
 
   /** Returns once the admin port is open. The namespace loads in the background. */
-  public static NamespaceServer start(ClusterConfig config, String id) throws IOException {
-    return new NamespaceServer(config, config.getNamespaceServer(id));
+  public static NamespaceServer start(ClusterConfig config, String id, HeartbeatListener watchdog)
+      throws IOException {
+    return new NamespaceServer(config, config.getNamespaceServer(id), watchdog);
   }
 
   /** Does not block. */
@@ -218,6 +224,7 @@ public final class NamespaceServer implements AutoCloseable {
       CheckpointRequirement requirement = CheckpointRequirement.NONE;
       while (true) {
         try (NamespaceService current = loadService(requirement)) {
+          current.setWatchdog(watchdog);
           service = current;
           try {
             requirement = context.rebuildRequests().awaitRequest();

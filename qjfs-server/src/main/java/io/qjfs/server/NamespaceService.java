@@ -39,6 +39,7 @@ import io.qjfs.server.state.ReplicatedState;
 import io.qjfs.server.state.StateVersion;
 import io.qjfs.server.status.AdminApi;
 import io.qjfs.server.status.NamespaceServerStatus;
+import io.qjfs.server.watchdog.Watchdog.HeartbeatListener;
 import io.qjfs.store.NamespaceReader;
 import io.qjfs.store.NamespaceView;
 import io.qjfs.store.Summary;
@@ -71,6 +72,7 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
   private final JournalClientRuntime journal;
   private final RpcServer clientServer;
   private final RpcServer storageServer;
+  private volatile HeartbeatListener watchdog = HeartbeatListener.NONE;
   private volatile ServerRole role = new ServerRole.Standby();
   private volatile ClusterIdentity clusterIdentity;
   private volatile JournalStatus journalStatus;
@@ -166,6 +168,10 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
     new BackgroundChanges(
             maintenanceThread, pipeline, methods, state.getStore().newReader(), this::isActive)
         .start();
+  }
+
+  void setWatchdog(HeartbeatListener watchdog) {
+    this.watchdog = watchdog;
   }
 
   ServerRole getRole() {
@@ -383,6 +389,7 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
             () -> {
               journalStatus = journal.getClient().getStatus();
               failoverMonitor.update(journal.getClient(), journalStatus);
+              watchdog.recordHeartbeat(failoverMonitor.getReplacement());
             });
     NamespaceView view = reader.begin();
     rootSummary = view.getSummary(NamespaceView.ROOT_DIRECTORY);

@@ -4,11 +4,11 @@ import io.qjfs.cli.ConfigOptions;
 import io.qjfs.cli.ExitCodes;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.ServerConfig;
-import io.qjfs.server.AddressSpaceHolder;
 import io.qjfs.server.FatalErrors;
 import io.qjfs.server.JournalServerProcess;
 import io.qjfs.server.NamespaceServer;
 import io.qjfs.server.monitor.MonitorServer;
+import io.qjfs.server.watchdog.Watchdog;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -80,8 +80,7 @@ public abstract class ServerCommand implements Callable<Integer> {
       config
           .security()
           .checkClientBindAddress(config.getNamespaceServer(id).getBindAddress(0).getAddress());
-      AddressSpaceHolder.start();
-      NamespaceServer server = NamespaceServer.start(config, id);
+      NamespaceServer server = NamespaceServer.start(config, id, Watchdog.start(config, id));
       MonitorServer.startForNamespaceServer(config, id, server::getStatus);
       return server::close;
     }

@@ -12,9 +12,11 @@ import java.util.Optional;
  *     default the machine's memory less the maximum heap, the retry table and 1 GiB, and at least
  *     an eighth of it
  * @param retryTableOutcomes outcomes of changes that are retained for retries
+ * @param watchdog whether child processes end the connections of a killed or paused server
  */
 public record ResourceConfig(
     @Range(min = 1, max = 1024) Optional<Integer> clientThreads,
     @Default("true") boolean cpuPlacement,
     @Range(min = 1) Optional<Long> memoryLimitBytes,
-    @Default("16777216") @Range(min = 1, max = 1 << 25) int retryTableOutcomes) {}
+    @Default("16777216") @Range(min = 1, max = 1 << 25) int retryTableOutcomes,
+    @Default("true") boolean watchdog) {}

@@ -24,6 +24,8 @@ import org.slf4j.LoggerFactory;
 public final class TcpListener implements EpollIoHandle {
   private static final Logger LOG = LoggerFactory.getLogger(TcpListener.class);
 
+  private static final int SOL_SOCKET = 1;
+  private static final int SO_ACCEPTCONN = 30;
   private static final int MAX_ACCEPTS_PER_EVENT = 64;
   private static final long FAILURE_DELAY_MILLIS = 1000;
 
@@ -87,6 +89,9 @@ public final class TcpListener implements EpollIoHandle {
         acceptor.accept(NativeInetAddress.address(peerAddress, 1, peerAddress[0]), descriptor);
       }
     } catch (IOException e) {
+      if (resumeListening()) {
+        return;
+      }
       // Usually the process is out of descriptors, and the event would repeat at once.
       LOG.warn("Cannot accept a connection on {}: {}", socket.localAddress(), e.getMessage());
       registration.submit(EpollIoOps.EPOLLERR);
@@ -94,6 +99,20 @@ public final class TcpListener implements EpollIoHandle {
           () -> registration.submit(EpollIoOps.EPOLLIN),
           FAILURE_DELAY_MILLIS,
           TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** Undoes the watchdog's reset after a pause. Returns whether the socket listens again. */
+  private boolean resumeListening() {
+    try {
+      if (socket.getIntOpt(SOL_SOCKET, SO_ACCEPTCONN) != 0) {
+        return false;
+      }
+      socket.listen(Transport.ACCEPT_BACKLOG);
+      return true;
+    } catch (IOException e) {
+      LOG.warn("Cannot listen again on {}: {}", socket.localAddress(), e.getMessage());
+      return false;
     }
   }
 

@@ -7,6 +7,7 @@ import io.qjfs.blocks.BlockManager;
 import io.qjfs.blocks.StorageReach;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalStatus;
+import io.qjfs.journal.PeerReport;
 import io.qjfs.journal.PeerView;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -40,6 +41,7 @@ public final class FailoverMonitor {
   private final HandoverPolicy handoverPolicy;
   private final LongSupplier nanoClock;
   private boolean isCaughtUp;
+  private Replacement replacement = Replacement.NONE;
   private volatile Evaluation evaluation;
 
   public FailoverMonitor(
@@ -80,11 +82,24 @@ public final class FailoverMonitor {
     boolean canServe =
         readiness instanceof Readiness.Ready || readiness instanceof Readiness.WarmingUp;
     journal.publishReport(canServe && !isActive, reach.toValues());
+    replacement = isActive ? findReplacement(peers) : Replacement.READY;
     if (isActive) {
       handoverPolicy.checkActive(journal, peers, reach, nowNanos);
     } else {
       handoverPolicy.clearObservation();
     }
+  }
+
+  /** Returns the result of the latest {@link #update}, on the same executor. */
+  public Replacement getReplacement() {
+    return replacement;
+  }
+
+  private static Replacement findReplacement(PeerView peers) {
+    if (peers.reports().stream().anyMatch(PeerReport::isPreferred)) {
+      return Replacement.READY;
+    }
+    return peers.reports().isEmpty() ? Replacement.NONE : Replacement.UNREADY;
   }
 
   private Readiness evaluateReadiness(JournalStatus status, PeerView peers, StorageReach reach) {

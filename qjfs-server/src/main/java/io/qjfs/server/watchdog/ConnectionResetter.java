@@ -1,0 +1,113 @@
+package io.qjfs.server.watchdog;
+
+import static io.qjfs.server.watchdog.CFunctions.callFunction;
+import static java.lang.foreign.ValueLayout.JAVA_CHAR;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * Resets the listeners and the client, storage and journal connections of a paused server.
+ *
+ * <p>It inspects and resets duplicates, and never closes a descriptor of the server. A server that
+ * resumes and reuses a descriptor number during a pass therefore loses no other file or socket.
+ *
+ * @param firstHighDescriptor the server's Transport.getFirstHighDescriptor
+ * @param servicePorts the local ports of the listeners and of their connections
+ * @param journalPorts the remote ports of the journal connections
+ */
+record ConnectionResetter(
+    DescriptorChannel channel,
+    Path descriptorDirectory,
+    int firstHighDescriptor,
+    Set<Integer> servicePorts,
+    Set<Integer> journalPorts) {
+  private static final int AF_INET = 2;
+  private static final int AF_INET6 = 10;
+  private static final int ADDRESS_BYTES = 128;
+  private static final long PORT_OFFSET = 2;
+  private static final ValueLayout.OfChar PORT = JAVA_CHAR.withOrder(ByteOrder.BIG_ENDIAN);
+
+  /** Returns the number of resets. Ends early once {@code isPaused} is false. */
+  int resetConnections(BooleanSupplier isPaused) {
+    String[] names =
+        Objects.requireNonNull(
+            descriptorDirectory.toFile().list(), () -> "Cannot list " + descriptorDirectory);
+    int[] descriptors = Arrays.stream(names).mapToInt(Integer::parseInt).toArray();
+    // The lease ends and the listeners stop before the first client notices.
+    int resetCount = 0;
+    for (boolean isHigh : List.of(true, false)) {
+      int[] selected =
+          Arrays.stream(descriptors)
+              .filter(descriptor -> (descriptor >= firstHighDescriptor) == isHigh)
+              .toArray();
+      resetCount +=
+          IntStream.range(0, Math.ceilDiv(selected.length, DescriptorChannel.MAX_BATCH_SIZE))
+              .parallel()
+              .map(index -> isPaused.getAsBoolean() ? resetBatch(getBatch(selected, index)) : 0)
+              .sum();
+    }
+    return resetCount;
+  }
+
+  /** Runs a pass that resets nothing, which loads the code and throws if a pass cannot work. */
+  void runSelfTest() {
+    new ConnectionResetter(channel, descriptorDirectory, firstHighDescriptor, Set.of(), Set.of())
+        .resetConnections(() -> true);
+  }
+
+  private static int[] getBatch(int[] descriptors, int batchIndex) {
+    int start = batchIndex * DescriptorChannel.MAX_BATCH_SIZE;
+    int end = Math.min(start + DescriptorChannel.MAX_BATCH_SIZE, descriptors.length);
+    return Arrays.copyOfRange(descriptors, start, end);
+  }
+
+  private int resetBatch(int[] descriptors) {
+    int[] duplicates = channel.duplicateDescriptors(descriptors);
+    if (duplicates.length == 0 && descriptors.length > 1) {
+      // One was closed after the listing, which fails the whole batch.
+      return Arrays.stream(descriptors).map(descriptor -> resetBatch(new int[] {descriptor})).sum();
+    }
+    int resetCount = 0;
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment address = arena.allocate(ADDRESS_BYTES, Long.BYTES);
+      MemorySegment length = arena.allocate(JAVA_INT);
+      MemorySegment unspecifiedAddress = arena.allocate(ADDRESS_BYTES, Long.BYTES);
+      for (int index = 0; index < duplicates.length; index++) {
+        int socket = duplicates[index];
+        if (servicePorts.contains(readPort("getsockname", socket, address, length))
+            || (descriptors[index] >= firstHighDescriptor
+                && journalPorts.contains(readPort("getpeername", socket, address, length)))) {
+          // Connecting to AF_UNSPEC sends an RST or stops a listener, which keeps its port.
+          if (callFunction("connect", socket, unspecifiedAddress.address(), ADDRESS_BYTES) < 0) {
+            callFunction("shutdown", socket, CFunctions.SHUT_RDWR);
+          }
+          resetCount++;
+        }
+        callFunction("close", socket);
+      }
+    }
+    return resetCount;
+  }
+
+  /** Returns -1 unless {@code function} returns an IP address for {@code descriptor}. */
+  private static int readPort(
+      String function, int descriptor, MemorySegment address, MemorySegment length) {
+    length.set(JAVA_INT, 0, ADDRESS_BYTES);
+    if (callFunction(function, descriptor, address.address(), length.address()) < 0) {
+      return -1;
+    }
+    int family = address.get(JAVA_CHAR, 0);
+    return family == AF_INET || family == AF_INET6 ? address.get(PORT, PORT_OFFSET) : -1;
+  }
+}
