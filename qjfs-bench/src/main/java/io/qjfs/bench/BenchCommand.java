@@ -25,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,6 +33,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.net.NetUtils;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +57,10 @@ public final class BenchCommand implements Callable<Integer> {
   @Parameters(
       arity = "1..*",
       paramLabel = "SCENARIO",
-      description = "One of: ${COMPLETION-CANDIDATES}.")
+      completionCandidates = ScenarioNames.class,
+      description = "One of: ${COMPLETION-CANDIDATES}; or gray-failure for its three parts.")
+  List<String> scenarioNames = new ArrayList<>();
+
   List<Scenario> scenarios = new ArrayList<>();
 
   @Option(
@@ -166,8 +171,17 @@ public final class BenchCommand implements Callable<Integer> {
   /** Runs while the cluster starts. */
   private CompletableFuture<Void> driverWarmup = CompletableFuture.completedFuture(null);
 
+  /** The names in the help text. */
+  static final class ScenarioNames implements Iterable<String> {
+    @Override
+    public Iterator<String> iterator() {
+      return Stream.of(Scenario.values()).map(Scenario::toString).iterator();
+    }
+  }
+
   @Override
   public Integer call() throws IOException {
+    scenarioNames.forEach(name -> scenarios.addAll(Scenario.parseName(name)));
     boolean passed =
         runScenarios(
             new ProgressLog(System.err),
@@ -331,6 +345,10 @@ public final class BenchCommand implements Callable<Integer> {
       ProgressLog log,
       Consumer<ScenarioResult> output)
       throws IOException {
+    if (clusterOptions.faultCommand != null) {
+      cluster.setFaultCommand(clusterOptions.faultCommand);
+    }
+    cluster.setFaultTimesFile(clusterOptions.faultTimesFile);
     var loadSettings =
         new LoadSettings(
             load, getConnectionCount(), threadCount, clusterOptions.isQjfs(), reportIntervalMillis);

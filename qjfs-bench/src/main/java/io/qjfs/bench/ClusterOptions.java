@@ -3,6 +3,7 @@ package io.qjfs.bench;
 import static java.util.Objects.requireNonNull;
 
 import io.qjfs.bench.scenario.Scenario;
+import io.qjfs.harness.LoopbackFaults;
 import io.qjfs.harness.TopologyOptions;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -67,6 +68,20 @@ final class ClusterOptions {
       description = "With --client-config: the control address of a storage simulator. Repeatable.")
   List<String> simulators = new ArrayList<>();
 
+  @Option(
+      names = "--fault-command",
+      paramLabel = "CMD",
+      description =
+          "With --client-config and --config: a shell command that injects faults. An action and a"
+              + " server ID are appended.")
+  @Nullable String faultCommand;
+
+  @Option(
+      names = "--fault-times",
+      paramLabel = "FILE",
+      description = "For observe: a file with the Unix time of each fault, read after the load.")
+  @Nullable Path faultTimesFile;
+
   /** Also accepts an argument such as --set=KEY=VALUE, which names an option of this command. */
   static final class ArgumentConsumer implements IParameterConsumer {
     @Override
@@ -109,13 +124,34 @@ final class ClusterOptions {
 
   /** Throws if this kind of cluster cannot run {@code scenario}. */
   void checkSupport(Scenario scenario) {
-    if (scenario.getRequirement() != Scenario.Requirement.NONE && clientDirectory != null) {
+    if (clientDirectory != null) {
+      checkRunningClusterSupport(scenario);
+    } else if (faultCommand != null) {
+      throw new IllegalArgumentException("--fault-command needs --client-config");
+    } else if (scenario.isGrayFailure() && isQjfs() && !LoopbackFaults.isSupported()) {
       throw new IllegalArgumentException(
-          scenario + " controls the cluster's processes, so it cannot run with --client-config");
+          scenario + " needs iproute2 and the right to create a network namespace with unshare");
     }
-    if (scenario.getRequirement() == Scenario.Requirement.LOCAL_QJFS && !isQjfs()) {
+    if (scenario.getRequirement().needsQjfs() && !isQjfs()) {
       throw new IllegalArgumentException(
           scenario + " needs qjfs, so it cannot run with --cluster " + launcher);
+    }
+  }
+
+  private void checkRunningClusterSupport(Scenario scenario) {
+    String problem =
+        switch (scenario.getRequirement()) {
+          case NONE -> null;
+          case ADMIN -> configFile == null ? "needs --config with --client-config" : null;
+          case FAULTS, QJFS_FAULTS ->
+              configFile == null || faultCommand == null
+                  ? "needs --config and --fault-command with --client-config"
+                  : null;
+          case LOCAL, LOCAL_QJFS ->
+              "controls the cluster's processes, so it cannot run with --client-config";
+        };
+    if (problem != null) {
+      throw new IllegalArgumentException(scenario + " " + problem);
     }
   }
 }

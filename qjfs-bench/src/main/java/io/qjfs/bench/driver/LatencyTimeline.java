@@ -8,6 +8,9 @@ import java.util.stream.IntStream;
 public final class LatencyTimeline {
   public static final long INTERVAL_NANOS = 10_000_000;
 
+  /** Service is normal while no call takes longer. */
+  private static final long NORMAL_LATENCY_MICROS = 100_000;
+
   private final long firstInterval = Math.floorDiv(System.nanoTime(), INTERVAL_NANOS);
   private long[] latencyMicros = new long[256];
   private int intervalCount;
@@ -36,6 +39,19 @@ public final class LatencyTimeline {
             .max()
             .orElse(0)
         / 1e3;
+  }
+
+  /**
+   * Returns the time from {@code originNanos} until the reply to the last call of more than 100 ms,
+   * in the intervals whose start time satisfies {@code filter}, or 0 if none ended later.
+   */
+  public double getNormalServiceMillis(long originNanos, LongPredicate filter) {
+    return IntStream.range(0, intervalCount)
+            .filter(index -> latencyMicros[index] > NORMAL_LATENCY_MICROS)
+            .filter(index -> filter.test(getStartNanos(index)))
+            .mapToLong(index -> getStartNanos(index) - originNanos + 1000 * latencyMicros[index])
+            .reduce(0, Math::max)
+        / 1e6;
   }
 
   public int getIntervalCount() {

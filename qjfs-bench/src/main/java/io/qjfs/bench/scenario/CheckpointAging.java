@@ -1,7 +1,6 @@
 package io.qjfs.bench.scenario;
 
 import io.qjfs.bench.workload.Mix;
-import io.qjfs.harness.ClusterStatus;
 import io.qjfs.harness.Polling;
 import java.io.IOException;
 
@@ -48,7 +47,7 @@ final class CheckpointAging {
   static long getAgeEdits(ScenarioRun run) throws IOException {
     ServerProbe probe = run.getCluster().getProbe();
     long checkpointTxid = 0;
-    for (String id : run.getCluster().getNodeIds(ClusterStatus.NAMESPACE_ROLE)) {
+    for (String id : run.getCluster().getServerIds()) {
       checkpointTxid = Math.max(checkpointTxid, probe.getCheckpointTxid(id));
     }
     return probe.getAppliedTxid(run.findActive()) - checkpointTxid;

@@ -2,8 +2,8 @@ package io.qjfs.bench.scenario;
 
 import io.qjfs.bench.driver.LatencyTimeline;
 import io.qjfs.bench.report.ScenarioResult;
+import io.qjfs.bench.scenario.ServerFaults.Action;
 import io.qjfs.bench.workload.LoadSample;
-import io.qjfs.harness.Signal;
 import java.io.IOException;
 import java.util.List;
 
@@ -14,34 +14,78 @@ final class FailoverScenarios {
 
   private FailoverScenarios() {}
 
-  static LoadSample runSignal(ScenarioRun run, Signal signal) throws IOException {
+  /** Applies {@code fault} to the active, and {@code repair} after the main phase. */
+  static LoadSample runRestart(ScenarioRun run, Action fault, Action repair) throws IOException {
     String activeId = run.findActive();
-    ScenarioRun.sleepSeconds(SECONDS_BEFORE_FAULT);
+    Runnable injection = prepareFault(run, fault, activeId);
     run.getCluster().recordFinalFigures(List.of(activeId));
-    run.markFault("Sending SIG%s to the active, %s".formatted(signal, activeId));
-    run.getLocal().sendSignal(activeId, signal);
+    injection.run();
     ScenarioRun.sleepSeconds(run.getSeconds());
-    LoadSample takeover = waitForSuccessor(run, activeId);
-    restartNode(run, activeId);
-    return finishFailover(run, activeId, takeover);
+    LoadSample takeover;
+    try {
+      takeover = waitForSuccessor(run, activeId);
+    } finally {
+      run.applyAction(repair, activeId);
+    }
+    return finishFailover(run, takeover);
+  }
+
+  static LoadSample runMachineLoss(ScenarioRun run) throws IOException {
+    if (run.getCluster().isLocal()) {
+      run.getResult().putValue("packetsDropped", run.getCluster().dropsPackets());
+    }
+    return runRestart(run, Action.SILENCE, Action.REBOOT);
   }
 
   static LoadSample runFreeze(ScenarioRun run) {
     String activeId = run.findActive();
-    List<String> frozenIds = run.getCluster().getColocatedIds(activeId);
-    ScenarioRun.sleepSeconds(SECONDS_BEFORE_FAULT);
-    run.markFault("Sending SIGSTOP to the active, " + activeId);
-    frozenIds.forEach(run.getLocal()::freezeNode);
+    prepareFault(run, Action.FREEZE, activeId).run();
     ScenarioRun.sleepSeconds(run.getSeconds());
-    LoadSample takeover = waitForSuccessor(run, activeId);
-    run.printEvent("Sending SIGCONT to " + activeId);
-    frozenIds.forEach(run.getLocal()::resumeNode);
+    LoadSample takeover;
+    try {
+      takeover = waitForSuccessor(run, activeId);
+    } finally {
+      run.applyAction(Action.RESUME, activeId);
+    }
     if (!run.getCluster().hasAdmin()) {
       // An HDFS NameNode exits when it finds that it has been fenced.
       ScenarioRun.sleepSeconds(5);
       run.getCluster().restoreNodes();
     }
-    return finishFailover(run, activeId, takeover);
+    return finishFailover(run, takeover);
+  }
+
+  /** The cluster may restore normal service with or without a handover. */
+  static LoadSample runGrayFailure(ScenarioRun run, Action fault) {
+    String activeId = run.findActive();
+    long endNanos;
+    try {
+      prepareFault(run, fault, activeId).run();
+      ScenarioRun.sleepSeconds(run.getSeconds());
+      endNanos = System.nanoTime();
+    } finally {
+      run.applyAction(Action.HEAL, activeId);
+    }
+    LoadSample total = finishFailover(run, run.getLoad().takeSample());
+    run.getResult().putFigure("faultSeconds", (endNanos - run.getFaultNanos()) / 1e9);
+    for (var entry : total.getTimelinesByField("normalServiceMs").entrySet()) {
+      double millis =
+          entry.getValue().getNormalServiceMillis(run.getFaultNanos(), due -> due - endNanos < 0);
+      run.getResult().putFigure(entry.getKey(), millis);
+    }
+    return total;
+  }
+
+  /** Returns, after the healthy period, the step that injects the fault. */
+  private static Runnable prepareFault(ScenarioRun run, Action fault, String activeId) {
+    Runnable action = run.getCluster().getFaults().prepareAction(fault, activeId);
+    ScenarioRun.sleepSeconds(SECONDS_BEFORE_FAULT);
+    return () -> {
+      run.markFault("Applying '%s' to the active, %s".formatted(fault, activeId));
+      action.run();
+      run.getResult()
+          .putFigure("injectionMs", 1e3 * ScenarioRun.getSecondsSince(run.getFaultNanos()));
+    };
   }
 
   static LoadSample runHandover(ScenarioRun run) throws IOException {
@@ -50,22 +94,21 @@ final class FailoverScenarios {
     run.markFault("Requesting a handover from " + activeId);
     run.getAdmin().handOver(activeId);
     ScenarioRun.sleepSeconds(run.getSeconds());
-    return finishFailover(run, activeId, waitForSuccessor(run, activeId));
+    return finishFailover(run, waitForSuccessor(run, activeId));
   }
 
   static LoadSample runLaggingStandby(ScenarioRun run) throws IOException {
     String activeId = run.findActive();
     String standbyId = run.findStandby();
-    run.printEvent("Sending SIGSTOP to the standby, " + standbyId);
-    run.getLocal().freezeNode(standbyId);
+    run.applyAction(Action.FREEZE, standbyId);
     // Both txids are read while the standby is frozen, so the edit count is a lower bound.
     long firstTxid = run.getAdmin().getNamespace(activeId).appliedTxid();
     ScenarioRun.sleepSeconds(run.getSeconds());
     run.getCluster().recordFinalFigures(List.of(activeId));
     long lastTxid = run.getAdmin().getNamespace(activeId).appliedTxid();
-    run.markFault("Sending SIGKILL to %s and SIGCONT to %s".formatted(activeId, standbyId));
-    run.getLocal().sendSignal(activeId, Signal.KILL);
-    run.getLocal().resumeNode(standbyId);
+    run.resetFaultTime();
+    run.applyAction(Action.KILL, activeId);
+    run.applyAction(Action.RESUME, standbyId);
     run.getAdmin().waitForTxid(standbyId, lastTxid);
     double replaySeconds = ScenarioRun.getSecondsSince(run.getFaultNanos());
     run.getResult().putValue("replayedEdits", lastTxid - firstTxid);
@@ -73,8 +116,8 @@ final class FailoverScenarios {
         .putFigure("replayEditsPerSecond", (double) (lastTxid - firstTxid) / replaySeconds);
     run.getResult().putFigure("stormSeconds", MaintenanceScenarios.startReportStorm(run, 1).join());
     LoadSample takeover = waitForSuccessor(run, activeId);
-    restartNode(run, activeId);
-    return finishFailover(run, activeId, takeover);
+    run.applyAction(Action.START, activeId);
+    return finishFailover(run, takeover);
   }
 
   /** Returns the calls that finished until another server was seen as the active. */
@@ -87,19 +130,11 @@ final class FailoverScenarios {
     return sample;
   }
 
-  private static void restartNode(ScenarioRun run, String id) {
-    run.getLocal().waitForExit(id);
-    run.printEvent("Starting " + id + " again");
-    run.getLocal().startNode(id);
-  }
-
-  private static LoadSample finishFailover(
-      ScenarioRun run, String formerActiveId, LoadSample takeover) {
+  private static LoadSample finishFailover(ScenarioRun run, LoadSample takeover) {
     long rejoinNanos = System.nanoTime();
-    run.printEvent("Waiting for " + formerActiveId + " to catch up and warm up");
+    run.printEvent("Waiting for a standby to catch up and warm up");
     run.getCluster().waitUntilHealthy();
-    run.findStandby();
-    run.printEvent(formerActiveId + " is a warm standby");
+    run.printEvent(run.findStandby() + " is a warm standby");
     LoadSample rejoin = run.finishLoad();
 
     LoadSample total = takeover.appendSample(rejoin);

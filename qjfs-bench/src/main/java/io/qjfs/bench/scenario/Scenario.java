@@ -1,8 +1,10 @@
 package io.qjfs.bench.scenario;
 
+import io.qjfs.bench.scenario.ServerFaults.Action;
 import io.qjfs.bench.workload.LoadSample;
-import io.qjfs.harness.Signal;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 
 /** The scenarios, which docs/benchmarks.md describes. */
@@ -16,33 +18,50 @@ public enum Scenario {
   OVERLOAD(ThroughputScenarios::runOverload, 10, 0, Requirement.NONE),
   FLOOD(LoadScenarios::runFlood, 10, 0, Requirement.NONE),
   METHODS(MethodScenario::runMethods, 0, 0, Requirement.NONE),
-  FAILOVER_KILL(run -> FailoverScenarios.runSignal(run, Signal.KILL), 5, 1, Requirement.LOCAL),
-  FAILOVER_TERM(run -> FailoverScenarios.runSignal(run, Signal.TERM), 5, 1, Requirement.LOCAL),
-  FAILOVER_FREEZE(FailoverScenarios::runFreeze, 40, 1, Requirement.LOCAL),
-  HANDOVER(FailoverScenarios::runHandover, 3, 1, Requirement.LOCAL_QJFS),
-  LAGGING_STANDBY(FailoverScenarios::runLaggingStandby, 90, 1, Requirement.LOCAL_QJFS),
+  OBSERVE(ObserveScenario::runObservation, 60, 0, Requirement.ADMIN),
+  FAILOVER_KILL(createRestartBody(Action.KILL), 5, 1, Requirement.FAULTS),
+  FAILOVER_TERM(createRestartBody(Action.TERMINATE), 5, 1, Requirement.FAULTS),
+  FAILOVER_FREEZE(FailoverScenarios::runFreeze, 40, 1, Requirement.FAULTS),
+  CONTAINER_KILL(createRestartBody(Action.KILL_ALL), 5, 1, Requirement.FAULTS),
+  MACHINE_LOSS(FailoverScenarios::runMachineLoss, 10, 1, Requirement.FAULTS),
+  GRAY_FAILURE_STORAGE(createGrayFailureBody(Action.CUT_STORAGE), 10, 1, Requirement.QJFS_FAULTS),
+  GRAY_FAILURE_CLIENTS(createGrayFailureBody(Action.CUT_CLIENTS), 10, 1, Requirement.QJFS_FAULTS),
+  GRAY_FAILURE_DELAY(createGrayFailureBody(Action.DELAY), 10, 1, Requirement.QJFS_FAULTS),
+  HANDOVER(FailoverScenarios::runHandover, 3, 1, Requirement.ADMIN),
+  LAGGING_STANDBY(FailoverScenarios::runLaggingStandby, 90, 1, Requirement.QJFS_FAULTS),
   SLOW_JOURNAL(LoadScenarios::runSlowJournal, 10, 0, Requirement.LOCAL),
   JOURNAL_DELAYS(JournalDelayScenario::runJournalDelays, 5, 0, Requirement.LOCAL_QJFS),
   FOOTPRINT(StandbyScenarios::runFootprint, 0, 0, Requirement.LOCAL),
   EDIT_REPLAY(StandbyScenarios::runEditReplay, 90, 0, Requirement.LOCAL),
-  REPORT_STORM(MaintenanceScenarios::runReportStorm, 0, 0, Requirement.LOCAL_QJFS),
+  REPORT_STORM(MaintenanceScenarios::runReportStorm, 0, 0, Requirement.ADMIN),
   HEAVY_OPERATIONS(MaintenanceScenarios::runHeavyOperations, 10, 0, Requirement.LOCAL_QJFS),
   SOAK(MaintenanceScenarios::runSoak, 1800, 0, Requirement.LOCAL_QJFS),
   CHURN(LoadScenarios::runChurn, 5, 0, Requirement.LOCAL),
   REBUILD_STANDBY(RestartScenarios::runRebuildStandby, 0, 0, Requirement.LOCAL),
   COLD_START(RestartScenarios::runColdStart, 5, 1, Requirement.LOCAL);
 
-  /** The kind of cluster that a scenario needs. Each includes the ones before it. */
+  /** What a scenario needs of the cluster. */
   public enum Requirement {
     NONE,
+    /** The administration endpoints of qjfs. */
+    ADMIN,
+    /** A local cluster or a fault command. */
+    FAULTS,
+    QJFS_FAULTS,
     LOCAL,
-    LOCAL_QJFS
+    LOCAL_QJFS;
+
+    public boolean needsQjfs() {
+      return this == ADMIN || this == QJFS_FAULTS || this == LOCAL_QJFS;
+    }
   }
 
   /** Runs a scenario, and returns the calls whose latencies the result reports. */
   interface Body {
     LoadSample runScenario(ScenarioRun run) throws IOException;
   }
+
+  private static final String GRAY_FAILURE = "gray-failure";
 
   private final Body body;
   private final int defaultSeconds;
@@ -54,6 +73,35 @@ public enum Scenario {
     this.defaultSeconds = defaultSeconds;
     this.expectedFailoverCount = expectedFailoverCount;
     this.requirement = requirement;
+  }
+
+  private static Body createRestartBody(Action fault) {
+    return run -> FailoverScenarios.runRestart(run, fault, Action.START);
+  }
+
+  private static Body createGrayFailureBody(Action fault) {
+    return run -> FailoverScenarios.runGrayFailure(run, fault);
+  }
+
+  /** Returns the scenario with {@code name}, or the three parts of gray-failure. */
+  public static List<Scenario> parseName(String name) {
+    List<Scenario> scenarios =
+        Arrays.stream(values())
+            .filter(
+                scenario ->
+                    name.equalsIgnoreCase(scenario.toString())
+                        || (name.equalsIgnoreCase(GRAY_FAILURE) && scenario.isGrayFailure()))
+            .toList();
+    if (scenarios.isEmpty()) {
+      throw new IllegalArgumentException(
+          "Unknown scenario '%s'; expected %s or one of %s"
+              .formatted(name, GRAY_FAILURE, List.of(values())));
+    }
+    return scenarios;
+  }
+
+  public boolean isGrayFailure() {
+    return toString().startsWith(GRAY_FAILURE);
   }
 
   Body getBody() {
@@ -76,6 +124,8 @@ public enum Scenario {
   boolean restartsServer() {
     return this == FAILOVER_KILL
         || this == FAILOVER_TERM
+        || this == CONTAINER_KILL
+        || this == MACHINE_LOSS
         || this == LAGGING_STANDBY
         || this == REBUILD_STANDBY
         || this == COLD_START;

@@ -107,6 +107,11 @@ final class ScenarioRun {
     resetFaultTime();
   }
 
+  void applyAction(ServerFaults.Action action, String id) {
+    printEvent("Applying '%s' to %s".formatted(action, id));
+    cluster.getFaults().prepareAction(action, id).run();
+  }
+
   void resetFaultTime() {
     faultNanos = System.nanoTime();
   }

@@ -14,7 +14,6 @@ import io.qjfs.journal.JournalStatus;
 import io.qjfs.server.status.NamespaceServerStatus;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -76,6 +75,8 @@ public final class ScenarioRunner {
       log.printEvent("Waiting for every namespace server and its full block reports");
       // A launcher returns only after the block reports; a running cluster may still lack some.
       cluster.waitUntilHealthy();
+      // The first election of a cluster that was still starting is no failover.
+      resetFailoverBaseline();
       if (cluster.hasAdmin()) {
         // Entries that were dropped before this run do not count against it.
         cluster.takeDroppedAuditCount();
@@ -177,15 +178,15 @@ public final class ScenarioRunner {
     load.stopLoad();
     meter.putCoresIfAbsent(result);
     putLatencies(sample, run.getFaultNanos(), result);
-    // Clients miss a server that takes over from itself, and a restarted server forgets its own.
+    // Clients miss a server that takes over from itself, and cannot tell who has executed a call.
     int failoverCount =
-        Math.max(
-            load.getFailoverCount() - failoverBaselineCount,
-            putTakeovers(failoverBaselineMillis, result));
+        cluster.hasAdmin()
+            ? putTakeovers(failoverBaselineMillis, result)
+            : load.getFailoverCount() - failoverBaselineCount;
     resetFailoverBaseline();
     result.putValue("failovers", failoverCount);
     // The faults that an operator injects into a running cluster are unknown.
-    if (cluster.isLocal()) {
+    if (cluster.hasFaults() && scenario != Scenario.OBSERVE) {
       int falseFailoverCount = Math.max(0, failoverCount - scenario.getExpectedFailoverCount());
       result.putValue("falseFailovers", falseFailoverCount);
       failIfPositive("False failovers", falseFailoverCount);
@@ -261,15 +262,11 @@ public final class ScenarioRunner {
 
   /** Adds the phases of the first takeover since {@code startMillis}, and returns their number. */
   private int putTakeovers(long startMillis, ScenarioResult result) throws IOException {
-    if (!cluster.hasAdmin()) {
-      return 0;
-    }
+    // Reads the status of every server, once each has returned from its fault.
+    cluster.waitUntilHealthy();
     List<JournalStatus.Takeover> takeovers =
-        cluster.getAdmin().getStatuses().stream()
-            .flatMap(status -> status.takeovers().stream())
-            .filter(takeover -> takeover.timeMillis() >= startMillis)
-            .sorted(Comparator.comparingLong(NamespaceServerStatus.Takeover::timeMillis))
-            .map(NamespaceServerStatus.Takeover::phases)
+        cluster.getAdmin().getSeenTakeovers(startMillis).stream()
+            .map(ServerAdmin.Takeover::phases)
             .toList();
     for (JournalStatus.Takeover phases : takeovers) {
       log.printEvent(

@@ -8,6 +8,7 @@ import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.ServerConfig;
 import io.qjfs.common.tls.TlsIdentity;
 import io.qjfs.harness.Polling;
+import io.qjfs.journal.JournalStatus;
 import io.qjfs.server.status.AdminApi;
 import io.qjfs.server.status.NamespaceServerStatus;
 import java.io.IOException;
@@ -16,7 +17,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
@@ -29,10 +32,18 @@ final class ServerAdmin implements ServerProbe {
 
   private final ClusterConfig config;
   private final AdminClient client;
+  private final Map<Long, Takeover> takeoversByEpoch = new ConcurrentSkipListMap<>();
+
+  /** A promotion of {@code serverId}, with the time of that server's clock. */
+  record Takeover(String serverId, long timeMillis, JournalStatus.Takeover phases) {}
 
   ServerAdmin(Path configFile) throws IOException {
     config = ClusterConfig.load(configFile);
     client = new AdminClient(TlsIdentity.load(config, ClusterConfig.ADMIN_NAME));
+  }
+
+  ClusterConfig getConfig() {
+    return config;
   }
 
   List<String> getServerIds() {
@@ -40,8 +51,21 @@ final class ServerAdmin implements ServerProbe {
   }
 
   NamespaceServerStatus getStatus(String id) throws IOException {
-    return client.call(
-        getAddress(id), AdminApi.STATUS_PATH, NamespaceServerStatus.class, STATUS_TIMEOUT);
+    NamespaceServerStatus status =
+        client.call(
+            getAddress(id), AdminApi.STATUS_PATH, NamespaceServerStatus.class, STATUS_TIMEOUT);
+    for (NamespaceServerStatus.Takeover takeover : status.takeovers()) {
+      takeoversByEpoch.put(
+          takeover.phases().epoch(), new Takeover(id, takeover.timeMillis(), takeover.phases()));
+    }
+    return status;
+  }
+
+  /** Returns the takeovers in every status so far, because a restarted server forgets its own. */
+  List<Takeover> getSeenTakeovers(long startMillis) {
+    return takeoversByEpoch.values().stream()
+        .filter(takeover -> takeover.timeMillis() >= startMillis)
+        .toList();
   }
 
   NamespaceServerStatus.Namespace getNamespace(String id) throws IOException {

@@ -9,6 +9,7 @@ import io.qjfs.harness.ClusterNetwork;
 import io.qjfs.harness.ClusterStatus;
 import io.qjfs.harness.CpuAffinity;
 import io.qjfs.harness.LocalCluster;
+import io.qjfs.harness.LoopbackFaults;
 import io.qjfs.harness.Polling;
 import io.qjfs.harness.StockClients;
 import io.qjfs.server.status.NamespaceServerStatus;
@@ -47,6 +48,8 @@ public final class TargetCluster implements AutoCloseable {
   private final AtomicLong relocatedCount = new AtomicLong();
   private final Map<String, Map<Long, Double>> cpuSecondsByNodeAndPid = new HashMap<>();
   private final Map<String, Long> droppedAuditCountsByServer = new HashMap<>();
+  private @Nullable ServerFaults faults;
+  private @Nullable Path faultTimesFile;
   private long droppedAuditCount;
   private long peakRssBytes;
 
@@ -75,13 +78,16 @@ public final class TargetCluster implements AutoCloseable {
         status.getNodes(ClusterStatus.STORAGE_ROLE).stream()
             .map(ClusterStatus.Node::getSocketAddress)
             .toList();
-    return new TargetCluster(
-        cluster,
-        network,
-        status,
-        cluster.loadClientConfiguration(),
-        qjfs ? cluster.getDirectory().resolve("qjfs.yaml") : null,
-        qjfs ? storageAddresses : List.of());
+    var target =
+        new TargetCluster(
+            cluster,
+            network,
+            status,
+            cluster.loadClientConfiguration(),
+            qjfs ? cluster.getDirectory().resolve("qjfs.yaml") : null,
+            qjfs ? storageAddresses : List.of());
+    target.faults = new LocalFaults(target, cluster);
+    return target;
   }
 
   /** Without {@code configFile}, digests are not compared. */
@@ -95,6 +101,33 @@ public final class TargetCluster implements AutoCloseable {
         StockClients.loadConfiguration(clientDirectory),
         configFile,
         simulatorAddresses);
+  }
+
+  /** Sets the shell command that injects faults into a running cluster. */
+  public void setFaultCommand(String command) {
+    faults = ServerFaults.createForCommand(command);
+  }
+
+  /** Sets the file in which another program lists the times of its faults. */
+  public void setFaultTimesFile(@Nullable Path file) {
+    faultTimesFile = file;
+  }
+
+  @Nullable Path getFaultTimesFile() {
+    return faultTimesFile;
+  }
+
+  boolean hasFaults() {
+    return faults != null;
+  }
+
+  ServerFaults getFaults() {
+    return requireNonNull(faults, "The cluster is not local, and has no fault command");
+  }
+
+  /** Returns whether the loss of a local machine includes its packets. */
+  boolean dropsPackets() {
+    return hasAdmin() && LoopbackFaults.isSupported();
   }
 
   public SiteLoad createLoad(SiteNamespace namespace, LoadSettings settings) {
@@ -148,6 +181,10 @@ public final class TargetCluster implements AutoCloseable {
 
   SimulatorControl getSimulator() {
     return requireNonNull(simulator, "The cluster has no storage simulator");
+  }
+
+  List<String> getServerIds() {
+    return admin != null ? admin.getServerIds() : getNodeIds(ClusterStatus.NAMESPACE_ROLE);
   }
 
   List<String> getNodeIds(String role) {
@@ -206,7 +243,12 @@ public final class TargetCluster implements AutoCloseable {
 
   private List<String> getObstacles() {
     try {
-      return getAdmin().getStatuses().stream()
+      List<NamespaceServerStatus> statuses = getAdmin().getStatuses();
+      if (statuses.stream()
+          .allMatch(status -> status.state() == NamespaceServerStatus.State.STANDBY)) {
+        return List.of("no server is active");
+      }
+      return statuses.stream()
           .filter(
               status ->
                   status.state() != NamespaceServerStatus.State.ACTIVE

@@ -1,6 +1,9 @@
 package io.qjfs.bench.workload;
 
+import io.qjfs.bench.driver.LatencyTimeline;
 import io.qjfs.bench.driver.Measurement;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /**
  * The calls that finished in one period.
@@ -23,6 +26,18 @@ public record LoadSample(
 
   public double getOperationsPerSecond() {
     return site.getOperationCount() / seconds;
+  }
+
+  /** Returns the timeline of each kind of client that has made calls, by its {@code field} name. */
+  public Map<String, LatencyTimeline> getTimelinesByField(String field) {
+    String suffix = Character.toUpperCase(field.charAt(0)) + field.substring(1);
+    Map<String, LatencyTimeline> timelines = new LinkedHashMap<>();
+    timelines.put(field, site.getTimeline());
+    timelines.put("stock" + suffix, stock.getTimeline());
+    timelines.put("provider" + suffix, provider.getTimeline());
+    timelines.put("defaultTimeout" + suffix, defaultTimeout.getTimeline());
+    timelines.values().removeIf(timeline -> timeline.getIntervalCount() == 0);
+    return timelines;
   }
 
   /** Returns the sample of this period and the following one. It takes over this one's objects. */

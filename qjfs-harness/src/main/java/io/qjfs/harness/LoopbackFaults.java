@@ -1,0 +1,104 @@
+package io.qjfs.harness;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drops or delays TCP packets on the loopback device of a private network namespace. Without a
+ * fault, no filter exists, so packets take their usual path. Needs iproute2.
+ */
+public final class LoopbackFaults {
+  public static final String ALL_PEERS = "127.0.0.0/8";
+
+  private static final String DROP_DEVICE = "qjfs-drop";
+  private static final String DELAY_DEVICE = "qjfs-delay";
+
+  private boolean hasFilters;
+  private boolean hasDropDevice;
+  private @Nullable DelayDevice delayDevice;
+
+  /** Returns whether bin/qjfs has given this process a network namespace of its own. */
+  public static boolean isSupported() {
+    return Boolean.getBoolean("qjfs.private-network");
+  }
+
+  /** Returns the local ports of the connections from process {@code pid} to {@code remotePort}. */
+  public static Stream<Integer> findLocalPorts(long pid, int remotePort) {
+    // The columns are Recv-Q, Send-Q, local address, peer address and process.
+    return runCommand("ss -Htnp state established dport = :" + remotePort)
+        .lines()
+        .filter(line -> line.contains("pid=" + pid + ","))
+        .map(line -> Integer.valueOf(line.split("\\s+", -1)[2].replaceFirst(".*:", "")));
+  }
+
+  /** Drops the packets between {@code ports} and {@code peerNetworks}, in both directions. */
+  public void dropPackets(Collection<Integer> ports, List<String> peerNetworks) {
+    checkSupport();
+    if (!hasDropDevice) {
+      // The peer discards frames that are not addressed to it. Some kernels lack tc's drop action.
+      runCommand("ip link add %1$s up type veth peer name %1$s2".formatted(DROP_DEVICE));
+      runCommand("ip link set %s2 up".formatted(DROP_DEVICE));
+      hasDropDevice = true;
+    }
+    redirectPackets("dport", "src", ports, peerNetworks, DROP_DEVICE);
+    redirectPackets("sport", "dst", ports, peerNetworks, DROP_DEVICE);
+  }
+
+  /** Delays every packet that is sent from one of {@code ports}. */
+  public void delayPackets(Collection<Integer> ports, Duration delay) {
+    checkSupport();
+    delayDevice = new DelayDevice(DELAY_DEVICE, delay);
+    runCommand("ip link set %s up mtu 65535 txqueuelen 100000".formatted(DELAY_DEVICE));
+    redirectPackets("sport", "dst", ports, List.of(ALL_PEERS), DELAY_DEVICE);
+  }
+
+  /** Ends every fault. Packets that are being delayed are still delivered. */
+  public void removeFaults() {
+    if (hasFilters) {
+      runCommand("tc qdisc delete dev lo ingress");
+      hasFilters = false;
+    }
+    if (delayDevice != null) {
+      delayDevice.close();
+      delayDevice = null;
+    }
+  }
+
+  /** Filters on ingress, because the kernel would report a drop on egress to the sender. */
+  private void redirectPackets(
+      String portField,
+      String peerField,
+      Collection<Integer> ports,
+      List<String> peerNetworks,
+      String device) {
+    var batch = new StringBuilder(hasFilters ? "" : "qdisc add dev lo ingress\n");
+    for (int port : ports) {
+      for (String network : peerNetworks) {
+        batch
+            .append("filter add dev lo ingress protocol ip priority 1 u32")
+            .append(" match ip %s %d 0xffff".formatted(portField, port))
+            .append(" match ip %s %s".formatted(peerField, network))
+            .append(" action mirred egress redirect dev %s%n".formatted(device));
+      }
+    }
+    hasFilters = true;
+    Commands.runCommand(
+            List.of("sh", "-c", "printf %s \"$BATCH\" | tc -batch -"),
+            Map.of("BATCH", batch.toString()))
+        .getOutputOrThrow();
+  }
+
+  private static void checkSupport() {
+    if (!isSupported()) {
+      throw new IllegalStateException("Packet faults need a private network namespace");
+    }
+  }
+
+  private static String runCommand(String command) {
+    return Commands.runCommand(List.of(command.split(" ")), Map.of()).getOutputOrThrow();
+  }
+}
