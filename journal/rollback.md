@@ -62,6 +62,10 @@ first omitted the deletion of an emptied log, so a new segment overwrote its own
 Wrong guess: that a standby's pending tail request reveals a rollback by itself. In a scripted test it stayed at the journal
 server that had missed the rollback, and nobody told the standby. Requests at such servers no longer count as pending.
 
+Another wrong guess: that the lost edits all lie beyond the adopted log. Its uncommitted suffix can overlap a lost epoch (seed 16450).
+A standby of that epoch now rebuilds when it is sent an edit of an older one. If it stands exactly at the end of the adopted log, or
+the suffix is of a later epoch than its own, only the digest reveals the difference. Sending it the epoch history would close that.
+
 ## Purging
 
 The purger asked the servers one after another and blocked, on the thread that also starts checkpoints. A timeout cannot tell a

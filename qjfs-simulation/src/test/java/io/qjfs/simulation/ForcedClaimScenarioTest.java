@@ -118,6 +118,31 @@ class ForcedClaimScenarioTest extends ScenarioTestBase {
   }
 
   @Test
+  void returningStandbyNoticesThatItsEpochWasLostBelowTheEndOfTheAdoptedLog() {
+    commitEdits(ns1, 3);
+    disconnect(ns1, jn1, jn2);
+    disconnect(ns2, jn3);
+    IntStream.range(0, 10).forEach(index -> ns1.appendEdit("uncommitted " + index));
+    runMillis(100);
+    ns1.node.kill();
+    runUntil(ns2::isActive);
+    commitEdits(ns2, 2);
+    disconnect(ns2, jn1, jn2);
+    invariants.durability().permitLossAfter(jn3.getStatus().getLogEnd());
+    List.of(jn1, jn2).forEach(this::rebootWithEmptyDisk);
+    reconnect(ns1, jn1, jn2);
+    ns1.node.start();
+    ns1.setEligible(true);
+    runMillis(3000);
+    assertThat(forceClaim(ns1)).isTrue();
+    runUntil(ns1::isActive);
+    reconnect(ns2, jn1, jn2, jn3);
+    runUntil(() -> ns2.rollback != null);
+    assertThat(ns1.appliedEdits).hasSize(13);
+    assertThat(ns2.appliedEdits).hasSize(5);
+  }
+
+  @Test
   void returningStandbyCannotPurgeTheNewLog() {
     forceClaimWithoutTheLog();
     ns2.node.callClient(client -> client.purge(30));

@@ -152,6 +152,10 @@ final class Tailer {
     long sizeBytes = 0;
     for (Batch batch : edits.batches()) {
       if (!belongsToReceivedLog(batch)) {
+        if (batch.getEpoch() < receivedEpoch && newBatches.isEmpty()) {
+          // A forced claim has adopted a suffix that the local state's lost epoch had replaced.
+          handleRolledBack(link, new LogPosition(link.getStatus().lastLogEpoch(), receivedTxid));
+        }
         failedRequests.put(link, new Request(receivedTxid, clock.getNanos()));
         break;
       }
