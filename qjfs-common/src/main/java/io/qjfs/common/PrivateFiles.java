@@ -5,9 +5,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.SyncFailedException;
+import java.nio.ByteBuffer;
+import java.nio.MappedByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -32,6 +35,36 @@ public final class PrivateFiles {
         file,
         Set.of(options),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+  }
+
+  /**
+   * Maps {@code file}, which must be on tmpfs. A missing or shorter file is extended with zeros.
+   */
+  public static MappedByteBuffer mapTmpfsFile(Path file, int sizeBytes) throws IOException {
+    Path directory = Files.createDirectories(requireNonNull(file.toAbsolutePath().getParent()));
+    String fileSystemType = Files.getFileStore(directory).type();
+    if (!fileSystemType.equals("tmpfs")) {
+      throw new IOException("%s is on %s, not on tmpfs".formatted(directory, fileSystemType));
+    }
+    try (FileChannel channel =
+        openFile(
+            file,
+            StandardOpenOption.CREATE,
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE,
+            LinkOption.NOFOLLOW_LINKS)) {
+      if (!Files.getOwner(file).equals(Files.getOwner(Path.of("/proc/self")))) {
+        throw new IOException(file + " belongs to another user");
+      }
+      // Allocates the pages now: on a full tmpfs a later store would raise SIGBUS.
+      ByteBuffer zeros = ByteBuffer.allocateDirect(Math.min(sizeBytes, 256 << 10));
+      for (long offset = channel.size(); offset < sizeBytes; ) {
+        offset +=
+            channel.write(
+                zeros.slice(0, (int) Math.min(zeros.capacity(), sizeBytes - offset)), offset);
+      }
+      return channel.map(FileChannel.MapMode.READ_WRITE, 0, sizeBytes);
+    }
   }
 
   /** Replaces {@code file} atomically and durably. */

@@ -6,6 +6,7 @@ import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.NamespaceConfig;
 import io.qjfs.common.config.StorageConfig;
 import io.qjfs.namespace.NamespaceOptions;
+import io.qjfs.server.monitor.AuditLog;
 import io.qjfs.server.retry.RetryLimits;
 import io.qjfs.store.BlockListener;
 import io.qjfs.store.InodeAttributes;
@@ -52,7 +53,10 @@ final class ServerSettings {
   static long getMemoryLimitBytes(ClusterConfig config) {
     long totalBytes =
         ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
-    return getMemoryLimitBytes(config, totalBytes, Runtime.getRuntime().maxMemory());
+    return getMemoryLimitBytes(
+        config,
+        totalBytes - AuditLog.getBufferBytes(config.audit()),
+        Runtime.getRuntime().maxMemory());
   }
 
   static long getMemoryLimitBytes(ClusterConfig config, long totalBytes, long maxHeapBytes) {

@@ -188,7 +188,8 @@ final class StandbyWarmUp {
              admin-port: 1, http-port: 2}
         journal-servers:
           - {id: warm-up-journal, host: 127.0.0.1, journal-port: %d}
-        journal: {segment-bytes: 4194304}
+        journal: {segment-bytes: 4194304, mark-directory: marks}
+        audit: {max-file-bytes: 1048576, max-files: 1}
         resources: {client-threads: 2, memory-limit-bytes: 268435456, retry-table-outcomes: 50000}
         """
             .formatted(findFreePorts(5).toArray());

@@ -6,12 +6,9 @@ import io.qjfs.journal.protocol.LogPosition;
 import java.io.IOException;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +39,8 @@ final class MappedMarkStore implements MarkStore {
   /** Maps {@code file}. If that is impossible or unsafe, the mark lasts only for this process. */
   static MarkStore open(Path file) throws IOException {
     try {
-      return new MappedMarkStore(mapFile(file));
+      // Off tmpfs the mark could be outdated after a power loss, or be restored with the disk.
+      return new MappedMarkStore(PrivateFiles.mapTmpfsFile(file, FILE_BYTES));
     } catch (IOException e) {
       // A mark that this process does not update would later vouch for an outdated disk.
       if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
@@ -51,32 +49,6 @@ final class MappedMarkStore implements MarkStore {
       LOG.warn(
           "No mark file; after each restart this server waits for admission: {}", e.toString());
       return new MappedMarkStore(ByteBuffer.allocate(FILE_BYTES));
-    }
-  }
-
-  private static ByteBuffer mapFile(Path file) throws IOException {
-    Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
-    Files.createDirectories(directory);
-    // Anywhere else the mark could be outdated after a power loss, or be restored with the disk.
-    String fileSystemType = Files.getFileStore(directory).type();
-    if (!fileSystemType.equals("tmpfs")) {
-      throw new IOException("%s is on %s, not on tmpfs".formatted(directory, fileSystemType));
-    }
-    try (FileChannel channel =
-        PrivateFiles.openFile(
-            file,
-            StandardOpenOption.CREATE,
-            StandardOpenOption.READ,
-            StandardOpenOption.WRITE,
-            LinkOption.NOFOLLOW_LINKS)) {
-      if (!Files.getOwner(file).equals(Files.getOwner(Path.of("/proc/self")))) {
-        throw new IOException(file + " belongs to another user");
-      }
-      if (channel.size() < FILE_BYTES) {
-        // Allocates the page now: on a full tmpfs a later store would raise SIGBUS.
-        channel.write(ByteBuffer.allocate(FILE_BYTES - (int) channel.size()), channel.size());
-      }
-      return channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES);
     }
   }
 

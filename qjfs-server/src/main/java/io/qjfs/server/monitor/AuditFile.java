@@ -2,53 +2,87 @@ package io.qjfs.server.monitor;
 
 import io.qjfs.checkpoint.PacedDeletion;
 import io.qjfs.common.PrivateFiles;
-import io.qjfs.namespace.ChangeDescription;
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.RemoteError;
+import io.qjfs.common.config.AuditConfig;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Instant;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
-import tools.jackson.core.io.SerializedString;
 import tools.jackson.core.json.JsonFactory;
 
-/** One file {@code audit-ID-NUMBER.jsonl}, with a JSON object per line. Not thread-safe. */
+/**
+ * Copies the records of an {@link AuditBuffer} to one file {@code audit-ID-NUMBER.jsonl}. After a
+ * kill or a disk error, the records that were not released are written again at the same offset.
+ * They have the same text, so this completes a partial line and duplicates none. Not thread-safe.
+ */
 final class AuditFile implements Closeable {
   private static final JsonFactory JSON_FACTORY =
       JsonFactory.builder().rootValueSeparator("").build();
-  private static final int BUFFER_BYTES = 128 << 10;
+  private static final int WRITE_BYTES = 128 << 10;
 
-  /** Small syncs prevent a burst of write-back from delaying journal syncs on the same disk. */
-  private static final int SYNC_INTERVAL_BYTES = 128 << 10;
-
-  private final ByteArrayOutputStream buffer = new ByteArrayOutputStream(2 * BUFFER_BYTES);
-  private final JsonGenerator json =
-      JSON_FACTORY.createGenerator(ObjectWriteContext.empty(), buffer);
+  private final AuditRecords records = new AuditRecords();
+  private final ByteArrayOutputStream text = new ByteArrayOutputStream(2 * WRITE_BYTES);
+  private final JsonGenerator json = JSON_FACTORY.createGenerator(ObjectWriteContext.empty(), text);
+  private final AuditBuffer buffer;
+  private final Path directory;
+  private final long number;
+  private final long maxBytes;
   private final FileChannel channel;
   private long writtenBytes;
   private long syncedBytes;
-  private int bufferedEntryCount;
-  private long formattedTimeMillis;
-  private SerializedString formattedTime = new SerializedString("");
 
-  private AuditFile(FileChannel channel) {
-    this.channel = channel;
+  /** Continues the file that {@code buffer} names, or creates the next if it is full or gone. */
+  AuditFile(AuditBuffer buffer, Path directory, String serverId, AuditConfig config)
+      throws IOException {
+    this.buffer = buffer;
+    this.directory = directory;
+    AuditBuffer.Progress progress = buffer.getProgress();
+    long sizeBytes = getSizeBytes(getPath(directory, serverId, progress.fileNumber()));
+    if (progress.directoryHash() == hashDirectory(directory)
+        && progress.fileOffset() <= sizeBytes
+        && progress.fileOffset() < Math.max(sizeBytes, config.maxFileBytes())) {
+      number = progress.fileNumber();
+      maxBytes = Math.max(sizeBytes, config.maxFileBytes());
+      writtenBytes = progress.fileOffset();
+      syncedBytes = writtenBytes;
+    } else {
+      number = createNextFile(directory, serverId, config.maxFiles());
+      maxBytes = config.maxFileBytes();
+      buffer.releaseRecords(hashDirectory(directory), number, 0);
+    }
+    channel = FileChannel.open(getPath(directory, serverId, number), StandardOpenOption.WRITE);
+    channel.position(writtenBytes);
   }
 
-  /** Creates the file with the next number, and deletes the oldest beyond {@code maxFileCount}. */
-  static AuditFile createNext(Path directory, String serverId, int maxFileCount)
+  private static int hashDirectory(Path directory) {
+    return directory.toAbsolutePath().normalize().toString().hashCode();
+  }
+
+  private static Path getPath(Path directory, String serverId, long number) {
+    return directory.resolve("audit-%s-%010d.jsonl".formatted(serverId, number));
+  }
+
+  private static long getSizeBytes(Path file) throws IOException {
+    try {
+      return Files.size(file);
+    } catch (NoSuchFileException _) {
+      return -1;
+    }
+  }
+
+  /** Returns the new file's number. Deletes the oldest files beyond {@code maxFileCount}. */
+  private static long createNextFile(Path directory, String serverId, int maxFileCount)
       throws IOException {
     Pattern pattern = Pattern.compile("audit-" + serverId + "-([0-9]{10})\\.jsonl");
     List<Matcher> names;
@@ -64,76 +98,51 @@ final class AuditFile implements Closeable {
       PacedDeletion.deleteFile(directory.resolve(names.get(index).group()));
     }
     long number = names.isEmpty() ? 1 : Long.parseLong(names.getLast().group(1)) + 1;
-    return new AuditFile(
-        PrivateFiles.openFile(
-            directory.resolve("audit-%s-%010d.jsonl".formatted(serverId, number)),
+    PrivateFiles.openFile(
+            getPath(directory, serverId, number),
             StandardOpenOption.CREATE_NEW,
-            StandardOpenOption.WRITE));
+            StandardOpenOption.WRITE)
+        .close();
+    PrivateFiles.syncDirectory(directory);
+    return number;
   }
 
-  /** Appends {@code entry}; {@code droppedCount} entries were lost since the previous line. */
-  void writeEntry(AuditEntry entry, long droppedCount) throws IOException {
-    bufferedEntryCount++;
-    if (entry.timeMillis() != formattedTimeMillis) {
-      formattedTimeMillis = entry.timeMillis();
-      formattedTime = new SerializedString(Instant.ofEpochMilli(formattedTimeMillis).toString());
+  /** Writes some unread records with one system call. Returns whether more can be written now. */
+  boolean writeRecords() throws IOException {
+    long limitBytes = Math.min(WRITE_BYTES, maxBytes - writtenBytes);
+    ByteBuffer record;
+    while (text.size() + json.streamWriteOutputBuffered() < limitBytes
+        && (record = buffer.readRecord()) != null) {
+      records.formatRecord(record, json);
     }
-    Caller caller = entry.caller();
-    ChangeDescription description = entry.description().get();
-    json.writeStartObject().writeName("time").writeString(formattedTime);
-    writeProperty("user", caller.user());
-    writeProperty("realUser", caller.realUser());
-    writeProperty("auth", caller.authenticationMethod().name());
-    writeProperty("ip", caller.remoteAddress().getHostAddress());
-    writeProperty("method", entry.method());
-    writeProperty("source", description.source());
-    writeProperty("destination", description.destination());
-    writeProperty("detail", description.detail());
-    RemoteError error = entry.error();
-    if (error != null) {
-      writeProperty(
-          "error", error.getClassName().substring(error.getClassName().lastIndexOf('.') + 1));
-      writeProperty("message", error.getMessage());
-    }
-    if (droppedCount > 0) {
-      json.writeNumberProperty("droppedEntries", droppedCount);
-    }
-    json.writeEndObject().writeRaw('\n');
-    if (buffer.size() >= BUFFER_BYTES) {
-      flush();
-    }
-  }
-
-  private void writeProperty(String name, @Nullable String value) {
-    if (value != null && !value.isEmpty()) {
-      json.writeStringProperty(name, value);
-    }
-  }
-
-  void flush() throws IOException {
     json.flush();
-    buffer.writeTo(Channels.newOutputStream(channel));
-    writtenBytes += buffer.size();
-    buffer.reset();
-    bufferedEntryCount = 0;
-    if (writtenBytes - syncedBytes >= SYNC_INTERVAL_BYTES) {
+    text.writeTo(Channels.newOutputStream(channel));
+    int textBytes = text.size();
+    writtenBytes += textBytes;
+    text.reset();
+    return textBytes >= WRITE_BYTES;
+  }
+
+  /** Syncs the written lines, and then releases their records. */
+  void syncRecords() throws IOException {
+    if (getUnsyncedBytes() > 0) {
       channel.force(false);
       syncedBytes = writtenBytes;
+      buffer.releaseRecords(hashDirectory(directory), number, syncedBytes);
     }
   }
 
-  long getSizeBytes() {
-    return writtenBytes + buffer.size() + json.streamWriteOutputBuffered();
+  long getUnsyncedBytes() {
+    return writtenBytes - syncedBytes;
   }
 
-  int getBufferedEntryCount() {
-    return bufferedEntryCount;
+  boolean isFull() {
+    return writtenBytes >= maxBytes;
   }
 
   @Override
   public void close() throws IOException {
-    try (channel) {
-      channel.force(false);
-    }
+    buffer.rewindReader();
+    channel.close();
   }
 }

@@ -1,5 +1,7 @@
 package io.qjfs.server.monitor;
 
+import com.sun.management.OperatingSystemMXBean;
+import io.qjfs.common.PrivateFiles;
 import io.qjfs.common.ThreadScheduling;
 import io.qjfs.common.config.AuditConfig;
 import io.qjfs.common.config.ClusterConfig;
@@ -10,170 +12,233 @@ import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.protocol.RpcCall;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
-import org.jctools.queues.varhandle.MpscVarHandleArrayQueue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Logs changes and denied calls. Any thread records an entry without blocking; one background
- * thread formats and writes it. If the disk is too slow or fails, entries are dropped and counted,
- * so that the audit log never stalls a client.
+ * Logs changes and denied calls. Any thread appends an entry, without blocking, to a buffer on
+ * tmpfs that outlives the process; one background thread formats and writes it. Entries are dropped
+ * and counted only while that buffer is full, so that a failed disk never stalls a client.
  */
 public final class AuditLog implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(AuditLog.class);
-  private static final int QUEUE_CAPACITY = 1 << 18;
+  private static final int MIN_BUFFER_BYTES = 1 << 20;
 
-  /** The capacity alone bounds entries up to this size, which spares them a shared counter. */
-  private static final int SMALL_ENTRY_BYTES = 512;
+  /** Six seconds at 400,000 entries per second and 160 bytes per entry. */
+  private static final int MAX_BUFFER_BYTES = 384 << 20;
 
-  private static final long MAX_EXCESS_BYTES = 32 << 20;
+  /** Small syncs prevent a burst of write-back from delaying journal syncs on the same disk. */
+  private static final int MIN_SYNC_BYTES = 128 << 10;
+
+  /** A backlog shares one sync, so that the latency of a sync does not limit the throughput. */
+  private static final int MAX_SYNC_BYTES = 8 << 20;
+
+  private static final Duration SYNC_INTERVAL = Duration.ofSeconds(1);
   private static final Duration IDLE_INTERVAL = Duration.ofMillis(10);
-  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
-  private final Queue<AuditEntry> queue = new MpscVarHandleArrayQueue<>(QUEUE_CAPACITY);
   private final AtomicLong droppedCount = new AtomicLong();
-  private final AtomicLong queuedExcessBytes = new AtomicLong();
   private final AuditConfig config;
   private final Path directory;
   private final String serverId;
+  private final Path bufferFile;
+  private final AuditBuffer buffer;
+  private final int maxFieldLength;
   private final Thread writerThread;
   private volatile boolean isOpen;
-  private long reportedDroppedCount;
+  private boolean isFailing;
 
-  private AuditLog(AuditConfig config, Path directory, String serverId) {
-    this.config = config;
-    this.directory = directory;
+  private AuditLog(ClusterConfig cluster, String serverId) throws IOException {
     this.serverId = serverId;
-    this.isOpen = config.enabled();
-    this.writerThread =
-        ThreadScheduling.newAuxiliaryFactory("audit-log").newThread(this::runWriter);
+    config = cluster.audit();
+    isOpen = config.enabled();
+    directory =
+        config.directory().orElse(cluster.getServer(serverId).dataDirectory().resolve("audit"));
+    bufferFile = getBufferFile(cluster, serverId);
+    if (isOpen) {
+      Files.createDirectories(directory);
+    }
+    buffer =
+        new AuditBuffer(
+            isOpen ? mapBuffer(cluster, bufferFile) : ByteBuffer.allocateDirect(MIN_BUFFER_BYTES),
+            bufferFile.toString());
+    maxFieldLength = Math.min(1 << 20, buffer.getCapacityBytes() / 64);
+    droppedCount.set(buffer.getUnreportedDrops());
+    writerThread = ThreadScheduling.newAuxiliaryFactory("audit-log").newThread(this::runWriter);
   }
 
-  /** Starts the log of namespace server {@code serverId}, whose data directory is already open. */
+  /**
+   * Starts the log of namespace server {@code serverId}, whose data directory is already locked. It
+   * first writes the entries that a killed predecessor has left.
+   */
   public static AuditLog open(ClusterConfig config, String serverId) throws IOException {
-    Path directory =
-        config
-            .audit()
-            .directory()
-            .orElse(config.getServer(serverId).dataDirectory().resolve("audit"));
-    AuditLog log = new AuditLog(config.audit(), directory, serverId);
+    AuditLog log = new AuditLog(config, serverId);
     if (config.audit().enabled()) {
-      Files.createDirectories(directory);
       log.writerThread.start();
     }
     return log;
   }
 
-  /** Records {@code call} if it is a change or was denied. {@code change} is null for a read. */
-  public void observeCall(RpcCall call, @Nullable Change change, @Nullable RemoteError error) {
-    if (change != null) {
-      recordCall(
-          call.getCaller(),
-          call.getMethod(),
-          call.getRequest().length,
-          change::getDescription,
-          error);
-    } else if (error != null && error.hasType(ErrorType.ACCESS_CONTROL)) {
-      // The error message names the path to which access was denied.
-      recordCall(call.getCaller(), call.getMethod(), 0, () -> new ChangeDescription(""), error);
+  /** Returns the size of a new buffer if tmpfs has enough free space. */
+  public static int getBufferBytes(AuditConfig config) {
+    long memoryBytes =
+        ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
+    long retainedBytes = Math.min(config.maxFileBytes(), MAX_BUFFER_BYTES) * config.maxFiles();
+    return config.enabled() ? roundBufferBytes(Math.min(memoryBytes / 32, retainedBytes)) : 0;
+  }
+
+  private static int roundBufferBytes(long sizeBytes) {
+    return Math.clamp(sizeBytes - sizeBytes % MIN_BUFFER_BYTES, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
+  }
+
+  /** The name depends on the data directory, whose lock therefore excludes a second user. */
+  static Path getBufferFile(ClusterConfig config, String serverId) throws IOException {
+    int pathHash =
+        config.getServer(serverId).dataDirectory().toFile().getCanonicalPath().hashCode();
+    return config
+        .journal()
+        .markDirectory()
+        .resolve("qjfs-%s-%s-%08x.audit".formatted(config.clusterId(), serverId, pathHash));
+  }
+
+  private static ByteBuffer mapBuffer(ClusterConfig config, Path file) {
+    int preferredBytes = getBufferBytes(config.audit());
+    try {
+      Path markDirectory = Files.createDirectories(config.journal().markDirectory());
+      // The warm-up and other servers need the rest of a small tmpfs.
+      long availableBytes = Files.getFileStore(markDirectory).getUsableSpace() / 4;
+      long inheritedBytes = file.toFile().length();
+      int sizeBytes =
+          roundBufferBytes(
+              inheritedBytes > 0 ? inheritedBytes : Math.min(preferredBytes, availableBytes));
+      if (sizeBytes < preferredBytes) {
+        LOGGER.warn(
+            "The audit buffer covers only short disk stalls; enlarge the tmpfs to four times"
+                + " preferredBytes: file={}, sizeBytes={}, preferredBytes={}",
+            file,
+            sizeBytes,
+            preferredBytes);
+      }
+      return PrivateFiles.mapTmpfsFile(file, sizeBytes).load();
+    } catch (IOException e) {
+      LOGGER.warn("No audit buffer file; a kill loses unwritten audit entries: {}", e.toString());
+      return ByteBuffer.allocateDirect(preferredBytes);
     }
   }
 
   /**
-   * Records one call.
-   *
-   * @param requestBytes the size of the request that {@code description} retains
-   * @param description evaluated later on the writer thread, such as {@code change::getDescription}
-   * @param error the failure of the call, or null if it succeeded
+   * Records {@code call} if it is a change or was denied. {@code change} is null for a read. The
+   * entry survives a kill once this method has returned.
    */
-  void recordCall(
-      Caller caller,
-      String method,
-      int requestBytes,
-      Supplier<ChangeDescription> description,
-      @Nullable RemoteError error) {
+  public void observeCall(RpcCall call, @Nullable Change change, @Nullable RemoteError error) {
     if (!isOpen) {
       return;
     }
-    int excessBytes =
-        requestBytes + (error == null ? 0 : error.getMessage().length()) - SMALL_ENTRY_BYTES;
-    var entry =
-        new AuditEntry(System.currentTimeMillis(), caller, method, description, error, excessBytes);
-    if ((excessBytes > 0 && queuedExcessBytes.getAndAdd(excessBytes) >= MAX_EXCESS_BYTES)
-        || !queue.offer(entry)) {
-      releaseBytes(entry);
+    if (change != null) {
+      recordCall(call.getCaller(), call.getMethod(), change.getDescription(), error);
+    } else if (error != null && error.hasType(ErrorType.ACCESS_CONTROL)) {
+      // The error message names the path to which access was denied.
+      recordCall(call.getCaller(), call.getMethod(), new ChangeDescription(""), error);
+    }
+  }
+
+  void recordCall(
+      Caller caller, String method, ChangeDescription description, @Nullable RemoteError error) {
+    long timeMillis = System.currentTimeMillis();
+    if (!buffer.offerRecord(
+        AuditRecords.encodeCall(timeMillis, caller, method, description, error, maxFieldLength))) {
+      buffer.addUnreportedDrops(1);
       droppedCount.incrementAndGet();
     }
   }
 
-  private void releaseBytes(AuditEntry entry) {
-    if (entry.excessBytes() > 0) {
-      queuedExcessBytes.addAndGet(-entry.excessBytes());
-    }
-  }
-
-  /** Returns the number of entries that were, or may have been, lost. */
+  /** Returns the number of entries that found the buffer full. */
   public long getDroppedCount() {
     return droppedCount.get();
   }
 
-  /** Writes the queued entries and stops. */
+  /** Writes the buffered entries and stops. If the disk fails, they remain for the next start. */
   @Override
   public void close() {
     isOpen = false;
     LockSupport.unpark(writerThread);
     try {
-      writerThread.join(RETRY_INTERVAL.toMillis());
+      writerThread.join(CLOSE_TIMEOUT.toMillis());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
   }
 
   private void runWriter() {
-    while (waitForEntries()) {
-      try (AuditFile file = AuditFile.createNext(directory, serverId, config.maxFiles())) {
-        fillFile(file);
+    boolean isLastAttempt;
+    do {
+      isLastAttempt = !isOpen;
+      try {
+        writeUntilClosed();
+        Files.deleteIfExists(bufferFile);
+        return;
       } catch (IOException | RuntimeException e) {
-        LOGGER.error("Cannot write the audit log: directory={}", directory, e);
-        if (!isOpen) {
-          return;
+        if (!isFailing) {
+          LOGGER.error("Cannot write the audit log; retrying: directory={}", directory, e);
         }
-        LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+        isFailing = true;
+        if (isOpen) {
+          LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+        }
       }
+    } while (!isLastAttempt);
+  }
+
+  /** Polling spares the producers a system call. */
+  private void writeUntilClosed() throws IOException {
+    while (!isFinished()) {
+      if (buffer.hasUnreadRecord()) {
+        try (AuditFile file = new AuditFile(buffer, directory, serverId, config)) {
+          fillFile(file);
+        }
+      } else {
+        LockSupport.parkNanos(IDLE_INTERVAL.toNanos());
+      }
+      reportDrops();
     }
   }
 
   private void fillFile(AuditFile file) throws IOException {
-    try {
-      while (file.getSizeBytes() < config.maxFileBytes() && waitForEntries()) {
-        long unreportedCount = droppedCount.get() - reportedDroppedCount;
-        AuditEntry entry = queue.remove();
-        releaseBytes(entry);
-        file.writeEntry(entry, unreportedCount);
-        reportedDroppedCount += unreportedCount;
-        if (queue.peek() == null) {
-          file.flush();
-        }
+    int maxSyncBytes = Math.min(MAX_SYNC_BYTES, buffer.getCapacityBytes() / 4);
+    long syncNanos = System.nanoTime();
+    while (!file.isFull() && !isFinished()) {
+      boolean hasBacklog = file.writeRecords();
+      if (file.getUnsyncedBytes() >= (hasBacklog ? maxSyncBytes : MIN_SYNC_BYTES)
+          || System.nanoTime() - syncNanos >= SYNC_INTERVAL.toNanos()) {
+        file.syncRecords();
+        syncNanos = System.nanoTime();
+        isFailing = false;
+        reportDrops();
+      } else if (!hasBacklog && !file.isFull()) {
+        LockSupport.parkNanos(IDLE_INTERVAL.toNanos());
       }
-      file.flush();
-    } finally {
-      droppedCount.addAndGet(file.getBufferedEntryCount());
     }
+    file.syncRecords();
   }
 
-  /** Returns false once the log is closed and empty. Polling spares producers a system call. */
-  private boolean waitForEntries() {
-    while (isOpen && queue.peek() == null) {
-      LockSupport.parkNanos(IDLE_INTERVAL.toNanos());
+  private boolean isFinished() {
+    return !isOpen && !buffer.hasUnreadRecord() && buffer.getUnreportedDrops() == 0;
+  }
+
+  private void reportDrops() {
+    long count = buffer.getUnreportedDrops();
+    if (count > 0
+        && buffer.offerRecord(AuditRecords.encodeDrop(System.currentTimeMillis(), count))) {
+      buffer.addUnreportedDrops(-count);
     }
-    return queue.peek() != null;
   }
 }

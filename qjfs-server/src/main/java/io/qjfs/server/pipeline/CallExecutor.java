@@ -134,13 +134,13 @@ final class CallExecutor {
   }
 
   private void sendReply(ClientCall call, @Nullable Change change) {
-    call.rpc().sendReply();
     observer.recordCall(call.rpc(), change, null, eventLoop.getTimeNanos() - call.arrivalNanos());
+    call.rpc().sendReply();
   }
 
   private void sendError(ClientCall call, @Nullable Change change, Throwable failure) {
     RemoteError error = CallFailures.toRemoteError(failure);
-    call.rpc().sendError(error);
     observer.recordCall(call.rpc(), change, error, eventLoop.getTimeNanos() - call.arrivalNanos());
+    call.rpc().sendError(error);
   }
 }

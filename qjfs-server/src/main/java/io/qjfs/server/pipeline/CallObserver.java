@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 @FunctionalInterface
 public interface CallObserver {
   /**
-   * Called after the reply is queued.
+   * Called before the reply is queued, so that an acknowledged change has its audit entry.
    *
    * @param change null for a read
    * @param error null for a success

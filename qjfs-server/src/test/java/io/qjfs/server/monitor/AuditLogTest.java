@@ -1,41 +1,101 @@
 package io.qjfs.server.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.qjfs.common.PrivateFiles;
 import io.qjfs.common.admin.Json;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.namespace.ChangeDescription;
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.RemoteError;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.Random;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 class AuditLogTest {
   private static final Caller CALLER = Caller.createLocal("alice");
 
-  @TempDir Path directory;
+  /** The files retain more than 1 MiB and less than 2, so the buffer has 1 MiB. */
+  private static final String SMALL_BUFFER = "max-file-bytes: 1000000, max-files: 2";
+
+  @TempDir Path baseDirectory;
+  private Path directory;
+  private Path markDirectory;
+
+  @BeforeEach
+  void createDirectories() throws IOException {
+    directory = Files.createDirectory(baseDirectory.resolve("audit"));
+    markDirectory = Files.createTempDirectory(Path.of("/dev/shm"), "qjfs-test");
+  }
+
+  @AfterEach
+  void deleteMarkDirectory() throws IOException {
+    PrivateFiles.deleteTree(markDirectory);
+  }
+
+  private ClusterConfig createConfig(String settings) {
+    return ClusterConfig.parse(
+        """
+        cluster-id: test
+        namespace-servers: [{id: ns1, host: h}]
+        journal-servers: [{id: jn1, host: h}]
+        journal: {mark-directory: %s}
+        audit: {directory: audit, %s}
+        """
+            .formatted(markDirectory, settings),
+        baseDirectory);
+  }
 
   private AuditLog openLog(String settings) throws IOException {
-    return AuditLog.open(
-        ClusterConfig.parse(
-            """
-            cluster-id: test
-            namespace-servers: [{id: ns1, host: h}]
-            journal-servers: [{id: jn1, host: h}]
-            audit: {directory: ., %s}
-            """
-                .formatted(settings),
-            directory),
-        "ns1");
+    return AuditLog.open(createConfig(settings), "ns1");
+  }
+
+  private ByteBuffer mapBufferFile() throws IOException {
+    return PrivateFiles.mapTmpfsFile(AuditLog.getBufferFile(createConfig(""), "ns1"), 1 << 20)
+        .order(ByteOrder.nativeOrder());
+  }
+
+  private static void offerEntry(AuditBuffer buffer, String source) {
+    var description = new ChangeDescription(source);
+    assertThat(
+            buffer.offerRecord(
+                AuditRecords.encodeCall(1, CALLER, "mkdirs", description, null, 100)))
+        .isTrue();
+  }
+
+  /** Makes the creation of audit files fail until {@link #repairDisk}. */
+  private void failDisk() throws IOException {
+    Files.delete(directory);
+    Files.createFile(directory);
+  }
+
+  private void repairDisk() throws IOException {
+    Files.delete(directory);
+  }
+
+  private List<String> readSources() throws IOException {
+    return readEntries().stream().map(entry -> entry.get("source").asString()).toList();
   }
 
   private List<JsonNode> readEntries() throws IOException {
@@ -57,8 +117,7 @@ class AuditLogTest {
       log.recordCall(
           CALLER,
           "rename",
-          100,
-          () -> new ChangeDescription(path, "/b", null),
+          new ChangeDescription(path, "/b", null),
           new RemoteError("a.b.AccessControlException", "denied"));
     }
     assertThat(readEntries())
@@ -78,7 +137,7 @@ class AuditLogTest {
         for (int index = 0; index < 4; index++) {
           ChangeDescription description =
               new ChangeDescription("/" + (4 * runIndex + index), null, "x".repeat(500));
-          log.recordCall(CALLER, "mkdirs", 100, () -> description, null);
+          log.recordCall(CALLER, "mkdirs", description, null);
         }
       }
     }
@@ -88,41 +147,140 @@ class AuditLogTest {
   }
 
   @Test
-  void boundsQueuedBytesAndStillAcceptsSmallEntries() throws IOException {
-    CompletableFuture<ChangeDescription> description = new CompletableFuture<>();
-    CompletableFuture<Void> drained = new CompletableFuture<>();
+  void dropsNothingDuringDiskOutage() throws IOException {
     try (AuditLog log = openLog("")) {
-      log.recordCall(CALLER, "mkdirs", 100, description::join, null);
-      for (int index = 0; index < 100; index++) {
-        log.recordCall(CALLER, "setXAttr", 10 << 20, description::join, null);
+      assumeTrue(Files.size(AuditLog.getBufferFile(createConfig(""), "ns1")) >= 64 << 20);
+      failDisk();
+      for (int index = 0; index < 1_000_000; index++) {
+        log.recordCall(CALLER, "mkdirs", new ChangeDescription("/a"), null);
       }
-      log.recordCall(
-          CALLER,
-          "mkdirs",
-          100,
-          () -> {
-            drained.complete(null);
-            return description.join();
-          },
-          null);
-      assertThat(log.getDroppedCount()).isEqualTo(96);
-
-      description.complete(new ChangeDescription("/a"));
-      drained.join();
-      log.recordCall(CALLER, "setXAttr", 10 << 20, description::join, null);
-      assertThat(log.getDroppedCount()).isEqualTo(96);
+      repairDisk();
+      assertThat(log.getDroppedCount()).isZero();
     }
+    try (Stream<String> lines = Files.lines(directory.resolve("audit-ns1-0000000001.jsonl"))) {
+      assertThat(lines.count()).isEqualTo(1_000_000);
+    }
+    assertThat(markDirectory).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countsAndMarksDropsOfFullBuffer(boolean restartsBeforeRepair) throws IOException {
+    AuditLog log = openLog(SMALL_BUFFER);
+    failDisk();
+    for (int index = 0; index < 2000; index++) {
+      log.recordCall(CALLER, "mkdirs", new ChangeDescription("x".repeat(1000)), null);
+    }
+    if (restartsBeforeRepair) {
+      log.close();
+      repairDisk();
+      log = openLog(SMALL_BUFFER);
+    } else {
+      repairDisk();
+    }
+    log.close();
+    List<JsonNode> entries = readEntries();
+    assertThat(entries.removeLast().required("droppedEntries").asLong())
+        .isPositive()
+        .isEqualTo(log.getDroppedCount())
+        .isEqualTo(2000 - entries.size());
+  }
+
+  /** The predecessor is killed in a write, of which {@code missingBytes} are not in the file. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 30, 150})
+  void completesInterruptedWriteWithoutDuplicates(int missingBytes) throws IOException {
+    var buffer = new AuditBuffer(mapBufferFile(), "test");
+    try (var file = new AuditFile(buffer, directory, "ns1", createConfig("").audit())) {
+      offerEntry(buffer, "/synced");
+      file.writeRecords();
+      file.syncRecords();
+      offerEntry(buffer, "/first");
+      offerEntry(buffer, "/second");
+      file.writeRecords();
+      offerEntry(buffer, "/unwritten");
+    }
+    try (FileChannel channel =
+        FileChannel.open(
+            directory.resolve("audit-ns1-0000000001.jsonl"), StandardOpenOption.WRITE)) {
+      channel.truncate(channel.size() - missingBytes);
+    }
+    try (AuditLog log = openLog("")) {
+      log.recordCall(CALLER, "mkdirs", new ChangeDescription("/new"), null);
+    }
+    assertThat(readSources()).containsExactly("/synced", "/first", "/second", "/unwritten", "/new");
   }
 
   @Test
-  void dropsAndCountsEntriesWhileWriterIsBlocked() throws IOException {
-    CompletableFuture<ChangeDescription> description = new CompletableFuture<>();
-    AuditLog log = openLog("");
-    for (int index = 0; index < 300_000; index++) {
-      log.recordCall(CALLER, "mkdirs", 100, description::join, null);
+  void recoversEntriesAfterFrameOfKilledProducer() throws IOException {
+    ByteBuffer memory = mapBufferFile();
+    var buffer = new AuditBuffer(memory, "test");
+    offerEntry(buffer, "/before");
+    memory.putLong(AuditBuffer.TAIL_OFFSET, memory.getLong(AuditBuffer.TAIL_OFFSET) + 72);
+    offerEntry(buffer, "/after");
+    openLog("").close();
+    assertThat(readSources()).containsExactly("/before", "/after");
+  }
+
+  @Test
+  void refusesBufferOfUnknownVersion() throws IOException {
+    mapBufferFile().putLong(0, 2);
+    assertThatThrownBy(() -> openLog("")).hasMessageContaining("version=2");
+    assertThat(markDirectory).isNotEmptyDirectory();
+  }
+
+  @Test
+  void truncatesValueThatExceedsBuffer() throws IOException {
+    try (AuditLog log = openLog(SMALL_BUFFER)) {
+      log.recordCall(
+          CALLER, "concat", new ChangeDescription("/a", null, "é".repeat(1 << 20)), null);
     }
-    assertThat(log.getDroppedCount()).isBetween(300_000L - (1 << 18) - 1, 300_000L - (1 << 18));
-    description.complete(new ChangeDescription("/a"));
-    log.close();
+    assertThat(readEntries().getFirst().get("detail").asString()).endsWith("é[truncated]");
+  }
+
+  @Test
+  void writesEntriesWithoutTmpfs() throws IOException {
+    Files.delete(markDirectory);
+    Files.createFile(markDirectory);
+    try (AuditLog log = openLog(SMALL_BUFFER)) {
+      log.recordCall(CALLER, "mkdirs", new ChangeDescription("/a"), null);
+    }
+    assertThat(readSources()).containsExactly("/a");
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void keepsRecordsOfConcurrentProducersIntactAcrossWraparound() throws IOException {
+    var buffer = new AuditBuffer(ByteBuffer.allocateDirect(8192), "test");
+    int[] readCounts = new int[3];
+    int recordCount = 20_000;
+    for (int index = 0; index < readCounts.length; index++) {
+      int producerIndex = index;
+      Thread.ofPlatform()
+          .daemon()
+          .start(
+              () -> {
+                for (int sequence = 0; sequence < recordCount; sequence++) {
+                  while (!buffer.offerRecord(createRecord(producerIndex, sequence))) {
+                    LockSupport.parkNanos(10_000);
+                  }
+                }
+              });
+    }
+    while (Arrays.stream(readCounts).sum() < readCounts.length * recordCount) {
+      ByteBuffer record = buffer.readRecord();
+      if (record != null) {
+        byte[] expected = createRecord(record.get(0), readCounts[record.get(0)]++);
+        assertThat(record.slice(0, expected.length)).isEqualTo(ByteBuffer.wrap(expected));
+        buffer.releaseRecords(0, 0, 0);
+      }
+    }
+  }
+
+  private static byte[] createRecord(int producerIndex, int sequence) {
+    byte[] record = new byte[1 + sequence % 97];
+    new Random(sequence).nextBytes(record);
+    record[0] = (byte) producerIndex;
+    return record;
   }
 }

@@ -108,7 +108,7 @@ class BenchCommandTest {
             Files.createFile(directory.resolve("file")),
             auditDirectory,
             StandardCopyOption.ATOMIC_MOVE);
-        overflowAuditQueue(directory.resolve("cluster/client"));
+        overflowAuditBuffer(directory.resolve("cluster/client"));
         Polling.waitForValue(
             "a handover",
             Duration.ofMinutes(5),
@@ -161,13 +161,14 @@ class BenchCommandTest {
     assertThat(run.errorOutput()).contains("--connections must be a positive number");
   }
 
-  /** Makes changes whose requests exceed the 32 MiB that the queue of audit entries retains. */
-  private static void overflowAuditQueue(Path clientDirectory) throws IOException {
+  /** Makes changes whose entries exceed the audit buffer, which has 1 MiB for such small files. */
+  private static void overflowAuditBuffer(Path clientDirectory) throws IOException {
     try (DistributedFileSystem fileSystem =
         StockClients.openFileSystem(
             StockClients.loadConfiguration(clientDirectory), System.getProperty("user.name"))) {
-      for (int count = 0; count < 2300; count++) {
-        fileSystem.setXAttr(new org.apache.hadoop.fs.Path("/"), "user.filler", new byte[16_000]);
+      var path = new org.apache.hadoop.fs.Path(("/" + "x".repeat(99)).repeat(70));
+      for (int count = 0; count < 300; count++) {
+        fileSystem.delete(path, false);
       }
     }
   }
