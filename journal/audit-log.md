@@ -35,6 +35,25 @@ on the same disk. An attempt to compare sync intervals failed: other load on the
 a sync p99 of 5 to 8 ms with no audit writer. The interval was therefore a guess; it is now
 [128 KiB](tail-latency.md#syncs).
 
+## A buffer that survives a kill
+
+The queue lost entries under the default settings. In a profile at 238,000 edits/s it dropped 15%, because the writer took
+4.1 µs per entry. Two new tests failed against it: a disk outage dropped 737,856 of a million entries, and three kills
+directly after a reply lost one of 600.
+
+| Option | Assessment |
+|---|---|
+| Audit fields in the journal | Not built. It would survive a power loss, but adds every path to the edits and omits denied reads. |
+| One Agrona ring per event loop | Not built. One busy connection could use only its loop's share, and lines of different loops would be out of order. |
+| Agrona's many-to-one ring | Not built. Reading zeroes and releases a record, which must wait for the sync here. |
+| One ring in a mapped file, with a tag per frame (`AuditBuffer`) | Chosen. It costs one compare-and-set per entry. A successor skips the frames that a killed producer left without a tag. |
+
+To avoid duplicates, the successor could truncate the file to the last synced offset, but a log shipper would then read lines twice.
+Instead the text is a function of the records alone, and is written again at the same offset. That is why the number of dropped entries
+became a record and a line of its own.
+
+The description of a change is now computed on the event loop, since no reference to the heap survives a kill.
+
 ## Metrics
 
 Prometheus metrics are derived from the status record at scrape time, so the exporter adds nothing to a

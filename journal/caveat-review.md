@@ -21,7 +21,7 @@ or a leak under the default settings.
 | A connection outlives its delegation token | It is closed within 10 s (`SaslHandshakeTest`). |
 | No block access tokens; storage nodes are authorized by address | [block-tokens.md](block-tokens.md) |
 | Only the forced server skips block IDs; a restore depends on the clock | [block-ids.md](block-ids.md) |
-| Audit entries are dropped when the disk stalls, and lost in a kill | **Open.** Drops are counted and raise an alert; the loss in a kill is silent. |
+| Audit entries are dropped when the disk stalls, and lost in a kill | Fixed: [audit-log.md](audit-log.md#a-buffer-that-survives-a-kill) |
 
 ## Not defects by this criterion
 
