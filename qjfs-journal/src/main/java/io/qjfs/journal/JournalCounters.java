@@ -6,10 +6,20 @@ import java.util.Map;
 /** Counts {@link JournalEvent}s. Confined to the thread of the state machine that owns it. */
 public final class JournalCounters {
   private final long[] counts = new long[JournalEvent.values().length];
+  private long maxLeaseSilenceNanos;
 
   /** Adds one occurrence of {@code event}. */
   public void countEvent(JournalEvent event) {
     counts[event.ordinal()]++;
+  }
+
+  /** Records the time between two messages of a lease holder that kept its lease. */
+  public void recordLeaseSilence(long silenceNanos) {
+    maxLeaseSilenceNanos = Math.max(maxLeaseSilenceNanos, silenceNanos);
+  }
+
+  public long getMaxLeaseSilenceNanos() {
+    return maxLeaseSilenceNanos;
   }
 
   /** Returns a copy of all counts, zeros included. */

@@ -13,6 +13,7 @@ import io.qjfs.journal.storage.PersistentState;
 import io.qjfs.server.status.AdminApi;
 import io.qjfs.server.status.JournalProcessStatus;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 
 /** A journal server with its admin port and its repository of checkpoint copies. */
 public final class JournalServerProcess implements AutoCloseable {
@@ -84,6 +85,7 @@ public final class JournalServerProcess implements AutoCloseable {
         runtime.getIdentity(),
         runtime.getDiskError(),
         runtime.getEventCounts(),
+        TimeUnit.NANOSECONDS.toMicros(runtime.getMaxLeaseSilenceNanos()),
         resources.getProcessStatus());
   }
 

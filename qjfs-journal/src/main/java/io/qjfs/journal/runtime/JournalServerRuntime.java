@@ -30,7 +30,8 @@ public final class JournalServerRuntime implements AutoCloseable {
       @Nullable JournalServerStatus status,
       @Nullable JournalIdentity identity,
       @Nullable String diskError,
-      Map<JournalEvent, Long> eventCounts) {}
+      Map<JournalEvent, Long> eventCounts,
+      long maxLeaseSilenceNanos) {}
 
   private final EventLoopScheduler scheduler;
   private final JournalServer server;
@@ -42,7 +43,7 @@ public final class JournalServerRuntime implements AutoCloseable {
     this.scheduler = scheduler;
     this.server = server;
     this.environment = environment;
-    this.snapshot = new Snapshot(null, null, null, environment.counters().getCounts());
+    this.snapshot = new Snapshot(null, null, null, environment.counters().getCounts(), 0);
   }
 
   /**
@@ -108,7 +109,8 @@ public final class JournalServerRuntime implements AutoCloseable {
             server.getStatus(),
             server.getIdentity(),
             server.getDiskError(),
-            environment.counters().getCounts());
+            environment.counters().getCounts(),
+            environment.counters().getMaxLeaseSilenceNanos());
     scheduler.schedule(environment.options().getHeartbeatNanos(), this::publishSnapshot);
   }
 
@@ -130,6 +132,10 @@ public final class JournalServerRuntime implements AutoCloseable {
   /** Returns the occurrences of each event since the start. */
   public Map<JournalEvent, Long> getEventCounts() {
     return snapshot.eventCounts();
+  }
+
+  public long getMaxLeaseSilenceNanos() {
+    return snapshot.maxLeaseSilenceNanos();
   }
 
   /** Returns the file in which a server keeps its mark. */

@@ -95,6 +95,9 @@ final class LogService {
     }
     peer.lastMessageNanos = clock.getNanos();
     if (isWriter(peer)) {
+      if (lease.getHolderId() != null) {
+        counters.recordLeaseSilence(lease.getSilenceNanos());
+      }
       lease.grantTo(peer.clientId);
     }
     switch (message) {

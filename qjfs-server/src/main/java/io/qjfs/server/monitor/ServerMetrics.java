@@ -211,6 +211,12 @@ final class ServerMetrics {
         "1 if a disk error keeps the log closed.",
         status.diskError() != null);
     addJournalEvents(status.eventCounts());
+    if (status.maxLeaseSilenceMicros() != null) {
+      metrics.addGauge(
+          "journal_max_lease_silence_seconds",
+          "Longest silence of a lease holder that did not end its lease, since the start.",
+          status.maxLeaseSilenceMicros() / MICROS_PER_SECOND);
+    }
     JournalServerStatus journal = status.journal();
     if (journal != null) {
       metrics.addGauge("journal_promised_epoch", "Promised epoch.", journal.promisedEpoch());

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param journal null while the log is being recovered
  * @param identity null while the log is being recovered
  * @param diskError the error that keeps the log closed, or null
+ * @param maxLeaseSilenceMicros the longest silence of a lease holder that did not end its lease;
+ *     null from a server of 0.2.0
  */
 public record JournalProcessStatus(
     String id,
@@ -19,4 +21,5 @@ public record JournalProcessStatus(
     @Nullable JournalIdentity identity,
     @Nullable String diskError,
     Map<JournalEvent, Long> eventCounts,
+    @Nullable Long maxLeaseSilenceMicros,
     ProcessStatus process) {}
