@@ -34,6 +34,30 @@ class FailoverScenarioTest extends ScenarioTestBase {
   }
 
   @Test
+  void takeoverAfterTheResetsOfAPausedActiveWaitsForNoLeaseTimeout() {
+    List<String> edits = commitEdits(ns1, 20);
+    pauseNode(ns1.node, 2000);
+    ns1.node.getProcess().resetConnections();
+    runMillis(150);
+    assertThat(ns2.isActive()).isTrue();
+    assertThat(ns2.appliedEdits).isEqualTo(edits);
+    runMillis(2500);
+    assertThat(ns1.isActive()).isFalse();
+    assertThat(ns2.isActive()).isTrue();
+  }
+
+  @Test
+  void journalServersRecordTheLongestSilenceThatKeptTheLease() {
+    pauseNode(ns1.node, 250);
+    runMillis(500);
+    long silenceNanos = cluster.getCounters().getMaxLeaseSilenceNanos();
+    assertThat(silenceNanos).isBetween(230_000_000L, 350_000_000L);
+    pauseNode(ns1.node, 2000);
+    runMillis(2500);
+    assertThat(cluster.getCounters().getMaxLeaseSilenceNanos()).isEqualTo(silenceNanos);
+  }
+
+  @Test
   void handoverCommitsTheEditsInFlight() {
     ns1.appendEdit("sent");
     ns1.node.callClient(client -> client.handOver("ns2"));

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
@@ -190,10 +191,19 @@ public final class FaultCluster implements AutoCloseable {
     }
   }
 
-  /** Sends SIGSTOP and waits until it has taken effect. */
+  /** Stops the node and its watchdog, and waits until that has taken effect. */
   public void freezeNode(String id) {
+    freezeWith(id, processes::freezeNode);
+  }
+
+  /** Like {@link #freezeNode}, but the watchdog keeps running and resets the connections. */
+  public void freezeJvm(String id) {
+    freezeWith(id, processes::freezeJvm);
+  }
+
+  private void freezeWith(String id, Consumer<String> freezer) {
     if (isRunning(id) && frozenIds.add(id)) {
-      processes.freezeNode(id);
+      freezer.accept(id);
       Polling.waitUntil("all threads of " + id + " to stop", FREEZE_TIMEOUT, () -> isFrozen(id));
     }
   }

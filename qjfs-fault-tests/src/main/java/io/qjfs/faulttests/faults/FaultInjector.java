@@ -21,6 +21,8 @@ public record FaultInjector(FaultCluster cluster, RandomGenerator random, String
   private static final Duration ISOLATION_DURATION = Duration.ofSeconds(2);
   private static final Duration NETWORK_DELAY = Duration.ofMillis(150);
   private static final Duration REPLY_LOSS_DURATION = Duration.ofMillis(100);
+  private static final int SHORT_FREEZE_COUNT = 10;
+  private static final int MAX_SHORT_FREEZE_MILLIS = 80;
 
   /** Injects one fault and returns a description of its targets. */
   public String injectFault(FaultType type) throws IOException {
@@ -42,6 +44,12 @@ public record FaultInjector(FaultCluster cluster, RandomGenerator random, String
         cluster.freezeNode(node);
         yield node;
       }
+      case FREEZE_JVM -> {
+        String id = chooseNamespaceServer();
+        cluster.freezeJvm(id);
+        yield id;
+      }
+      case SHORT_FREEZES -> repeatShortFreezes(chooseNamespaceServer());
       case HANDOVER -> requestHandover();
       case PARTITION -> {
         List<String> peers = chooseSubset(getPeers(server), 2);
@@ -94,6 +102,20 @@ public record FaultInjector(FaultCluster cluster, RandomGenerator random, String
   private String killNodes(List<String> ids) {
     cluster.killNodes(ids);
     return String.join(", ", ids);
+  }
+
+  private String chooseNamespaceServer() {
+    return random.nextBoolean() ? activeId : chooseElement(cluster.getNamespaceIds());
+  }
+
+  private String repeatShortFreezes(String id) {
+    for (int count = 0; count < SHORT_FREEZE_COUNT; count++) {
+      cluster.freezeJvm(id);
+      Polling.sleepFor(Duration.ofMillis(random.nextInt(MAX_SHORT_FREEZE_MILLIS)));
+      cluster.resumeNode(id);
+      Polling.sleepFor(Duration.ofMillis(random.nextInt(MAX_SHORT_FREEZE_MILLIS)));
+    }
+    return id;
   }
 
   private String requestHandover() {

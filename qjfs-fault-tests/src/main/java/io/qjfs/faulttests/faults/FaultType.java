@@ -10,8 +10,12 @@ public enum FaultType {
   KILL_ALL,
   /** SIGKILL of random servers, which also lose their marks. */
   REBOOT,
-  /** SIGSTOP of one node. */
+  /** SIGSTOP of one node and its watchdog, so that its connections stay open. */
   FREEZE,
+  /** SIGSTOP of a namespace server's JVM, whose watchdog resets its connections. */
+  FREEZE_JVM,
+  /** The same several times, each ending at about the time of the resets. */
+  SHORT_FREEZES,
   /** A planned failover. */
   HANDOVER,
   /** One server loses its links to random peers. */

@@ -111,12 +111,7 @@ public final class Watchdog {
         pids.add(startMonitor(arena, senderSockets[1]));
         return exchangeHeartbeats(pids);
       } finally {
-        for (int pid : pids) {
-          callFunction("kill", pid, CFunctions.SIGKILL);
-          while (!reapProcess(pid)) {
-            LockSupport.parkNanos(HeartbeatChannel.TICK.toNanos());
-          }
-        }
+        pids.forEach(Watchdog::killProcess);
         Arrays.stream(senderSockets).forEach(socket -> callFunction("close", socket));
       }
     } catch (IllegalStateException e) {
@@ -169,6 +164,14 @@ public final class Watchdog {
     return "sends no heartbeats";
   }
 
+  /** Kills a child and waits for its exit. */
+  static void killProcess(int pid) {
+    callFunction("kill", pid, CFunctions.SIGKILL);
+    while (!reapProcess(pid)) {
+      LockSupport.parkNanos(HeartbeatChannel.TICK.toNanos());
+    }
+  }
+
   /** Returns whether the child has exited. */
   private static boolean reapProcess(int pid) {
     return callFunction("waitpid", pid, 0, WNOHANG | WAIT_ALL) != 0;
@@ -181,7 +184,7 @@ public final class Watchdog {
     return arena.allocateFrom(JAVA_LONG, Arrays.copyOf(addresses, addresses.length + 1)).address();
   }
 
-  private static int[] createSocketPair() {
+  static int[] createSocketPair() {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment sockets = arena.allocate(JAVA_INT, 2);
       callChecked("socketpair", AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.address());

@@ -55,6 +55,7 @@ public final class JournalConnection implements Connection {
 
   private void attachPeer(JournalConnection otherEnd) {
     peer = otherEnd;
+    thread.getProcess().addResetHandler(this::resetConnection);
     thread
         .getProcess()
         .addExitHandler(

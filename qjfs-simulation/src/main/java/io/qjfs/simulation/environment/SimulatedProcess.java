@@ -9,6 +9,8 @@ import java.util.function.LongSupplier;
 public final class SimulatedProcess {
   private final World world;
   private final List<Consumer<Boolean>> exitHandlers = new ArrayList<>();
+  private final List<Runnable> resetHandlers = new ArrayList<>();
+  private long refusingUntilNanos;
   private boolean alive = true;
   private long pausedUntilNanos;
   private double clockRate = 1;
@@ -45,6 +47,24 @@ public final class SimulatedProcess {
   /** Registers a handler for {@link #kill}, which passes {@code closeSockets}. */
   public void addExitHandler(Consumer<Boolean> handler) {
     exitHandlers.add(handler);
+  }
+
+  /** Registers a connection's handler for {@link #resetConnections}. */
+  public void addResetHandler(Runnable handler) {
+    resetHandlers.add(handler);
+  }
+
+  /** Resets the connections in random order, and refuses new ones until the pause ends. */
+  public void resetConnections() {
+    refusingUntilNanos = pausedUntilNanos;
+    long passNanos = world.drawLogUniform(100 * World.MICROSECOND, 100 * World.MILLISECOND);
+    resetHandlers.forEach(
+        handler -> world.schedule(world.getRandom().nextLong(passNanos), handler));
+    resetHandlers.clear();
+  }
+
+  public boolean isRefusingConnections() {
+    return world.getTimeNanos() < refusingUntilNanos;
   }
 
   /** Suspends all threads until {@code worldNanos}. */

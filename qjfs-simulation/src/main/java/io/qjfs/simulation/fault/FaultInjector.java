@@ -174,6 +174,7 @@ public final class FaultInjector {
   private boolean injectNamespaceFault(FaultType type, NamespaceNode node, long durationNanos) {
     long untilNanos = world.getTimeNanos() + durationNanos;
     switch (type) {
+      case PAUSE_WITH_RESETS -> pauseWithResets(node, durationNanos);
       case STALLED_SEQUENCER -> node.stallSequencerUntil(untilNanos);
       case HANDOVER -> node.callClient(client -> client.handOver(null));
       case STORAGE_PARTITION ->
@@ -210,6 +211,16 @@ public final class FaultInjector {
     SimulatedProcess process = node.getProcess();
     if (process != null) {
       process.pauseUntil(world.getTimeNanos() + durationNanos);
+    }
+  }
+
+  /** The watchdog's resets can begin or end after the process has resumed. */
+  private void pauseWithResets(Node node, long durationNanos) {
+    pauseNode(node, durationNanos);
+    SimulatedProcess process = node.getProcess();
+    if (process != null) {
+      long delayNanos = world.drawLogUniform(World.MILLISECOND, 500 * World.MILLISECOND);
+      world.schedule(Math.min(delayNanos, durationNanos), process::resetConnections);
     }
   }
 

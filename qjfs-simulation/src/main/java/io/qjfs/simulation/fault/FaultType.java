@@ -30,6 +30,7 @@ enum FaultType {
   CRASH_AT_DISK_OPERATION,
 
   // Namespace servers only.
+  PAUSE_WITH_RESETS,
   STALLED_SEQUENCER,
   CLIENT_PARTITION,
   STORAGE_PARTITION,

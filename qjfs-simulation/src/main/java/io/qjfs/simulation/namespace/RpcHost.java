@@ -50,17 +50,26 @@ final class RpcHost {
           }
         };
     PipelineServer server = workload.findServer(node);
-    if (server == null) {
+    SimulatedProcess process = node.getProcess();
+    if (server == null || process == null || process.isRefusingConnections()) {
       thread.schedule(
           workload.world.drawLogUniform(World.MILLISECOND, timeoutNanos),
           () -> finishOnce.accept(Optional.empty()));
       return;
     }
     Executor replyPipe = workload.cluster.getNetwork().createPipe(node.getId(), name, thread);
-    server.receiveCall(
-        name,
+    var call =
         new SimulatedCall(
-            request, retryCount, reply -> replyPipe.execute(() -> finishOnce.accept(reply))));
+            request, retryCount, reply -> replyPipe.execute(() -> finishOnce.accept(reply)));
+    server.receiveCall(name, call);
+    // The client leaves at once. The server may execute the call before it notices the reset.
+    process.addResetHandler(
+        () -> {
+          replyPipe.execute(() -> finishOnce.accept(Optional.empty()));
+          if (workload.world.drawBoolean(0.5)) {
+            call.close();
+          }
+        });
     thread.schedule(timeoutNanos, () -> finishOnce.accept(Optional.empty()));
   }
 

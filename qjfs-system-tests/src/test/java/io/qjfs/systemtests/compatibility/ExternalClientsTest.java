@@ -153,6 +153,21 @@ class ExternalClientsTest {
     assertThat(runGoClient("ls /").lines()).doesNotContain("go");
   }
 
+  /** The Go client has no timeout, so each call would wait until the server resumes. */
+  @Test
+  void goClientPassesEachFrozenServer() {
+    for (String id : LocalCluster.createIds("ns", 3)) {
+      cluster.freezeJvm(id);
+      try {
+        runGoClient("mkdir /frozen-" + id);
+        assertThat(runGoClient("ls /").lines()).contains("frozen-" + id);
+      } finally {
+        cluster.resumeNode(id);
+      }
+      cluster.waitUntilHealthy();
+    }
+  }
+
   /** Runs Debian's hdfs-cli, whose executable is named hdfs. */
   private static String runGoClient(String arguments) {
     return Commands.runCommand(
