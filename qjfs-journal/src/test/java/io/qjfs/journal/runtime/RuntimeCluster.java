@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 /** Three journal servers in this process, on real sockets, mutual TLS and real files. */
 final class RuntimeCluster implements AutoCloseable {
   static final int SERVER_COUNT = 3;
+  private static final int MAX_BIND_ATTEMPTS = 3;
 
   final String clusterId = UUID.randomUUID().toString();
   final CertificateAuthority authority = CertificateAuthority.generate(clusterId);
@@ -47,13 +48,28 @@ final class RuntimeCluster implements AutoCloseable {
     this.directory = directory;
     this.options = options;
     for (int index = 0; index < SERVER_COUNT; index++) {
-      // Outgoing connections use 127.0.0.1, so they cannot take the port of a stopped server.
-      String host = "127.0.0." + (index + 2);
+      JournalFormatter.format(getDirectory(index), clusterId);
+      startOnFreePort(index);
+    }
+  }
+
+  /** Another process can bind a free port before the server does. */
+  private void startOnFreePort(int index) throws IOException {
+    // Outgoing connections use 127.0.0.1, so they cannot take the port of a stopped server.
+    String host = "127.0.0." + (index + 2);
+    for (int attempt = 1; ; attempt++) {
       try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getByName(host))) {
         endpoints.add(new JournalEndpoint("jn" + index, host, socket.getLocalPort()));
       }
-      JournalFormatter.format(getDirectory(index), clusterId);
-      startServer(index);
+      try {
+        startServer(index);
+        return;
+      } catch (IOException e) {
+        if (attempt == MAX_BIND_ATTEMPTS || !e.getMessage().contains("Address already in use")) {
+          throw e;
+        }
+        endpoints.removeLast();
+      }
     }
   }
 
