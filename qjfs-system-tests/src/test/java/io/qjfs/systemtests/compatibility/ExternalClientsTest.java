@@ -159,6 +159,9 @@ class ExternalClientsTest {
     for (String id : LocalCluster.createIds("ns", 3)) {
       cluster.freezeJvm(id);
       try {
+        // As after a kill, this client does not repeat a call whose connection is reset.
+        Polling.waitUntil(
+            "the resets", Duration.ofMinutes(1), () -> cluster.readLog(id).contains("resetCount"));
         runGoClient("mkdir /frozen-" + id);
         assertThat(runGoClient("ls /").lines()).contains("frozen-" + id);
       } finally {

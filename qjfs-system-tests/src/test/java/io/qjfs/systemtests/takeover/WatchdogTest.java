@@ -45,9 +45,9 @@ class WatchdogTest {
 
   @BeforeAll
   static void startCluster() throws IOException {
-    // With this lease, only the watchdog causes failovers.
+    // The lease outlasts the pause of a server together with its watchdog.
     var topology =
-        new FaultCluster.Topology(3, 2, false, List.of("--set=journal.lease-timeout=120s"));
+        new FaultCluster.Topology(3, 2, false, List.of("--set=journal.lease-timeout=8s"));
     cluster = new FaultCluster(directory, topology, Map.of());
   }
 
