@@ -59,6 +59,7 @@ public final class NamespaceServer implements AutoCloseable {
   private final Checkpointer checkpointer;
   private final JournalPurger purger;
   private final JournalIdFile journalIdFile;
+  private final CompactionFallback compactionPolicy;
   private final TakeoverPreparation preparation;
   private final ScheduledExecutorService backgroundThreads =
       Executors.newScheduledThreadPool(
@@ -82,6 +83,8 @@ public final class NamespaceServer implements AutoCloseable {
     purger =
         new JournalPurger(
             resources.checkpoints(), config.checkpoint().retainedEdits(), System::nanoTime);
+    compactionPolicy =
+        new CompactionFallback(resources.dataDirectory().getPath(), context.rebuildRequests());
     journalIdFile = new JournalIdFile(resources.dataDirectory().getPath());
     preparation = new TakeoverPreparation(context);
     addAdminHandlers(resources.adminServer());
@@ -260,6 +263,7 @@ public final class NamespaceServer implements AutoCloseable {
         Thread.sleep(LOAD_RETRY_DELAY);
         continue;
       }
+      loaded.state().setCompactionPolicy(compactionPolicy);
       blocks.finishLoad(loaded.state().getStore().getLatestView().getLastBlockId());
       return new NamespaceService(
           context,

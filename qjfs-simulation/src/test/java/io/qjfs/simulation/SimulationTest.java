@@ -31,6 +31,8 @@ class SimulationTest {
             "handover.storage_nodes",
             "handover.journal_round_trip",
             "checkpoint.purge_checked",
+            "replay.compacted",
+            "replay.plain",
             "method.getQuotaUsage",
             "client.outcome_evicted",
             "storage.replica_deleted",

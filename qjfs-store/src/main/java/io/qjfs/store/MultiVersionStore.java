@@ -58,6 +58,13 @@ final class MultiVersionStore implements NamespaceStore {
   }
 
   @Override
+  public void applyCommittedEdit(ByteBuffer primitives) {
+    checkVersionsPublished();
+    apply(primitives);
+    latest.blockEvents.deliverEventsBefore(latest.blockEvents.getTailPosition());
+  }
+
+  @Override
   public CompactedEdits compactEdits(ByteBuffer primitives) {
     int start = primitives.arrayOffset() + primitives.position();
     return EditCompactor.compactEdits(
@@ -67,10 +74,7 @@ final class MultiVersionStore implements NamespaceStore {
   @Override
   public void replayEdits(CompactedEdits edits) {
     registry.checkOpen();
-    if (!unpublishedVersions.isEmpty()) {
-      throw new IllegalStateException(
-          "Replay after an unpublished version: txid=" + unpublishedVersions.getLast().txid());
-    }
+    checkVersionsPublished();
     replayer.replayEdits(edits);
   }
 
@@ -165,6 +169,13 @@ final class MultiVersionStore implements NamespaceStore {
   @Override
   public void close() {
     registry.closeStore();
+  }
+
+  private void checkVersionsPublished() {
+    if (!unpublishedVersions.isEmpty()) {
+      throw new IllegalStateException(
+          "Replay after an unpublished version: txid=" + unpublishedVersions.getLast().txid());
+    }
   }
 
   private void publishVersion(Version version) {

@@ -43,6 +43,12 @@ public interface NamespaceStore extends AutoCloseable {
   void apply(ByteBuffer primitives);
 
   /**
+   * Like {@link #apply} for one committed edit, whose block changes it reports at once, so that
+   * they do not accumulate on the heap. Every sealed version must be published.
+   */
+  void applyCommittedEdit(ByteBuffer primitives);
+
+  /**
    * Prepares the concatenated primitives of consecutive edits, in a heap buffer, for {@link
    * #replayEdits}. Any thread; earlier edits need not have been applied yet.
    */

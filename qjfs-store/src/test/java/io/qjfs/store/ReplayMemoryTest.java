@@ -66,6 +66,18 @@ class ReplayMemoryTest {
         .isEqualTo(99);
   }
 
+  @Test
+  void plainReplayDeliversBlockEventsAfterEachEdit() {
+    for (int replication = 4; replication < 100; replication++) {
+      EditBuilder edit = new EditBuilder().reset(store.getLatestView());
+      edit.setAttributes(file, FILE_ATTRIBUTES.withReplication(replication));
+      store.applyCommittedEdit(edit.getPrimitives());
+    }
+    assertThat(store.getMemoryUsage().getUnpublishedBytes()).isLessThan(2L << 20);
+    assertThat(findInode(store, ROOT_DIRECTORY, "file").getAttributes().getReplication())
+        .isEqualTo(99);
+  }
+
   private CompactedEdits replayEdit(Consumer<EditBuilder> primitives) {
     EditBuilder edit = new EditBuilder().reset(store.getLatestView());
     primitives.accept(edit);

@@ -19,7 +19,8 @@ import java.util.List;
 
 /**
  * Times the replay of a stopped cluster's journal into the store and the retry table, without the
- * network and the block index. Arguments: a checkpoint file, a journal directory, a round count.
+ * network and the block index. Arguments: a checkpoint file, a journal directory, a round count,
+ * and optionally {@code plain} to disable compaction.
  */
 public final class ReplayBenchmark {
   private static final long MEMORY_LIMIT_BYTES = 32L << 30;
@@ -33,6 +34,9 @@ public final class ReplayBenchmark {
     SegmentInspector.inspect(Path.of(arguments[1]), batches::add);
     for (int round = 0; round < Integer.parseInt(arguments[2]); round++) {
       try (ReplicatedState state = loadState(Path.of(arguments[0]))) {
+        if (arguments.length > 3 && arguments[3].equals("plain")) {
+          state.setCompactionPolicy(_ -> false);
+        }
         long firstTxid = state.getCommittedVersion().txid();
         batches.removeIf(batch -> batch.getLastTxid() <= firstTxid);
         List<List<Batch>> batchGroups = splitIntoGroups(batches);

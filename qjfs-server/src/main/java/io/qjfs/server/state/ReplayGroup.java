@@ -8,12 +8,13 @@ import io.qjfs.store.NamespaceStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Consecutive committed batches on their way to the sequencer. A group grows until it is full or
- * the sequencer takes it, so the further a standby is behind, the more edits are compacted
- * together. Pool threads compact a full group in advance, and fill the retry table while the
- * sequencer changes the store.
+ * the sequencer takes it, so the further a standby is behind, the larger its groups are. A {@link
+ * CompactionPolicy} selects those to compact. Pool threads compact a full group in advance, and
+ * fill the retry table while the sequencer changes the store.
  */
 public final class ReplayGroup {
   /**
@@ -26,13 +27,16 @@ public final class ReplayGroup {
 
   private final List<Batch> batches = new ArrayList<>();
   private final NamespaceStore store;
+  private final CompactionPolicy policy;
   private final ParallelTask<CompactedEdits> compaction;
   private long sizeBytes;
   private boolean isSealed;
+  private boolean isCompacted;
 
-  ReplayGroup(NamespaceStore store) {
+  ReplayGroup(NamespaceStore store, CompactionPolicy policy) {
     this.store = store;
-    compaction = new ParallelTask<>(() -> store.compactEdits(extractPrimitives(batches)));
+    this.policy = policy;
+    compaction = new ParallelTask<>(() -> store.compactEdits(extractPrimitives()));
   }
 
   /** Adds the batches that follow, unless the group is sealed. Any thread. */
@@ -45,15 +49,20 @@ public final class ReplayGroup {
       sizeBytes += batch.getSizeBytes();
     }
     if (sizeBytes >= FULL_SIZE_BYTES) {
-      isSealed = true;
-      compaction.submitToPool();
+      sealGroup();
+      if (isCompacted) {
+        compaction.submitToPool();
+      }
     }
     return true;
   }
 
   /** Ends the group. The sequencer calls this before any of the methods below. */
   synchronized void sealGroup() {
-    isSealed = true;
+    if (!isSealed) {
+      isSealed = true;
+      isCompacted = policy.shouldCompact(getEditCount());
+    }
   }
 
   long getFirstTxid() {
@@ -79,31 +88,46 @@ public final class ReplayGroup {
   }
 
   void applyEdits(RetryTable retryTable) {
-    Runnable storeUpdate = () -> store.replayEdits(compaction.getResult());
-    if (getLastTxid() - getFirstTxid() >= MIN_PARALLEL_EDITS) {
-      ParallelTask.runBoth(() -> replayOutcomes(retryTable), storeUpdate);
+    if (getEditCount() > MIN_PARALLEL_EDITS) {
+      ParallelTask.runBoth(() -> replayOutcomes(retryTable), this::updateStore);
     } else {
-      storeUpdate.run();
+      updateStore();
       replayOutcomes(retryTable);
     }
   }
 
-  private static ByteBuffer extractPrimitives(List<Batch> batches) {
-    ByteBuffer primitives =
-        ByteBuffer.allocate(batches.stream().mapToInt(Batch::getSizeBytes).sum());
+  private long getEditCount() {
+    return getLastTxid() - getFirstTxid() + 1;
+  }
+
+  private void updateStore() {
+    if (isCompacted) {
+      store.replayEdits(compaction.getResult());
+    } else {
+      forEachEdit(store::applyCommittedEdit);
+    }
+  }
+
+  private ByteBuffer extractPrimitives() {
+    ByteBuffer primitives = ByteBuffer.allocate(Math.toIntExact(sizeBytes));
+    forEachEdit(primitives::put);
+    return primitives.flip();
+  }
+
+  /** Passes the primitives of each edit, in a buffer that is valid until {@code action} returns. */
+  private void forEachEdit(Consumer<ByteBuffer> action) {
     for (Batch batch : batches) {
       ByteBuffer payload = batch.getPayload();
+      ByteBuffer primitives = payload.duplicate();
       if (payload.hasRemaining()) {
         BatchHeader _ = BatchHeader.readFrom(payload);
       }
       while (payload.hasRemaining()) {
         EditReader.skipOutcome(payload);
-        int length = payload.getInt();
-        primitives.put(
-            payload.array(), payload.arrayOffset() + EditReader.skipBytes(payload, length), length);
+        int offset = EditReader.skipBytes(payload, payload.getInt());
+        action.accept(primitives.limit(payload.position()).position(offset));
       }
     }
-    return primitives.flip();
   }
 
   private void replayOutcomes(RetryTable retryTable) {

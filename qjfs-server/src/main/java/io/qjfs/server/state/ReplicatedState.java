@@ -17,6 +17,7 @@ public final class ReplicatedState implements AutoCloseable {
   private final RetryTable retryTable;
   private final ArrayDeque<StateVersion> uncommittedVersions = new ArrayDeque<>();
   private volatile StateVersion committedVersion;
+  private CompactionPolicy compactionPolicy = CompactionPolicy.WHEN_LAGGING;
 
   /** End of the batches replayed so far, with the digest that their writer journaled. */
   private StateVersion journaledVersion;
@@ -51,13 +52,18 @@ public final class ReplicatedState implements AutoCloseable {
     journaledEpoch = epoch;
   }
 
+  /** Must precede the start of the pipeline. */
+  public void setCompactionPolicy(CompactionPolicy policy) {
+    compactionPolicy = policy;
+  }
+
   public LogPosition getJournaledPosition() {
     return new LogPosition(journaledEpoch, journaledVersion.txid());
   }
 
   /** Starts to prepare consecutive committed batches for {@link #replayBatches}. Any thread. */
   public ReplayGroup prepareReplay(List<Batch> batches) {
-    ReplayGroup group = new ReplayGroup(store);
+    ReplayGroup group = new ReplayGroup(store, compactionPolicy);
     group.tryAddBatches(batches);
     return group;
   }
@@ -70,7 +76,13 @@ public final class ReplicatedState implements AutoCloseable {
           "Non-contiguous journal batch: firstTxid=%d, replayedTxid=%d, uncommittedVersions=%s"
               .formatted(group.getFirstTxid(), journaledVersion.txid(), uncommittedVersions));
     }
-    group.applyEdits(retryTable);
+    try {
+      group.applyEdits(retryTable);
+    } catch (RuntimeException e) {
+      // Also for a plain group, which can fail on the wrong result of an earlier compacted one.
+      compactionPolicy.reportReplayFailure();
+      throw e;
+    }
     journaledEpoch = group.getLastEpoch();
     journaledVersion =
         new StateVersion(group.getLastTxid(), group.getLastDigest(journaledVersion.digest()));

@@ -104,6 +104,7 @@ final class PipelineServer implements PipelineListener {
             .getValue()
             .loadState(loader, checkpoint.getKey().txid(), workload.retryLimits, world.getRandom());
     state.setCheckpointEpoch(checkpoint.getKey().epoch());
+    state.setCompactionPolicy(this::shouldCompact);
     blocks.finishLoad(state.getStore().getLatestView().getLastBlockId());
     methods =
         new ClientMethods(
@@ -129,6 +130,13 @@ final class PipelineServer implements PipelineListener {
             new ThreadAdapter(sequencer, this::checkDigest),
             () -> START_TIME.plusNanos(world.getTimeNanos()),
             this);
+  }
+
+  /** Simulated groups are too small for the production rule, so their parity selects the path. */
+  private boolean shouldCompact(long editCount) {
+    boolean isCompacted = editCount % 2 == 0;
+    world.countPath(isCompacted ? "replay.compacted" : "replay.plain");
+    return isCompacted;
   }
 
   private BlockOptions drawBlockOptions() {
