@@ -52,6 +52,9 @@ To avoid duplicates, the successor could truncate the file to the last synced of
 Instead the text is a function of the records alone, and is written again at the same offset. That is why the number of dropped entries
 became a record and a line of its own.
 
+A container's default tmpfs allows 16 MiB, or about 90,000 entries, which is less than the former queue held. Entries therefore
+wait on the heap while a ring that is smaller than intended is full. Only their number is in the file.
+
 The description of a change is now computed on the event loop, since no reference to the heap survives a kill.
 
 ## Metrics

@@ -27,7 +27,7 @@ final class AuditBuffer {
   private static final int SELECTOR_OFFSET = 16;
   private static final int FIRST_SLOT = 32;
   private static final int SECOND_SLOT = 64;
-  private static final int DROP_COUNT_OFFSET = 128;
+  private static final int MISSING_COUNT_OFFSET = 128;
   private static final int HEADER_BYTES = 384;
   private static final int FRAME_HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
@@ -40,7 +40,7 @@ final class AuditBuffer {
 
   private volatile long releasedPosition;
   private long readPosition;
-  private ByteBuffer record = ByteBuffer.allocate(4096);
+  private byte[] record = new byte[4096];
 
   /** Continues with the content of {@code memory}, which is all zeros for a new buffer. */
   AuditBuffer(ByteBuffer memory, String name) throws IOException {
@@ -86,13 +86,13 @@ final class AuditBuffer {
     return true;
   }
 
-  /** Adds to the number of dropped entries that no record reports. Any thread may call it. */
-  void addUnreportedDrops(long count) {
-    header.getAndAddLong(DROP_COUNT_OFFSET, count);
+  /** Adds to the number of entries that no record contains or reports. Any thread may call it. */
+  void addMissingCount(long count) {
+    header.getAndAddLong(MISSING_COUNT_OFFSET, count);
   }
 
-  long getUnreportedDrops() {
-    return header.getLongVolatile(DROP_COUNT_OFFSET);
+  long getMissingCount() {
+    return header.getLongVolatile(MISSING_COUNT_OFFSET);
   }
 
   boolean hasUnreadRecord() {
@@ -105,14 +105,14 @@ final class AuditBuffer {
     return true;
   }
 
-  /** Returns a buffer that starts with the next record, if any. The next call overwrites it. */
-  @Nullable ByteBuffer readRecord() {
+  /** Returns an array that starts with the next record, if any. The next call overwrites it. */
+  byte @Nullable [] readRecord() {
     if (!hasUnreadRecord()) {
       return null;
     }
     int length = frames.getInt(getOffset(readPosition + Long.BYTES));
-    if (length > record.capacity()) {
-      record = ByteBuffer.allocate(length);
+    if (length > record.length) {
+      record = new byte[length];
     }
     int offset = getOffset(readPosition + FRAME_HEADER_BYTES);
     int contiguousBytes = Math.min(length, frames.capacity() - offset);

@@ -6,7 +6,6 @@ import io.qjfs.common.config.AuditConfig;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -110,7 +109,7 @@ final class AuditFile implements Closeable {
   /** Writes some unread records with one system call. Returns whether more can be written now. */
   boolean writeRecords() throws IOException {
     long limitBytes = Math.min(WRITE_BYTES, maxBytes - writtenBytes);
-    ByteBuffer record;
+    byte[] record;
     while (text.size() + json.streamWriteOutputBuffered() < limitBytes
         && (record = buffer.readRecord()) != null) {
       records.formatRecord(record, json);

@@ -17,7 +17,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,12 +45,12 @@ public final class AuditLog implements AutoCloseable {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
-  private final AtomicLong droppedCount = new AtomicLong();
   private final AuditConfig config;
   private final Path directory;
   private final String serverId;
   private final Path bufferFile;
   private final AuditBuffer buffer;
+  private final AuditQueue queue;
   private final int maxFieldLength;
   private final Thread writerThread;
   private volatile boolean isOpen;
@@ -67,12 +66,12 @@ public final class AuditLog implements AutoCloseable {
     if (isOpen) {
       Files.createDirectories(directory);
     }
-    buffer =
-        new AuditBuffer(
-            isOpen ? mapBuffer(cluster, bufferFile) : ByteBuffer.allocateDirect(MIN_BUFFER_BYTES),
-            bufferFile.toString());
+    ByteBuffer memory =
+        isOpen ? mapBuffer(cluster, bufferFile) : ByteBuffer.allocateDirect(MIN_BUFFER_BYTES);
+    buffer = new AuditBuffer(memory, bufferFile.toString());
     maxFieldLength = Math.min(1 << 20, buffer.getCapacityBytes() / 64);
-    droppedCount.set(buffer.getUnreportedDrops());
+    long shortfallBytes = (long) getBufferBytes(config) - memory.capacity();
+    queue = new AuditQueue(buffer, Math.min(shortfallBytes, Runtime.getRuntime().maxMemory() / 16));
     writerThread = ThreadScheduling.newAuxiliaryFactory("audit-log").newThread(this::runWriter);
   }
 
@@ -122,8 +121,8 @@ public final class AuditLog implements AutoCloseable {
               inheritedBytes > 0 ? inheritedBytes : Math.min(preferredBytes, availableBytes));
       if (sizeBytes < preferredBytes) {
         LOGGER.warn(
-            "The audit buffer covers only short disk stalls; enlarge the tmpfs to four times"
-                + " preferredBytes: file={}, sizeBytes={}, preferredBytes={}",
+            "The audit buffer is small, so a kill during a disk stall can lose entries; enlarge the"
+                + " tmpfs to four times preferredBytes: file={}, sizeBytes={}, preferredBytes={}",
             file,
             sizeBytes,
             preferredBytes);
@@ -154,16 +153,13 @@ public final class AuditLog implements AutoCloseable {
   void recordCall(
       Caller caller, String method, ChangeDescription description, @Nullable RemoteError error) {
     long timeMillis = System.currentTimeMillis();
-    if (!buffer.offerRecord(
-        AuditRecords.encodeCall(timeMillis, caller, method, description, error, maxFieldLength))) {
-      buffer.addUnreportedDrops(1);
-      droppedCount.incrementAndGet();
-    }
+    queue.addRecord(
+        AuditRecords.encodeCall(timeMillis, caller, method, description, error, maxFieldLength));
   }
 
-  /** Returns the number of entries that found the buffer full. */
+  /** Returns the number of lost entries. */
   public long getDroppedCount() {
-    return droppedCount.get();
+    return queue.getDroppedCount();
   }
 
   /** Writes the buffered entries and stops. If the disk fails, they remain for the next start. */
@@ -208,7 +204,7 @@ public final class AuditLog implements AutoCloseable {
       } else {
         LockSupport.parkNanos(IDLE_INTERVAL.toNanos());
       }
-      reportDrops();
+      queue.refillBuffer();
     }
   }
 
@@ -216,13 +212,13 @@ public final class AuditLog implements AutoCloseable {
     int maxSyncBytes = Math.min(MAX_SYNC_BYTES, buffer.getCapacityBytes() / 4);
     long syncNanos = System.nanoTime();
     while (!file.isFull() && !isFinished()) {
+      queue.refillBuffer();
       boolean hasBacklog = file.writeRecords();
       if (file.getUnsyncedBytes() >= (hasBacklog ? maxSyncBytes : MIN_SYNC_BYTES)
           || System.nanoTime() - syncNanos >= SYNC_INTERVAL.toNanos()) {
         file.syncRecords();
         syncNanos = System.nanoTime();
         isFailing = false;
-        reportDrops();
       } else if (!hasBacklog && !file.isFull()) {
         LockSupport.parkNanos(IDLE_INTERVAL.toNanos());
       }
@@ -231,14 +227,6 @@ public final class AuditLog implements AutoCloseable {
   }
 
   private boolean isFinished() {
-    return !isOpen && !buffer.hasUnreadRecord() && buffer.getUnreportedDrops() == 0;
-  }
-
-  private void reportDrops() {
-    long count = buffer.getUnreportedDrops();
-    if (count > 0
-        && buffer.offerRecord(AuditRecords.encodeDrop(System.currentTimeMillis(), count))) {
-      buffer.addUnreportedDrops(-count);
-    }
+    return !isOpen && !buffer.hasUnreadRecord() && buffer.getMissingCount() == 0;
   }
 }

@@ -85,14 +85,14 @@ final class AuditRecords {
         .array();
   }
 
-  /** Writes the line of the record at the start of {@code record}, which is a heap buffer. */
-  void formatRecord(ByteBuffer record, JsonGenerator json) {
+  /** Writes the line of the record at the start of {@code bytes}. */
+  void formatRecord(byte[] bytes, JsonGenerator json) {
+    ByteBuffer record = ByteBuffer.wrap(bytes);
     if (record.getLong(0) != formattedTimeMillis) {
       formattedTimeMillis = record.getLong(0);
       formattedTime = new SerializedString(Instant.ofEpochMilli(formattedTimeMillis).toString());
     }
     json.writeStartObject().writeName(TIME).writeString(formattedTime);
-    byte[] bytes = record.array();
     int start = Long.BYTES;
     if (bytes[start] == DROP_TAG) {
       json.writeNumberProperty("droppedEntries", record.getLong(start + 1));

@@ -171,6 +171,7 @@ class AuditLogTest {
     for (int index = 0; index < 2000; index++) {
       log.recordCall(CALLER, "mkdirs", new ChangeDescription("x".repeat(1000)), null);
     }
+    long droppedCount = log.getDroppedCount();
     if (restartsBeforeRepair) {
       log.close();
       repairDisk();
@@ -180,10 +181,11 @@ class AuditLogTest {
     }
     log.close();
     List<JsonNode> entries = readEntries();
-    assertThat(entries.removeLast().required("droppedEntries").asLong())
+    assertThat(entries.stream().mapToLong(entry -> entry.path("droppedEntries").asLong(0)).sum())
         .isPositive()
-        .isEqualTo(log.getDroppedCount())
-        .isEqualTo(2000 - entries.size());
+        .isEqualTo(droppedCount);
+    assertThat(entries.stream().filter(entry -> entry.has("source")).count())
+        .isEqualTo(2000 - droppedCount);
   }
 
   /** The predecessor is killed in a write, of which {@code missingBytes} are not in the file. */
@@ -220,6 +222,33 @@ class AuditLogTest {
     offerEntry(buffer, "/after");
     openLog("").close();
     assertThat(readSources()).containsExactly("/before", "/after");
+  }
+
+  @Test
+  void keepsOrderOfRecordsThatWaitOnHeapAndCountsThemAfterKill() throws IOException {
+    ByteBuffer memory = ByteBuffer.allocateDirect(1024);
+    var buffer = new AuditBuffer(memory, "test");
+    var queue = new AuditQueue(buffer, 100_000);
+    for (int sequence = 0; sequence < 100; sequence++) {
+      queue.addRecord(createRecord(0, sequence));
+    }
+    var successor = new AuditBuffer(memory, "test");
+    int survivorCount = 0;
+    while (successor.readRecord() != null) {
+      survivorCount++;
+    }
+    assertThat(new AuditQueue(successor, 0).getDroppedCount())
+        .isPositive()
+        .isEqualTo(100 - survivorCount);
+
+    for (int sequence = 0; sequence < 5000; sequence++) {
+      byte[] expected = createRecord(0, sequence);
+      assertThat(buffer.readRecord()).startsWith(expected);
+      buffer.releaseRecords(0, 0, 0);
+      queue.addRecord(createRecord(0, sequence + 100));
+      queue.refillBuffer();
+    }
+    assertThat(queue.getDroppedCount()).isZero();
   }
 
   @Test
@@ -268,10 +297,9 @@ class AuditLogTest {
               });
     }
     while (Arrays.stream(readCounts).sum() < readCounts.length * recordCount) {
-      ByteBuffer record = buffer.readRecord();
+      byte[] record = buffer.readRecord();
       if (record != null) {
-        byte[] expected = createRecord(record.get(0), readCounts[record.get(0)]++);
-        assertThat(record.slice(0, expected.length)).isEqualTo(ByteBuffer.wrap(expected));
+        assertThat(record).startsWith(createRecord(record[0], readCounts[record[0]]++));
         buffer.releaseRecords(0, 0, 0);
       }
     }
