@@ -18,3 +18,12 @@ threads, and no other load on the machine, the whole took 665 s.
 
 ZGC commits the initial heaps, 3.25 GiB per cluster, which contributed to an out-of-memory kill. Test clusters
 now start with 64 MiB.
+
+## After the tests with Apache DataNodes, Kerberos and operator commands
+
+They raised a run to 1,308 s on 8 cores, so class data sharing came back, for the system tests only: `ClassArchiveWriter`
+trains it on one small cluster. Starting, using and stopping a cluster on 4 cores took 42 instead of 64 CPU-seconds, and 53
+instead of 68 with three DataNodes (one run each). Writing the archive took 19 s.
+
+A newly started idle cluster also used 0.6 cores. Readiness reports are therefore sent every 150 ms instead of every 50; the
+gain was not measured alone.

@@ -18,6 +18,7 @@
     <surefire.runOrder>reversealphabetical</surefire.runOrder>
     <!-- The optimizing compiler doubles the CPU time of a cluster's start (journal/test-time.md). -->
     <test.jvmOptions>-XX:TieredStopAtLevel=1</test.jvmOptions>
+    <test.classArchive>${project.build.directory}/classes.jsa</test.classArchive>
   </properties>
 
   <dependencies>
@@ -58,6 +59,7 @@
             <!-- ZGC commits the initial heaps, 3 GiB per cluster. The fault tests keep only -Xms. -->
             <QJFS_OPTS>-Xms64m ${test.jvmOptions}</QJFS_OPTS>
             <QJFS_STORAGE_SIM_OPTS>${test.jvmOptions}</QJFS_STORAGE_SIM_OPTS>
+            <QJFS_CLASS_ARCHIVE>${test.classArchive}</QJFS_CLASS_ARCHIVE>
             <!-- In one session, a benchmark's cluster would starve beside those of other tests. -->
             <QJFS_SHARE_SESSION>false</QJFS_SHARE_SESSION>
           </environmentVariables>
@@ -67,6 +69,32 @@
   </build>
 
   <profiles>
+    <!-- The archive takes longer to write than it saves in a single test. -->
+    <profile>
+      <id>class-archive</id>
+      <activation><property><name>!test</name></property></activation>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>exec-maven-plugin</artifactId>
+            <executions>
+              <execution>
+                <phase>process-test-classes</phase>
+                <goals><goal>exec</goal></goals>
+                <configuration>
+                  <skip>${skipTests}</skip>
+                  <executable>java</executable>
+                  <classpathScope>test</classpathScope>
+                  <environmentVariables><QJFS_SKIP_BUILD>1</QJFS_SKIP_BUILD></environmentVariables>
+                  <commandlineArgs>-cp %classpath io.qjfs.systemtests.ClassArchiveWriter ${test.classArchive}</commandlineArgs>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Only the tests that need Apache HDFS, large downloads or other programs. -->
     <profile>
       <id>compatibility</id>

@@ -21,6 +21,9 @@ public final class FailoverMonitor {
   /** The interval at which {@link #update} must be called. */
   public static final long PERIOD_NANOS = MILLISECONDS.toNanos(50);
 
+  /** The interval between reports, unless the ability to serve changes. */
+  private static final long REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(150);
+
   /** A lagging server is caught up once its lag is at most this. */
   private static final long CAUGHT_UP_LAG_NANOS = MILLISECONDS.toNanos(200);
 
@@ -41,6 +44,8 @@ public final class FailoverMonitor {
   private final HandoverPolicy handoverPolicy;
   private final LongSupplier nanoClock;
   private boolean isCaughtUp;
+  private boolean wasPreferred;
+  private long reportNanos;
   private Replacement replacement = Replacement.NONE;
   private volatile Evaluation evaluation;
 
@@ -55,7 +60,8 @@ public final class FailoverMonitor {
     this.needsWarmUp = needsWarmUp;
     this.handoverPolicy = handoverPolicy;
     this.nanoClock = nanoClock;
-    evaluation = new Evaluation(new Readiness.Lagging(0), nanoClock.getAsLong());
+    reportNanos = nanoClock.getAsLong();
+    evaluation = new Evaluation(new Readiness.Lagging(0), reportNanos);
   }
 
   /** Returns the readiness that this server has as a standby. Callable from any thread. */
@@ -81,7 +87,12 @@ public final class FailoverMonitor {
     // Slow code is better than an active that cannot serve.
     boolean canServe =
         readiness instanceof Readiness.Ready || readiness instanceof Readiness.WarmingUp;
-    journal.publishReport(canServe && !isActive, reach.toValues());
+    boolean isPreferred = canServe && !isActive;
+    if (isPreferred != wasPreferred || nowNanos - reportNanos >= REPORT_INTERVAL_NANOS) {
+      wasPreferred = isPreferred;
+      reportNanos = nowNanos;
+      journal.publishReport(isPreferred, reach.toValues());
+    }
     replacement = isActive ? findReplacement(peers) : Replacement.READY;
     if (isActive) {
       handoverPolicy.checkActive(journal, peers, reach, nowNanos);
