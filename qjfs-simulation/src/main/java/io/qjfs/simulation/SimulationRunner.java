@@ -23,6 +23,8 @@ public final class SimulationRunner {
 
   /** Exits with 0 if every seed passes, 1 if one fails, and 2 for invalid arguments. */
   public static void main(String[] arguments) {
+    // Enables the bounds checks of native memory.
+    SimulationRunner.class.getClassLoader().setPackageAssertionStatus("io.qjfs", true);
     if (!String.join(" ", arguments).matches("(--trace|\\d{1,18}) \\d{1,18}")) {
       System.err.println(USAGE);
       System.exit(2);

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import org.agrona.BitUtil;
 
 /**
  * A zero-filled range of address space that never moves and uses memory only where it is touched.
@@ -18,6 +19,8 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class NativeRegion implements AutoCloseable {
   private static final long HUGE_PAGE_BYTES = 2L << 20;
+  private static final long ALIGNMENT_BYTES =
+      RegionBounds.IS_ENABLED ? RegionBounds.GRANULE_BYTES : HUGE_PAGE_BYTES;
   private static final long MAX_PRETOUCH_BYTES = 16L << 20;
   private static final Executor BACKGROUND_THREAD =
       Executors.newSingleThreadExecutor(ThreadScheduling.newAuxiliaryFactory("native-memory"));
@@ -40,9 +43,10 @@ public final class NativeRegion implements AutoCloseable {
       throw new IllegalArgumentException("sizeBytes must be positive: sizeBytes=" + sizeBytes);
     }
     this.sizeBytes = sizeBytes;
-    mappingBytes = alignToHugePage(sizeBytes) + HUGE_PAGE_BYTES;
+    mappingBytes = BitUtil.align(sizeBytes, ALIGNMENT_BYTES) + ALIGNMENT_BYTES;
     mappingAddress = MemorySyscalls.mapMemory(mappingBytes);
-    address = alignToHugePage(mappingAddress);
+    address = BitUtil.align(mappingAddress, ALIGNMENT_BYTES);
+    RegionBounds.addRegion(address, sizeBytes);
     segment = NativeMemory.getSegment(address, sizeBytes);
     if (sizeBytes > HUGE_PAGE_BYTES) {
       MemorySyscalls.adviseMemory(
@@ -122,11 +126,12 @@ public final class NativeRegion implements AutoCloseable {
   public synchronized void close() {
     if (!isClosed) {
       isClosed = true;
+      RegionBounds.removeRegion(address, sizeBytes);
       MemorySyscalls.unmapMemory(mappingAddress, mappingBytes);
     }
   }
 
   private static long alignToHugePage(long value) {
-    return (value + HUGE_PAGE_BYTES - 1) & -HUGE_PAGE_BYTES;
+    return BitUtil.align(value, HUGE_PAGE_BYTES);
   }
 }
