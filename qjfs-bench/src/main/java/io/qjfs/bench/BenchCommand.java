@@ -2,6 +2,7 @@ package io.qjfs.bench;
 
 import static io.qjfs.bench.driver.ClientGroup.RESERVED_DESCRIPTOR_COUNT;
 
+import io.qjfs.bench.driver.ClientCredentials;
 import io.qjfs.bench.driver.ClientGroup;
 import io.qjfs.bench.report.ProgressLog;
 import io.qjfs.bench.report.ScenarioResult;
@@ -207,6 +208,7 @@ public final class BenchCommand implements Callable<Integer> {
       return runOnCluster(
           TargetCluster.openRunning(
               clusterOptions.clientDirectory, clusterOptions.configFile, simulators),
+          ClientCredentials.SIMPLE,
           namespace,
           log,
           output);
@@ -220,9 +222,20 @@ public final class BenchCommand implements Callable<Integer> {
             .formatted(model.getInodeCount(), model.getBlockCount(), directory));
     boolean passed = false;
     try (ClusterNetwork network = createNetwork(directory);
-        LocalCluster cluster = startCluster(directory, namespace)) {
+        TokenRealm realm =
+            clusterOptions.authentication == ClusterOptions.Authentication.TOKEN
+                ? new TokenRealm()
+                : null;
+        LocalCluster cluster = startCluster(directory, namespace, realm)) {
+      ClientCredentials credentials = ClientCredentials.SIMPLE;
+      if (realm != null) {
+        // The warm-up needs simple authentication, which is a global setting of Hadoop's client.
+        driverWarmup.join();
+        log.printEvent("Obtaining delegation tokens");
+        credentials = realm.issueTokens(cluster.loadClientConfiguration(), getConnectionCount());
+      }
       TargetCluster target = TargetCluster.openLocal(cluster, network, qjfs);
-      passed = runOnCluster(target, namespace, log, output);
+      passed = runOnCluster(target, credentials, namespace, log, output);
       if (passed && clusterOptions.directory == null) {
         target.killAllNodes();
       }
@@ -294,7 +307,8 @@ public final class BenchCommand implements Callable<Integer> {
     return network;
   }
 
-  private LocalCluster startCluster(Path directory, SiteNamespace namespace) {
+  private LocalCluster startCluster(
+      Path directory, SiteNamespace namespace, @Nullable TokenRealm realm) {
     SiteParameters site = namespace.getModel().getParameters();
     LocalCluster.Builder builder =
         LocalCluster.newBuilder(directory)
@@ -336,11 +350,15 @@ public final class BenchCommand implements Callable<Integer> {
     if (scenarios.contains(Scenario.SLOW_JOURNAL) || scenarios.contains(Scenario.JOURNAL_DELAYS)) {
       builder.enableDiskFaults();
     }
+    if (realm != null) {
+      realm.configureCluster(builder);
+    }
     return builder.start();
   }
 
   private boolean runOnCluster(
       TargetCluster cluster,
+      ClientCredentials credentials,
       SiteNamespace namespace,
       ProgressLog log,
       Consumer<ScenarioResult> output)
@@ -362,7 +380,7 @@ public final class BenchCommand implements Callable<Integer> {
             clusterOptions.getSystemName(),
             clusterOptions.activeCoreCount);
     try (cluster;
-        SiteLoad siteLoad = cluster.createLoad(namespace, loadSettings)) {
+        SiteLoad siteLoad = cluster.createLoad(namespace, credentials, loadSettings)) {
       var runner = new ScenarioRunner(cluster, siteLoad, log, settings);
       runner.prepareCluster();
       driverWarmup.join();

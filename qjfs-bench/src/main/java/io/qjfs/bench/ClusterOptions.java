@@ -34,6 +34,20 @@ final class ClusterOptions {
               + " Repeatable.")
   List<String> startArguments = new ArrayList<>();
 
+  /** How clients authenticate. */
+  enum Authentication {
+    SIMPLE,
+    TOKEN
+  }
+
+  @Option(
+      names = "--authentication",
+      paramLabel = "METHOD",
+      description =
+          "simple, or token for a SASL handshake with a delegation token on every connection"
+              + " (default: simple).")
+  Authentication authentication = Authentication.SIMPLE;
+
   @Mixin TopologyOptions topology = new TopologyOptions();
 
   @Option(
@@ -124,6 +138,11 @@ final class ClusterOptions {
 
   /** Throws if this kind of cluster cannot run {@code scenario}. */
   void checkSupport(Scenario scenario) {
+    if (authentication == Authentication.TOKEN
+        && (clientDirectory != null || !isQjfs() || scenario == Scenario.METHODS)) {
+      throw new IllegalArgumentException(
+          "--authentication token needs a local qjfs cluster and a scenario other than methods");
+    }
     if (clientDirectory != null) {
       checkRunningClusterSupport(scenario);
     } else if (faultCommand != null) {

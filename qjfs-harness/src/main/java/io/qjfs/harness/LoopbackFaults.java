@@ -1,5 +1,9 @@
 package io.qjfs.harness;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -16,6 +20,9 @@ public final class LoopbackFaults {
 
   private static final String DROP_DEVICE = "qjfs-drop";
   private static final String DELAY_DEVICE = "qjfs-delay";
+
+  /** Accepts every packet before the other filters see it. Its removal starts a fault at once. */
+  private static final String BYPASS_FILTER = "dev lo ingress protocol ip priority 1";
 
   private boolean hasFilters;
   private boolean hasDropDevice;
@@ -35,8 +42,10 @@ public final class LoopbackFaults {
         .map(line -> Integer.valueOf(line.split("\\s+", -1)[2].replaceFirst(".*:", "")));
   }
 
-  /** Drops the packets between {@code ports} and {@code peerNetworks}, in both directions. */
-  public void dropPackets(Collection<Integer> ports, List<String> peerNetworks) {
+  /**
+   * Returns a step that starts to drop the packets between {@code ports} and {@code peerNetworks}.
+   */
+  public Runnable prepareDrop(Collection<Integer> ports, List<String> peerNetworks) {
     checkSupport();
     if (!hasDropDevice) {
       // The peer discards frames that are not addressed to it. Some kernels lack tc's drop action.
@@ -46,14 +55,16 @@ public final class LoopbackFaults {
     }
     redirectPackets("dport", "src", ports, peerNetworks, DROP_DEVICE);
     redirectPackets("sport", "dst", ports, peerNetworks, DROP_DEVICE);
+    return prepareActivation();
   }
 
-  /** Delays every packet that is sent from one of {@code ports}. */
-  public void delayPackets(Collection<Integer> ports, Duration delay) {
+  /** Returns a step that starts to delay every packet from one of {@code ports}. */
+  public Runnable prepareDelay(Collection<Integer> ports, Duration delay) {
     checkSupport();
     delayDevice = new DelayDevice(DELAY_DEVICE, delay);
-    runCommand("ip link set %s up mtu 65535 txqueuelen 100000".formatted(DELAY_DEVICE));
+    runCommand("ip link set %s up mtu 65535 txqueuelen 30000".formatted(DELAY_DEVICE));
     redirectPackets("sport", "dst", ports, List.of(ALL_PEERS), DELAY_DEVICE);
+    return prepareActivation();
   }
 
   /** Ends every fault. Packets that are being delayed are still delivered. */
@@ -75,11 +86,15 @@ public final class LoopbackFaults {
       Collection<Integer> ports,
       List<String> peerNetworks,
       String device) {
-    var batch = new StringBuilder(hasFilters ? "" : "qdisc add dev lo ingress\n");
+    var batch = new StringBuilder();
+    if (!hasFilters) {
+      batch.append("qdisc add dev lo ingress\n");
+      batch.append("filter add " + BYPASS_FILTER + " u32 match u32 0 0 classid 1:1\n");
+    }
     for (int port : ports) {
       for (String network : peerNetworks) {
         batch
-            .append("filter add dev lo ingress protocol ip priority 1 u32")
+            .append("filter add dev lo ingress protocol ip priority 2 u32")
             .append(" match ip %s %d 0xffff".formatted(portField, port))
             .append(" match ip %s %s".formatted(peerField, network))
             .append(" action mirred egress redirect dev %s%n".formatted(device));
@@ -90,6 +105,26 @@ public final class LoopbackFaults {
             List.of("sh", "-c", "printf %s \"$BATCH\" | tc -batch -"),
             Map.of("BATCH", batch.toString()))
         .getOutputOrThrow();
+  }
+
+  /** Starts tc in advance, because a loaded machine can take 100 ms to start a process. */
+  private static Runnable prepareActivation() {
+    Process process;
+    try {
+      process = new ProcessBuilder("tc", "-batch", "-").start();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return () -> {
+      try (Writer input = process.outputWriter(StandardCharsets.UTF_8)) {
+        input.write("filter delete " + BYPASS_FILTER + "\n");
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      if (process.onExit().join().exitValue() != 0) {
+        throw new IllegalStateException("tc cannot delete the filter " + BYPASS_FILTER);
+      }
+    };
   }
 
   private static void checkSupport() {

@@ -52,13 +52,21 @@ public final class ClientGroup implements AutoCloseable {
 
   /** Creates asynchronous clients that follow the retry rules in {@code configuration}. */
   public static ClientGroup createFastGroup(
-      String name, int workerCount, Configuration configuration, SplittableRandom random) {
+      String name,
+      int workerCount,
+      Configuration configuration,
+      ClientCredentials credentials,
+      SplittableRandom random) {
     return createFastGroup(
-        name, workerCount, ClientSettings.fromConfiguration(configuration), random);
+        name, workerCount, ClientSettings.fromConfiguration(configuration), credentials, random);
   }
 
   static ClientGroup createFastGroup(
-      String name, int workerCount, ClientSettings settings, SplittableRandom random) {
+      String name,
+      int workerCount,
+      ClientSettings settings,
+      ClientCredentials credentials,
+      SplittableRandom random) {
     return new ClientGroup(
         name,
         workerCount,
@@ -70,18 +78,24 @@ public final class ClientGroup implements AutoCloseable {
           var idleConnections =
               new IdleConnections(
                   worker.getEventLoop(), () -> descriptorCount - worker.getSessionCount());
-          return user -> new FastSession(worker, client, idleConnections, settings, user);
+          return user ->
+              new FastSession(
+                  worker, client, idleConnections, settings, user, credentials.findToken(user));
         });
   }
 
   /** Creates unmodified Hadoop clients, each with a thread of its own. */
   public static ClientGroup createStockGroup(
-      String name, Configuration configuration, SplittableRandom random) {
+      String name,
+      Configuration configuration,
+      ClientCredentials credentials,
+      SplittableRandom random) {
     return new ClientGroup(
         name,
         1,
         random,
-        worker -> user -> new StockSession(worker.getEventLoop(), configuration, user));
+        worker ->
+            user -> new StockSession(worker.getEventLoop(), configuration, credentials, user));
   }
 
   public static long getDescriptorLimit() {

@@ -62,8 +62,10 @@ public final class DriverWarmup {
               resettingServer.getLocalPort());
       var random = new SplittableRandom(0);
       try (ClientGroup fast =
-              ClientGroup.createFastGroup(USER, THREAD_COUNT, configuration, random);
-          ClientGroup stock = ClientGroup.createStockGroup(USER, configuration, random)) {
+              ClientGroup.createFastGroup(
+                  USER, THREAD_COUNT, configuration, ClientCredentials.SIMPLE, random);
+          ClientGroup stock =
+              ClientGroup.createStockGroup(USER, configuration, ClientCredentials.SIMPLE, random)) {
         fast.setConnections(new Connections(CLIENT_COUNT, _ -> USER, false, 0));
         fast.startClosedLoop(
             _ -> Collections.nCopies(count / THREAD_COUNT, operation).iterator(), 2);

@@ -17,6 +17,9 @@ import java.net.UnknownHostException;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import org.apache.hadoop.hdfs.protocolPB.PBHelperClient;
+import org.apache.hadoop.security.token.Token;
+import org.jspecify.annotations.Nullable;
 
 /** An asynchronous client with the retry rules of Hadoop's ConfiguredFailoverProxyProvider. */
 final class FastSession implements Session {
@@ -37,7 +40,8 @@ final class FastSession implements Session {
       RpcClient client,
       IdleConnections idleConnections,
       ClientSettings settings,
-      String user) {
+      String user,
+      @Nullable Token<?> token) {
     this.worker = worker;
     this.idleConnections = idleConnections;
     this.settings = settings;
@@ -51,6 +55,10 @@ final class FastSession implements Session {
         settings.servers().stream()
             .map(address -> client.newConnection(address, Protocols.CLIENT, user))
             .toArray(ClientConnection[]::new);
+    if (token != null) {
+      Arrays.stream(connections)
+          .forEach(connection -> connection.setToken(PBHelperClient.convert(token)));
+    }
     if (settings.servers().getFirst().getAddress().isLoopbackAddress()) {
       // From one address, the kernel's search for a free port dominates 10,000 reconnections.
       var source = new InetSocketAddress("127.0.200." + worker.getRandom().nextInt(1, 255), 0);

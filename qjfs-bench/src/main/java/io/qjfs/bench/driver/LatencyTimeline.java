@@ -11,18 +11,29 @@ public final class LatencyTimeline {
   /** Service is normal while no call takes longer. */
   private static final long NORMAL_LATENCY_MICROS = 100_000;
 
-  private final long firstInterval = Math.floorDiv(System.nanoTime(), INTERVAL_NANOS);
+  private long firstInterval = Math.floorDiv(System.nanoTime(), INTERVAL_NANOS);
   private long[] latencyMicros = new long[256];
   private int intervalCount;
 
-  /** A call that was due before this timeline began counts toward its first interval. */
   public void recordLatency(long dueNanos, long micros) {
-    int index = (int) Math.max(0, Math.floorDiv(dueNanos, INTERVAL_NANOS) - firstInterval);
+    int index = (int) (Math.floorDiv(dueNanos, INTERVAL_NANOS) - firstInterval);
+    if (index < 0) {
+      prependIntervals(-index);
+      index = 0;
+    }
     if (index >= latencyMicros.length) {
       latencyMicros = Arrays.copyOf(latencyMicros, 2 * index);
     }
     latencyMicros[index] = Math.max(latencyMicros[index], micros);
     intervalCount = Math.max(intervalCount, index + 1);
+  }
+
+  private void prependIntervals(int count) {
+    long[] extended = new long[latencyMicros.length + count];
+    System.arraycopy(latencyMicros, 0, extended, count, intervalCount);
+    latencyMicros = extended;
+    firstInterval -= count;
+    intervalCount += count;
   }
 
   void addTimeline(LatencyTimeline other) {

@@ -8,7 +8,6 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import io.qjfs.common.ThreadScheduling;
-import io.qjfs.harness.StockClients;
 import io.qjfs.protocol.ProtoReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -45,11 +44,15 @@ final class StockSession implements Session {
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(ThreadScheduling.newAuxiliaryFactory("stock-client"));
 
-  StockSession(EventLoop eventLoop, Configuration configuration, String user) {
+  StockSession(
+      EventLoop eventLoop,
+      Configuration configuration,
+      ClientCredentials credentials,
+      String user) {
     this.eventLoop = eventLoop;
     identity = ClientIdentity.createUnique(user);
     try {
-      fileSystem = StockClients.openFileSystem(configuration, user);
+      fileSystem = credentials.openFileSystem(configuration, user);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -44,10 +44,8 @@ final class LocalFaults implements ServerFaults {
             network.removeFaults();
             startNodes(id);
           };
-      case CUT_STORAGE ->
-          () -> network.dropPackets(List.of(getServer(id).storagePort()), ALL_PEERS);
-      case CUT_CLIENTS ->
-          () -> network.dropPackets(List.of(getServer(id).clientPort()), CUT_CLIENTS);
+      case CUT_STORAGE -> network.prepareDrop(List.of(getServer(id).storagePort()), ALL_PEERS);
+      case CUT_CLIENTS -> network.prepareDrop(List.of(getServer(id).clientPort()), CUT_CLIENTS);
       case DELAY -> prepareDelay(id);
       case HEAL -> network::removeFaults;
     };
@@ -79,11 +77,13 @@ final class LocalFaults implements ServerFaults {
   /** Without the filters, the kernel still accepts connections and data for stopped processes. */
   private Runnable prepareSilence(String id) {
     Runnable stop = prepareSignal(cluster.getColocatedIds(id), Signal.STOP);
+    if (!cluster.dropsPackets()) {
+      return stop;
+    }
+    Runnable drop = network.prepareDrop(getServer(id).getPorts().values(), ALL_PEERS);
     return () -> {
       stop.run();
-      if (cluster.dropsPackets()) {
-        network.dropPackets(getServer(id).getPorts().values(), ALL_PEERS);
-      }
+      drop.run();
     };
   }
 
@@ -94,7 +94,7 @@ final class LocalFaults implements ServerFaults {
                 server -> LoopbackFaults.findLocalPorts(local.getPid(id), server.journalPort()));
     Collection<Integer> ports =
         Stream.concat(journalPorts, getServer(id).getPorts().values().stream()).toList();
-    return () -> network.delayPackets(ports, PACKET_DELAY);
+    return network.prepareDelay(ports, PACKET_DELAY);
   }
 
   private NamespaceServerConfig getServer(String id) {

@@ -2,6 +2,7 @@ package io.qjfs.bench.scenario;
 
 import static java.util.Objects.requireNonNull;
 
+import io.qjfs.bench.driver.ClientCredentials;
 import io.qjfs.bench.workload.LoadSettings;
 import io.qjfs.bench.workload.SiteLoad;
 import io.qjfs.bench.workload.SiteNamespace;
@@ -130,9 +131,15 @@ public final class TargetCluster implements AutoCloseable {
     return hasAdmin() && LoopbackFaults.isSupported();
   }
 
-  public SiteLoad createLoad(SiteNamespace namespace, LoadSettings settings) {
+  public SiteLoad createLoad(
+      SiteNamespace namespace, ClientCredentials credentials, LoadSettings settings) {
     return new SiteLoad(
-        namespace, clientConfiguration, simulatorAddresses, this::findReplicaNodes, settings);
+        namespace,
+        clientConfiguration,
+        credentials,
+        simulatorAddresses,
+        this::findReplicaNodes,
+        settings);
   }
 
   private Set<Integer> findReplicaNodes(long blockId) {

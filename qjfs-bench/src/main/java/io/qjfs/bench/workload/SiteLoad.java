@@ -3,12 +3,12 @@ package io.qjfs.bench.workload;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.channel.EventLoop;
+import io.qjfs.bench.driver.ClientCredentials;
 import io.qjfs.bench.driver.ClientGroup;
 import io.qjfs.bench.driver.Connections;
 import io.qjfs.bench.driver.DriverWarmup;
 import io.qjfs.bench.driver.Measurement;
 import io.qjfs.bench.driver.Operation;
-import io.qjfs.harness.StockClients;
 import io.qjfs.storagesim.ReplicaWriter;
 import io.qjfs.storagesim.site.SiteModel;
 import io.qjfs.storagesim.site.SiteParameters;
@@ -65,6 +65,7 @@ public final class SiteLoad implements AutoCloseable {
 
   private final SiteNamespace namespace;
   private final Configuration configuration;
+  private final ClientCredentials credentials;
   private final List<InetSocketAddress> simulators;
   private final LongFunction<Set<Integer>> replicaNodesByBlock;
   private final LoadSettings settings;
@@ -111,11 +112,13 @@ public final class SiteLoad implements AutoCloseable {
   public SiteLoad(
       SiteNamespace namespace,
       Configuration configuration,
+      ClientCredentials credentials,
       List<InetSocketAddress> simulators,
       LongFunction<Set<Integer>> replicaNodesByBlock,
       LoadSettings settings) {
     this.namespace = namespace;
     this.configuration = configuration;
+    this.credentials = credentials;
     this.simulators = simulators;
     this.replicaNodesByBlock = replicaNodesByBlock;
     this.settings = settings;
@@ -135,32 +138,33 @@ public final class SiteLoad implements AutoCloseable {
     int threadCount = Math.min(settings.threadCount(), settings.connectionCount());
     fastClients =
         addClients(
-            ClientGroup.createFastGroup("driver", threadCount, configuration, random),
+            ClientGroup.createFastGroup("driver", threadCount, configuration, credentials, random),
             (int)
                 Math.max(
                     MINIMUM_LEDGER_FILE_COUNT,
                     SITE_LEDGER_FILE_COUNT * Math.min(1, settings.load()) / threadCount));
     stockClients =
         addClients(
-            ClientGroup.createStockGroup("stock", configuration, random),
+            ClientGroup.createStockGroup("stock", configuration, credentials, random),
             MINIMUM_LEDGER_FILE_COUNT);
 
     providerClients =
         addClients(
             ClientGroup.createStockGroup(
-                "provider", ClientConfigurations.addProvider(configuration), random),
+                "provider", ClientConfigurations.addProvider(configuration), credentials, random),
             MINIMUM_LEDGER_FILE_COUNT);
     taskClients =
         addClients(
-            ClientGroup.createFastGroup("task", threadCount, configuration, random),
+            ClientGroup.createFastGroup("task", threadCount, configuration, credentials, random),
             SITE_LEDGER_FILE_COUNT);
     Configuration defaultTimeouts = ClientConfigurations.restoreDefaultTimeouts(configuration);
     defaultTimeoutClients =
         addClients(
-            ClientGroup.createStockGroup("default-timeout", defaultTimeouts, random),
+            ClientGroup.createStockGroup("default-timeout", defaultTimeouts, credentials, random),
             defaultTimeouts,
             MINIMUM_LEDGER_FILE_COUNT);
-    holderClients = addClients(ClientGroup.createFastGroup("holder", 1, configuration, random), 0);
+    holderClients =
+        addClients(ClientGroup.createFastGroup("holder", 1, configuration, credentials, random), 0);
     SiteParameters site = namespace.getModel().getParameters();
     aged = site.isAged();
     openFiles =
@@ -223,7 +227,7 @@ public final class SiteLoad implements AutoCloseable {
   }
 
   public DistributedFileSystem openSuperuserFileSystem() throws IOException {
-    return StockClients.openFileSystem(configuration, SUPERUSER);
+    return credentials.openFileSystem(configuration, SUPERUSER);
   }
 
   /** Returns the user of heavy operations, who on the aged site is the owner of the root. */
@@ -232,7 +236,7 @@ public final class SiteLoad implements AutoCloseable {
   }
 
   public DistributedFileSystem openOperatorFileSystem() throws IOException {
-    return StockClients.openFileSystem(configuration, getOperator());
+    return credentials.openFileSystem(configuration, getOperator());
   }
 
   /** Makes the JVM compile the driver's reconnection path. It needs no cluster. */

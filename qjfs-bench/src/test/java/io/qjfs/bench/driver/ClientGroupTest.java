@@ -105,7 +105,9 @@ class ClientGroupTest {
   }
 
   private void connectClient() {
-    group = ClientGroup.createFastGroup("driver", 1, configuration, new SplittableRandom(1));
+    group =
+        ClientGroup.createFastGroup(
+            "driver", 1, configuration, ClientCredentials.SIMPLE, new SplittableRandom(1));
     group.setConnections(new Connections(1, _ -> "user", false, 0));
   }
 

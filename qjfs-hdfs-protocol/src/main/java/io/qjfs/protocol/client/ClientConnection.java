@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcSaslProto;
+import org.apache.hadoop.security.proto.SecurityProtos.TokenProto;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,14 +44,15 @@ import org.slf4j.LoggerFactory;
 public final class ClientConnection {
   private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
 
-  /** Magic, version 9, service class 0, no SASL. */
-  private static final byte[] PREAMBLE = {'h', 'r', 'p', 'c', 9, 0, 0};
+  /** Magic, version 9, service class 0. The authentication protocol follows. */
+  private static final byte[] PREAMBLE = {'h', 'r', 'p', 'c', 9, 0};
 
   /** An estimate; the output buffer grows if necessary. */
   private static final int HANDSHAKE_BYTES = 128;
 
   private static final int CONNECTION_CONTEXT_CALL_ID = -3;
   private static final int PING_CALL_ID = -4;
+  private static final int SASL_CALL_ID = -33;
   private static final int NO_RETRY_COUNT = -1;
   private static final int PROTOBUF_RPC_KIND = 2;
   private static final int STATUS_SUCCESS = 0;
@@ -63,6 +66,11 @@ public final class ClientConnection {
   private final FrameBuffer input = new FrameBuffer();
   private final Int2ObjectHashMap<ReplyHandler> pendingCalls = new Int2ObjectHashMap<>();
   private @Nullable InetSocketAddress localAddress;
+  private @Nullable TokenProto token;
+
+  /** Not null while calls wait for the authentication of the current socket. */
+  private @Nullable TokenHandshake handshake;
+
   private @Nullable TcpSocket socket;
   private @Nullable ByteBuf output;
   private ClientId lastClientId = new ClientId(0, 0);
@@ -85,6 +93,11 @@ public final class ClientConnection {
   /** Sets the source address of later connection attempts. */
   public void setLocalAddress(InetSocketAddress localAddress) {
     this.localAddress = localAddress;
+  }
+
+  /** Makes later connection attempts authenticate with a delegation token. */
+  public void setToken(TokenProto token) {
+    this.token = token;
   }
 
   public InetSocketAddress getAddress() {
@@ -159,6 +172,9 @@ public final class ClientConnection {
 
   /** Queues the request with {@code trailingFields} appended without a copy, and releases them. */
   public void sendCall(ReplyHandler handler, List<ByteBuf> trailingFields) {
+    if (token != null) {
+      throw new IllegalStateException("trailingFields cannot wait for a token handshake");
+    }
     queueRequest(handler, trailingFields.stream().mapToInt(ByteBuf::readableBytes).sum());
     resumeReplies();
     flushOutput();
@@ -218,7 +234,10 @@ public final class ClientConnection {
   }
 
   private void writeHandshake(ByteBuf frames) {
-    int frame = beginFrame(frames.writeBytes(PREAMBLE), CONNECTION_CONTEXT_CALL_ID);
+    if (token == null) {
+      frames.writeBytes(PREAMBLE).writeByte(0);
+    }
+    int frame = beginFrame(frames, CONNECTION_CONTEXT_CALL_ID);
     int context = ProtoWriter.beginDelimited(frames);
     int userInfo = ProtoWriter.beginMessage(frames, 2);
     ProtoWriter.writeBytesField(frames, 1, user);
@@ -243,6 +262,7 @@ public final class ClientConnection {
     ByteBuf frames = output;
     if (frames == null
         || connectFailure != null
+        || handshake != null
         || (socket == null && client.getEventLoop().isShuttingDown())) {
       return;
     }
@@ -257,10 +277,36 @@ public final class ClientConnection {
         client.getEventLoop().execute(this::reportConnectFailure);
         return;
       }
+      handshake = token == null ? null : new TokenHandshake(token);
     }
-    output = null;
-    socket.writeBuffer(frames);
+    if (handshake == null) {
+      output = null;
+      socket.writeBuffer(frames);
+    } else {
+      ByteBuf preamble = Unpooled.buffer().writeBytes(PREAMBLE).writeByte(SASL_CALL_ID);
+      socket.writeBuffer(appendSaslFrame(preamble, TokenHandshake.FIRST_MESSAGE));
+    }
     connected = socket.isConnected();
+  }
+
+  private ByteBuf appendSaslFrame(ByteBuf frames, RpcSaslProto message) {
+    int frame = beginFrame(frames, SASL_CALL_ID);
+    ProtoWriter.writeVarint(frames, message.getSerializedSize());
+    endFrame(frames.writeBytes(message.toByteArray()), frame);
+    return frames;
+  }
+
+  private void continueHandshake(TokenHandshake current, ProtoReader reply) throws IOException {
+    int length = reply.getLimit() - reply.getPosition();
+    RpcSaslProto response =
+        current.handleMessage(
+            RpcSaslProto.parser().parseFrom(reply.getArray(), reply.getPosition(), length));
+    if (response == null) {
+      handshake = null;
+      client.scheduleFlush(this);
+    } else if (socket != null) {
+      socket.writeBuffer(appendSaslFrame(Unpooled.buffer(), response));
+    }
   }
 
   private void reportConnectFailure() {
@@ -343,6 +389,10 @@ public final class ClientConnection {
     }
     if (status == STATUS_SUCCESS) {
       reply.beginMessage();
+      if (handshake != null && callId == SASL_CALL_ID) {
+        continueHandshake(handshake, reply);
+        return;
+      }
     }
     ReplyHandler handler = pendingCalls.remove(callId);
     if (handler == null) {
@@ -378,6 +428,7 @@ public final class ClientConnection {
     }
     connected = false;
     connectFailure = null;
+    handshake = null;
     input.clear();
     List<ReplyHandler> handlers = new ArrayList<>(pendingCalls.size());
     if (!pendingCalls.isEmpty() && !client.getEventLoop().isShuttingDown()) {
