@@ -48,6 +48,8 @@ and the local launcher showed it as `up`.
   The file `journal-id` now holds it.
 - **A server can adopt the first ID that it hears.** One old disk that answers first would then decide. It waits for a majority
   instead, so two tests that tailed a single journal server now start with a known ID.
+- **The only ID among a majority of answers is the right one.** In 2 of 20,000 seeds, a standby tailed a disk of another format,
+  because the other answer had no ID. The only ID now counts once every server has answered, and "no ID" only on an open connection.
 - **One state file suffices.** If the newer copy is damaged, the older one would present a full log without an ID. Both are written.
 
 ## Checks
@@ -58,7 +60,6 @@ only: a random restore loses acknowledged changes, which every invariant forbids
 ## Remaining limits
 
 - Two formats by releases 0.1.0 or 0.2.0 have the same identity.
-- A namespace server without an ID adopts a foreign one if that disk and only empty disks form the first majority that answers.
-  It cannot claim without an override.
 - If a first writer stalls between its claim and its first stream while a journal disk is emptied, it can store a superseded nonce
-  there. That server is refused until it is emptied again.
+  there. That server is refused until it is emptied again. The simulation has no operator for that, so 1 of 20,000 seeds
+  ended without progress (seed 101882 at commit 4080b81).

@@ -55,13 +55,13 @@ public record JournalId(long nonce, long originTxid, long originDigest) {
   }
 
   /**
-   * Returns the assigned ID of a majority of the journal servers or, once a majority has answered,
-   * the only assigned one. A single old disk therefore cannot decide by answering first.
+   * Returns the assigned ID of a majority of the journal servers or, once all have answered, the
+   * only assigned one. An old disk therefore cannot decide by answering before the current ones.
    */
   public static Optional<JournalId> findAgreedId(List<JournalId> answers, int serverCount) {
     int majority = serverCount / 2 + 1;
     List<JournalId> assignedIds = answers.stream().filter(JournalId::hasNonce).distinct().toList();
-    boolean isUncontested = assignedIds.size() == 1 && answers.size() >= majority;
+    boolean isUncontested = assignedIds.size() == 1 && answers.size() == serverCount;
     return assignedIds.stream()
         .filter(id -> isUncontested || answers.stream().filter(id::equals).count() >= majority)
         .findAny();

@@ -112,6 +112,24 @@ class IdentityScenarioTest extends ScenarioTestBase {
   }
 
   @Test
+  void diskOfAnEarlierFormatAndAnEmptyDiskDoNotDecide() {
+    commitEdits(ns1, 20);
+    runMillis(100);
+    SimulatedDisk oldDisk = jn1.getDisk().copyDurable();
+    recreateCluster(0);
+    startStoppedNodes();
+    commitEdits(getActive(), 3);
+    cluster.getNodes().forEach(Node::kill);
+    jn1.replaceDisk(oldDisk);
+    jn1.start();
+    rebootWithEmptyDisk(jn2);
+    ns1.node.start();
+    runMillis(1_000);
+    assertThat(ns1.node.getStatus().journalId().hasNonce()).isFalse();
+    assertThat(ns1.appliedEdits).isEmpty();
+  }
+
+  @Test
   void eachRestoreOfOneBackupStartsAnotherIncarnation() {
     recreateCluster(BACKUP_TXID);
     startStoppedNodes();

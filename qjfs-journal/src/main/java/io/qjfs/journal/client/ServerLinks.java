@@ -13,6 +13,7 @@ import io.qjfs.journal.protocol.Message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -135,11 +136,7 @@ final class ServerLinks {
 
   private void adoptAgreedId() {
     List<JournalId> answers =
-        endpoints.stream()
-            .map(endpoint -> endpoint.identity)
-            .filter(Objects::nonNull)
-            .map(JournalIdentity::journalId)
-            .toList();
+        endpoints.stream().flatMap(endpoint -> endpoint.findCurrentId().stream()).toList();
     boolean hadNonce = selector.hasNonce();
     if (listener.isWriting() || !selector.adoptAgreedId(answers)) {
       return;
@@ -222,6 +219,13 @@ final class ServerLinks {
         openConnection();
         listener.handleLinkClosed(closed);
       }
+    }
+
+    /** A server that had no ID on the previous connection may have got one since. */
+    Optional<JournalId> findCurrentId() {
+      return Optional.ofNullable(identity)
+          .map(JournalIdentity::journalId)
+          .filter(id -> hasAnswered || id.hasNonce());
     }
 
     @Nullable String describeConflict() {

@@ -173,7 +173,8 @@ public final class CheckpointLoader {
         .orElseThrow(
             () ->
                 new IOException(
-                    "Waiting for a majority of journal servers to name their journal: answers="
+                    "Waiting until a majority of journal servers names one journal, or all"
+                        + " are running: answers="
                         + answers));
   }
 

@@ -30,6 +30,7 @@ public final class JournalNode extends Node implements MarkStore {
   private @Nullable Instance instance;
   private long diskStalledUntilNanos;
   private boolean dataLost;
+  private boolean isExcluded;
 
   JournalNode(String id, SimulatedCluster cluster, long maxDiskLatencyNanos) {
     super(id, cluster);
@@ -94,6 +95,15 @@ public final class JournalNode extends Node implements MarkStore {
     kill();
     disk = replacement;
     dataLost = true;
+  }
+
+  /** Marks a server that the operator has given up, so that its copy protects no edit. */
+  public void setExcluded(boolean isExcluded) {
+    this.isExcluded = isExcluded;
+  }
+
+  public boolean isExcluded() {
+    return isExcluded;
   }
 
   /** Reboots with a disk that was formatted or, above txid 0, restored at {@code lastTxid}. */

@@ -128,7 +128,7 @@ public final class FaultInjector {
   private boolean mayLoseData(JournalNode node) {
     long otherCount =
         cluster.getJournalNodes().stream()
-            .filter(other -> !other.equals(node) && other.hasLostData())
+            .filter(other -> !other.equals(node) && (other.hasLostData() || other.isExcluded()))
             .count();
     return !foreignNodes.contains(node) && otherCount + 1 < cluster.getMajority();
   }

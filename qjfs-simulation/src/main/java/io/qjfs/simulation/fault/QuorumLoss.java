@@ -166,6 +166,9 @@ public final class QuorumLoss {
   }
 
   private void setIsolated(Node node, boolean isIsolated) {
+    if (node instanceof JournalNode server) {
+      server.setExcluded(isIsolated);
+    }
     for (Node peer : cluster.getNodes()) {
       if (isIsolated) {
         cluster.getNetwork().blockRoute(node.getId(), peer.getId(), Long.MAX_VALUE);
