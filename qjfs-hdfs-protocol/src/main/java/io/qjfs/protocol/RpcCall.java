@@ -32,6 +32,11 @@ public interface RpcCall {
 
   Caller getCaller();
 
+  /** Returns whether another server has received this call from the client and passed it on. */
+  default boolean isForwarded() {
+    return false;
+  }
+
   /** Returns exactly the encoded request message. The array is never reused or modified. */
   byte[] getRequest();
 

@@ -9,6 +9,7 @@ import org.apache.hadoop.thirdparty.protobuf.Parser;
 /** A call on its own connection that records how it was completed. */
 public final class FakeCall implements RpcCall, RpcConnection {
   public Caller caller = Caller.createLocal("root");
+  public int retryCount = -1;
 
   public volatile byte[] reply;
   public volatile RemoteError error;
@@ -78,7 +79,7 @@ public final class FakeCall implements RpcCall, RpcConnection {
 
   @Override
   public int getRetryCount() {
-    return -1;
+    return retryCount;
   }
 
   @Override

@@ -17,6 +17,7 @@ import io.qjfs.server.checkpoint.Checkpointer;
 import io.qjfs.server.checkpoint.JournalIdFile;
 import io.qjfs.server.checkpoint.JournalPurger;
 import io.qjfs.server.failover.Readiness;
+import io.qjfs.server.forwarding.AdminPortAcceptor;
 import io.qjfs.server.monitor.ClusterReporter;
 import io.qjfs.server.monitor.ServerReport;
 import io.qjfs.server.state.StateLoader;
@@ -183,6 +184,7 @@ public final class NamespaceServer implements AutoCloseable {
 
   private void addAdminHandlers(AdminServer admin) {
     admin.addHandler(AdminApi.STATUS_PATH, this::getStatus);
+    AdminPortAcceptor.addHandlers(admin, () -> getService().getForwarding());
     admin.addHandler(
         AdminApi.PRECONNECT_PATH,
         () -> {

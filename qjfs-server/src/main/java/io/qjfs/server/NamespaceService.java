@@ -31,7 +31,9 @@ import io.qjfs.server.checkpoint.SnapshotSource;
 import io.qjfs.server.failover.FailoverMonitor;
 import io.qjfs.server.failover.HandoverPolicy;
 import io.qjfs.server.failover.Readiness;
+import io.qjfs.server.forwarding.ForwardingService;
 import io.qjfs.server.pipeline.BackgroundChanges;
+import io.qjfs.server.pipeline.CallObserver;
 import io.qjfs.server.pipeline.PipelineListener;
 import io.qjfs.server.pipeline.RequestPipeline;
 import io.qjfs.server.pipeline.ServerRole;
@@ -68,6 +70,7 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
   private final ClientMethods methods;
   private final RequestPipeline pipeline;
   private final FailoverMonitor failoverMonitor;
+  private final ForwardingService forwarding;
   private final SnapshotSource snapshots;
   private final JournalClientRuntime journal;
   private final RpcServer clientServer;
@@ -146,6 +149,7 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
             new HandoverPolicy(
                 config.storage().heartbeatInterval(), context.takeovers()::logHandover),
             System::nanoTime);
+    forwarding = new ForwardingService(context.server().id(), context.forwardingConnector());
     journal = connectJournal();
     journalStatus = callJournal(JournalClient::getStatus);
     var descriptors = new DescriptorBudget(Transport.getDescriptorLimit());
@@ -236,6 +240,10 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
   /** Around a handover a retried call is no sign of a failed active, so a standby holds none. */
   void rejectRetriesFor(Duration duration) {
     rejectionEndNanos = System.nanoTime() + duration.toNanos();
+  }
+
+  ForwardingService getForwarding() {
+    return forwarding;
   }
 
   SnapshotSource getSnapshots() {
@@ -331,10 +339,17 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
 
   private RpcHandler createRouter(EventLoop eventLoop, boolean servesClients) {
     NettyScheduler scheduler = new NettyScheduler(eventLoop);
+    CallObserver observer = context.recorders().createObserver(context.takeovers());
+    RpcHandler clientHandler =
+        servesClients
+            ? forwarding.createHandler(
+                scheduler, forwarder -> pipeline.createHandler(scheduler, observer, forwarder))
+            : pipeline.createHandler(
+                scheduler, observer, forwarding.createIdleForwarder(scheduler));
     return new ProtocolRouter(
         servesClients,
         scheduler,
-        pipeline.createHandler(scheduler, context.recorders().createObserver(context.takeovers())),
+        clientHandler,
         blocks,
         new HaService(this, context.failoverControl(), context.config().namespace()),
         () -> role instanceof ServerRole.Standby && System.nanoTime() - rejectionEndNanos < 0);
@@ -389,6 +404,7 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
             () -> {
               journalStatus = journal.getClient().getStatus();
               failoverMonitor.update(journal.getClient(), journalStatus);
+              forwarding.updateLeaseHolder(journalStatus, failoverMonitor.getReadiness());
               watchdog.recordHeartbeat(failoverMonitor.getReplacement());
             });
     NamespaceView view = reader.begin();

@@ -4,6 +4,8 @@ import io.qjfs.common.admin.AdminClient;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.common.tls.TlsIdentity;
+import io.qjfs.server.forwarding.AdminPortConnector;
+import io.qjfs.server.forwarding.ForwardingChannel;
 import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,6 +17,7 @@ record ServerContext(
     TlsIdentity identity,
     ClientSecurity security,
     FailoverControl failoverControl,
+    ForwardingChannel.Connector forwardingConnector,
     RebuildRequests rebuildRequests,
     TakeoverHistory takeovers,
     CallRecorders recorders)
@@ -27,6 +30,7 @@ record ServerContext(
         server,
         identity,
         new ClientSecurity(config.security(), server),
+        new AdminPortConnector(identity, id -> config.getNamespaceServer(id).getAdminAddress()),
         LoggerFactory.getLogger(TakeoverHistory.class));
   }
 
@@ -35,6 +39,7 @@ record ServerContext(
       NamespaceServerConfig server,
       TlsIdentity identity,
       ClientSecurity security,
+      ForwardingChannel.Connector forwardingConnector,
       Logger takeoverLog)
       throws IOException {
     return new ServerContext(
@@ -43,6 +48,7 @@ record ServerContext(
         identity,
         security,
         new FailoverControl(config, server.id(), new AdminClient(identity)),
+        forwardingConnector,
         new RebuildRequests(),
         new TakeoverHistory(takeoverLog),
         CallRecorders.open(config, server.id()));

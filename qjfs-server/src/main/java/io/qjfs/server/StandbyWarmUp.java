@@ -19,6 +19,7 @@ import io.qjfs.namespace.ClientMethods;
 import io.qjfs.protocol.Authentication;
 import io.qjfs.protocol.GroupResolver;
 import io.qjfs.protocol.RpcServer;
+import io.qjfs.server.forwarding.ForwardingChannel;
 import io.qjfs.server.retry.RetryTable;
 import io.qjfs.server.state.ReplicatedState;
 import io.qjfs.server.warmup.ClassPreloader;
@@ -155,7 +156,12 @@ final class StandbyWarmUp {
       throws IOException {
     NamespaceServerConfig server = config.namespaceServers().get(serverIndex);
     return ServerContext.open(
-        config, server, realContext.identity(), security, NOPLogger.NOP_LOGGER);
+        config,
+        server,
+        realContext.identity(),
+        security,
+        ForwardingChannel.Connector.DISCONNECTED,
+        NOPLogger.NOP_LOGGER);
   }
 
   private static NamespaceService startEmptyService(ServerContext context) throws IOException {

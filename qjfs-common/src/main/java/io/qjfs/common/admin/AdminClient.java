@@ -29,10 +29,12 @@ public final class AdminClient {
   private final SSLSocketFactory socketFactory;
 
   public AdminClient(TlsIdentity identity) {
-    this.socketFactory =
-        identity
-            .newJdkContext(MemberRole.NAMESPACE_SERVER, MemberRole.JOURNAL_SERVER)
-            .getSocketFactory();
+    this(identity, MemberRole.NAMESPACE_SERVER, MemberRole.JOURNAL_SERVER);
+  }
+
+  /** Creates a client that calls only servers with one of {@code serverRoles}. */
+  public AdminClient(TlsIdentity identity, MemberRole... serverRoles) {
+    this.socketFactory = identity.newJdkContext(serverRoles).getSocketFactory();
   }
 
   /** Makes a call without arguments. */
@@ -58,6 +60,19 @@ public final class AdminClient {
    */
   public InputStream openStream(
       InetSocketAddress address, String path, Object request, Duration timeout) throws IOException {
+    return sendRequest(
+        address, path, "application/json", Json.MAPPER.writeValueAsBytes(request), timeout);
+  }
+
+  /** Calls a handler that was added with {@link AdminServer#addBinaryHandler}. */
+  public InputStream sendBytes(
+      InetSocketAddress address, String path, byte[] body, Duration timeout) throws IOException {
+    return sendRequest(address, path, "application/octet-stream", body, timeout);
+  }
+
+  private InputStream sendRequest(
+      InetSocketAddress address, String path, String contentType, byte[] body, Duration timeout)
+      throws IOException {
     URI uri =
         URI.create(
             "https://"
@@ -71,9 +86,8 @@ public final class AdminClient {
     connection.setInstanceFollowRedirects(false);
     connection.setConnectTimeout(Math.clamp(timeout.toMillis(), 1, MAX_CONNECT_TIMEOUT_MILLIS));
     connection.setReadTimeout(Math.clamp(timeout.toMillis(), 1, Integer.MAX_VALUE));
-    connection.setRequestProperty("Content-Type", "application/json");
+    connection.setRequestProperty("Content-Type", contentType);
     connection.setDoOutput(true);
-    byte[] body = Json.MAPPER.writeValueAsBytes(request);
     // Streaming mode also prevents the JDK from sending the request a second time.
     connection.setFixedLengthStreamingMode(body.length);
     try (OutputStream output = connection.getOutputStream()) {

@@ -12,6 +12,7 @@ import io.qjfs.common.Failures;
 import io.qjfs.common.tls.MemberRole;
 import io.qjfs.common.tls.TlsIdentity;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
@@ -32,6 +33,9 @@ import tools.jackson.core.JacksonException;
  * roles.
  */
 public final class AdminServer implements AutoCloseable {
+  /** For {@link Reply#openBody}: the body ends when the handler returns. */
+  public static final long UNKNOWN_LENGTH = -1;
+
   static final String PATH_PREFIX = "/v1";
   private static final int MAX_REQUEST_BYTES = 64 << 10;
 
@@ -54,7 +58,10 @@ public final class AdminServer implements AutoCloseable {
     OutputStream openBody(long lengthBytes) throws IOException;
   }
 
-  private final Map<String, StreamHandler<byte[]>> handlers = new ConcurrentHashMap<>();
+  /** {@code role} may call the handler, as may the granted roles. */
+  private record Route(MemberRole role, StreamHandler<InputStream> handler) {}
+
+  private final Map<String, Route> routes = new ConcurrentHashMap<>();
   private final ExecutorService executor = HttpServers.newExecutor("admin", MAX_CONCURRENT_CALLS);
   private final HttpsServer server;
   private final TlsIdentity identity;
@@ -108,9 +115,15 @@ public final class AdminServer implements AutoCloseable {
   }
 
   public <T> void addStreamHandler(String path, Class<T> requestType, StreamHandler<T> handler) {
-    handlers.put(
-        PATH_PREFIX + path,
+    addBinaryHandler(
+        path,
+        MemberRole.ADMINISTRATOR,
         (body, reply) -> handler.writeReply(parseRequest(body, requestType), reply));
+  }
+
+  /** Adds a handler that reads the request body itself. {@code role} replaces the administrator. */
+  public void addBinaryHandler(String path, MemberRole role, StreamHandler<InputStream> handler) {
+    routes.put(PATH_PREFIX + path, new Route(role, handler));
   }
 
   public InetSocketAddress getAddress() {
@@ -123,7 +136,8 @@ public final class AdminServer implements AutoCloseable {
     executor.shutdownNow();
   }
 
-  private static <T> T parseRequest(byte[] body, Class<T> requestType) throws AdminException {
+  private static <T> T parseRequest(InputStream input, Class<T> requestType) throws IOException {
+    byte[] body = input.readNBytes(MAX_REQUEST_BYTES + 1);
     if (body.length > MAX_REQUEST_BYTES) {
       throw new AdminException(
           AdminException.BAD_REQUEST, "The request exceeds " + MAX_REQUEST_BYTES + " bytes");
@@ -136,9 +150,10 @@ public final class AdminServer implements AutoCloseable {
     }
   }
 
-  private void checkAccess(HttpsExchange exchange, String path) throws IOException {
+  private void checkAccess(HttpsExchange exchange, String path, MemberRole role)
+      throws IOException {
     var subject = (X500Principal) exchange.getSSLSession().getPeerPrincipal();
-    if (!identity.hasAnyRole(subject, MemberRole.ADMINISTRATOR)
+    if (!identity.hasAnyRole(subject, role)
         && !identity.hasAnyRole(subject, grantedRoles.getOrDefault(path, new MemberRole[0]))) {
       throw new AdminException(
           AdminException.FORBIDDEN,
@@ -149,21 +164,22 @@ public final class AdminServer implements AutoCloseable {
   private void handleExchange(HttpExchange exchange) throws IOException {
     String path = exchange.getRequestURI().getPath();
     try {
-      byte[] body = exchange.getRequestBody().readNBytes(MAX_REQUEST_BYTES + 1);
-      StreamHandler<byte[]> handler = handlers.get(path);
-      if (handler == null) {
+      Route route = routes.get(path);
+      if (route == null) {
         throw new AdminException(
             AdminException.NOT_FOUND, "Unknown path, or the server is still starting: " + path);
       }
-      checkAccess((HttpsExchange) exchange, path);
-      handler.writeReply(
-          body,
-          lengthBytes -> {
-            // The JDK server reads length 0 as chunked encoding and -1 as an empty body.
-            exchange.sendResponseHeaders(
-                HttpURLConnection.HTTP_OK, lengthBytes == 0 ? -1 : lengthBytes);
-            return exchange.getResponseBody();
-          });
+      checkAccess((HttpsExchange) exchange, path, route.role());
+      route
+          .handler()
+          .writeReply(
+              exchange.getRequestBody(),
+              lengthBytes -> {
+                // The JDK server reads length 0 as chunked encoding and -1 as an empty body.
+                exchange.sendResponseHeaders(
+                    HttpURLConnection.HTTP_OK, lengthBytes == 0 ? -1 : Math.max(0, lengthBytes));
+                return exchange.getResponseBody();
+              });
     } catch (Exception e) {
       if (exchange.getResponseCode() == HttpURLConnection.HTTP_OK) {
         // The JDK server closes the connection, and the client detects the missing bytes.

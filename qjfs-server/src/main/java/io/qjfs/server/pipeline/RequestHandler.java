@@ -9,6 +9,7 @@ import io.qjfs.namespace.ChangeMethod;
 import io.qjfs.namespace.ClientMethod;
 import io.qjfs.namespace.ClientMethods;
 import io.qjfs.namespace.NotReadyException;
+import io.qjfs.namespace.ReadMethod;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.protocol.RpcCall;
@@ -45,6 +46,7 @@ final class RequestHandler implements RpcHandler {
   private final JournalLink journal;
   private final Consumer<List<PendingChange.FromClient>> changeSubmitter;
   private final ActivityFlags activity;
+  private final CallForwarder forwarder;
   private final DelayedCalls delayedCalls;
   private ServerRole role = new ServerRole.Standby();
   private List<ClientCall> newReads = new ArrayList<>();
@@ -56,13 +58,15 @@ final class RequestHandler implements RpcHandler {
       CallExecutor executor,
       JournalLink journal,
       Consumer<List<PendingChange.FromClient>> changeSubmitter,
-      ActivityFlags activity) {
+      ActivityFlags activity,
+      CallForwarder forwarder) {
     this.eventLoop = eventLoop;
     this.methods = methods;
     this.executor = executor;
     this.journal = journal;
     this.changeSubmitter = changeSubmitter;
     this.activity = activity;
+    this.forwarder = forwarder;
     delayedCalls = new DelayedCalls(eventLoop, call -> redispatchCalls(List.of(call)));
   }
 
@@ -78,9 +82,14 @@ final class RequestHandler implements RpcHandler {
                   .formatted(rpc.getMethod(), rpc.getProtocol())));
       return;
     }
-    activity.recordCall(rpc.getRetryCount() > 0);
     long nowNanos = eventLoop.getTimeNanos();
-    dispatchCall(new ClientCall(rpc, method, nowNanos), nowNanos);
+    ClientCall call = new ClientCall(rpc, method, nowNanos);
+    if (rpc.isForwarded()) {
+      // It is not forwarded again, and does not show that any client reaches this server.
+      dispatchCall(call, nowNanos);
+    } else {
+      routeDirectCall(call);
+    }
   }
 
   @Override
@@ -131,6 +140,26 @@ final class RequestHandler implements RpcHandler {
 
   void submitDisconnect(ClientCall call) {
     eventLoop.execute(call.rpc()::closeConnection);
+  }
+
+  /** Only a call that arrives at a standby is forwarded, never one that an active has left. */
+  private void routeDirectCall(ClientCall call) {
+    boolean isRetry = call.rpc().getRetryCount() > 0;
+    boolean isForwarded = role instanceof ServerRole.Standby && tryForwardCall(call);
+    activity.recordCall(isRetry || isForwarded);
+    if (isRetry && role instanceof ServerRole.Active) {
+      forwarder.recordDirectRetry(call.rpc());
+    }
+    if (!isForwarded) {
+      dispatchCall(call, call.arrivalNanos());
+    }
+  }
+
+  private boolean tryForwardCall(ClientCall call) {
+    RpcCall rpc = call.rpc();
+    return methods.findOnStandby(rpc.getProtocol(), rpc.getMethod(), rpc.getRequest()) == null
+        && forwarder.tryForwardCall(
+            rpc, call.method() instanceof ReadMethod, () -> redispatchCalls(List.of(call)));
   }
 
   private void dispatchCall(ClientCall call, long nowNanos) {
@@ -227,6 +256,7 @@ final class RequestHandler implements RpcHandler {
     } else if (remainingNanos > 0) {
       delayedCalls.addCall(call, remainingNanos);
     } else {
+      forwarder.recordRejection(rpc);
       rpc.sendError(
           new RemoteError(
               ErrorType.STANDBY, "This namespace server is a standby: method=" + rpc.getMethod()));
@@ -236,6 +266,7 @@ final class RequestHandler implements RpcHandler {
   private void setRole(ServerRole newRole) {
     handleReadComplete();
     role = newRole;
+    forwarder.handleRoleChange(newRole);
     redispatchCalls(delayedCalls.removeAllCalls());
   }
 

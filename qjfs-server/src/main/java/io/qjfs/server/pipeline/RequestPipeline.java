@@ -59,11 +59,13 @@ public final class RequestPipeline implements JournalListener {
   }
 
   /** Returns the handler for the calls of one event loop. */
-  public RpcHandler createHandler(TaskScheduler eventLoop, CallObserver observer) {
+  public RpcHandler createHandler(
+      TaskScheduler eventLoop, CallObserver observer, CallForwarder forwarder) {
     CallExecutor executor =
         new CallExecutor(eventLoop, state.getStore().newReader(), methods.newContext(), observer);
     RequestHandler handler =
-        new RequestHandler(eventLoop, methods, executor, journal, this::submitChanges, activity);
+        new RequestHandler(
+            eventLoop, methods, executor, journal, this::submitChanges, activity, forwarder);
     handlers.add(handler);
     eventLoops.add(eventLoop);
     return handler;

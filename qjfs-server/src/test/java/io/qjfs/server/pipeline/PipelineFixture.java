@@ -10,7 +10,10 @@ import io.qjfs.namespace.MemoryAdmission;
 import io.qjfs.namespace.MemoryLimits;
 import io.qjfs.namespace.NamespaceOptions;
 import io.qjfs.protocol.FakeCall;
+import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.RpcHandler;
+import io.qjfs.server.forwarding.ForwardingChannel;
+import io.qjfs.server.forwarding.ForwardingService;
 import io.qjfs.server.retry.RetryLimits;
 import io.qjfs.server.retry.RetryTable;
 import io.qjfs.server.state.EditBatch;
@@ -49,7 +52,16 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
           () -> null);
   final RequestPipeline pipeline =
       new RequestPipeline(state, methods, this, InstantSource.system(), this);
-  final RpcHandler handler = pipeline.createHandler(this, (_, _, _, _) -> {});
+  ForwardingChannel.Connector connector = ForwardingChannel.Connector.DISCONNECTED;
+  final ForwardingService forwarding =
+      new ForwardingService(
+          "local", (serverId, listener) -> connector.openChannel(serverId, listener));
+  final List<RpcCall> observedCalls = new ArrayList<>();
+  final RpcHandler handler =
+      forwarding.createHandler(
+          this,
+          forwarder ->
+              pipeline.createHandler(this, (call, _, _, _) -> observedCalls.add(call), forwarder));
   final List<EditBatch> appendedBatches = new ArrayList<>();
   long lastTicket;
   long usedIncarnation;

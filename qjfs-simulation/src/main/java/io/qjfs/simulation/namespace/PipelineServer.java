@@ -3,6 +3,7 @@ package io.qjfs.simulation.namespace;
 import io.qjfs.blocks.BlockManager;
 import io.qjfs.blocks.BlockOptions;
 import io.qjfs.common.ClusterIdentity;
+import io.qjfs.journal.JournalStatus;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.namespace.ClientMethods;
 import io.qjfs.namespace.MemoryAdmission;
@@ -12,6 +13,7 @@ import io.qjfs.protocol.RpcHandler;
 import io.qjfs.server.failover.FailoverMonitor;
 import io.qjfs.server.failover.HandoverPolicy;
 import io.qjfs.server.failover.Readiness;
+import io.qjfs.server.forwarding.ForwardingService;
 import io.qjfs.server.pipeline.BackgroundChanges;
 import io.qjfs.server.pipeline.PipelineListener;
 import io.qjfs.server.pipeline.RequestPipeline;
@@ -82,6 +84,7 @@ final class PipelineServer implements PipelineListener {
   private final ClientMethods methods;
   private final RequestPipeline pipeline;
   private final FailoverMonitor failoverMonitor;
+  private final ForwardingService forwarding;
   private final List<ClientLoop> loops = new ArrayList<>();
   private final List<StateSnapshot> pinnedSnapshots = new ArrayList<>();
   private boolean active;
@@ -123,6 +126,11 @@ final class PipelineServer implements PipelineListener {
                     world.countPath(
                         "handover." + handover.cause().name().toLowerCase(Locale.ROOT))),
             process::getClockNanos);
+    forwarding =
+        new ForwardingService(
+            node.getId(),
+            (serverId, listener) ->
+                SimulatedChannel.openChannel(workload, node, serverId, listener));
     pipeline =
         new RequestPipeline(
             state,
@@ -160,10 +168,12 @@ final class PipelineServer implements PipelineListener {
   void start() {
     for (int index = 0; index < EVENT_LOOP_COUNT; index++) {
       SimulatedThread thread = createThread();
-      loops.add(
-          new ClientLoop(
-              thread,
-              pipeline.createHandler(new ThreadAdapter(thread, () -> {}), (_, _, _, _) -> {})));
+      var eventLoop = new ThreadAdapter(thread, () -> {});
+      RpcHandler handler =
+          forwarding.createHandler(
+              eventLoop,
+              forwarder -> pipeline.createHandler(eventLoop, (_, _, _, _) -> {}, forwarder));
+      loops.add(new ClientLoop(thread, handler));
     }
     SimulatedThread journalThread = process.createThread();
     pipeline.start(node.createClient(journalThread, sequencer, pipeline), journalThread);
@@ -190,6 +200,10 @@ final class PipelineServer implements PipelineListener {
 
   Readiness getReadiness() {
     return failoverMonitor.getReadiness();
+  }
+
+  ForwardingService getForwarding() {
+    return forwarding;
   }
 
   void receiveCall(String sourceHost, SimulatedCall call) {
@@ -227,7 +241,12 @@ final class PipelineServer implements PipelineListener {
   private void runMaintenance() {
     maintenance.schedule(MAINTENANCE_NANOS, this::runMaintenance);
     blocks.runMaintenance();
-    node.callClient(client -> failoverMonitor.update(client, client.getStatus()));
+    node.callClient(
+        client -> {
+          JournalStatus status = client.getStatus();
+          failoverMonitor.update(client, status);
+          forwarding.updateLeaseHolder(status, getReadiness());
+        });
     workload.checkpoints.purgeJournal(node);
     if (workload.checkpoints.isCheckpointDue()) {
       // The snapshot stays pinned while edits, step-downs and takeovers go on.

@@ -1,0 +1,147 @@
+package io.qjfs.server.forwarding;
+
+import static java.util.Objects.requireNonNull;
+
+import io.qjfs.protocol.ErrorType;
+import io.qjfs.protocol.RemoteError;
+import io.qjfs.protocol.RpcCall;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.apache.hadoop.thirdparty.protobuf.UnsafeByteOperations;
+
+/** The standby's end of one channel: sends calls and relays their replies. Event loop only. */
+final class CallSender implements ForwardingChannel.Listener {
+  /**
+   * The RPC server's limits cover a call only while its client's connection is open. These also
+   * cover the calls that clients have abandoned, here and on the active.
+   */
+  static final long MAX_PENDING_BYTES = 16 << 20;
+
+  static final long MAX_USER_BYTES = MAX_PENDING_BYTES / 4;
+
+  /** Charged for each call in addition to its request. */
+  static final int CALL_OVERHEAD_BYTES = 1024;
+
+  private enum State {
+    CONNECTING,
+    OPEN,
+    CLOSED
+  }
+
+  private record PendingCall(RpcCall rpc, boolean isRead, Runnable localDispatch, long sizeBytes) {}
+
+  private final Executor eventLoop;
+  private final Consumer<RpcCall> directContactListener;
+  private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
+  private final Map<String, Long> pendingBytesByUser = new HashMap<>();
+  private final ForwardingChannel channel;
+  private State state = State.CONNECTING;
+  private long pendingBytes;
+  private long lastSequence;
+
+  CallSender(
+      Executor eventLoop,
+      Consumer<RpcCall> directContactListener,
+      ForwardingChannel.Connector connector,
+      String serverId) {
+    this.eventLoop = eventLoop;
+    this.directContactListener = directContactListener;
+    channel = connector.openChannel(serverId, this);
+  }
+
+  boolean isClosed() {
+    return state == State.CLOSED;
+  }
+
+  void addCall(RpcCall rpc, boolean isRead, Runnable localDispatch) {
+    String user = rpc.getCaller().user();
+    long userBytes = pendingBytesByUser.getOrDefault(user, 0L);
+    if (pendingBytes >= MAX_PENDING_BYTES || userBytes >= MAX_USER_BYTES) {
+      rpc.sendError(
+          new RemoteError(
+              ErrorType.RETRIABLE,
+              "Too many forwarded calls are pending: sizeBytes=%d, userBytes=%d"
+                  .formatted(pendingBytes, userBytes)));
+      return;
+    }
+    long sizeBytes = (long) CALL_OVERHEAD_BYTES + rpc.getRequest().length;
+    pendingCalls.put(++lastSequence, new PendingCall(rpc, isRead, localDispatch, sizeBytes));
+    pendingBytes += sizeBytes;
+    pendingBytesByUser.put(user, userBytes + sizeBytes);
+    if (state == State.OPEN) {
+      sendCall(lastSequence, rpc);
+    }
+  }
+
+  @Override
+  public Executor getExecutor() {
+    return eventLoop;
+  }
+
+  @Override
+  public void handleMessage(ForwardingMessage message) {
+    if (isClosed()) {
+      return;
+    }
+    switch (message) {
+      case ForwardingMessage.Accepted _ -> {
+        state = State.OPEN;
+        pendingCalls.forEach((sequence, call) -> sendCall(sequence, call.rpc()));
+      }
+      case ForwardingMessage.Success success -> {
+        RpcCall rpc = removeCall(success.sequence());
+        rpc.beginReply().writeBytes(success.response().asReadOnlyByteBuffer());
+        rpc.sendReply();
+      }
+      case ForwardingMessage.Failure(long sequence, String className, String text) ->
+          removeCall(sequence).sendError(new RemoteError(className, text));
+      case ForwardingMessage.Disconnect(long sequence) -> removeCall(sequence).closeConnection();
+      case ForwardingMessage.DirectContact(long sequence) ->
+          directContactListener.accept(requireNonNull(pendingCalls.get(sequence)).rpc());
+      case ForwardingMessage.Call _ -> handleClose();
+    }
+  }
+
+  /** Releases every pending call. A change that was sent may have been committed. */
+  @Override
+  public void handleClose() {
+    boolean wereCallsSent = state == State.OPEN;
+    state = State.CLOSED;
+    channel.close();
+    List<PendingCall> calls = List.copyOf(pendingCalls.values());
+    pendingCalls.clear();
+    for (PendingCall call : calls) {
+      if (wereCallsSent && !call.isRead()) {
+        call.rpc().closeConnection();
+      } else {
+        call.localDispatch().run();
+      }
+    }
+  }
+
+  private void sendCall(long sequence, RpcCall rpc) {
+    channel.sendMessage(
+        new ForwardingMessage.Call(
+            sequence,
+            rpc.getCaller(),
+            rpc.getMethod(),
+            rpc.getClientIdHigh(),
+            rpc.getClientIdLow(),
+            rpc.getCallId(),
+            rpc.getRetryCount(),
+            UnsafeByteOperations.unsafeWrap(rpc.getRequest())));
+  }
+
+  private RpcCall removeCall(long sequence) {
+    PendingCall call = requireNonNull(pendingCalls.remove(sequence));
+    pendingBytes -= call.sizeBytes();
+    pendingBytesByUser.computeIfPresent(
+        call.rpc().getCaller().user(),
+        (_, userBytes) -> userBytes == call.sizeBytes() ? null : userBytes - call.sizeBytes());
+    return call.rpc();
+  }
+}

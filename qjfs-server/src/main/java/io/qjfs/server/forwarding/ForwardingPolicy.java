@@ -1,0 +1,64 @@
+package io.qjfs.server.forwarding;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.qjfs.protocol.RpcCall;
+import io.qjfs.server.retry.ClientKey;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/**
+ * Selects the clients whose calls a standby forwards: those with a call that has returned after its
+ * rejection within one epoch. Shared by all event loops, because a client may return on another
+ * connection. Thread-safe.
+ */
+final class ForwardingPolicy {
+  /**
+   * A client is sent back to the active after this multiple of the time that it last spent there in
+   * vain. That bounds the fraction of time that it loses, whatever its timeouts.
+   */
+  static final int PERIOD_FACTOR = 60;
+
+  private static final long MIN_PERIOD_NANOS = SECONDS.toNanos(1);
+  private static final long MAX_PERIOD_NANOS = MINUTES.toNanos(10);
+  private static final int MAX_CLIENT_COUNT = 1 << 16;
+
+  private record Period(long epoch, long endNanos) {}
+
+  private final RecentCalls rejectedCalls = new RecentCalls();
+  private final SequencedMap<ClientKey, Period> periods = new LinkedHashMap<>();
+
+  void recordRejection(RpcCall call, long epoch, long nowNanos) {
+    rejectedCalls.addCall(call, epoch, nowNanos);
+  }
+
+  /** Records the arrival of a call, and returns whether to forward it. */
+  synchronized boolean admitCall(RpcCall call, long epoch, long nowNanos) {
+    ClientKey client = getClientKey(call);
+    Period period = periods.get(client);
+    if (period != null && period.epoch() == epoch && nowNanos - period.endNanos() < 0) {
+      return true;
+    }
+    long absenceNanos = rejectedCalls.removeCall(call, epoch, nowNanos);
+    if (absenceNanos == RecentCalls.ABSENT) {
+      periods.remove(client);
+      return false;
+    }
+    long periodNanos = Math.clamp(PERIOD_FACTOR * absenceNanos, MIN_PERIOD_NANOS, MAX_PERIOD_NANOS);
+    periods.putLast(client, new Period(epoch, nowNanos + periodNanos));
+    if (periods.size() > MAX_CLIENT_COUNT) {
+      periods.pollFirstEntry();
+    }
+    return true;
+  }
+
+  /** Sends the client of {@code call} back to the active with its next call. */
+  synchronized void endPeriod(RpcCall call) {
+    periods.remove(getClientKey(call));
+  }
+
+  private static ClientKey getClientKey(RpcCall call) {
+    return ClientKey.of(call.getClientIdHigh(), call.getClientIdLow(), call.getCaller().user());
+  }
+}

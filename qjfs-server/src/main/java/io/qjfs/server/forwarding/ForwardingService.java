@@ -1,0 +1,100 @@
+package io.qjfs.server.forwarding;
+
+import io.qjfs.journal.JournalStatus;
+import io.qjfs.protocol.RpcHandler;
+import io.qjfs.server.failover.FailoverMonitor;
+import io.qjfs.server.failover.Readiness;
+import io.qjfs.server.pipeline.CallForwarder;
+import io.qjfs.server.pipeline.TaskScheduler;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Both ends of forwarding in one namespace server. It has no threads and performs no I/O. */
+public final class ForwardingService {
+  /**
+   * Updates with one lease holder before a standby forwards to it. Meanwhile a failover completes,
+   * and a deposed active rejects the calls in its socket buffers. Unlike a duration, this count
+   * does not advance during a pause.
+   */
+  static final int STABLE_UPDATE_COUNT = 10;
+
+  private record Loop(TaskScheduler eventLoop, RpcHandler handler, LoopForwarder forwarder) {}
+
+  private final String localId;
+  private final ForwardingChannel.Connector connector;
+  private final ForwardingPolicy policy = new ForwardingPolicy();
+  private final RecentCalls directRetries = new RecentCalls();
+  private final List<Loop> loops = new CopyOnWriteArrayList<>();
+  private final AtomicInteger acceptedChannelCount = new AtomicInteger();
+  private final LongAdder receivedCallCount = new LongAdder();
+  private @Nullable LeaseHolder holder;
+  private long holderUpdateCount;
+
+  public ForwardingService(String localId, ForwardingChannel.Connector connector) {
+    this.localId = localId;
+    this.connector = connector;
+  }
+
+  /** Creates the request handler of a client event loop, which then also gets forwarded calls. */
+  public RpcHandler createHandler(
+      TaskScheduler eventLoop, Function<CallForwarder, RpcHandler> handlerFactory) {
+    var forwarder = new LoopForwarder(eventLoop, policy, directRetries, connector);
+    RpcHandler handler = handlerFactory.apply(forwarder);
+    loops.add(new Loop(eventLoop, handler, forwarder));
+    return handler;
+  }
+
+  /** Returns a forwarder that never forwards, for an event loop that serves no clients. */
+  public CallForwarder createIdleForwarder(TaskScheduler eventLoop) {
+    return new LoopForwarder(eventLoop, policy, directRetries, connector);
+  }
+
+  /** Serves a channel that another namespace server has opened. Callable from any thread. */
+  public ForwardingChannel.Listener acceptChannel(ForwardingChannel channel) {
+    Loop loop = loops.get(Math.floorMod(acceptedChannelCount.getAndIncrement(), loops.size()));
+    channel.sendMessage(new ForwardingMessage.Accepted());
+    return new CallReceiver(
+        loop.eventLoop(), loop.handler(), channel, directRetries, receivedCallCount);
+  }
+
+  /** Returns the number of calls that standbys have forwarded to this server. */
+  public long getReceivedCallCount() {
+    return receivedCallCount.sum();
+  }
+
+  /** Must be called on one thread, every {@link FailoverMonitor#PERIOD_NANOS}. */
+  public void updateLeaseHolder(JournalStatus status, Readiness readiness) {
+    LeaseHolder newHolder = findUsableHolder(status, readiness);
+    if (!Objects.equals(newHolder, holder)) {
+      if (holderUpdateCount >= STABLE_UPDATE_COUNT) {
+        submitHolder(null);
+      }
+      holder = newHolder;
+      holderUpdateCount = 0;
+    }
+    if (newHolder != null && ++holderUpdateCount == STABLE_UPDATE_COUNT) {
+      submitHolder(newHolder);
+    }
+  }
+
+  private void submitHolder(@Nullable LeaseHolder newHolder) {
+    loops.forEach(loop -> loop.forwarder().submitHolder(newHolder));
+  }
+
+  private @Nullable LeaseHolder findUsableHolder(JournalStatus status, Readiness readiness) {
+    // The standby authenticates the clients, so it must know which tokens have been canceled.
+    boolean isStale =
+        readiness instanceof Readiness.Lagging
+            || readiness instanceof Readiness.NoClaimQuorum
+            || readiness instanceof Readiness.Diverged;
+    String holderId = status.leaseHolderId();
+    return isStale || holderId == null || holderId.equals(localId)
+        ? null
+        : new LeaseHolder(holderId, status.epoch());
+  }
+}

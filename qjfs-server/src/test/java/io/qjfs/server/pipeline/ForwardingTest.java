@@ -1,0 +1,291 @@
+package io.qjfs.server.pipeline;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.qjfs.common.JournalId;
+import io.qjfs.journal.JournalStatus;
+import io.qjfs.protocol.AuthenticationMethod;
+import io.qjfs.protocol.Caller;
+import io.qjfs.protocol.ErrorType;
+import io.qjfs.protocol.FakeCall;
+import io.qjfs.protocol.RpcCall;
+import io.qjfs.server.failover.Readiness;
+import io.qjfs.server.forwarding.ForwardingChannel;
+import io.qjfs.server.forwarding.ForwardingMessage;
+import java.net.InetAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.hadoop.hdfs.protocol.proto.AclProtos.FsPermissionProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFileInfoRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.MkdirsRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.MkdirsResponseProto;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A standby and an active whose channels are their task queues. */
+class ForwardingTest {
+  private static final class QueueChannel implements ForwardingChannel {
+    private Listener peer;
+
+    @Override
+    public void sendMessage(ForwardingMessage message) {
+      peer.getExecutor().execute(() -> peer.handleMessage(message));
+    }
+
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    @Override
+    public void close() {
+      peer.getExecutor().execute(peer::handleClose);
+    }
+  }
+
+  @AutoClose private final PipelineFixture active = new PipelineFixture();
+  @AutoClose private final PipelineFixture standby = new PipelineFixture();
+  private int lastCallId;
+
+  @BeforeEach
+  void startServers() {
+    connectServers(standby, active);
+    connectServers(active, standby);
+    active.becomeActive(1);
+    reportStableHolder(standby, 1);
+  }
+
+  @Test
+  void returningCallIsExecutedWithItsCallerAndIds() {
+    var caller =
+        new Caller(
+            "root",
+            Set.of("staff"),
+            InetAddress.ofLiteral("192.0.2.7"),
+            AuthenticationMethod.TOKEN,
+            "hive");
+    FakeCall first = createChange(7);
+    first.caller = caller;
+    assertRejected(standby.sendCall(first));
+    FakeCall retry = createChange(7);
+    retry.caller = caller;
+    retry.retryCount = 2;
+    sendThroughStandby(retry);
+    assertThat(retry.isAnswered()).isFalse();
+
+    active.commitAppendedBatches();
+    standby.runTasks();
+    assertThat(retry.parseReply(MkdirsResponseProto.parser()).getResult()).isTrue();
+    assertThat(active.observedCalls)
+        .singleElement()
+        .extracting(
+            RpcCall::getCaller,
+            RpcCall::getClientIdHigh,
+            RpcCall::getClientIdLow,
+            RpcCall::getCallId,
+            RpcCall::getRetryCount)
+        .containsExactly(caller, 1L, 2L, 7, 2);
+    assertThat(standby.observedCalls).isEmpty();
+  }
+
+  @Test
+  void differentCallsAndReturnsInAnotherEpochAreRejected() {
+    assertRejected(standby.sendCall(createChange(1)));
+    assertRejected(standby.sendCall(createChange(2)));
+    reportStableHolder(standby, 2);
+    assertRejected(standby.sendCall(createChange(2)));
+  }
+
+  @Test
+  void clientIsSentBackAfterAMultipleOfItsAbsence() {
+    startForwarding();
+    standby.timeNanos += SECONDS.toNanos(59);
+    assertThat(sendThroughStandby(createRead(++lastCallId)).isAnswered()).isFalse();
+    standby.timeNanos += SECONDS.toNanos(2);
+    assertRejected(standby.sendCall(createRead(++lastCallId)));
+  }
+
+  @Test
+  void clientThatReachesASlowActiveIsSentBackAtOnce() {
+    assertRejected(standby.sendCall(createRead(1)));
+    FakeCall directRetry = createRead(1);
+    directRetry.retryCount = 1;
+    active.sendCall(directRetry);
+    assertThat(sendThroughStandby(createRead(1)).isAnswered()).isFalse();
+    assertRejected(standby.sendCall(createRead(2)));
+  }
+
+  @Test
+  void endOfLeaseClosesTheConnectionOfAChangeAndRejectsARead() {
+    FakeCall read = startForwarding();
+    FakeCall change = sendThroughStandby(createChange(++lastCallId));
+    reportHolder(standby, null, 1, new Readiness.Ready());
+    assertRejected(read);
+    assertDisconnected(change);
+  }
+
+  @Test
+  void takeoverReleasesPendingCallsAndServesTheReads() {
+    FakeCall read = startForwarding();
+    FakeCall change = sendThroughStandby(createChange(++lastCallId));
+    standby.becomeActive(2);
+    assertDisconnected(change);
+    standby.pipeline.onConfirm(2, standby.lastTicket);
+    standby.runTasks();
+    assertThat(read.reply).isNotEmpty();
+  }
+
+  @Test
+  void unknownOutcomeOnTheActiveClosesTheClientConnection() {
+    startForwarding();
+    FakeCall change = sendThroughStandby(createChange(++lastCallId));
+    active.pipeline.onStepDown(1, 1, active.appendedBatches.getLast().getLastTxid());
+    active.runTasks();
+    standby.runTasks();
+    assertDisconnected(change);
+  }
+
+  @Test
+  void changeIsRejectedIfTheActiveAcceptsNoChannel() {
+    standby.connector = ForwardingChannel.Connector.DISCONNECTED;
+    for (int attempt = 0; attempt < 4; attempt++) {
+      assertRejected(standby.sendCall(createChange(1)));
+    }
+  }
+
+  @Test
+  void laggingStandbyForwardsNothing() {
+    startForwarding();
+    reportHolder(standby, "peer", 1, new Readiness.Lagging(1));
+    assertRejected(standby.sendCall(createChange(++lastCallId)));
+  }
+
+  @Test
+  void deposedActiveForwardsNoneOfItsBacklog() {
+    startForwarding();
+    standby.becomeActive(2);
+    FakeCall read = standby.sendCall(createRead(++lastCallId));
+    standby.pipeline.onStepDown(2, 1, 1);
+    standby.runTasks();
+    assertRejected(read);
+    assertRejected(standby.sendCall(createChange(++lastCallId)));
+
+    // Two attempts of one call waited in socket buffers during a pause.
+    standby.timeNanos += SECONDS.toNanos(40);
+    reportHolder(standby, "peer", 3, new Readiness.Ready());
+    assertRejected(standby.sendCall(createChange(++lastCallId)));
+    assertRejected(standby.sendCall(createChange(lastCallId)));
+  }
+
+  @Test
+  void forwardedCallIsNotForwardedAgain() {
+    startForwarding();
+    active.pipeline.onStepDown(1, 1, 1);
+    reportStableHolder(active, 2);
+    assertRejected(active.sendCall(createChange(++lastCallId)));
+    assertRejected(sendThroughStandby(createChange(lastCallId)));
+    assertThat(standby.forwarding.getReceivedCallCount()).isZero();
+  }
+
+  @Test
+  void abandonedCallsAreBoundedPerUserAndInTotal() {
+    int[] acceptedCounts = new int[5];
+    for (int userIndex = 0; userIndex < acceptedCounts.length; userIndex++) {
+      for (int index = -1; index < 5000; index++) {
+        FakeCall call = createRead(Math.max(0, index));
+        call.caller = Caller.createLocal("user" + userIndex);
+        standby.sendCall(call).close();
+        if (!call.isAnswered()) {
+          acceptedCounts[userIndex]++;
+        } else if (index >= 0) {
+          assertThat(call.error.hasType(ErrorType.RETRIABLE)).isTrue();
+        }
+      }
+    }
+    assertThat(acceptedCounts[0]).isBetween(4000, 4096);
+    assertThat(acceptedCounts[3]).isBetween(4000, 4096);
+    assertThat(acceptedCounts[4]).isZero();
+  }
+
+  /** Returns a read that has come back after one second and is pending on the active. */
+  private FakeCall startForwarding() {
+    assertRejected(standby.sendCall(createRead(++lastCallId)));
+    standby.timeNanos += SECONDS.toNanos(1);
+    FakeCall read = sendThroughStandby(createRead(lastCallId));
+    assertThat(active.forwarding.getReceivedCallCount()).isOne();
+    return read;
+  }
+
+  private FakeCall sendThroughStandby(FakeCall call) {
+    standby.sendCall(call);
+    active.runTasks();
+    standby.runTasks();
+    return call;
+  }
+
+  private static void connectServers(PipelineFixture source, PipelineFixture target) {
+    source.connector =
+        (_, listener) -> {
+          var remote = new QueueChannel();
+          remote.peer = listener;
+          var local = new QueueChannel();
+          local.peer = target.forwarding.acceptChannel(remote);
+          return local;
+        };
+  }
+
+  private static void reportStableHolder(PipelineFixture server, long epoch) {
+    for (int update = 0; update < 10; update++) {
+      reportHolder(server, "peer", epoch, new Readiness.Ready());
+    }
+  }
+
+  private static void reportHolder(
+      PipelineFixture server, String holderId, long epoch, Readiness readiness) {
+    server.forwarding.updateLeaseHolder(
+        new JournalStatus(
+            JournalId.LEGACY,
+            JournalStatus.Role.STANDBY,
+            epoch,
+            0,
+            0,
+            epoch,
+            holderId,
+            null,
+            List.of(),
+            List.of(),
+            null,
+            Map.of()),
+        readiness);
+    server.runTasks();
+  }
+
+  private static FakeCall createRead(int callId) {
+    return new FakeCall(
+        "getFileInfo",
+        callId,
+        GetFileInfoRequestProto.newBuilder().setSrc("/").build().toByteArray());
+  }
+
+  private static FakeCall createChange(int callId) {
+    MkdirsRequestProto request =
+        MkdirsRequestProto.newBuilder()
+            .setSrc("/directory" + callId)
+            .setMasked(FsPermissionProto.newBuilder().setPerm(0755))
+            .setCreateParent(false)
+            .build();
+    return new FakeCall("mkdirs", callId, request.toByteArray());
+  }
+
+  private static void assertRejected(FakeCall call) {
+    assertThat(call.error).isNotNull().matches(error -> error.hasType(ErrorType.STANDBY));
+  }
+
+  private static void assertDisconnected(FakeCall call) {
+    assertThat(call.isOpen()).isFalse();
+    assertThat(call.isAnswered()).isFalse();
+  }
+}
