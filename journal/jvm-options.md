@@ -26,3 +26,25 @@ took 2.4 s on the same machine.
 The first choice was G1 on transparent huge pages, which the kernel frees quickly after a kill. That was
 argued, not measured, and it was wrong: G1 paused for 3 to 18 ms at a tenth of the site load, despite a
 5 ms goal. Servers now use ZGC; see [thread wake-ups](thread-wake-ups.md#collector).
+
+## The four JIT options
+
+[standby-warm-up.md](standby-warm-up.md) introduced them. An attempt to measure each alone ended after one pair
+of runs, because a run takes 140 s. **There is no verdict, and all four remain.**
+
+The machine had 8 cores: 0 to 4 for the namespace and journal servers, 5 to 7 for the driver and the simulator.
+Only the servers' options varied, through `QJFS_NAMESPACE_SERVER_OPTS` and `QJFS_JOURNAL_SERVER_OPTS`.
+
+```sh
+qjfs bench steady failover-kill handover --scenario-seconds steady=8,failover-kill=2,handover=2 \
+  --site fresh --scale 0.002 --load 0.1
+```
+
+| Variant | Steady: cores of the active | Kill: takeover stall | Kill: rejoin stall | Handover stall | Stolen cores |
+|---|---|---|---|---|---|
+| All four options | 1.52 | 145 ms | 753 ms | 56 ms | 0.35 to 0.48 |
+| Default trap limits (100 and 4) | 1.51 | 218 ms | 310 ms | 116 ms | 0.44 to 0.71 |
+
+The takeover and handover stalls favor the trap limits, as the earlier single runs did, and the rejoin stall does not.
+CPU use includes polling, which can hide a difference. `-XX:-UseTypeSpeculation` and `-XX:NmethodSweepActivity=0`
+have never been measured alone. The second needs a standby that has been idle for many collections.
