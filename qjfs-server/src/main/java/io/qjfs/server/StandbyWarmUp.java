@@ -170,6 +170,8 @@ final class StandbyWarmUp {
         new ReplicatedState(
             ServerSettings.createEmptyStore(context.config(), blocks.getBlockListener()),
             new RetryTable(ServerSettings.getRetryLimits(context.config())));
+    // Compiles both replay paths, although scratch servers rarely lag.
+    state.setCompactionPolicy(editCount -> editCount % 2 == 0);
     blocks.finishLoad(0);
     var identity =
         new ClusterIdentity(
