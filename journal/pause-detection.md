@@ -57,7 +57,10 @@ qjfs bench failover-freeze failover-kill --scenario-seconds failover-freeze=10,f
 | Kill: stall | 941, 166, 250 | 509, 488, 665 |
 
 By mistake, the first run with the watchdog shared the machine with another benchmark. This namespace is too small for the standby
-warm-up, so the freeze meets cold code; **these runs miss the target of 300 ms**, and the provider gained nothing.
+warm-up, and **these runs miss the target of 300 ms**. The provider gained nothing.
+
+At scale 0.0003, which is large enough for the warm-up, four freezes of 5 s in one cluster stalled default clients for 686, 293, 209
+and 314 ms. So we guessed wrong that the missing warm-up explains the slow first failover. Its cause was not found.
 
 A pass took 32 to 37 ms for 407 sockets and 56 ms for 1,232. 10,000 connections were not measured. Scale 0.001 at load 0.03
 overloaded the machine: a freeze of 40 s stalled default clients for 1,211 ms, while the driver itself was up to 684 ms late.
