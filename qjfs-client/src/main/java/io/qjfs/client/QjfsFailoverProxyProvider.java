@@ -104,9 +104,10 @@ public final class QjfsFailoverProxyProvider<T> extends ConfiguredFailoverProxyP
   }
 
   /**
-   * Returns only if the server holds the highest epoch: like every read, msync is answered after a
-   * majority of journal servers has confirmed that. A server that is taking over holds the call
-   * until it is active. The call also opens the connection that the resent calls will use.
+   * Returns only if the server holds the highest epoch, or forwards to its holder: like every read,
+   * msync is answered after a majority of journal servers has confirmed that. A server that is
+   * taking over holds the call until it is active. The call also opens the connection that the
+   * resent calls will use.
    */
   void confirmActive(InetSocketAddress address) throws IOException {
     ClientProtocol server;
