@@ -57,6 +57,20 @@ wait on the heap while a ring that is smaller than intended is full. Only their 
 
 The description of a change is now computed on the event loop, since no reference to the heap survives a kill.
 
+`AuditLogBenchmark /tmp RATE` with two callers, on a shared 4-core virtual machine, three alternating runs of 8 s. The callers' time includes a
+sleep per millisecond and building the description, in both versions.
+
+| | Queue on the heap | Ring on tmpfs |
+|---|---|---|
+| Caller at 400,000/s, ns per entry | 479; 513; 438 | 916; 852; 992 |
+| Writer at 400,000/s, ns per entry | 1,384; 1,229; 1,188 | 881; 838; 919 |
+| Dropped at 400,000/s | 0 | 0 |
+| Accepted of 1.5 million/s offered, thousands/s | 475; 597; 468 | 867; 819; 638 |
+
+Both drop entries in the last row, which includes those still buffered at the end: about 2.3 million in the ring. The benchmark does not reproduce
+the server's 4.1 µs, probably because its entries refer to no cold request objects. Untried: the reader's position shares a cache line with
+fields that the callers read.
+
 ## Metrics
 
 Prometheus metrics are derived from the status record at scrape time, so the exporter adds nothing to a

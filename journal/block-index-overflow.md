@@ -85,4 +85,14 @@ two shorter runs had the same start with replication 2, which allocates nothing 
 - Records are never moved, so a page with one record serves only its own size class.
 - A replica of an unknown block below the last ID is deleted. An import through edits must therefore end before nodes report.
 - **Loading fresh blocks is slower**: 200 million took 8.6, 9.1 and 8.0 s on three threads, against 4.1, 5.4 and 5.2 s. We blamed the
-  serial move of early blocks to their slots. In parallel the load still takes 7.5, 7.7 and 8.8 s, against 5.6, 5.0 and 4.6. It was not profiled.
+  serial move of early blocks to their slots. In parallel the load still takes 7.5, 7.7 and 8.8 s, against 5.6, 5.0 and 4.6.
+  A profile then attributed about 40% of the samples to the loop that prefetches sparse rows: a block that is about to be loaded is never in its slot,
+  so each was taken for a sparse one. The load now selects them by slot and stamp. Seconds for 134 million blocks through `onBlocksLoaded` and
+  `finishLoad`, on three threads, in three alternating runs:
+
+  | Order of IDs | 0.2.0 | Before | After |
+  |---|---|---|---|
+  | Ascending | 3.4; 2.0; 2.0 | 4.9; 4.6; 4.5 | 2.4; 3.7; 2.9 |
+  | Scattered runs of four | 2.2; 2.6; 2.3 | 5.7; 5.9; 5.1 | 3.7; 3.6; 3.3 |
+
+  The remaining factor of about 1.5 was not profiled.

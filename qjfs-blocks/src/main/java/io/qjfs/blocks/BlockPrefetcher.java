@@ -1,5 +1,7 @@
 package io.qjfs.blocks;
 
+import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
+
 import io.qjfs.common.memory.NativeMemory;
 
 /** Reusable buffers for loading many blocks so that their cache misses overlap. Not thread-safe. */
@@ -19,16 +21,38 @@ final class BlockPrefetcher {
     long sum = index.getTable().prefetchRows(blockIds, count, rowAddresses);
     int sparseCount =
         index.mayHaveSparseRows() ? selectSparseIds(index.getTable(), blockIds, count) : 0;
-    if (sparseCount > 0) {
-      for (SparseTable table : index.getSparseTables()) {
-        sum += table.prefetchRows(sparseIds, sparseCount, addresses);
-      }
-    }
+    sum += prefetchSparseRows(index, sparseCount);
     if (index.getRecords().getUsedBytes() > 0) {
       sum += prefetchRecords(index, count, sparseCount);
     }
     // Storing the sum keeps the loads from being optimized away.
     rowAddresses[count] = sum;
+  }
+
+  /** Loads the rows in which blocks that are not yet in the index will probably be stored. */
+  void prefetchNewRows(BlockIndex index, long[] blockIds, long[] generationStamps, int count) {
+    long sum = index.getTable().prefetchRows(blockIds, count, rowAddresses);
+    long slotLimit = index.getTable().getSlotLimit();
+    int sparseCount = 0;
+    if (index.mayHaveSparseRows()) {
+      for (int i = 0; i < count; i++) {
+        if (BlockIds.getSlot(blockIds[i]) >= slotLimit
+            || generationStamps[i] != INITIAL_GENERATION_STAMP) {
+          sparseIds[sparseCount++] = blockIds[i];
+        }
+      }
+    }
+    rowAddresses[count] = sum + prefetchSparseRows(index, sparseCount);
+  }
+
+  private long prefetchSparseRows(BlockIndex index, int sparseCount) {
+    long sum = 0;
+    if (sparseCount > 0) {
+      for (SparseTable table : index.getSparseTables()) {
+        sum += table.prefetchRows(sparseIds, sparseCount, addresses);
+      }
+    }
+    return sum;
   }
 
   private int selectSparseIds(BlockTable table, long[] blockIds, int count) {

@@ -80,7 +80,7 @@ final class EditQueue implements BlockListener, AutoCloseable {
   @Override
   public void onBlocksLoaded(
       long[] blockIds, long[] generationStamps, long[] lengths, int[] replications, int count) {
-    LOAD_PREFETCHERS.get().prefetchBlocks(context.index, blockIds, count);
+    LOAD_PREFETCHERS.get().prefetchNewRows(context.index, blockIds, generationStamps, count);
     applier.loadBlocks(blockIds, generationStamps, lengths, replications, count);
   }
 

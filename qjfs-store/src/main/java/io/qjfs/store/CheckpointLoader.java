@@ -114,8 +114,7 @@ final class CheckpointLoader implements NamespaceLoader {
   }
 
   private synchronized void mergeAccounts(MemoryAccounts chunkAccounts) {
-    chunkAccounts.transferTo(accounts);
-    accounts.commitBefore(accounts.sealChanges());
+    accounts.addAccounts(chunkAccounts);
   }
 
   private LatestVersion buildLatestVersion(int threadCount) throws IOException {

@@ -106,6 +106,15 @@ final class MemoryAccounts {
     transferTo(newWorkerAccounts());
   }
 
+  /** Adds all sums of {@code source}, as committed changes. */
+  void addAccounts(MemoryAccounts source) {
+    source.flushDelta();
+    source.totalBytesByAccount.forEach(totalBytesByAccount::addAndGet);
+    source.openFileBytesByAccount.forEach(openFileBytesByAccount::addAndGet);
+    openFileBytes += source.openFileBytes;
+    blockIndexBytes += source.blockIndexBytes;
+  }
+
   /** Moves the uncommitted changes to {@code target}. */
   void transferTo(MemoryAccounts target) {
     flushDelta();
