@@ -57,5 +57,7 @@ user with one file could not create another. Users below 1/64 of the limit are n
 
 - Each heap bound holds alone, but their sum exceeds the heap: three copies of the open files, four request budgets
   and the dictionaries, all full at once.
-- A queued change is counted by the size of its request, not of its parsed form.
+- A queued change is counted by the size of its request. Unknown fields retained 44 times that size and the sources of a
+  `concat` 57 times, so they are now discarded and kept encoded (`QueuedChangeMemoryTest`). A very deep path still takes
+  several times its length.
 - The timer of a lease holder outlives its last file by up to one scan of the open files.

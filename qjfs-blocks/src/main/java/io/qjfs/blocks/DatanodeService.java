@@ -26,6 +26,7 @@ import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.NNHAStatusHeartbea
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.NamespaceInfoProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.StorageInfoProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.VersionResponseProto;
+import org.apache.hadoop.thirdparty.protobuf.Message;
 import org.apache.hadoop.thirdparty.protobuf.Parser;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -92,7 +93,8 @@ final class DatanodeService {
     }
   }
 
-  private static <T> T parseRequest(Parser<T> parser, RpcCall call) throws RemoteError {
+  private static <T extends Message> T parseRequest(Parser<T> parser, RpcCall call)
+      throws RemoteError {
     if (call.getRequest().length > MAX_CONTROL_REQUEST_BYTES) {
       throw new RemoteError(
           ErrorType.IO,

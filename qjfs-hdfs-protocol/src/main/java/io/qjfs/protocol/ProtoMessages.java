@@ -2,6 +2,7 @@ package io.qjfs.protocol;
 
 import io.netty.buffer.ByteBuf;
 import org.apache.hadoop.thirdparty.protobuf.Descriptors.Descriptor;
+import org.apache.hadoop.thirdparty.protobuf.DiscardUnknownFieldsParser;
 import org.apache.hadoop.thirdparty.protobuf.InvalidProtocolBufferException;
 import org.apache.hadoop.thirdparty.protobuf.Message;
 import org.apache.hadoop.thirdparty.protobuf.MessageLite;
@@ -18,13 +19,14 @@ public final class ProtoMessages {
   private ProtoMessages() {}
 
   /** Example: {@code parseMessage(MkdirsRequestProto.parser(), call.getRequest())}. */
-  public static <T> T parseMessage(Parser<T> parser, byte[] bytes) throws RemoteError {
+  public static <T extends Message> T parseMessage(Parser<T> parser, byte[] bytes)
+      throws RemoteError {
     try {
-      if (bytes.length >= MIN_CHECKED_BYTES
-          && parser.parsePartialFrom(new byte[0]) instanceof Message empty) {
-        checkParsedSize(empty.getDescriptorForType(), bytes);
+      if (bytes.length >= MIN_CHECKED_BYTES) {
+        checkParsedSize(parser.parsePartialFrom(new byte[0]).getDescriptorForType(), bytes);
       }
-      return parser.parseFrom(bytes);
+      // A queued change may retain the message, but counts only as the size of its request.
+      return DiscardUnknownFieldsParser.wrap(parser).parseFrom(bytes);
     } catch (MalformedMessageException e) {
       throw e.toRemoteError();
     } catch (InvalidProtocolBufferException e) {

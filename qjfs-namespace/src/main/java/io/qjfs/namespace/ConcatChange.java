@@ -17,27 +17,34 @@ final class ConcatChange extends PathChange {
   /** Planning loads every source, with its ACL and extended attributes. */
   private static final int MAX_SOURCE_EXTENSION_BYTES = 16 << 20;
 
-  private final List<PathLookup> sources = new ArrayList<>();
+  /** Stays encoded, because a queued change counts only as the size of its request. */
+  private final byte[] encodedRequest;
 
-  private ConcatChange(Caller caller, ConcatRequestProto request) throws RemoteError {
+  private ConcatChange(Caller caller, ConcatRequestProto request, byte[] encodedRequest)
+      throws RemoteError {
     super(caller, PathName.parse(request.getTrgBytes()));
     if (request.getSrcsCount() == 0) {
       throw new RemoteError(ErrorType.ILLEGAL_ARGUMENT, "concat requires at least one source");
     }
     Limits.checkRange("sourceCount", request.getSrcsCount(), 1, Limits.MAX_BLOCKS_PER_FILE);
     for (ByteString source : request.getSrcsList().asByteStringList()) {
-      sources.add(new PathLookup(caller, source));
+      PathName.parse(source);
     }
+    this.encodedRequest = encodedRequest;
   }
 
   static Change parse(Caller caller, byte[] request) throws RemoteError {
-    return new ConcatChange(caller, parseMessage(ConcatRequestProto.parser(), request));
+    return new ConcatChange(caller, parseMessage(ConcatRequestProto.parser(), request), request);
   }
 
-  @Override
-  public void prepare(CallContext context) {
-    lookup.prepareParent(context);
-    sources.forEach(source -> source.prepareParent(context));
+  private List<ByteString> decodeSources() {
+    try {
+      return parseMessage(ConcatRequestProto.parser(), encodedRequest)
+          .getSrcsList()
+          .asByteStringList();
+    } catch (RemoteError e) {
+      throw new IllegalStateException("An accepted concat request is malformed", e);
+    }
   }
 
   @Override
@@ -50,8 +57,8 @@ final class ConcatChange extends PathChange {
     long blockCount = target.getBlockCount();
     long spaceDelta = 0;
     long extensionBytes = 0;
-    for (PathLookup source : sources) {
-      Inode file = getSource(context, source, target);
+    for (ByteString source : decodeSources()) {
+      Inode file = getSource(context, lookup.createRelatedLookup(PathName.parse(source)), target);
       files.add(file);
       extensionBytes += file.getExtension().length;
       Limits.checkRange("sourceAclAndXattrBytes", extensionBytes, 0, MAX_SOURCE_EXTENSION_BYTES);
@@ -103,6 +110,7 @@ final class ConcatChange extends PathChange {
 
   @Override
   public ChangeDescription getDescription() {
-    return describeChange("sources=" + sources.stream().map(PathLookup::getPath).toList());
+    return describeChange(
+        "sources=" + decodeSources().stream().map(ByteString::toStringUtf8).toList());
   }
 }

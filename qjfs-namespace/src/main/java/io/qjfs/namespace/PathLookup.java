@@ -55,6 +55,22 @@ final class PathLookup {
     this(caller, PathName.parse(path));
   }
 
+  /** Returns a lookup that continues from this one's ancestor if the paths have the same parent. */
+  PathLookup createRelatedLookup(PathName otherPath) {
+    var other = new PathLookup(caller, otherPath);
+    if (path.hasSameParent(otherPath)) {
+      System.arraycopy(directories, 0, other.directories, 0, pathDepth);
+      other.ancestorDepth = ancestorDepth;
+      other.ancestorAttributes = ancestorAttributes;
+      other.ancestorExtension = ancestorExtension;
+      other.hasQuota = hasQuota;
+      other.isSuperuser = isSuperuser;
+      other.traversalError = traversalError;
+      other.preparedVersion = preparedVersion;
+    }
+    return other;
+  }
+
   /** Like {@link #prepareParent}. Returns the inode in the committed view, or null. */
   @Nullable Inode prepare(CallContext context) {
     prepareParent(context);

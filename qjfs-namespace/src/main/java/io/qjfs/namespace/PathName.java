@@ -209,6 +209,12 @@ final class PathName {
         && Arrays.equals(bytes, 0, ends[prefix.depth], prefix.bytes, 0, prefix.ends[prefix.depth]);
   }
 
+  boolean hasSameParent(PathName other) {
+    return depth > 0
+        && depth == other.depth
+        && Arrays.equals(bytes, 0, ends[depth - 1], other.bytes, 0, other.ends[depth - 1]);
+  }
+
   PathName appendName(byte[] name) {
     int end = ends[depth];
     byte[] child = Arrays.copyOf(bytes, end + 1 + name.length);

@@ -181,6 +181,8 @@ final class PipelineMethods {
     ClientBlock newBlock = ClientBlock.fromMessage(request.getNewBlock());
     long[] targetKeys = computeTargetKeys(request.getNewNodesList());
     Limits.checkRange("targetCount", targetKeys.length, 1, Limits.MAX_REPLICATION);
+    // The change must not retain the request's repeated fields.
+    var clientName = request.getClientNameBytes();
     return new LastBlockChange(request.getOldBlock()) {
       @Override
       public void prepare(CallContext context) throws NotReadyException {
@@ -193,7 +195,7 @@ final class PipelineMethods {
       @Override
       byte[] planBlockEdit(CallContext context, Inode file, long timeMillis, EditBuilder edit)
           throws RemoteError {
-        checkWriter(file, caller, request.getClientNameBytes());
+        checkWriter(file, caller, clientName);
         Limits.checkRange(
             "generationStamp",
             newBlock.generationStamp(),
