@@ -35,6 +35,7 @@ cores 0 to 4, and the load 5 to 7.
 | Compacts only while it lags | 219,000; 243,000; 263,000 |
 
 That is 0.3 s more, probably because the compactor was no longer compiled when the lag began. So the scratch servers of the
-[warm-up](standby-warm-up.md) compact every group of even size.
+[warm-up](standby-warm-up.md) compact every group of even size. Three later runs, not alternated, then gave 239,000,
+299,000 and 440,000 edits/s. Their mean is back at the earlier level, but the spread is too large to prove it.
 
 Not measured: `lagging-standby`, a current standby's CPU use, and a busy host.
