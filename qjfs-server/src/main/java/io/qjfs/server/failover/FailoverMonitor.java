@@ -120,15 +120,18 @@ public final class FailoverMonitor {
     if (!isCaughtUp) {
       return new Readiness.Lagging(status.commitTxid() - status.appliedTxid());
     }
-    if (!blocks.isWarm()) {
-      return new Readiness.AwaitingReports(blocks.describeReportProgress());
-    }
     Optional<StorageReach> activeReach =
         peers.reports().stream()
             .filter(report -> report.id().equals(status.leaseHolderId()))
             .map(report -> StorageReach.fromValues(report.values()))
             .findFirst();
     long expectedNodeCount = activeReach.map(StorageReach::reportedNodeCount).orElse(0L);
+    // The reports of unreachable nodes are not in progress, so those nodes are the reason.
+    if (!blocks.isWarm()
+        && reach.reachableNodeCount()
+            >= expectedNodeCount - expectedNodeCount / TOLERANCE_DIVISOR) {
+      return new Readiness.AwaitingReports(blocks.describeReportProgress());
+    }
     if (reach.reportedNodeCount() < expectedNodeCount - expectedNodeCount / TOLERANCE_DIVISOR) {
       return new Readiness.MissingNodes(reach.reportedNodeCount(), expectedNodeCount);
     }
