@@ -28,6 +28,10 @@ class SimulationTest {
         .containsEntry("run.seeds", (long) SEED_COUNT)
         .containsKeys(
             "client.read_checked",
+            "forwarding.success",
+            "forwarding.failure",
+            "forwarding.disconnect",
+            "forwarding.directcontact",
             "handover.storage_nodes",
             "handover.journal_round_trip",
             "checkpoint.purge_checked",

@@ -69,6 +69,11 @@ public record FaultInjector(FaultCluster cluster, RandomGenerator random, String
                 .plus(ISOLATION_DURATION));
         yield activeId;
       }
+      case CLIENT_PARTITION -> {
+        cluster.getNetwork().partitionNode(activeId, List.of(CLIENTS));
+        Polling.sleepFor(ISOLATION_DURATION);
+        yield activeId;
+      }
       case SLOW_NETWORK -> {
         cluster.getNetwork().delayTraffic(server, NETWORK_DELAY);
         Polling.sleepFor(ISOLATION_DURATION);

@@ -26,6 +26,8 @@ public enum FaultType {
   ISOLATED_ACTIVE,
   /** The active is cut from the storage nodes for long enough to hand over. */
   STORAGE_PARTITION,
+  /** The active is cut from the clients for long enough that a standby forwards their calls. */
+  CLIENT_PARTITION,
   /** The round trips of one server take 300 ms longer. */
   SLOW_NETWORK,
   /** Replies to clients are discarded, and then their connections are reset. */

@@ -17,8 +17,8 @@ import java.util.Set;
 
 /** Applies single faults, and keeps the number of journal servers with lost data at most f. */
 public final class FaultInjector {
-  /** The host name of all file system clients. */
-  public static final String CLIENT_HOST = "clients";
+  /** The host names of file system clients. */
+  public static final List<String> CLIENT_HOSTS = List.of("clients1", "clients2");
 
   /** The host names of storage nodes. */
   public static final List<String> STORAGE_HOSTS = List.of("dn1", "dn2", "dn3", "dn4");
@@ -181,12 +181,12 @@ public final class FaultInjector {
           STORAGE_HOSTS.forEach(
               host -> cluster.getNetwork().blockRoute(host, node.getId(), untilNanos));
       case CLIENT_PARTITION -> {
-        String host = world.drawBoolean(0.5) ? CLIENT_HOST : world.drawElement(STORAGE_HOSTS);
-        cluster.getNetwork().blockRoute(node.getId(), host, untilNanos);
-        if (world.drawBoolean(0.5)) {
-          cluster.getNetwork().blockRoute(host, node.getId(), untilNanos);
-        }
+        List<String> hosts =
+            world.drawBoolean(0.5) ? CLIENT_HOSTS : List.of(world.drawElement(STORAGE_HOSTS));
+        partitionHosts(node, hosts, untilNanos);
       }
+      case PARTIAL_CLIENT_PARTITION ->
+          partitionHosts(node, List.of(world.drawElement(CLIENT_HOSTS)), untilNanos);
       case EMPTY_DISK -> {
         restartNode(node, true, durationNanos);
         cluster.getWorkload().wipeServer(node);
@@ -196,6 +196,17 @@ public final class FaultInjector {
       }
     }
     return true;
+  }
+
+  /** Blocks the replies of {@code node} to {@code hosts}, and possibly their requests. */
+  private void partitionHosts(Node node, List<String> hosts, long untilNanos) {
+    boolean blocksRequests = world.drawBoolean(0.5);
+    for (String host : hosts) {
+      cluster.getNetwork().blockRoute(node.getId(), host, untilNanos);
+      if (blocksRequests) {
+        cluster.getNetwork().blockRoute(host, node.getId(), untilNanos);
+      }
+    }
   }
 
   private void restartNode(Node node, boolean powerLoss, long downtimeNanos) {

@@ -21,11 +21,20 @@ final class RetryingClient {
   private int serverIndex;
 
   RetryingClient(NamespaceWorkload workload) {
+    this(
+        workload,
+        workload.world.getRandom().nextLong(),
+        workload.world.drawLogUniform(200 * World.MILLISECOND, 2 * World.SECOND));
+  }
+
+  /** {@code clientId} modulo the number of client hosts is the index of the client's host. */
+  RetryingClient(NamespaceWorkload workload, long clientId, long timeoutNanos) {
+    List<String> hostNames = FaultInjector.CLIENT_HOSTS;
     this.workload = workload;
     world = workload.world;
-    host = new RpcHost(workload, FaultInjector.CLIENT_HOST);
-    clientId = world.getRandom().nextLong();
-    timeoutNanos = world.drawLogUniform(200 * World.MILLISECOND, 2 * World.SECOND);
+    host = new RpcHost(workload, hostNames.get(Math.floorMod(clientId, hostNames.size())));
+    this.clientId = clientId;
+    this.timeoutNanos = timeoutNanos;
     // Some clients' call IDs wrap during the run.
     callId = world.drawBoolean(0.5) ? 0 : Integer.MAX_VALUE - world.getRandom().nextInt(50);
   }

@@ -4,6 +4,7 @@ import static io.qjfs.journal.JournalOptions.DEFAULTS;
 import static io.qjfs.simulation.environment.World.MICROSECOND;
 import static io.qjfs.simulation.environment.World.MILLISECOND;
 import static io.qjfs.simulation.environment.World.SECOND;
+import static io.qjfs.simulation.fault.FaultInjector.CLIENT_HOSTS;
 import static io.qjfs.simulation.fault.FaultInjector.STORAGE_HOSTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +19,7 @@ import io.qjfs.simulation.invariant.Invariants;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFileInfoRequestProto;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -142,6 +144,29 @@ class ReadinessScenarioTest {
     cluster.getJournalNodes().forEach(this::delayPackets);
     world.runFor(10 * SECOND);
     assertThat(active.getStatus().epoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  void clientsThatAreCutFromTheActiveAreServedThroughAStandby() {
+    long epoch = active.getStatus().epoch();
+    disconnect(active, CLIENT_HOSTS.subList(0, 1), 30 * SECOND);
+    var client = new RetryingClient(workload, 0, SECOND);
+    List<Reply> replies = new ArrayList<>();
+    for (int callCount = 1; callCount <= 50; callCount++) {
+      client.sendRead(
+          "getFileInfo", GetFileInfoRequestProto.newBuilder().setSrc("/"), replies::add);
+      world.runFor(callCount == 1 ? 3 * SECOND : 100 * MILLISECOND);
+      assertThat(replies).hasSize(callCount).allMatch(reply -> reply.error() == null);
+    }
+    assertThat(active.getStatus().epoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  void activeThatReceivesOnlyForwardedCallsHandsOver() {
+    disconnect(active, CLIENT_HOSTS, 30 * SECOND);
+    world.runFor(5 * SECOND);
+    assertThat(workload.findServer(active).getForwarding().getReceivedCallCount()).isPositive();
+    assertThat(active.isActive()).isFalse();
   }
 
   private void delayPackets(Node source) {

@@ -1,13 +1,17 @@
 package io.qjfs.systemtests.faults;
 
+import static io.qjfs.harness.ClusterNetwork.CLIENTS;
 import static io.qjfs.harness.ClusterNetwork.STORAGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.harness.Commands;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -26,6 +30,28 @@ class GrayFailureTest extends SharedClusterFixture {
     cluster.getProcesses().waitForState(standby, "active");
     cluster.startNode(active);
     cluster.getProcesses().waitForState(active, "active");
+  }
+
+  @Test
+  void standbyServesTheClientsThatAreCutFromTheActive() throws IOException {
+    long epoch = readStatusField(active, "/namespace/journal/epoch");
+    // Unlike the workload, this client bypasses the proxies.
+    try (FileSystem directClient = cluster.getProcesses().openFileSystem()) {
+      directClient.getFileStatus(new Path("/"));
+      cluster.getNetwork().partitionNode(active, List.of(CLIENTS));
+      long expectedCount = workload.getReport().acknowledgedChanges() + 2000;
+      Polling.waitForValue(
+          "forwarded changes",
+          TIMEOUT,
+          () -> {
+            directClient.getFileStatus(new Path("/"));
+            return workload.getReport().acknowledgedChanges();
+          },
+          count -> count >= expectedCount);
+      assertThat(readStatusField(active, "/namespace/journal/epoch")).isEqualTo(epoch);
+    }
+    // No client reaches the active any more.
+    cluster.getProcesses().waitForState(standby, "active");
   }
 
   @Test
