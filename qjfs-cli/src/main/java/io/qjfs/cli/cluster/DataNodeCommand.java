@@ -53,7 +53,8 @@ public final class DataNodeCommand implements Callable<Integer> {
             new InetSocketAddress(InetAddress.ofLiteral(LocalTopology.HOST), firstPort + 4), 0);
     readinessServer.createContext("/ready", exchange -> sendReadiness(exchange, dataNode));
     readinessServer.start();
-    while (dataNode.isDatanodeUp()) {
+    // isDatanodeUp is also false while the DataNode waits to repeat a refused registration.
+    while (dataNode.getBpOsCount() > 0) {
       Thread.sleep(Duration.ofSeconds(1));
     }
     throw new IOException("The DataNode has stopped serving its block pool");
