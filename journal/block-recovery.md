@@ -80,3 +80,16 @@ With two frozen DataNodes, 0.2.0 had not closed the first file of `BlockRecovery
 
 Writing the model's reader showed one more wrong answer: a stock client reads an open block as empty if every listed node
 lacks it. Absent holders are now listed last, so the read fails instead.
+
+## What the independent check found
+
+Both cases failed in `RecoveryScenarioTest` first. The model test missed them: it shortens only `RWR` replicas, and its writer
+always journals a length.
+
+- **A shortened finalized replica won against longer `RWR` replicas**, with every holder present: 500 of 900 synced bytes
+  remained. It now counts as restarted once a longer one is reported, so it gets no command and no recovery stamp. Distrusting
+  every finalized replica while a holder is absent would close the remaining gap, but would block the recovery of each
+  `append` that has not written yet.
+- **Counting holders without a replica proves nothing after a power failure.** One of them must now have run since the
+  allocation, as seen by the active that allocated the block. The cost: an unwritten block with an absent target stays open if a
+  takeover lies between its allocation and its recovery.

@@ -17,6 +17,9 @@ final class NodeReportState {
   /** Until this service time, a client call waits for a report of this node. */
   volatile long priorityDeadlineMillis;
 
+  /** The last block ID in the index at the first full report after the registration. */
+  volatile long initialLastBlockId = Long.MAX_VALUE;
+
   private final Queue<Runnable> queuedTasks = new ArrayDeque<>(1);
   private boolean isRunning;
   private @Nullable PartialReport partialReport;

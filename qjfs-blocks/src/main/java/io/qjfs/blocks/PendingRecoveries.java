@@ -32,6 +32,9 @@ final class PendingRecoveries implements BlockRecoveries {
   private final ServiceClock clock;
   private final long heartbeatIntervalMillis;
 
+  /** The last block ID that an earlier epoch has allocated. */
+  private final long lastInheritedBlockId;
+
   /** Ordered by {@code dueMillis}. */
   private final SequencedMap<Long, ScheduledAttempt> attemptsByBlock = new LinkedHashMap<>();
 
@@ -42,6 +45,7 @@ final class PendingRecoveries implements BlockRecoveries {
   PendingRecoveries(
       BlockIndex index, NodeRegistry registry, ServiceClock clock, long heartbeatIntervalMillis) {
     this.index = index;
+    lastInheritedBlockId = index.getLastBlockId();
     this.registry = registry;
     endpoints = new NodeEndpoints(registry);
     this.clock = clock;
@@ -150,7 +154,8 @@ final class PendingRecoveries implements BlockRecoveries {
     if (!index.snapshotBlock(blockId, block) || !block.isUnderRecovery()) {
       removeAttempt(blockId);
     } else if (block.recoveryId == attempt.getRecoveryId()) {
-      RecoveryDecision decision = attempt.findDecision(block, storedAddresses);
+      RecoveryDecision decision =
+          attempt.findDecision(block, blockId <= lastInheritedBlockId, storedAddresses);
       if (decision == null) {
         attempt.selectRecipients().forEach(node -> getQueuedBlocks(node).add(blockId));
         logIfOverdue(blockId, attempt);

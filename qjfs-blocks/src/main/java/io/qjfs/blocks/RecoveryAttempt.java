@@ -124,8 +124,13 @@ final class RecoveryAttempt {
         && (!isForced || holder.getNode().getReports().hasReported());
   }
 
-  /** Returns null while the attempt waits for a result, a node or the operator. */
-  @Nullable RecoveryDecision findDecision(BlockRecord block, StoredAddresses storedAddresses) {
+  /**
+   * Returns null while the attempt waits for a result, a node or the operator.
+   *
+   * @param isInherited whether an earlier epoch has allocated the block
+   */
+  @Nullable RecoveryDecision findDecision(
+      BlockRecord block, boolean isInherited, StoredAddresses storedAddresses) {
     if (!tryUpdateHolders(block, storedAddresses)) {
       return null;
     }
@@ -144,7 +149,7 @@ final class RecoveryAttempt {
     if (expectsResult) {
       return null;
     }
-    RecoveryDecision decision = decideWithoutIntactReplica(block);
+    RecoveryDecision decision = decideWithoutIntactReplica(block, isInherited);
     return decision != null ? decision : retryTimedOutCommands(block);
   }
 
@@ -204,7 +209,8 @@ final class RecoveryAttempt {
     return createDecision(block, Action.CLOSE, maxLength, longest);
   }
 
-  private @Nullable RecoveryDecision decideWithoutIntactReplica(BlockRecord block) {
+  private @Nullable RecoveryDecision decideWithoutIntactReplica(
+      BlockRecord block, boolean isInherited) {
     minRestartedLength = Long.MAX_VALUE;
     usesCorruptReplicas = false;
     int unknownCount = selectCandidates(Condition.INTACT).size();
@@ -212,7 +218,7 @@ final class RecoveryAttempt {
     boolean hasCorruptReplica = !selectCandidates(Condition.CORRUPT).isEmpty();
     List<RecoveryHolder> shortResults = selectHolders(Condition.RECOVERED);
     if (restartedLength == 0 && !hasCorruptReplica && shortResults.isEmpty()) {
-      return mayCloseWithoutReplica(block, unknownCount)
+      return mayCloseWithoutReplica(block, isInherited, unknownCount)
           ? createDecision(block, Action.CLOSE, block.length, List.of())
           : null;
     }
@@ -235,10 +241,14 @@ final class RecoveryAttempt {
     return null;
   }
 
-  private boolean mayCloseWithoutReplica(BlockRecord block, int unknownCount) {
+  private boolean mayCloseWithoutReplica(BlockRecord block, boolean isInherited, int unknownCount) {
     if (block.length == 0) {
-      // A sync needs every target, and a stock client journals the length of its first sync.
-      return selectHolders(Condition.EMPTY).size() >= unknownCount;
+      // A sync needs every target, but one that has restarted may have lost its replica. Only the
+      // allocating server can order a registration against the allocation, because a standby lags.
+      List<RecoveryHolder> empty = selectHolders(Condition.EMPTY);
+      boolean isUnsynced =
+          !isInherited && empty.stream().anyMatch(holder -> holder.hasRunSinceAllocation(block));
+      return unknownCount == 0 || (isUnsynced && empty.size() >= unknownCount);
     }
     // The truncated length would invalidate every replica that returns.
     return unknownCount == 0 && (!isTruncation(block) || isForced);

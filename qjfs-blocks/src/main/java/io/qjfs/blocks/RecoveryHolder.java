@@ -1,5 +1,6 @@
 package io.qjfs.blocks;
 
+import io.qjfs.store.BlockConstruction;
 import org.jspecify.annotations.Nullable;
 
 /** What one {@link RecoveryAttempt} knows about one node's replica. Not thread-safe. */
@@ -86,12 +87,30 @@ final class RecoveryHolder {
       // A DataNode does not answer for such a replica. The report alone may predate the pipeline.
       boolean isConfirmed = isTimedOut() && node.getReports().hasSentLaterChanges();
       condition = isConfirmed ? Condition.LOST : Condition.INTACT;
-    } else if (replica.state == ReplicaState.AWAITING_RECOVERY) {
+    } else if (replica.state == ReplicaState.AWAITING_RECOVERY || hasLostTail(block, replica)) {
       condition = Condition.RESTARTED;
       length = replica.length;
     } else {
       condition = replica.state == ReplicaState.CORRUPT ? Condition.CORRUPT : Condition.INTACT;
     }
+  }
+
+  /** A writer finalizes a replica only with all bytes, so a longer replica proves a loss. */
+  private static boolean hasLostTail(BlockRecord block, Replica replica) {
+    return block.constructionState == BlockConstruction.State.UNDER_RECOVERY
+        && replica.state == ReplicaState.FINALIZED
+        && replica.generationStamp == block.generationStamp
+        && block.getReplicas().stream()
+            .filter(
+                other ->
+                    other.state == ReplicaState.FINALIZED
+                        || other.state == ReplicaState.AWAITING_RECOVERY)
+            .anyMatch(other -> block.isValid(other) && other.length > replica.length);
+  }
+
+  /** Valid only for a block that this server has allocated in its current epoch. */
+  boolean hasRunSinceAllocation(BlockRecord block) {
+    return node.getReports().initialLastBlockId < block.blockId;
   }
 
   void recordCommand(BlockRecord block) {

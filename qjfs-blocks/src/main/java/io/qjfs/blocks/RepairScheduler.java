@@ -58,6 +58,7 @@ final class RepairScheduler {
     exclusionScanner =
         new ExclusionScanner(
             context.exclusions, context.index, context.registry, deletionPolicy, epoch);
+    context.edits.applyChanges();
     recoveries =
         new PendingRecoveries(
             context.index,

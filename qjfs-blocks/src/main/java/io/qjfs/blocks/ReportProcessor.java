@@ -142,6 +142,10 @@ final class ReportProcessor {
   private void applyFullReport(StorageNode node, ReportHeader header, ByteBuffer request) {
     NodeReportState reports = node.getReports();
     boolean isInitialReport = !reports.hasReported();
+    if (isInitialReport) {
+      context.edits.applyChanges();
+      reports.initialLastBlockId = context.index.getLastBlockId();
+    }
     if (!tryApplyByChecksums(node, header, request)) {
       if (reports.beginReportRpc(node, header, true)) {
         updater.discardQueuedState(node);

@@ -231,6 +231,50 @@ class RecoveryScenarioTest {
     assertClosesWithin(10, file, SYNCED_LENGTH);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, false", "2, true", "3, false", "3, true"})
+  void keepsUnjournaledBytesIfOnlyRestartedHoldersHaveNoReplica(
+      int replication, boolean restartsServers) throws Exception {
+    ModelFile file = new ModelFile(cluster, "/file", replication);
+    file.createReplicas();
+    file.syncBytes(SYNCED_LENGTH);
+    cluster.nodes.forEach(ModelDataNode::stopProcess);
+    for (ModelDataNode node : file.pipeline.subList(1, replication)) {
+      node.replicas.clear();
+      node.status = Status.RUNNING;
+    }
+    if (restartsServers) {
+      restartServers();
+    }
+    file.recoverLease();
+    assertBlocked(file, "has no replica");
+    cluster.endNodeFaults();
+    assertClosesWithin(10, file, SYNCED_LENGTH);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, true"})
+  void distrustsFinalizedReplicaThatIsShorterThanAnother(
+      boolean areOthersFinalized, boolean areOthersFrozen) throws Exception {
+    ModelFile file = createSyncedFile(3);
+    for (int index = areOthersFinalized ? 0 : 2; index < 3; index++) {
+      file.finalizeReplica(index);
+    }
+    cluster.nodes.forEach(ModelDataNode::stopProcess);
+    file.pipeline.get(2).shortenReplica(file.blockId, 500);
+    cluster.endNodeFaults();
+    cluster.advanceSeconds(10);
+    if (areOthersFrozen) {
+      file.pipeline.subList(0, 2).forEach(node -> node.status = Status.FROZEN);
+    }
+    file.recoverLease();
+    cluster.advanceSeconds(20);
+    cluster.failOver();
+    cluster.advanceSeconds(20);
+    cluster.endNodeFaults();
+    assertClosesWithin(10, file, SYNCED_LENGTH);
+  }
+
   @Test
   void closesWithMissingBlockIfEveryReplicaIsLost() throws Exception {
     ModelFile file = createSyncedFile(1);
