@@ -50,6 +50,8 @@ and the local launcher showed it as `up`.
   instead, so two tests that tailed a single journal server now start with a known ID.
 - **The only ID among a majority of answers is the right one.** In 2 of 20,000 seeds, a standby tailed a disk of another format,
   because the other answer had no ID. The only ID now counts once every server has answered, and "no ID" only on an open connection.
+- **A stalled first writer is harmless.** In seed 101882 it reconnected and stored its superseded nonce on two formatted disks, which
+  were then refused. A writer without a final ID now gives up its epoch when a connection closes.
 - **One state file suffices.** If the newer copy is damaged, the older one would present a full log without an ID. Both are written.
 
 ## Checks
@@ -60,6 +62,3 @@ only: a random restore loses acknowledged changes, which every invariant forbids
 ## Remaining limits
 
 - Two formats by releases 0.1.0 or 0.2.0 have the same identity.
-- If a first writer stalls between its claim and its first stream while a journal disk is emptied, it can store a superseded nonce
-  there. That server is refused until it is emptied again. The simulation has no operator for that, so 1 of 20,000 seeds
-  ended without progress (seed 101882 at commit 4080b81).

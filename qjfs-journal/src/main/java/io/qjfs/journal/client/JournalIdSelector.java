@@ -26,6 +26,10 @@ final class JournalIdSelector {
     return identity;
   }
 
+  boolean isFinal() {
+    return isFinal;
+  }
+
   boolean hasNonce() {
     return identity.journalId().hasNonce();
   }

@@ -13,6 +13,9 @@ final class Recovering implements ClientRole {
   private final TakeoverTimer timer;
   private boolean committed;
 
+  /** A new connection could store a superseded journal ID on an empty disk. */
+  private boolean mayHaveSupersededId;
+
   Recovering(ClientContext context, QuorumWriter writer, TakeoverTimer timer) {
     this.context = context;
     this.writer = writer;
@@ -27,6 +30,7 @@ final class Recovering implements ClientRole {
   @Override
   public void handleLinkClosed(ServerLink link) {
     writer.handleLinkClosed(link);
+    mayHaveSupersededId |= !context.links().isJournalIdFinal();
   }
 
   @Override
@@ -48,7 +52,7 @@ final class Recovering implements ClientRole {
     boolean timedOut = committed ? writer.isConfirmTimedOut() : writer.isStalled();
     long receivedEpoch = tailer.getReceivedPosition().epoch();
     boolean superseded = writer.isFenced() || receivedEpoch > writer.getEpoch();
-    if (timedOut || superseded || !context.claimPolicy().isEligible()) {
+    if (timedOut || superseded || mayHaveSupersededId || !context.claimPolicy().isEligible()) {
       return abandon();
     }
     if (!committed || receivedEpoch < writer.getEpoch()) {

@@ -77,6 +77,10 @@ final class ServerLinks {
     return openLinks;
   }
 
+  boolean isJournalIdFinal() {
+    return selector.isFinal();
+  }
+
   JournalId getJournalId() {
     return selector.getIdentity().journalId();
   }

@@ -2,6 +2,7 @@ package io.qjfs.simulation.environment;
 
 import io.qjfs.journal.io.Disk;
 import io.qjfs.journal.io.DiskFile;
+import io.qjfs.journal.storage.RollbackCopies;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -96,7 +97,12 @@ public final class SimulatedDisk implements Disk {
 
   /** Returns whether a flipped bit is neither overwritten nor deleted yet. */
   public boolean isCorrupt() {
-    return files.values().stream().anyMatch(FileContent::isCorrupt);
+    // No server reads or repairs the copies that a rollback keeps for the operator.
+    return files.entrySet().stream()
+        .anyMatch(
+            file ->
+                file.getValue().isCorrupt()
+                    && !file.getKey().startsWith(RollbackCopies.NAME_PREFIX));
   }
 
   @Override
