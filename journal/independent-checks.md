@@ -1,0 +1,46 @@
+# Independent checks of the fixes since 0.2.0
+
+Three models that had written none of the code followed the defects' steps on real processes and read the changes.
+
+## Found and fixed
+
+| Finding | Found by |
+|---|---|
+| A shortened finalized replica won a recovery against longer ones; a block without a journaled length was removed while an absent holder had it | Scenarios with model DataNodes ([block-recovery.md](block-recovery.md)) |
+| A queued change kept up to 57 times its request on the heap | A heap measurement ([memory-admission.md](memory-admission.md)) |
+| `qjfs data-node` exited when its registration was refused. The fix has no test. | A DataNode with a new UUID |
+| A standby tailed a disk of another format; a stalled first writer stored a superseded ID | 20,000 simulation seeds ([cluster-identity.md](cluster-identity.md)) |
+
+## Not fixed
+
+1. **A forgotten incarnation.** Force a claim with some servers excluded, then force another on servers that never saw the first.
+   Return the first group without renaming its directories. If its random incarnation is the higher one, it outranks the current
+   log. In 1 of 9 trials the active continued in it, and a returning standby stayed behind while status said that the digests agree.
+   No data was lost in that trial; by reading, the stale log can win a later claim and discard acknowledged edits. A candidate
+   remedy, not built: record each incarnation's predecessor, and refuse a log that is not an ancestor of the writer's.
+2. **A finalized replica that a power failure shortened** is trusted if no longer one was reported and no other holder answers.
+   Bytes that only `hflush` confirmed are then lost. A candidate remedy, not built: distrust it only if its node has restarted
+   since the block was opened.
+3. **A deletion that is never acknowledged.** A DataNode lost the file of an open replica. After the recovery, the server
+   repeated a deletion every 10 s, which the node answered with "ReplicaInfo not found", and never copied the block there. On three
+   nodes it still had two replicas after 90 s.
+4. The heap bounds hold one at a time, but their sum exceeds the heap.
+
+## Changed tests
+
+The checker judged these weaker than before, and they need replacements:
+
+| Test | What it no longer checks |
+|---|---|
+| `DifferentialTest` | Any case in which qjfs denies execute access and HDFS reports a missing path, and denied overwrites |
+| `RequestFuzzTest` | `commitBlockSynchronization`, which has three fixed cases instead |
+| `MemoryLimitTest` | That the first create after the failover is refused; it allows 32 |
+| `RateSearchTest` | Its time bound doubled. |
+
+It accepted the other changes that it read. It did not review `NodeIdentityTest`, or that the simulation now ignores flipped bits in
+rollback copies.
+
+## Not checked independently on real processes
+
+The member list, the permission and group fixes, unknown block counts, replica exclusions, storage types, Kerberos with DataNodes,
+the descriptor limit and `saveNamespace` have only their authors' tests.
