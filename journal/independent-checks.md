@@ -25,6 +25,10 @@ Three models that had written none of the code followed the defects' steps on re
    repeated a deletion every 10 s, which the node answered with "ReplicaInfo not found", and never copied the block there. On three
    nodes it still had two replicas after 90 s.
 4. The heap bounds hold one at a time, but their sum exceeds the heap.
+5. Of seeds 80,000 to 119,999 at commit b891292, two fail, and neither is analyzed. In 84607 a standby again receives a batch of
+   a foreign disk, 346 ms after the format. In 102228 a journal server keeps no copy of edits that a forced claim replaces.
+6. On 2 cores, `GrayFailureTest.serverWithoutStorageNodesIsNotReadyAndHandsOverWhenTheOtherIsBack` failed in its only run. The
+   active's lease expired without an injected fault, so the server without storage nodes took over early. The silence is unexplained.
 
 ## Changed tests
 
