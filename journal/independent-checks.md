@@ -29,6 +29,8 @@ Three models that had written none of the code followed the defects' steps on re
    a foreign disk, 346 ms after the format. In 102228 a journal server keeps no copy of edits that a forced claim replaces.
 6. On 2 cores, `GrayFailureTest.serverWithoutStorageNodesIsNotReadyAndHandsOverWhenTheOtherIsBack` failed in its only run. The
    active's lease expired without an injected fault, so the server without storage nodes took over early. The silence is unexplained.
+7. On 2 cores, `LongFailureTest.standby800000EditsBehindTakesOverWhile4000NodesReport` failed in its only run: a standby was still
+   `catching-up` after 120 s. The test now generates the aged site, and readiness is stricter; neither cause is isolated.
 
 ## Changed tests
 

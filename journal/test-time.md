@@ -27,3 +27,6 @@ instead of 68 with three DataNodes (one run each). Writing the archive took 19 s
 
 A newly started idle cluster also used 0.6 cores. Readiness reports are therefore sent every 150 ms instead of every 50; the
 gain was not measured alone.
+
+At commit b891292, `.ci/run` takes 1,334 s on 8 cores, which exceeds the aim of 20 minutes. Eight parts, each on 2 cores, took 77
+minutes together; seven of them wrote their own archive.
