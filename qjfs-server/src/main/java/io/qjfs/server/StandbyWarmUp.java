@@ -26,14 +26,10 @@ import io.qjfs.server.warmup.ClassPreloader;
 import io.qjfs.server.warmup.WarmUpLoad;
 import io.qjfs.store.NamespaceStore;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -94,10 +90,11 @@ final class StandbyWarmUp {
       }
       PrivateFiles.deleteTree(directory);
       LOG.info("Warming up: scratchDirectory={}", directory);
-      try {
+      try (var ports = new PortReservations()) {
         runScratchCluster(
             realContext,
             directory,
+            createScratchConfig(directory, ports),
             () -> isCancelled.getAsBoolean() || System.nanoTime() - startNanos > TIMEOUT.toNanos());
       } finally {
         PrivateFiles.deleteTree(directory);
@@ -113,9 +110,8 @@ final class StandbyWarmUp {
   }
 
   private static void runScratchCluster(
-      ServerContext realContext, Path directory, BooleanSupplier isCancelled)
+      ServerContext realContext, Path directory, ClusterConfig config, BooleanSupplier isCancelled)
       throws IOException, InterruptedException, ExecutionException {
-    ClusterConfig config = createScratchConfig(directory);
     PrivateFiles.createDirectory(directory);
     JournalServerConfig journal = config.journalServers().getFirst();
     Path journalDirectory = directory.resolve(JournalServerProcess.JOURNAL_DIRECTORY);
@@ -186,7 +182,8 @@ final class StandbyWarmUp {
         _ -> CompletableFuture.completedFuture(state));
   }
 
-  static ClusterConfig createScratchConfig(Path directory) throws IOException {
+  static ClusterConfig createScratchConfig(Path directory, PortReservations ports)
+      throws IOException {
     String yaml =
         """
         cluster-id: warm-up
@@ -200,17 +197,12 @@ final class StandbyWarmUp {
         audit: {max-file-bytes: 1048576, max-files: 1}
         resources: {client-threads: 2, memory-limit-bytes: 268435456, retry-table-outcomes: 50000}
         """
-            .formatted(findFreePorts(5).toArray());
+            .formatted(
+                ports.reservePort(),
+                ports.reservePort(),
+                ports.reservePort(),
+                ports.reservePort(),
+                ports.reservePort());
     return ClusterConfig.parse(yaml, directory);
-  }
-
-  private static Set<Integer> findFreePorts(int count) throws IOException {
-    Set<Integer> ports = new HashSet<>();
-    while (ports.size() < count) {
-      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        ports.add(socket.getLocalPort());
-      }
-    }
-    return ports;
   }
 }

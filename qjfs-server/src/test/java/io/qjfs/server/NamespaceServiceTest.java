@@ -53,6 +53,7 @@ class NamespaceServiceTest {
   private final Map<String, Interceptor> interceptors = new ConcurrentHashMap<>();
   private final CountDownLatch callBlocked = new CountDownLatch(1);
   private final CountDownLatch callReleased = new CountDownLatch(1);
+  @AutoClose private final PortReservations ports = new PortReservations();
   @AutoClose private ServerSocket journalSocket;
   @AutoClose private ServerContext context;
   private NamespaceService service;
@@ -61,7 +62,7 @@ class NamespaceServiceTest {
 
   @BeforeEach
   void startService(@TempDir Path directory) throws IOException {
-    ClusterConfig config = StandbyWarmUp.createScratchConfig(directory);
+    ClusterConfig config = StandbyWarmUp.createScratchConfig(directory, ports);
     NamespaceServerConfig server = config.namespaceServers().getFirst();
     journalSocket =
         new ServerSocket(
