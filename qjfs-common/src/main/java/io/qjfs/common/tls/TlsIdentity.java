@@ -7,6 +7,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import io.qjfs.common.config.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +18,7 @@ import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECKey;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
@@ -111,7 +113,9 @@ public final class TlsIdentity {
       runHandshake(peer, peer);
     } catch (SSLException | DecoderException e) {
       throw new CertificateException(
-          "a journal connection fails with its key; use RSA, P-256 or P-384: " + e.getMessage());
+          "a journal connection fails with its key; use RSA, P-256, P-384, or P-521 with a P-521"
+              + " authority: "
+              + e.getMessage());
     }
   }
 
@@ -171,11 +175,26 @@ public final class TlsIdentity {
     return new MemberTrustManager(authorities, subject -> hasAnyRole(subject, peerRoles));
   }
 
+  /**
+   * BoringSSL does not verify P-521 handshake signatures. The choice depends on the authorities,
+   * because peers have those too and must make the same choice.
+   */
+  private SslProvider selectProvider() {
+    boolean hasP521Authority =
+        authorities.stream()
+            .anyMatch(
+                authority ->
+                    authority.getPublicKey() instanceof ECKey ecKey
+                        && ecKey.getParams().getCurve().getField().getFieldSize() == 521);
+    return hasP521Authority ? SslProvider.JDK : SslContext.defaultServerProvider();
+  }
+
   /** Returns the context of a journal port, which accepts only namespace servers. */
   public SslContext newNettyServerContext() throws SSLException {
     return SslContextBuilder.forServer(key, chain)
         .trustManager(createTrustManager(MemberRole.NAMESPACE_SERVER))
         .clientAuth(ClientAuth.REQUIRE)
+        .sslProvider(selectProvider())
         .protocols(PROTOCOL)
         .build();
   }
@@ -191,6 +210,7 @@ public final class TlsIdentity {
         .keyManager(key, chain)
         .trustManager(trustManager)
         .endpointIdentificationAlgorithm(null)
+        .sslProvider(selectProvider())
         .protocols(PROTOCOL)
         .build();
   }

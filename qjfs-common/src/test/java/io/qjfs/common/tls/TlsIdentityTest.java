@@ -2,9 +2,11 @@ package io.qjfs.common.tls;
 
 import static io.qjfs.common.tls.TlsIdentity.runHandshake;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.handler.ssl.OpenSsl;
+import io.qjfs.common.ExpectedFailure;
 import io.qjfs.common.config.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -152,24 +154,57 @@ class TlsIdentityTest {
   @ParameterizedTest
   @CsvSource({"RSA, 2048", "EC, 384", "EC, 521"})
   void loadsOnlyKeysThatJournalConnectionsSupport(String algorithm, int keyBits) throws Exception {
-    KeyPairGenerator generator = KeyPairGenerator.getInstance(algorithm);
-    generator.initialize(keyBits);
-    KeyPair keyPair = generator.generateKeyPair();
-    var authority = PemFiles.readCertificates(directory, "ca").getFirst();
-    PemFiles.writeKeyAndCertificate(
-        directory,
-        "jn1",
-        keyPair.getPrivate(),
-        CertificateAuthority.signCertificate(
-            CertificateAuthority.createSubject("jn1", "test"),
-            keyPair.getPublic(),
-            authority.getSubjectX500Principal(),
-            PemFiles.readKey(directory, "ca", authority),
-            Duration.ofDays(1)));
+    issueCertificate("jn1", generateKeyPair(algorithm, keyBits));
     if (keyBits == 521 && OpenSsl.isAvailable()) {
       assertThatThrownBy(() -> loadIdentity("jn1")).hasMessageContainingAll("jn1.crt", "P-384");
     } else {
       runHandshake(loadIdentity("ns1"), loadIdentity("jn1"));
     }
+  }
+
+  @Test
+  void connectsP521KeysOfP521Authority() throws Exception {
+    KeyPair keyPair = generateP521KeyPair();
+    var subject = CertificateAuthority.createSubject("ca", "test");
+    PemFiles.writeKeyAndCertificate(
+        directory,
+        "ca",
+        keyPair.getPrivate(),
+        CertificateAuthority.signCertificate(
+            subject, keyPair.getPublic(), subject, keyPair.getPrivate(), Duration.ofDays(1)));
+    issueCertificate("ns1", generateP521KeyPair());
+    issueCertificate("jn1", generateP521KeyPair());
+    assertThatCode(() -> runHandshake(loadIdentity("ns1"), loadIdentity("jn1")))
+        .doesNotThrowAnyException();
+  }
+
+  @ExpectedFailure("a journal connection fails with its key")
+  void acceptsP521KeyOfOtherAuthority() throws Exception {
+    issueCertificate("jn1", generateP521KeyPair());
+    assertThatCode(() -> loadIdentity("jn1")).doesNotThrowAnyException();
+  }
+
+  private static KeyPair generateP521KeyPair() throws Exception {
+    return generateKeyPair("EC", 521);
+  }
+
+  private static KeyPair generateKeyPair(String algorithm, int keyBits) throws Exception {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance(algorithm);
+    generator.initialize(keyBits);
+    return generator.generateKeyPair();
+  }
+
+  private void issueCertificate(String name, KeyPair keyPair) throws Exception {
+    var authority = PemFiles.readCertificates(directory, "ca").getFirst();
+    PemFiles.writeKeyAndCertificate(
+        directory,
+        name,
+        keyPair.getPrivate(),
+        CertificateAuthority.signCertificate(
+            CertificateAuthority.createSubject(name, "test"),
+            keyPair.getPublic(),
+            authority.getSubjectX500Principal(),
+            PemFiles.readKey(directory, "ca", authority),
+            Duration.ofDays(1)));
   }
 }
