@@ -1,9 +1,10 @@
-# The audit log omits the server's own changes (open)
+# The audit log omitted the server's own changes
 
 - **Found by:** an independent model tester.
-- **Symptom:** an expired trash checkpoint is deleted without an audit entry. By reading, the rename of `Current` and lease
-  recoveries after the hard limit have none either.
-- **Cause:** only `CallExecutor` notifies the `CallObserver`, and a background change has no call.
-- **Why it is open:** the sequencer keeps nothing about a background change after planning it. A fix must carry a description of
-  each effective edit to its commit, and discard it at a step-down.
-- **Test:** `BackgroundChangesTest.trashDeletionIsObserved`, an expected failure.
+- **Symptom:** an expired trash checkpoint was deleted without an audit entry. The rename of `Current` and lease recoveries after the
+  hard limit had none either.
+- **Cause:** only `CallExecutor` notified the audit log, and a background change has no call.
+- **Fix:** a background change lists its effects when it is planned. Its batch carries them to the commit, or is discarded with them.
+- **Tests:** `BackgroundChangesTest.trashDeletionIsObserved` and `leaseExpiryIsObserved`.
+- **Limits:** a lease expiry names no full path, which would need a scan of every ancestor on the sequencer. As for an unanswered call,
+  there is no entry if the active dies before it learns of the commit.

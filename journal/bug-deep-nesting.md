@@ -1,15 +1,23 @@
-# A change below deeply nested directories needs heap for every ancestor (open)
+# Deeply nested directories and deep paths could exhaust the heap
 
 **Found by** an independent model tester, by reading.
 
-**Cause.** As in HDFS, renames can nest directories without limit, and an open file at the bottom can still be written. Each write
-puts 68 bytes per ancestor into the undo log, whose array doubles. By calculation, about 30 million levels exhaust the default heap.
-The path that `listCorruptFileBlocks` or the list of blocked recoveries builds for such a file has no bound either.
+**Cause.** As in HDFS, renames could nest directories without limit, and each change at the bottom puts 68 bytes per ancestor into the
+undo log. A queued change also kept two integers per name of its path: 6.4 times the size of its request, by which it is bounded.
 
-| Considered, not built | Obstacle |
+**Fix.** The active refuses a rename that moves a directory deeper if its subtree could then exceed 16,384 levels. Replay refuses
+nothing. `DirectoryHeights` keeps an upper bound per directory, outside the digest and the checkpoint. A path of more than 64 names
+keeps every 16th offset, and a lookup keeps 32 directory numbers and follows parent links for the rest.
+
+| Rejected | Reason |
 |---|---|
-| Store each subtree's height | The directory row has no room, and a removal would have to scan the siblings. |
-| Walk the large subtrees of a rename's source | Moving a warehouse to the trash would list millions of entries on the sequencer. With a work limit, padding defeats it. |
-| Refuse deep writes | The close at lease expiry still changes every ancestor, and must not be refused. |
+| Exact heights | A removal would have to scan the siblings. |
+| Walk the source's subtree | Moving a warehouse to the trash would list millions of entries on the sequencer. |
+| Refuse deep writes | The close at lease expiry changes every ancestor, and must not be refused. |
 
-**Test.** `ReplayHeapTest.changeBelowDeeplyNestedDirectoriesRetainsBoundedHeap`, an expected failure. A name quota bounds a user's depth.
+**Tests.** `NestingLimitTest`, `QueuedChangeMemoryTest`, `NamespaceStoreTest.loadComputesHeights`; mutation `rename-unbounded-depth`.
+The expected failure in `ReplayHeapTest` demanded undo memory that is independent of the depth (256 KiB at 10,000 levels), which this
+fix does not provide. It now bounds a change at the greatest depth by 1,200 KiB.
+
+**Cost.** Up to 4 bytes per directory, which the memory limit does not count. Until the next load, the bound of a tree with more than
+16,000 directories also includes levels that it no longer has.

@@ -15,5 +15,4 @@ By calculation, the open files, the dictionaries, the four request budgets and t
 
 **Cost.** The encoded open files stay in native memory while a checkpoint is written. The memory limit already counts them beside the heap.
 
-**Open.** A queued change with a very deep path retains several times the size of its request (`QueuedChangeMemoryTest`).
-The bounds per event loop, for parsed requests and delayed calls, do not shrink with the heap, and one reply has no bound.
+**Open.** The bounds per event loop, for parsed requests and delayed calls, do not shrink with the heap, and one reply has no bound.

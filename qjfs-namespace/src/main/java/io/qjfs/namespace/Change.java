@@ -3,6 +3,7 @@ package io.qjfs.namespace;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.EditBuilder;
 import io.qjfs.store.NamespacePrefetcher;
+import java.util.List;
 
 /** One parsed mutation. It passes from an event loop to the sequencer. */
 public interface Change {
@@ -25,4 +26,11 @@ public interface Change {
 
   /** Returns the audit log fields. Any thread may call it at any time. */
   ChangeDescription getDescription();
+
+  /**
+   * Returns the effects that the last {@link #plan} of a background change adds to the audit log.
+   */
+  default List<ServerAction> getPlannedActions() {
+    return List.of();
+  }
 }

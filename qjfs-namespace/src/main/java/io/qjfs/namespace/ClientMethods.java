@@ -176,6 +176,11 @@ public final class ClientMethods {
     accessChanges.stopLogging();
   }
 
+  /** Keeps the first {@code elapsedMillis} of the next collection from aging a renewed lease. */
+  public void announceElapsedTime(long elapsedMillis) {
+    leaseTimers.announceStep(elapsedMillis);
+  }
+
   /**
    * Advances the lease clock and returns the changes that are due. The active calls it every few
    * milliseconds, from one thread at a time, with the committed view: each call frees one slice of

@@ -1,5 +1,7 @@
 package io.qjfs.namespace;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.qjfs.blocks.BlockRecoveries;
 import io.qjfs.store.EditBuilder;
 import io.qjfs.store.Inode;
@@ -94,6 +96,7 @@ final class LeaseMonitor {
   private static final class RecoveryChange extends GuardedChange {
     private final long inodeId;
     private final long recoveryId;
+    private List<ServerAction> actions = List.of();
 
     RecoveryChange(long inodeId, long recoveryId) {
       this.inodeId = inodeId;
@@ -102,16 +105,33 @@ final class LeaseMonitor {
 
     @Override
     byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) {
+      actions = List.of();
       Inode file = context.inode;
       if (context.getView().readOpenFile(inodeId, file)
           && LeaseRecovery.getRecoveryId(file) == recoveryId) {
         if (recoveryId != 0) {
           LeaseRecovery.startBlockRecovery(context, file, edit);
         } else if (isHardLimitExpired(context, file)) {
+          actions = List.of(describeExpiry(file));
           LeaseRecovery.recoverFile(context, file, LeaseHolder.SERVER, timeMillis, edit);
         }
       }
       return Outcomes.EMPTY;
+    }
+
+    /** Omits the path, because finding it would scan every ancestor. */
+    private ServerAction describeExpiry(Inode file) {
+      String detail =
+          "name=%s, holder=%s"
+              .formatted(
+                  new String(file.getName(), UTF_8), new String(file.getClientMachine(), UTF_8));
+      return new ServerAction(
+          "recoverLease", new ChangeDescription(getDescription().source(), null, detail));
+    }
+
+    @Override
+    public List<ServerAction> getPlannedActions() {
+      return actions;
     }
 
     @Override

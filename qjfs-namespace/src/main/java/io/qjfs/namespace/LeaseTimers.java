@@ -15,6 +15,17 @@ final class LeaseTimers {
   private final AtomicLong clockMillis = new AtomicLong();
   private volatile Map<ByteString, AtomicLong> renewalTimes = new ConcurrentHashMap<>();
 
+  /** The clock advances in steps. A timer starts at the end of the current one, never before. */
+  private volatile long stepEndMillis;
+
+  void announceStep(long stepMillis) {
+    stepEndMillis = getTimeMillis() + stepMillis;
+  }
+
+  private long getStartMillis() {
+    return Math.max(getTimeMillis(), stepEndMillis);
+  }
+
   void advanceTime(long elapsedMillis) {
     clockMillis.addAndGet(elapsedMillis);
   }
@@ -36,14 +47,14 @@ final class LeaseTimers {
   private void restartTimer(LeaseHolder holder) {
     AtomicLong renewalTime = renewalTimes.get(holder.getTimerKey());
     if (renewalTime != null) {
-      renewalTime.set(getTimeMillis());
+      renewalTime.accumulateAndGet(getStartMillis(), Math::max);
     }
   }
 
   boolean isExpired(LeaseHolder holder, Duration limit) {
     long nowMillis = getTimeMillis();
     AtomicLong renewalTime =
-        renewalTimes.computeIfAbsent(holder.getTimerKey(), _ -> new AtomicLong(nowMillis));
+        renewalTimes.computeIfAbsent(holder.getTimerKey(), _ -> new AtomicLong(getStartMillis()));
     return nowMillis - renewalTime.get() > limit.toMillis();
   }
 

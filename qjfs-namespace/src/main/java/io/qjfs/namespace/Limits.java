@@ -11,6 +11,9 @@ final class Limits {
   /** Keeps a file's length times its replication below 2^63. */
   static final long MAX_BLOCK_SIZE = 1L << 40;
 
+  /** A change retains an undo record for each ancestor, and renames can exceed any path length. */
+  static final int MAX_DIRECTORY_DEPTH = 16_384;
+
   private static final int MAX_IDENTIFIER_BYTES = 1024;
 
   private Limits() {}

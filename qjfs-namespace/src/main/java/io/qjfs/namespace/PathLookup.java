@@ -22,13 +22,17 @@ import org.jspecify.annotations.Nullable;
  * #prepare} on an event loop, the sequencer continues from that directory unless the path changed.
  */
 final class PathLookup {
+  /** Bounds the heap that a queued change retains. It covers the prefix of a {@link PathHint}. */
+  private static final int MAX_STORED_DIRECTORIES = 32;
+
   private final Caller caller;
   private final PathName path;
   private final int pathDepth;
 
-  /** Directory numbers by depth, valid through {@link #ancestorDepth}. */
+  /** The first directory numbers by depth, valid through {@link #ancestorDepth}. */
   private final int[] directories;
 
+  private int ancestor;
   private int ancestorDepth;
   private @Nullable InodeAttributes ancestorAttributes;
   private byte[] ancestorExtension = EditBuilder.NO_EXTENSION;
@@ -48,7 +52,7 @@ final class PathLookup {
     this.caller = caller;
     this.path = path;
     pathDepth = path.getDepth();
-    directories = new int[Math.max(1, pathDepth)];
+    directories = new int[Math.clamp(pathDepth, 1, MAX_STORED_DIRECTORIES)];
   }
 
   PathLookup(Caller caller, ByteString path) throws RemoteError {
@@ -59,7 +63,8 @@ final class PathLookup {
   PathLookup createRelatedLookup(PathName otherPath) {
     var other = new PathLookup(caller, otherPath);
     if (path.hasSameParent(otherPath)) {
-      System.arraycopy(directories, 0, other.directories, 0, pathDepth);
+      System.arraycopy(directories, 0, other.directories, 0, directories.length);
+      other.ancestor = ancestor;
       other.ancestorDepth = ancestorDepth;
       other.ancestorAttributes = ancestorAttributes;
       other.ancestorExtension = ancestorExtension;
@@ -129,7 +134,7 @@ final class PathLookup {
     int depth = hint == null ? 0 : hint.copyPrefix(context.getView(), path.getBytes(), directories);
     if (depth > 0) {
       // Only reads have hints, and they need no attributes of a parent that everyone may traverse.
-      ancestorDepth = depth;
+      setAncestor(depth, directories[depth]);
       ancestorAttributes = null;
     }
   }
@@ -182,8 +187,7 @@ final class PathLookup {
               path.getNameLength(depth),
               scratch);
       if (child > NamespaceView.NO_DIRECTORY) {
-        directories[depth] = child;
-        ancestorDepth = depth;
+        setAncestor(depth, child);
         ancestorAttributes = null;
       } else if (child == NamespaceView.CHILD_LOADED && scratch.isDirectory()) {
         enterDirectory(depth, scratch);
@@ -203,16 +207,28 @@ final class PathLookup {
 
   private boolean isPreparedPrefixValid(NamespaceView view) {
     boolean valid = preparedVersion != 0;
-    for (int depth = 0; valid && depth <= ancestorDepth; depth++) {
+    int depth = ancestorDepth;
+    for (int directory = ancestor; valid && depth >= directories.length; depth--) {
+      valid = view.isDirectoryUnchanged(directory, preparedVersion);
+      directory = view.getParent(directory);
+    }
+    for (; valid && depth >= 0; depth--) {
       valid = view.isDirectoryUnchanged(directories[depth], preparedVersion);
     }
     return valid;
   }
 
+  private void setAncestor(int depth, int directory) {
+    if (depth < directories.length) {
+      directories[depth] = directory;
+    }
+    ancestor = directory;
+    ancestorDepth = depth;
+  }
+
   private void enterDirectory(int depth, Inode directory) {
     InodeAttributes attributes = directory.getAttributes();
-    directories[depth] = directory.getDirectory();
-    ancestorDepth = depth;
+    setAncestor(depth, directory.getDirectory());
     ancestorAttributes = attributes;
     ancestorExtension = directory.getExtension();
     hasQuota |= InodeExtension.hasFlag(ancestorExtension, InodeExtension.HAS_QUOTA);
@@ -379,15 +395,11 @@ final class PathLookup {
   }
 
   int getAncestor() {
-    return directories[ancestorDepth];
+    return ancestor;
   }
 
   int getAncestorDepth() {
     return ancestorDepth;
-  }
-
-  int getDirectory(int depth) {
-    return directories[depth];
   }
 
   boolean isAncestorSticky() {

@@ -8,6 +8,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 
 /**
@@ -23,6 +24,8 @@ final class PathName {
   /** Bounds every request. Renames can make a path longer than {@link #MAX_CHARACTERS}. */
   private static final int MAX_BYTES = 64 * 1024;
 
+  private static final int MAX_DENSE_DEPTH = 64;
+  private static final int END_INTERVAL = 16;
   private static final byte SEPARATOR = '/';
   private static final byte[] RESERVED_NAME = ".reserved".getBytes(UTF_8);
   private static final byte[] SNAPSHOT_NAME = ".snapshot".getBytes(UTF_8);
@@ -33,7 +36,7 @@ final class PathName {
 
   private final byte[] bytes;
 
-  /** {@code ends[n]} is the index after the name at depth {@code n}; {@code ends[0]} is 0. */
+  /** The results of {@link #getEnd}. A deep path keeps only every {@link #END_INTERVAL}th. */
   private final int[] ends;
 
   private final int depth;
@@ -43,7 +46,12 @@ final class PathName {
 
   private PathName(byte[] bytes, int[] ends, int depth, boolean hasValidSyntax) {
     this.bytes = bytes;
-    this.ends = ends;
+    this.ends =
+        depth <= MAX_DENSE_DEPTH
+            ? ends
+            : IntStream.rangeClosed(0, depth / END_INTERVAL)
+                .map(index -> ends[index * END_INTERVAL])
+                .toArray();
     this.depth = depth;
     this.hasValidSyntax = hasValidSyntax;
   }
@@ -157,7 +165,7 @@ final class PathName {
       valid =
           getNameLength(index) > 2
               || bytes[getNameOffset(index)] != '.'
-              || bytes[ends[index] - 1] != '.';
+              || bytes[getEnd(index) - 1] != '.';
     }
     return valid;
   }
@@ -187,36 +195,51 @@ final class PathName {
     return bytes;
   }
 
+  /** Returns the index after the name at {@code nameDepth}, or 0 for the root. */
+  private int getEnd(int nameDepth) {
+    if (depth <= MAX_DENSE_DEPTH) {
+      return ends[nameDepth];
+    }
+    int end = ends[nameDepth / END_INTERVAL];
+    for (int count = nameDepth % END_INTERVAL; count > 0; count--) {
+      do {
+        end++;
+      } while (end < bytes.length && bytes[end] != SEPARATOR);
+    }
+    return end;
+  }
+
   int getNameOffset(int nameDepth) {
-    return ends[nameDepth - 1] + 1;
+    return getEnd(nameDepth - 1) + 1;
   }
 
   int getNameLength(int nameDepth) {
-    return ends[nameDepth] - ends[nameDepth - 1] - 1;
+    return getEnd(nameDepth) - getEnd(nameDepth - 1) - 1;
   }
 
   byte[] getName(int nameDepth) {
-    return Arrays.copyOfRange(bytes, getNameOffset(nameDepth), ends[nameDepth]);
+    return Arrays.copyOfRange(bytes, getNameOffset(nameDepth), getEnd(nameDepth));
   }
 
   boolean hasName(int nameDepth, byte[] name) {
-    return Arrays.equals(bytes, getNameOffset(nameDepth), ends[nameDepth], name, 0, name.length);
+    return Arrays.equals(bytes, getNameOffset(nameDepth), getEnd(nameDepth), name, 0, name.length);
   }
 
   /** Returns whether this path equals {@code prefix} or is below it. */
   boolean startsWith(PathName prefix) {
     return depth >= prefix.depth
-        && Arrays.equals(bytes, 0, ends[prefix.depth], prefix.bytes, 0, prefix.ends[prefix.depth]);
+        && Arrays.equals(
+            bytes, 0, getEnd(prefix.depth), prefix.bytes, 0, prefix.getEnd(prefix.depth));
   }
 
   boolean hasSameParent(PathName other) {
     return depth > 0
         && depth == other.depth
-        && Arrays.equals(bytes, 0, ends[depth - 1], other.bytes, 0, other.ends[depth - 1]);
+        && Arrays.equals(bytes, 0, getEnd(depth - 1), other.bytes, 0, other.getEnd(depth - 1));
   }
 
   PathName appendName(byte[] name) {
-    int end = ends[depth];
+    int end = getEnd(depth);
     byte[] child = Arrays.copyOf(bytes, end + 1 + name.length);
     child[end] = SEPARATOR;
     System.arraycopy(name, 0, child, end + 1, name.length);
@@ -225,7 +248,7 @@ final class PathName {
 
   /** Returns the path of the ancestor at {@code prefixDepth}. */
   String formatPrefix(int prefixDepth) {
-    return prefixDepth == 0 ? "/" : new String(bytes, 0, ends[prefixDepth], UTF_8);
+    return prefixDepth == 0 ? "/" : new String(bytes, 0, getEnd(prefixDepth), UTF_8);
   }
 
   @Override

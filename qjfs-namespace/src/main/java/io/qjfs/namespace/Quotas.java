@@ -38,16 +38,27 @@ final class Quotas {
     if (!destination.hasQuota()) {
       return;
     }
-    int firstDepth = 1;
-    int sharedDepth = Math.min(source.getAncestorDepth(), destination.getAncestorDepth());
-    while (firstDepth <= sharedDepth
-        && source.getDirectory(firstDepth) == destination.getDirectory(firstDepth)) {
-      firstDepth++;
-    }
+    int firstDepth = findSharedDepth(context.getView(), source, destination) + 1;
     Summary usage = summarizeInode(context.getView(), moved);
     long nameDelta = countNames(usage) - (replaced == null ? 0 : 1);
     long spaceDelta = usage.spaceConsumed() - (replaced == null ? 0 : replaced.getSpaceConsumed());
     checkAncestors(context, destination, firstDepth, new Growth(0, nameDelta, spaceDelta));
+  }
+
+  /** Returns the depth of the deepest directory at or above the ancestors of both lookups. */
+  private static int findSharedDepth(NamespaceView view, PathLookup first, PathLookup second) {
+    int firstDirectory = first.getAncestor();
+    int secondDirectory = second.getAncestor();
+    int depth = Math.max(first.getAncestorDepth(), second.getAncestorDepth());
+    for (; firstDirectory != secondDirectory; depth--) {
+      if (depth <= first.getAncestorDepth()) {
+        firstDirectory = view.getParent(firstDirectory);
+      }
+      if (depth <= second.getAncestorDepth()) {
+        secondDirectory = view.getParent(secondDirectory);
+      }
+    }
+    return depth;
   }
 
   /** Checks growth of a file that was found by inode ID. */
@@ -70,13 +81,11 @@ final class Quotas {
     if (!lookup.hasQuota()) {
       return;
     }
+    int directory = lookup.getAncestor();
     for (int depth = lookup.getAncestorDepth(); depth >= firstDepth; depth--) {
       int prefixDepth = depth;
-      checkDirectory(
-          context,
-          lookup.getDirectory(depth),
-          growth,
-          () -> lookup.getPath().formatPrefix(prefixDepth));
+      checkDirectory(context, directory, growth, () -> lookup.getPath().formatPrefix(prefixDepth));
+      directory = context.getView().getParent(directory);
     }
   }
 

@@ -79,6 +79,11 @@ abstract class RenameChange extends PathChange {
       InodeCreator.checkEntryCount(context, target);
       Quotas.checkMove(context, lookup, inode, target, replaced);
     }
+    if (inode.isDirectory() && target.getDepth() > lookup.getDepth()) {
+      long height = context.getView().getHeightBound(inode.getDirectory());
+      Limits.checkRange(
+          "Directory depth", target.getDepth() + height, 1, Limits.MAX_DIRECTORY_DEPTH);
+    }
     InodeCreator.checkNotReserved(target, target.getDepth());
     if (replaced != null) {
       edit.remove(replaced, timeMillis);

@@ -163,6 +163,7 @@ final class TrashEmptier {
     private final byte[] userName;
     private final byte[] startAfter;
     private final boolean followsRecentTimestamp;
+    private final List<ServerAction> actions = new ArrayList<>();
 
     EmptyTrashChange(byte[] userName, byte[] startAfter, boolean followsRecentTimestamp) {
       this.userName = userName;
@@ -177,6 +178,7 @@ final class TrashEmptier {
 
     @Override
     byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) {
+      actions.clear();
       int trash = findTrash(context, userName);
       if (trash == NamespaceView.NO_DIRECTORY) {
         return Outcomes.EMPTY;
@@ -198,6 +200,7 @@ final class TrashEmptier {
                 if (timestamp != null && isExpired(timestamp, cutoff)) {
                   if (entry.getModificationTime() < cutoff.toEpochMilli()) {
                     edit.remove(entry, timeMillis);
+                    addAction("delete", lastName[0], null);
                   }
                 } else if (timestamp != null && !timestamp.toInstant().isAfter(now)) {
                   hasRecentTimestamp[0] = true;
@@ -219,8 +222,23 @@ final class TrashEmptier {
         context.accessChanges.recordSubtree(view, context.inode);
         recordCheckpointTime(context.inode, timeMillis, edit);
         edit.move(context.inode, trash, newName, timeMillis);
+        addAction("rename", CURRENT_NAME, formatPath(newName));
       }
       return Outcomes.EMPTY;
+    }
+
+    private String formatPath(byte[] name) {
+      return getDescription().source() + "/" + new String(name, UTF_8);
+    }
+
+    private void addAction(String method, byte[] name, @Nullable String destination) {
+      actions.add(
+          new ServerAction(method, new ChangeDescription(formatPath(name), destination, "trash")));
+    }
+
+    @Override
+    public List<ServerAction> getPlannedActions() {
+      return actions;
     }
 
     @Override

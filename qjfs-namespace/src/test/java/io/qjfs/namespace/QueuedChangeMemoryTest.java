@@ -3,7 +3,6 @@ package io.qjfs.namespace;
 import static io.qjfs.namespace.NamespaceFixture.ALICE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.qjfs.common.ExpectedFailure;
 import io.qjfs.protocol.RemoteError;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
@@ -43,7 +42,7 @@ class QueuedChangeMemoryTest {
         .isEmpty();
   }
 
-  @ExpectedFailure("heap ratio of a deep path")
+  @Test
   void changeWithADeepPathRetainsLittleMoreThanItsRequest() {
     byte[] request =
         NamespaceFixture.encodeRequest("delete", "src: '%s' recursive: false", "/a".repeat(10_000));

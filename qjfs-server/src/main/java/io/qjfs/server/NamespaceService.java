@@ -25,6 +25,7 @@ import io.qjfs.namespace.ClientMethods;
 import io.qjfs.namespace.MemoryAdmission;
 import io.qjfs.namespace.MemoryLimits;
 import io.qjfs.namespace.SafeMode;
+import io.qjfs.namespace.ServerAction;
 import io.qjfs.namespace.token.StoreTokenVerifier;
 import io.qjfs.protocol.RpcHandler;
 import io.qjfs.protocol.RpcServer;
@@ -299,6 +300,11 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
   public void onDigestMismatch(StateVersion localVersion) {
     hasDigestMismatch = true;
     context.rebuildRequests().reportDigestMismatch(localVersion);
+  }
+
+  @Override
+  public void onServerAction(ServerAction action) {
+    context.recorders().auditLog().recordServerAction(action);
   }
 
   @Override

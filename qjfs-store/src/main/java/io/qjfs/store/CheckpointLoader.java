@@ -200,6 +200,7 @@ final class CheckpointLoader implements NamespaceLoader {
         && directories.addToFieldAtomically(directory, TableBuilder.PENDING_COUNT, -1) == 1
         && directories.getParent(directory) != NO_DIRECTORY) {
       int parent = directories.getParent(directory);
+      tables.heights.raiseParentHeight(directory);
       if (tables.needsParentFlag(directory)) {
         directories.setRestrictedDescendantFlag(parent);
       }

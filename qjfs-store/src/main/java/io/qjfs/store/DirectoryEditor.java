@@ -49,6 +49,7 @@ final class DirectoryEditor {
     table.pretouchAfter(directory);
     table.beginUpdate(directory);
     table.setParent(directory, inode.parent);
+    latest.tables.heights.setHeight(directory, 0);
     finishUpdate(inode);
     summaries.addDelta(directory, DirectoryRow.ONE_DIRECTORY, 0, 0, 0);
     refreshIndexes(directory);
@@ -103,6 +104,7 @@ final class DirectoryEditor {
     }
     entries.moveEntry(entry, newParent, newName);
     summaries.reparentSubtree(entry.directory, newParent);
+    latest.tables.heights.setHeight(entry.directory, latest.getHeightBound(entry.directory));
     flagAncestors(entry.directory);
     latest.recordDirectoryChange(entry.directory);
   }

@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The mutable, unsealed version: the state that edits change, and its view. Sequencer only. */
 final class LatestVersion extends AbstractView {
+  /** A higher bound is compared with the directory count, which flushes the summaries. */
+  private static final int MAX_UNVERIFIED_HEIGHT = 1024;
+
   final Counters counters;
   final DirectoryNumbers directoryNumbers;
   final VersionedAllocator allocator;
@@ -124,6 +127,14 @@ final class LatestVersion extends AbstractView {
   @Override
   public boolean readFileOfIncompleteBlock(long blockId, Inode result) {
     return readOpenFile(tables.openFiles.findInodeId(blockId), result);
+  }
+
+  @Override
+  public int getHeightBound(int directory) {
+    int height = tables.heights.getHeight(directory);
+    return height <= MAX_UNVERIFIED_HEIGHT
+        ? height
+        : (int) Math.min(height, getSummary(directory).directoryCount() - 1);
   }
 
   @Override

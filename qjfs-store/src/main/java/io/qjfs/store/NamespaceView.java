@@ -59,6 +59,11 @@ public interface NamespaceView {
   /** Returns the parent, or {@link #NO_DIRECTORY} for the root. */
   int getParent(int directory);
 
+  /** Returns an upper bound of the levels of directories below one. Latest view only. */
+  default int getHeightBound(int directory) {
+    throw new UnsupportedOperationException("getHeightBound requires the latest view");
+  }
+
   /** Returns the absolute path. Scans the children of every ancestor, so keep it off hot paths. */
   String getPath(int directory);
 

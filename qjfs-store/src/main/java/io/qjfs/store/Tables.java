@@ -15,6 +15,7 @@ final class Tables implements AutoCloseable {
 
   final NodeHeap heap;
   final DirectoryTable directories;
+  final DirectoryHeights heights;
   final NameTemplates nameTemplates;
   final Dictionary<InodeAttributes> attributes;
   final IdRangeBases rangeBases = new IdRangeBases();
@@ -27,6 +28,7 @@ final class Tables implements AutoCloseable {
     long capacityBytes = 2 * memoryLimitBytes + MIN_HEADROOM_BYTES;
     heap = new NodeHeap(capacityBytes);
     directories = new DirectoryTable(capacityBytes);
+    heights = new DirectoryHeights(directories);
     nameTemplates = new NameTemplates(Math.ceilDiv(maxAttributesCount, 4));
     attributes =
         new Dictionary<>(
@@ -71,6 +73,7 @@ final class Tables implements AutoCloseable {
   public void close() {
     heap.close();
     rangeBases.close();
+    heights.close();
     directories.close();
   }
 }

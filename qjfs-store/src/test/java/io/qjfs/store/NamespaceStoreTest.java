@@ -53,6 +53,23 @@ class NamespaceStoreTest {
   }
 
   @Test
+  void loadComputesHeights() throws IOException {
+    int top = addDirectory(store, ROOT_DIRECTORY, "top");
+    addDirectory(store, addDirectory(store, top, "deep"), "leaf");
+    addDirectory(store, top, "shallow");
+    commitVersion(store);
+    try (NamespaceSnapshot snapshot = store.pinSnapshot();
+        NamespaceStore loaded =
+            StoreFixtures.loadChunks(
+                StoreFixtures.createLoader(100, BlockListener.NONE),
+                StoreFixtures.saveChunks(snapshot, 1 << 20),
+                snapshot.getTxid())) {
+      assertThat(loaded.getLatestView().getHeightBound(top)).isEqualTo(2);
+      assertThat(loaded.getLatestView().getHeightBound(ROOT_DIRECTORY)).isEqualTo(3);
+    }
+  }
+
+  @Test
   void storesFileWithMaximumBlockCount() {
     addClosedFile(store, ROOT_DIRECTORY, "large", 10_000);
     assertThat(listener.blocks).isEmpty();

@@ -63,6 +63,11 @@ final class AuditBuffer {
     readPosition = releasedPosition;
   }
 
+  /** Returns whether an earlier process has added a record, released or not. */
+  boolean hasInheritedRecords() {
+    return inheritedTail > 0;
+  }
+
   int getCapacityBytes() {
     return frames.capacity();
   }

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -37,6 +38,8 @@ final class AuditFile implements Closeable {
   private final Path directory;
   private final long number;
   private final long maxBytes;
+  private final Path path;
+  private final Object fileKey;
   private final FileChannel channel;
   private long writtenBytes;
   private long syncedBytes;
@@ -56,11 +59,13 @@ final class AuditFile implements Closeable {
       writtenBytes = progress.fileOffset();
       syncedBytes = writtenBytes;
     } else {
-      number = createNextFile(directory, serverId, config);
+      number = createNextFile(directory, serverId, config, progress);
       maxBytes = config.maxFileBytes();
       buffer.releaseRecords(hashDirectory(directory), number, 0);
     }
-    channel = FileChannel.open(getPath(directory, serverId, number), StandardOpenOption.WRITE);
+    path = getPath(directory, serverId, number);
+    fileKey = Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+    channel = FileChannel.open(path, StandardOpenOption.WRITE);
     channel.position(writtenBytes);
   }
 
@@ -84,7 +89,8 @@ final class AuditFile implements Closeable {
    * Returns the number of an empty file. Deletes the oldest files only to make space for it, so
    * that restarts and failed attempts, which leave short files, displace no history.
    */
-  private static long createNextFile(Path directory, String serverId, AuditConfig config)
+  private static long createNextFile(
+      Path directory, String serverId, AuditConfig config, AuditBuffer.Progress progress)
       throws IOException {
     Pattern pattern = Pattern.compile("audit-" + serverId + "-([0-9]{10})\\.jsonl");
     List<Matcher> names;
@@ -97,8 +103,13 @@ final class AuditFile implements Closeable {
               .toList();
     }
     long lastNumber = names.isEmpty() ? 0 : Long.parseLong(names.getLast().group(1));
+    // The name of a file that was moved away must not recur.
     long number =
-        getSizeBytes(getPath(directory, serverId, lastNumber)) == 0 ? lastNumber : lastNumber + 1;
+        Math.max(
+            getSizeBytes(getPath(directory, serverId, lastNumber)) == 0
+                ? lastNumber
+                : lastNumber + 1,
+            progress.fileNumber() + 1);
     double fullFileCount = 1;
     for (Matcher name : names.reversed()) {
       Path file = directory.resolve(name.group());
@@ -125,7 +136,10 @@ final class AuditFile implements Closeable {
       records.formatRecord(record, json);
     }
     json.flush();
-    text.writeTo(Channels.newOutputStream(channel));
+    if (text.size() > 0) {
+      checkUnchanged();
+      text.writeTo(Channels.newOutputStream(channel));
+    }
     int textBytes = text.size();
     writtenBytes += textBytes;
     text.reset();
@@ -136,8 +150,16 @@ final class AuditFile implements Closeable {
   void syncRecords() throws IOException {
     if (getUnsyncedBytes() > 0) {
       channel.force(false);
+      checkUnchanged();
       syncedBytes = writtenBytes;
       buffer.releaseRecords(hashDirectory(directory), number, syncedBytes);
+    }
+  }
+
+  private void checkUnchanged() throws IOException {
+    BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+    if (!fileKey.equals(attributes.fileKey()) || attributes.size() < writtenBytes) {
+      throw new IOException("Another process has replaced or truncated " + path);
     }
   }
 

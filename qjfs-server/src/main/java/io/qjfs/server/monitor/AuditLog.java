@@ -8,6 +8,7 @@ import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.namespace.Change;
 import io.qjfs.namespace.ChangeDescription;
 import io.qjfs.namespace.FailedChanges;
+import io.qjfs.namespace.ServerAction;
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
@@ -49,7 +50,9 @@ public final class AuditLog implements AutoCloseable {
 
   private final AuditConfig config;
   private final Path directory;
+  private final Path dataDirectory;
   private final String serverId;
+  private final String superuser;
   private final Path bufferFile;
   private final AuditBuffer buffer;
   private final AuditQueue queue;
@@ -62,8 +65,9 @@ public final class AuditLog implements AutoCloseable {
     this.serverId = serverId;
     config = cluster.audit();
     isOpen = config.enabled();
-    directory =
-        config.directory().orElse(cluster.getServer(serverId).dataDirectory().resolve("audit"));
+    superuser = cluster.namespace().getSuperuser();
+    dataDirectory = cluster.getServer(serverId).dataDirectory();
+    directory = config.directory().orElse(dataDirectory.resolve("audit"));
     bufferFile = getBufferFile(cluster, serverId);
     if (isOpen) {
       Files.createDirectories(directory);
@@ -84,9 +88,31 @@ public final class AuditLog implements AutoCloseable {
   public static AuditLog open(ClusterConfig config, String serverId) throws IOException {
     AuditLog log = new AuditLog(config, serverId);
     if (config.audit().enabled()) {
+      log.restoreState();
       log.writerThread.start();
     }
     return log;
+  }
+
+  /** Gives a new buffer the last file number, and a mark if its predecessor was lost. */
+  private void restoreState() {
+    if (buffer.hasInheritedRecords()) {
+      return;
+    }
+    AuditState state = AuditState.readFrom(dataDirectory);
+    // At this offset, the file counts as full.
+    buffer.releaseRecords(0, state.fileNumber(), Long.MAX_VALUE);
+    if (!state.isComplete()) {
+      LOGGER.warn("The last audit entries may be lost with their buffer: file={}", bufferFile);
+      queue.addRecord(AuditRecords.encodeBufferLoss(System.currentTimeMillis()));
+    }
+  }
+
+  private void saveState(boolean isComplete) {
+    var state = new AuditState(buffer.getProgress().fileNumber(), isComplete);
+    if (!state.equals(AuditState.readFrom(dataDirectory))) {
+      state.writeTo(dataDirectory);
+    }
   }
 
   /** Returns the size of a new buffer if tmpfs has enough free space. */
@@ -170,6 +196,14 @@ public final class AuditLog implements AutoCloseable {
     }
   }
 
+  /** Records a committed change that no client has requested. */
+  public void recordServerAction(ServerAction action) {
+    if (isOpen) {
+      queue.addRecord(
+          AuditRecords.encodeAction(System.currentTimeMillis(), superuser, action, maxFieldLength));
+    }
+  }
+
   void recordCall(
       Caller caller, String method, ChangeDescription description, @Nullable RemoteError error) {
     long timeMillis = System.currentTimeMillis();
@@ -199,7 +233,9 @@ public final class AuditLog implements AutoCloseable {
     do {
       isLastAttempt = !isOpen;
       try {
+        saveState(false);
         writeUntilClosed();
+        saveState(true);
         Files.deleteIfExists(bufferFile);
         return;
       } catch (IOException | RuntimeException e) {
@@ -219,6 +255,7 @@ public final class AuditLog implements AutoCloseable {
     while (!isFinished()) {
       if (buffer.hasUnreadRecord()) {
         try (AuditFile file = new AuditFile(buffer, directory, serverId, config)) {
+          saveState(false);
           fillFile(file);
         }
       } else {

@@ -3,6 +3,7 @@ package io.qjfs.server.monitor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.qjfs.namespace.ChangeDescription;
+import io.qjfs.namespace.ServerAction;
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.RemoteError;
 import java.nio.ByteBuffer;
@@ -30,6 +31,7 @@ final class AuditRecords {
   private static final byte DROP_TAG = (byte) 0xFE;
 
   private static final byte[] NO_VALUE = {};
+  private static final long UNKNOWN_COUNT = -1;
 
   private long formattedTimeMillis = Long.MIN_VALUE;
   private SerializedString formattedTime = new SerializedString("");
@@ -55,6 +57,29 @@ final class AuditRecords {
       errorClass.substring(errorClass.lastIndexOf('.') + 1),
       error == null ? null : error.getMessage()
     };
+    return encodeValues(timeMillis, values, maxFieldLength);
+  }
+
+  static byte[] encodeAction(
+      long timeMillis, String superuser, ServerAction action, int maxFieldLength) {
+    ChangeDescription description = action.description();
+    @Nullable String[] values = {
+      superuser,
+      null,
+      "SERVER",
+      null,
+      action.method(),
+      description.source(),
+      description.destination(),
+      description.detail(),
+      null,
+      null
+    };
+    return encodeValues(timeMillis, values, maxFieldLength);
+  }
+
+  private static byte[] encodeValues(
+      long timeMillis, @Nullable String[] values, int maxFieldLength) {
     byte[][] fields = new byte[values.length][];
     int recordBytes = Long.BYTES;
     for (int index = 0; index < values.length; index++) {
@@ -85,6 +110,11 @@ final class AuditRecords {
         .array();
   }
 
+  /** Encodes the line that stands for an unknown number of lost entries. */
+  static byte[] encodeBufferLoss(long timeMillis) {
+    return encodeDrop(timeMillis, UNKNOWN_COUNT);
+  }
+
   /** Writes the line of the record at the start of {@code bytes}. */
   void formatRecord(byte[] bytes, JsonGenerator json) {
     ByteBuffer record = ByteBuffer.wrap(bytes);
@@ -94,7 +124,9 @@ final class AuditRecords {
     }
     json.writeStartObject().writeName(TIME).writeString(formattedTime);
     int start = Long.BYTES;
-    if (bytes[start] == DROP_TAG) {
+    if (bytes[start] == DROP_TAG && record.getLong(start + 1) == UNKNOWN_COUNT) {
+      json.writeBooleanProperty("bufferLost", true);
+    } else if (bytes[start] == DROP_TAG) {
       json.writeNumberProperty("droppedEntries", record.getLong(start + 1));
     } else {
       for (SerializedString name : FIELD_NAMES) {

@@ -46,6 +46,7 @@ public final class BackgroundChanges {
 
   /** Leases age by the nominal period, so a pause of this server does not expire them. */
   private void scheduleRun(long periodMillis) {
+    methods.announceElapsedTime(elapsedMillis + periodMillis);
     thread.scheduleTask(
         () -> {
           boolean wasActive = isActive.getAsBoolean();

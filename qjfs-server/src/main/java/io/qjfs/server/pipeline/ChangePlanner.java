@@ -4,6 +4,7 @@ import io.qjfs.journal.JournalClient;
 import io.qjfs.namespace.CallContext;
 import io.qjfs.namespace.Change;
 import io.qjfs.namespace.ChangeMethod;
+import io.qjfs.namespace.ServerAction;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.protocol.RpcCall;
@@ -17,6 +18,7 @@ import io.qjfs.store.EditBuilder;
 import io.qjfs.store.NamespaceView;
 import java.nio.ByteBuffer;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.OptionalInt;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,13 +96,15 @@ final class ChangePlanner {
     };
   }
 
-  void planBackgroundChange(Change change, long timeMillis) {
+  List<ServerAction> planBackgroundChange(Change change, long timeMillis) {
     try {
       planEdit(change, timeMillis);
       batch.addEdit(edit.getPrimitives());
+      return change.getPlannedActions();
     } catch (RemoteError error) {
       LOG.info("Skipped a background change: {}", error.getMessage());
       batch.addEdit(NO_PRIMITIVES);
+      return List.of();
     }
   }
 

@@ -1,6 +1,7 @@
 package io.qjfs.server.pipeline;
 
 import io.qjfs.namespace.CallContext;
+import io.qjfs.namespace.ServerAction;
 import io.qjfs.server.retry.RetryLookup;
 import io.qjfs.server.state.BatchWriter;
 import io.qjfs.server.state.EditBatch;
@@ -42,12 +43,15 @@ final class ChangeQueue {
 
   /** The calls are grouped while they are planned, when they are still in this core's cache. */
   private record UncommittedBatch(
-      EditBatch batch, Map<RequestHandler, List<PlannedCall>> callsByHandler) {}
+      EditBatch batch,
+      Map<RequestHandler, List<PlannedCall>> callsByHandler,
+      List<ServerAction> actions) {}
 
   private final long epoch;
   private final ReplicatedState state;
   private final InstantSource clock;
   private final Consumer<EditBatch> journalAppender;
+  private final Consumer<ServerAction> actionObserver;
   private final BatchWriter batchWriter;
   private final ChangePlanner planner;
 
@@ -77,7 +81,9 @@ final class ChangeQueue {
       ReplicatedState state,
       CallContext context,
       InstantSource clock,
+      Consumer<ServerAction> actionObserver,
       Consumer<EditBatch> journalAppender) {
+    this.actionObserver = actionObserver;
     this.epoch = epoch;
     this.state = state;
     this.clock = clock;
@@ -156,6 +162,7 @@ final class ChangeQueue {
     unrecordedServiceMillis = 0;
     long timeMillis = clock.millis();
     Map<RequestHandler, List<PlannedCall>> calls = new LinkedHashMap<>();
+    List<ServerAction> actions = new ArrayList<>();
     int editCount = 0;
     Iterator<PendingChange> prefetchCursor = queuedChanges.iterator();
     for (PendingChange pending : queuedChanges) {
@@ -169,7 +176,7 @@ final class ChangeQueue {
                   .computeIfAbsent(request.handler(), _ -> new ArrayList<>())
                   .add(planner.planCall(request, timeMillis));
           case PendingChange.Background _ ->
-              planner.planBackgroundChange(pending.change(), timeMillis);
+              actions.addAll(planner.planBackgroundChange(pending.change(), timeMillis));
         }
       } catch (RuntimeException e) {
         planner.rejectChange(pending.change(), e);
@@ -187,7 +194,7 @@ final class ChangeQueue {
       queuedChanges.remove();
     }
     planner.clearRejectedChanges();
-    uncommittedBatches.add(new UncommittedBatch(batch, calls));
+    uncommittedBatches.add(new UncommittedBatch(batch, calls, actions));
     uncommittedBytes += batch.payload().capacity();
     journalAppender.accept(batch);
   }
@@ -225,6 +232,7 @@ final class ChangeQueue {
         && uncommittedBatches.element().batch().getLastTxid() <= txid) {
       UncommittedBatch committed = uncommittedBatches.remove();
       uncommittedBytes -= committed.batch().payload().capacity();
+      committed.actions().forEach(actionObserver);
       committed.callsByHandler().forEach(RequestHandler::submitReplies);
     }
     if (!waitingRetries.isEmpty()) {

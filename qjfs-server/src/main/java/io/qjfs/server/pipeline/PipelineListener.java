@@ -1,6 +1,7 @@
 package io.qjfs.server.pipeline;
 
 import io.qjfs.journal.protocol.Rollback;
+import io.qjfs.namespace.ServerAction;
 import io.qjfs.server.state.StateVersion;
 
 /** Events that the rest of the server acts on. Called on the sequencer; must not block. */
@@ -16,4 +17,7 @@ public interface PipelineListener {
 
   /** Tailing has stopped. The server needs a checkpoint that {@code rollback} does not drop. */
   void onRolledBack(Rollback rollback);
+
+  /** A background change with this effect has committed. */
+  default void onServerAction(ServerAction action) {}
 }

@@ -101,6 +101,7 @@ final class Sequencer {
             state,
             methods.newContext(),
             clock,
+            listener::onServerAction,
             batch ->
                 journal.submitCall(
                     client ->

@@ -58,7 +58,7 @@ class AuditLogTest {
     return ClusterConfig.parse(
         """
         cluster-id: test
-        namespace-servers: [{id: ns1, host: h}]
+        namespace-servers: [{id: ns1, host: h, data-directory: .}]
         journal-servers: [{id: jn1, host: h}]
         journal: {mark-directory: %s}
         audit: {directory: audit, %s}
@@ -144,6 +144,51 @@ class AuditLogTest {
     assertThat(readEntries())
         .map(entry -> entry.get("source").asString())
         .containsExactly("/2", "/3", "/4", "/5", "/6", "/7");
+  }
+
+  @Test
+  void neverRepeatsTheNameOfAFileThatWasMovedAway() throws IOException {
+    for (int number = 1; number <= 3; number++) {
+      try (AuditLog log = openLog(SMALL_BUFFER)) {
+        log.recordCall(CALLER, "mkdirs", new ChangeDescription("/a"), null);
+      }
+      String name = "audit-ns1-%010d.jsonl".formatted(number);
+      assertThat(directory.toFile().list()).containsExactly(name);
+      Files.delete(directory.resolve(name));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Timeout(120)
+  void continuesAfterTheOpenFileIsDeletedOrTruncated(boolean isDeleted) throws Exception {
+    Path file = directory.resolve("audit-ns1-0000000001.jsonl");
+    try (AuditLog log = openLog(SMALL_BUFFER)) {
+      log.recordCall(CALLER, "mkdirs", new ChangeDescription("/before"), null);
+      while (file.toFile().length() == 0) {
+        Thread.sleep(10);
+      }
+      if (isDeleted) {
+        Files.delete(file);
+      } else {
+        Files.write(file, new byte[0]);
+      }
+      log.recordCall(CALLER, "mkdirs", new ChangeDescription("/after"), null);
+    }
+    assertThat(readSources()).containsOnlyOnce("/after");
+  }
+
+  @Test
+  void marksTheLossOfItsBuffer() throws IOException {
+    try (AuditLog log = openLog(SMALL_BUFFER)) {
+      failDisk();
+      log.recordCall(CALLER, "mkdirs", new ChangeDescription("/lost"), null);
+    }
+    PrivateFiles.deleteTree(markDirectory);
+    repairDisk();
+    openLog(SMALL_BUFFER).close();
+    openLog(SMALL_BUFFER).close();
+    assertThat(readEntries()).singleElement().matches(entry -> entry.has("bufferLost"));
   }
 
   @Test

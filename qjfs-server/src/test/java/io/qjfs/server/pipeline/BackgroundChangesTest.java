@@ -2,16 +2,23 @@ package io.qjfs.server.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.qjfs.common.ExpectedFailure;
+import io.qjfs.namespace.ChangeDescription;
+import io.qjfs.namespace.ServerAction;
 import io.qjfs.protocol.FakeCall;
 import io.qjfs.store.NamespaceView;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.hadoop.hdfs.protocol.proto.AclProtos.FsPermissionProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AppendRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CreateRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.MkdirsRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.RenewLeaseRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SetTimesRequestProto;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackgroundChangesTest {
   @AutoClose private final PipelineFixture active = new PipelineFixture();
@@ -35,8 +42,46 @@ class BackgroundChangesTest {
     assertThat(elapsedTimes).containsExactly(100L, 50L);
   }
 
-  /** The audit log receives only what the {@link CallObserver} does. */
-  @ExpectedFailure("observed trash deletions")
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1000})
+  void leaseLastsForItsSoftLimitAfterARenewal(int stalledRunCount) {
+    active.becomeActive(1);
+    createFile();
+    assertThat(appendFile(2).error).hasMessageContaining("holds the lease");
+    var needsCommit = new AtomicBoolean(stalledRunCount > 0);
+    active.methods.addBackgroundTask(
+        (_, _) -> needsCommit.getAndSet(false) ? List.of(new IdFloors(0)) : List.of());
+    startBackgroundChanges();
+    runTimers(stalledRunCount);
+
+    var renewal = RenewLeaseRequestProto.newBuilder().setClientName("writer");
+    active.sendCall(new FakeCall("renewLease", 3, renewal.build().toByteArray()));
+    active.pipeline.onConfirm(1, active.lastTicket);
+    active.commitAppendedBatches();
+    // The first period ends right after the renewal, and 600 more take one minute.
+    runTimers(601);
+    assertThat(appendFile(4).error).hasMessageContaining("holds the lease");
+    runTimers(1);
+    assertThat(appendFile(5).error).isNull();
+  }
+
+  @Test
+  void leaseExpiryIsObserved() {
+    active.becomeActive(1);
+    active.blocks.becomeActive(1, () -> active.pipeline.confirmEpoch(1));
+    createFile();
+    startBackgroundChanges();
+    runTimers(12_100);
+    active.commitAppendedBatches();
+
+    assertThat(active.observedActions)
+        .containsExactly(
+            new ServerAction(
+                "recoverLease",
+                new ChangeDescription("inode 16386", null, "name=file, holder=root@127.0.0.1")));
+  }
+
+  @Test
   void trashDeletionIsObserved() {
     active.becomeActive(1);
     String path = "/user/alice/.Trash/200101000000";
@@ -51,14 +96,42 @@ class BackgroundChangesTest {
     active.sendCall(new FakeCall("setTimes", 2, setTimes.build().toByteArray()));
     active.commitAppendedBatches();
     long directoryCount = getDirectoryCount();
-    active.observedCalls.clear();
 
     startBackgroundChanges();
     active.runTimers();
+    assertThat(active.observedActions).as("actions before the commit").isEmpty();
     active.commitAppendedBatches();
 
     assertThat(getDirectoryCount()).isEqualTo(directoryCount - 1);
-    assertThat(active.observedCalls).as("observed trash deletions").hasSize(1);
+    assertThat(active.observedActions)
+        .containsExactly(new ServerAction("delete", new ChangeDescription(path, null, "trash")));
+  }
+
+  private void createFile() {
+    var create =
+        CreateRequestProto.newBuilder()
+            .setSrc("/file")
+            .setMasked(FsPermissionProto.newBuilder().setPerm(0666))
+            .setClientName("writer")
+            .setCreateFlag(1)
+            .setCreateParent(false)
+            .setReplication(1)
+            .setBlockSize(1 << 20);
+    active.sendCall(new FakeCall("create", 1, create.build().toByteArray()));
+    active.commitAppendedBatches();
+  }
+
+  private FakeCall appendFile(int callId) {
+    var append = AppendRequestProto.newBuilder().setSrc("/file").setClientName("other");
+    FakeCall call = active.sendCall(new FakeCall("append", callId, append.build().toByteArray()));
+    active.commitAppendedBatches();
+    return call;
+  }
+
+  private void runTimers(int runCount) {
+    for (int index = 0; index < runCount; index++) {
+      active.runTimers();
+    }
   }
 
   private long getDirectoryCount() {

@@ -9,6 +9,7 @@ import io.qjfs.namespace.ClientMethods;
 import io.qjfs.namespace.MemoryAdmission;
 import io.qjfs.namespace.MemoryLimits;
 import io.qjfs.namespace.NamespaceOptions;
+import io.qjfs.namespace.ServerAction;
 import io.qjfs.protocol.FakeCall;
 import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.RpcHandler;
@@ -48,7 +49,7 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
 
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final List<Runnable> timers = new ArrayList<>();
-  private final BlockManager blocks =
+  final BlockManager blocks =
       new BlockManager(BlockOptions.newBuilder("test").build(), () -> 0, this, Random::new);
   final ReplicatedState state =
       new ReplicatedState(
@@ -71,6 +72,7 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
   final ForwardingService forwarding =
       new ForwardingService(
           "local", (serverId, listener) -> connector.openChannel(serverId, listener));
+  final List<ServerAction> observedActions = new ArrayList<>();
   final List<RpcCall> observedCalls = new ArrayList<>();
   final RpcHandler handler =
       forwarding.createHandler(
@@ -194,6 +196,11 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
   @Override
   public void onDigestMismatch(StateVersion localVersion) {
     mismatchCount++;
+  }
+
+  @Override
+  public void onServerAction(ServerAction action) {
+    observedActions.add(action);
   }
 
   @Override

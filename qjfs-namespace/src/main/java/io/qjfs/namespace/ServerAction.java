@@ -1,0 +1,8 @@
+package io.qjfs.namespace;
+
+/**
+ * The audit log fields of an effect that no client has requested.
+ *
+ * @param method the client method with the same effect
+ */
+public record ServerAction(String method, ChangeDescription description) {}
