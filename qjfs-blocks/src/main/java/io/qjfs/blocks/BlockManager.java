@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -319,6 +320,12 @@ public final class BlockManager implements BlockService, AutoCloseable {
   }
 
   @Override
+  public @Nullable UUID findProcessId(long nodeKey) {
+    StorageNode node = context.registry.findNode(nodeKey);
+    return node == null ? null : node.getReports().findProcessId();
+  }
+
+  @Override
   public boolean isNodeLive(long nodeKey) {
     StorageNode node = context.registry.findNode(nodeKey);
     return node != null && node.isLive();
@@ -435,8 +442,13 @@ public final class BlockManager implements BlockService, AutoCloseable {
 
   @Override
   public @Nullable OpenBlockHolders findOpenBlockHolders(
-      long blockId, long generationStamp, long journaledLength, BlockConstruction construction) {
-    return openBlockLocator.findHolders(blockId, generationStamp, journaledLength, construction);
+      long blockId,
+      long generationStamp,
+      long journaledLength,
+      BlockConstruction construction,
+      StoredProcesses storedProcesses) {
+    return openBlockLocator.findHolders(
+        blockId, generationStamp, journaledLength, construction, storedProcesses);
   }
 
   @Override

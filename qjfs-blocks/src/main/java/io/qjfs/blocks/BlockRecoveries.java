@@ -12,7 +12,8 @@ public interface BlockRecoveries {
   boolean needsNewId(long blockId, long recoveryId);
 
   /** Returns the decisions that are due. Each recurs until its edit is committed. */
-  List<RecoveryDecision> collectDecisions(StoredAddresses storedAddresses);
+  List<RecoveryDecision> collectDecisions(
+      StoredAddresses storedAddresses, StoredProcesses storedProcesses);
 
   /**
    * Returns what a recovery waits for, or null if this epoch has begun it and it is not overdue.

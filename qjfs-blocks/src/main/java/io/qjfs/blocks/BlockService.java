@@ -6,6 +6,7 @@ import io.qjfs.store.BlockConstruction;
 import java.net.InetAddress;
 import java.util.Collection;
 import java.util.List;
+import java.util.UUID;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DatanodeStorageReportProto;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,12 @@ public interface BlockService {
    */
   byte @Nullable [] findUnstoredAddress(long nodeKey, StoredAddresses committedAddresses);
 
+  /**
+   * Returns an ID that changes when the node restarts or loses a disk, or null if it has not
+   * registered.
+   */
+  @Nullable UUID findProcessId(long nodeKey);
+
   /** Returns whether the node has registered with this server and is not dead. */
   boolean isNodeLive(long nodeKey);
 
@@ -116,7 +123,11 @@ public interface BlockService {
    * those are live.
    */
   @Nullable OpenBlockHolders findOpenBlockHolders(
-      long blockId, long generationStamp, long journaledLength, BlockConstruction construction);
+      long blockId,
+      long generationStamp,
+      long journaledLength,
+      BlockConstruction construction,
+      StoredProcesses storedProcesses);
 
   /** Returns the recoveries of the current epoch, or null on a standby. */
   @Nullable BlockRecoveries findRecoveries();

@@ -237,7 +237,7 @@ final class DatanodeService {
 
   /** The index does not record storages, so only a full report tells which replicas are lost. */
   private static void handleStorageLoss(StorageNode node) {
-    node.getReports().getProcess().recordStorageLoss();
+    node.getReports().recordStorageLoss();
     node.getReports().revokeVerification();
     node.getReports().requireReport();
   }

@@ -25,6 +25,8 @@ final class NodeReportState {
   private long leaseId;
   private long leaseEpoch = StorageNode.NO_EPOCH;
   private volatile NodeProcess process = new NodeProcess(null);
+  private @Nullable UUID registeredClientId;
+  private volatile @Nullable UUID processId;
   private volatile long verifiedEpoch = StorageNode.NO_EPOCH;
   private volatile int heartbeatsSinceReport;
   private long heartbeatCount;
@@ -88,7 +90,25 @@ final class NodeReportState {
     return process;
   }
 
+  /** Implements {@link BlockService#findProcessId}. */
+  @Nullable UUID findProcessId() {
+    return processId;
+  }
+
+  /** Changes the process ID, because the disk may return with shorter replicas. */
+  synchronized void recordStorageLoss() {
+    process.recordStorageLoss();
+    UUID oldId = processId;
+    if (oldId != null) {
+      processId = new UUID(oldId.getMostSignificantBits() + 1, oldId.getLeastSignificantBits());
+    }
+  }
+
   synchronized void recordRegistration(UUID clientId) {
+    if (!clientId.equals(registeredClientId)) {
+      registeredClientId = clientId;
+      processId = clientId;
+    }
     if (!process.hasClientId(clientId)) {
       process = new NodeProcess(clientId);
     }

@@ -21,7 +21,11 @@ final class OpenBlockLocator {
 
   /** Implements {@link BlockService#findOpenBlockHolders}. */
   @Nullable OpenBlockHolders findHolders(
-      long blockId, long generationStamp, long journaledLength, BlockConstruction construction) {
+      long blockId,
+      long generationStamp,
+      long journaledLength,
+      BlockConstruction construction,
+      StoredProcesses storedProcesses) {
     context.edits.applyChanges();
     BlockRecord block = ThreadBuffers.getBuffers().block();
     if (!context.index.snapshotBlock(blockId, block)
@@ -52,7 +56,8 @@ final class OpenBlockLocator {
             : selectLengthSources(
                 block,
                 pipeline.stream().filter(replica -> !block.mayBeRewritten(replica)).toList(),
-                journaledLength);
+                journaledLength,
+                storedProcesses);
     if (!offered.isEmpty()
         && offered.size() == possibleHolders.size()
         && possibleHolders.stream().allMatch(StorageNode::isLive)) {
@@ -68,9 +73,19 @@ final class OpenBlockLocator {
   }
 
   private static List<Replica> selectLengthSources(
-      BlockRecord block, List<Replica> pipeline, long journaledLength) {
+      BlockRecord block,
+      List<Replica> pipeline,
+      long journaledLength,
+      StoredProcesses storedProcesses) {
     List<Replica> trusted =
-        pipeline.stream().filter(replica -> !mayHaveLostTail(block, replica)).toList();
+        pipeline.stream()
+            .filter(
+                replica ->
+                    !mayHaveLostTail(block, replica)
+                        || (!isUnreported(replica)
+                            && replica.length >= journaledLength
+                            && replica.node.findOpeningProcessId(block, storedProcesses) != null))
+            .toList();
     List<Replica> sources =
         trusted.stream().filter(replica -> canSupplyLength(block, replica)).toList();
     if (!sources.isEmpty()) {

@@ -145,10 +145,12 @@ final class PendingRecoveries implements BlockRecoveries {
   }
 
   @Override
-  public List<RecoveryDecision> collectDecisions(StoredAddresses storedAddresses) {
+  public List<RecoveryDecision> collectDecisions(
+      StoredAddresses storedAddresses, StoredProcesses storedProcesses) {
     List<RecoveryDecision> decisions = new ArrayList<>();
     int count = 0;
-    while (count < MAX_EVALUATIONS_PER_CALL && evaluateNextAttempt(storedAddresses, decisions)) {
+    while (count < MAX_EVALUATIONS_PER_CALL
+        && evaluateNextAttempt(storedAddresses, storedProcesses, decisions)) {
       count++;
     }
     return decisions;
@@ -156,7 +158,9 @@ final class PendingRecoveries implements BlockRecoveries {
 
   /** Returns false if none is due. The monitor, which commits need, is held for one attempt. */
   private synchronized boolean evaluateNextAttempt(
-      StoredAddresses storedAddresses, List<RecoveryDecision> decisions) {
+      StoredAddresses storedAddresses,
+      StoredProcesses storedProcesses,
+      List<RecoveryDecision> decisions) {
     long nowMillis = clock.getTimeMillis();
     Map.Entry<Long, ScheduledAttempt> entry = attemptsByBlock.firstEntry();
     if (entry == null || entry.getValue().dueMillis() > nowMillis) {
@@ -171,7 +175,8 @@ final class PendingRecoveries implements BlockRecoveries {
       resumedBlockIds.remove(blockId);
     } else if (block.recoveryId == attempt.getRecoveryId()) {
       RecoveryDecision decision =
-          attempt.findDecision(block, blockId <= lastInheritedBlockId, storedAddresses);
+          attempt.findDecision(
+              block, blockId <= lastInheritedBlockId, storedAddresses, storedProcesses);
       if (decision == null) {
         attempt.selectRecipients().forEach(node -> getQueuedBlocks(node).add(blockId));
         logIfOverdue(blockId, attempt);

@@ -133,8 +133,11 @@ final class RecoveryAttempt {
    * @param isInherited whether an earlier epoch has allocated the block
    */
   @Nullable RecoveryDecision findDecision(
-      BlockRecord block, boolean isInherited, StoredAddresses storedAddresses) {
-    if (!tryUpdateHolders(block, storedAddresses)) {
+      BlockRecord block,
+      boolean isInherited,
+      StoredAddresses storedAddresses,
+      StoredProcesses storedProcesses) {
+    if (!tryUpdateHolders(block, storedAddresses, storedProcesses)) {
       return null;
     }
     List<RecoveryHolder> awaited =
@@ -158,7 +161,8 @@ final class RecoveryAttempt {
   }
 
   /** Returns false if the registry has no index for a target. */
-  private boolean tryUpdateHolders(BlockRecord block, StoredAddresses storedAddresses) {
+  private boolean tryUpdateHolders(
+      BlockRecord block, StoredAddresses storedAddresses, StoredProcesses storedProcesses) {
     for (long targetKey : targetKeys) {
       StorageNode node = registry.findOrAddNode(targetKey);
       if (node != null) {
@@ -170,6 +174,7 @@ final class RecoveryAttempt {
     block.selectNodes(replica -> mayHaveContent(block, replica)).forEach(this::findOrAddHolder);
     for (RecoveryHolder holder : holders) {
       holder.setEndpoint(NodeEndpoints.findEndpoint(holder.getNode(), storedAddresses));
+      holder.setOpeningProcessId(holder.getNode().findOpeningProcessId(block, storedProcesses));
       holder.updateCondition(block, endpoints);
     }
     return true;

@@ -2,6 +2,7 @@ package io.qjfs.blocks;
 
 import io.qjfs.common.Epochs;
 import io.qjfs.store.BlockConstruction;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** What one {@link RecoveryAttempt} knows about one node's replica. Not thread-safe. */
@@ -33,6 +34,7 @@ final class RecoveryHolder {
   private final long[] targetKeys;
   private Condition condition = Condition.INTACT;
   private @Nullable String endpoint;
+  private @Nullable UUID openingProcessId;
   private long length;
   private long commandMillis = NO_COMMAND;
   private long resultMillis;
@@ -95,6 +97,10 @@ final class RecoveryHolder {
 
   void setEndpoint(@Nullable String endpoint) {
     this.endpoint = endpoint;
+  }
+
+  void setOpeningProcessId(@Nullable UUID openingProcessId) {
+    this.openingProcessId = openingProcessId;
   }
 
   /** Derives the condition from the node's reports, unless it has answered. */
@@ -161,6 +167,8 @@ final class RecoveryHolder {
     commandMillis = timer.getTimeMillis();
     wasIntact = condition == Condition.INTACT && node.isAmong(targetKeys);
     hadRunSinceOpening = node.getReports().getProcess().hasRunSinceOpening(block);
+    hadRunSinceOpening |=
+        openingProcessId != null && openingProcessId.equals(node.getReports().findProcessId());
     finalizedLength =
         replica != null && replica.state == ReplicaState.FINALIZED ? replica.length : NOT_FINALIZED;
   }

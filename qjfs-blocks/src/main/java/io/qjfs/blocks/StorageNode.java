@@ -2,6 +2,7 @@ package io.qjfs.blocks;
 
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,15 @@ final class StorageNode {
 
   NodeReportState getReports() {
     return reports;
+  }
+
+  /** Returns the ID of the current process if it provably has run since the block was opened. */
+  @Nullable UUID findOpeningProcessId(BlockRecord block, StoredProcesses storedProcesses) {
+    UUID processId = reports.findProcessId();
+    return processId != null
+            && storedProcesses.predatesOpening(key, processId, block.blockId, block.generationStamp)
+        ? processId
+        : null;
   }
 
   HeartbeatSchedule getHeartbeats() {

@@ -365,7 +365,12 @@ class NodeCommandTest {
       assertThat(recovery.getTruncateBlock().getNumBytes()).isEqualTo(400);
       assertThat(recovery.getBlock().getLocsCount()).isEqualTo(1);
       server.advanceSeconds(1);
-      assertThat(server.manager.findRecoveries().collectDecisions(StoredAddresses.NONE)).isEmpty();
+      assertThat(
+              server
+                  .manager
+                  .findRecoveries()
+                  .collectDecisions(StoredAddresses.NONE, StoredProcesses.NONE))
+          .isEmpty();
       assertThat(collectCommands(nodes)).isEmpty();
       server.becomeActive(recoveryId);
       assertThat(collectCommands(nodes)).isEmpty();
@@ -405,7 +410,7 @@ class NodeCommandTest {
             BlockConstruction.State.UNDER_TRUNCATION,
             recoveryId,
             server.manager.getReplicaNodeKeys(BLOCK)));
-    server.manager.findRecoveries().collectDecisions(StoredAddresses.NONE);
+    server.manager.findRecoveries().collectDecisions(StoredAddresses.NONE, StoredProcesses.NONE);
     return collectCommands(nodes);
   }
 }

@@ -156,7 +156,7 @@ class NodeIdentityTest {
         new BlockConstruction(BlockConstruction.State.UNDER_RECOVERY, 1002, new long[] {node.key});
     server.becomeActive(1);
     server.listener.onBlockChanged(BLOCK, 1001, 0, 1, recovery);
-    server.manager.findRecoveries().collectDecisions(StoredAddresses.NONE);
+    server.manager.findRecoveries().collectDecisions(StoredAddresses.NONE, StoredProcesses.NONE);
     var command = sendHeartbeat(fromHost(0), node, false).getCmds(0).getRecoveryCmd().getBlocks(0);
     request.setBlock(command.getBlock().getB());
 

@@ -38,7 +38,7 @@ class RestartedReplicaTest {
     BlockContext context = server.manager.getContext();
     PendingRecoveries recoveries = context.scheduler.getRecoveries();
     NodeCommands commands = new NodeCommands(context);
-    recoveries.collectDecisions(StoredAddresses.NONE);
+    recoveries.collectDecisions(StoredAddresses.NONE, StoredProcesses.NONE);
     recoveries.collectCommands(context.registry.findNode(node.key), commands);
 
     assertThat(commands.isEmpty()).isTrue();

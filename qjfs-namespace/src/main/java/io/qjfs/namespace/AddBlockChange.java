@@ -30,6 +30,7 @@ final class AddBlockChange extends BlockCommitChange {
   private final long[] excludedKeys;
   private long[] targetKeys = NO_NODES;
   private boolean areAddressesCommitted;
+  private boolean areProcessesCommitted;
 
   private AddBlockChange(Caller caller, byte[] bytes, MessageFields request, long[] excludedKeys)
       throws RemoteError {
@@ -58,6 +59,7 @@ final class AddBlockChange extends BlockCommitChange {
       }
       targetKeys = chooseTargets(context, leasedFile.checkLease(file));
       areAddressesCommitted = NodeAddresses.areCommitted(context, targetKeys);
+      areProcessesCommitted = ProcessRecords.areStored(context, targetKeys);
       hasAllTargets = targetKeys.length >= file.getAttributes().getReplication();
     } catch (RemoteError _) {
       hasAllTargets = false;
@@ -114,6 +116,9 @@ final class AddBlockChange extends BlockCommitChange {
         file.getId(), blockId, generationStamp, 0, BlockConstruction.ofTargets(targetKeys));
     if (!areAddressesCommitted) {
       NodeAddresses.storeAddresses(context, targetKeys, edit);
+    }
+    if (!areProcessesCommitted) {
+      ProcessRecords.storeProcesses(context, targetKeys, edit);
     }
     return encodeOutcome(blockId, generationStamp, offset, targetKeys);
   }

@@ -146,6 +146,8 @@ final class AppendChange extends PathChange {
     if (reopensLastBlock(file)) {
       edit.updateLastBlock(
           file.getId(), generationStamp, length, BlockConstruction.ofTargets(nodeKeys));
+      NodeAddresses.storeAddresses(context, nodeKeys, edit);
+      ProcessRecords.storeAppend(context, file, nodeKeys, edit);
     } else if (!startsNewBlock) {
       return;
     }

@@ -56,6 +56,7 @@ public final class ClientMethods {
     FeatureQueries.registerMethods(this);
     SafeMode.registerMethods(this, saveCheckpoint);
     addBackgroundTask(new NodeAddressExpiry());
+    addBackgroundTask(new ProcessRecordExpiry());
   }
 
   private void registerDirectoryMethods() {

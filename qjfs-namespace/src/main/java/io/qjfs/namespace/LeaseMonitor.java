@@ -46,7 +46,9 @@ final class LeaseMonitor {
       scanOpenFiles(context, recoveries, changes);
     }
     recoveries
-        .collectDecisions(nodeKey -> NodeAddresses.findAddress(context.getView(), nodeKey))
+        .collectDecisions(
+            nodeKey -> NodeAddresses.findAddress(context.getView(), nodeKey),
+            new ProcessRecords(context.getView()))
         .forEach(decision -> changes.add(new RecoveryDecisionChange(decision)));
     return changes;
   }

@@ -79,6 +79,7 @@ final class NodeAddressExpiry implements BackgroundTask {
       for (long nodeKey : nodeKeys) {
         if (!context.blocks.isNodeLive(nodeKey)) {
           NodeAddresses.removeAddress(nodeKey, edit);
+          ProcessRecords.removeNode(nodeKey, edit);
         }
       }
       return Outcomes.EMPTY;

@@ -75,7 +75,7 @@ final class NodeAddresses {
     return view.getRecord(RECORD_TYPE, encodeKey(nodeKey));
   }
 
-  private static byte[] encodeKey(long nodeKey) {
-    return ByteBuffer.allocate(Long.BYTES).putLong(nodeKey).array();
+  static byte[] encodeKey(long key) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(key).array();
   }
 }

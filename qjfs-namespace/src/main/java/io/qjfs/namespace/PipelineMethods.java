@@ -1,6 +1,7 @@
 package io.qjfs.namespace;
 
 import static io.qjfs.protocol.ProtoMessages.parseMessage;
+import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -184,6 +185,8 @@ final class PipelineMethods {
         LeasedFile.raiseLastBlockLength(file, block.length(), edit);
         long generationStamp = LeasedFile.computeNextStamp(context, file);
         edit.raiseCounters(0, 0, generationStamp);
+        ProcessRecords.replaceProcesses(
+            context, requireNonNull(file.getConstruction()).targetKeys(), edit);
         ByteBuf response = Unpooled.buffer();
         context.blocks.writeLocatedBlock(
             response,

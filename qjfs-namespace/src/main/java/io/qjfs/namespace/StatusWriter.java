@@ -269,7 +269,12 @@ final class StatusWriter {
       long generationStamp = file.getBlockGenerationStamp(index);
       long length = file.getBlockLength(index);
       OpenBlockHolders holders =
-          context.blocks.findOpenBlockHolders(blockId, generationStamp, length, construction);
+          context.blocks.findOpenBlockHolders(
+              blockId,
+              generationStamp,
+              length,
+              construction,
+              new ProcessRecords(context.getView()));
       if (holders != null) {
         // Without a location, a client fails only if the block has a positive length.
         boolean hasAddresses =

@@ -10,6 +10,7 @@ import io.qjfs.blocks.ExclusionTable;
 import io.qjfs.blocks.OpenBlockHolders;
 import io.qjfs.blocks.ReplicaExclusion;
 import io.qjfs.blocks.StoredAddresses;
+import io.qjfs.blocks.StoredProcesses;
 import io.qjfs.store.BlockConstruction;
 import java.net.InetAddress;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DatanodeStorageReportProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
@@ -184,7 +186,11 @@ public final class FakeBlockService implements BlockService {
 
   @Override
   public OpenBlockHolders findOpenBlockHolders(
-      long blockId, long generationStamp, long journaledLength, BlockConstruction construction) {
+      long blockId,
+      long generationStamp,
+      long journaledLength,
+      BlockConstruction construction,
+      StoredProcesses storedProcesses) {
     return null;
   }
 
@@ -201,6 +207,11 @@ public final class FakeBlockService implements BlockService {
   @Override
   public boolean isAwaitingReports() {
     return isAwaitingReports;
+  }
+
+  @Override
+  public UUID findProcessId(long nodeKey) {
+    return null;
   }
 
   @Override

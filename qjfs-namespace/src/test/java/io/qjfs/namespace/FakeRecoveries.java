@@ -3,6 +3,7 @@ package io.qjfs.namespace;
 import io.qjfs.blocks.BlockRecoveries;
 import io.qjfs.blocks.RecoveryDecision;
 import io.qjfs.blocks.StoredAddresses;
+import io.qjfs.blocks.StoredProcesses;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,7 +17,8 @@ final class FakeRecoveries implements BlockRecoveries {
   }
 
   @Override
-  public List<RecoveryDecision> collectDecisions(StoredAddresses storedAddresses) {
+  public List<RecoveryDecision> collectDecisions(
+      StoredAddresses storedAddresses, StoredProcesses storedProcesses) {
     List<RecoveryDecision> result = List.copyOf(decisions);
     decisions.clear();
     return result;

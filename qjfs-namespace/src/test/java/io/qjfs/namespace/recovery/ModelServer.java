@@ -32,6 +32,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.ClientNamenodeProtocol;
 import org.apache.hadoop.thirdparty.protobuf.DynamicMessage;
@@ -168,6 +169,12 @@ final class ModelServer implements AutoCloseable {
         .lookup(
             NamespaceView.ROOT_DIRECTORY, path.substring(1).getBytes(StandardCharsets.UTF_8), file);
     return file;
+  }
+
+  int countRecords(int recordType) {
+    AtomicInteger count = new AtomicInteger();
+    store.getLatestView().forEachRecord(recordType, (_, _) -> count.incrementAndGet());
+    return count.get();
   }
 
   /** Returns 0 if the file has no block. */

@@ -3,11 +3,12 @@ package io.qjfs.namespace.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.blocks.OpenBlockHolders;
-import io.qjfs.common.ExpectedFailure;
+import io.qjfs.blocks.StoredProcesses;
 import io.qjfs.namespace.recovery.ModelDataNode.Status;
 import io.qjfs.namespace.recovery.ModelReplica.State;
 import io.qjfs.store.BlockConstruction;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ReceivedDeletedBlockInfoProto.BlockStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Reads and recoveries of blocks whose stamp, state or journaled length misstates their bytes. */
 class OpenBlockScenarioTest extends ModelScenario {
   private static final int READ_COUNT = 20;
+  private static final int REOPENED_BLOCK_RECORD_TYPE = 43;
 
   private static void appendWithSameStamp(ModelFile file, long length) throws Exception {
     file.reopenFile();
@@ -172,9 +174,33 @@ class OpenBlockScenarioTest extends ModelScenario {
     assertClosesWithin(6, file, JOURNALED_LENGTH);
   }
 
-  @ExpectedFailure("closed within")
-  void recoversUnwrittenAppendWithoutSilentHolderAfterServerRestart() throws Exception {
+  private void restartNodes() {
+    cluster.nodes.forEach(ModelDataNode::stopProcess);
+    cluster.endNodeFaults();
+    cluster.advanceSeconds(4);
+  }
+
+  /** The new active has processed every report as a restarted standby. */
+  private void assertAvailableWithoutFirstHolder(ModelFile file, long length) throws Exception {
+    file.pipeline.getFirst().status = Status.FROZEN;
+    cluster.restartStandby();
+    cluster.advanceSeconds(40);
+    cluster.failOver();
+    cluster.advanceSeconds(10);
+
+    assertReadLength(file, length);
+    file.recoverLease();
+    assertClosesWithin(4, file, length);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoversUnwrittenAppendWithoutSilentHolderAfterServerRestart(boolean isBlockOlderThanNodes)
+      throws Exception {
     ModelFile file = createClosedFile(3);
+    if (isBlockOlderThanNodes) {
+      restartNodes();
+    }
     file.reopenFile();
     restartServers();
     cluster.advanceSeconds(4);
@@ -182,7 +208,65 @@ class OpenBlockScenarioTest extends ModelScenario {
 
     file.recoverLease();
 
-    assertClosesWithin(30, file, JOURNALED_LENGTH);
+    assertClosesWithin(6, file, JOURNALED_LENGTH);
+  }
+
+  @Test
+  void newActiveTrustsHoldersOfUnwrittenAppend() throws Exception {
+    ModelFile file = createClosedFile(3);
+    restartNodes();
+    file.reopenFile();
+
+    assertAvailableWithoutFirstHolder(file, JOURNALED_LENGTH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newActiveTrustsProcessesThatFinalizedBlock(boolean recoversPipeline) throws Exception {
+    ModelFile file = new ModelFile(cluster, "/file", 3);
+    file.createReplicas();
+    if (recoversPipeline) {
+      restartNodes();
+      file.setUpPipeline(file.pipeline);
+      file.updatePipeline();
+    }
+    file.syncBytes(SYNCED_LENGTH);
+    IntStream.range(0, 3).forEach(file::finalizeReplica);
+
+    assertAvailableWithoutFirstHolder(file, SYNCED_LENGTH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void distrustsProcessThatWasJournaledAfterOpening(boolean isReopened) throws Exception {
+    ModelFile file = isReopened ? createClosedFile(2) : createSyncedFile(2);
+    if (isReopened) {
+      restartNodes();
+      appendWithSameStamp(file, SYNCED_LENGTH);
+    }
+    IntStream.range(0, 2).forEach(file::finalizeReplica);
+    restartWithShorterReplica(file, file.pipeline.getFirst(), 500);
+    new ModelFile(cluster, "/other", 3).createReplicas();
+    file.pipeline.getLast().status = Status.FROZEN;
+    restartServers();
+    cluster.advanceSeconds(40);
+
+    assertReadLength(file, ModelFile.READ_FAILURE);
+    assertRecoveryWaitsFor(file.pipeline.subList(1, 2), file, "has 500 bytes");
+  }
+
+  @Test
+  void removesRecordOfReopenedBlockAfterClose() throws Exception {
+    ModelFile file = createClosedFile(3);
+    restartNodes();
+    file.reopenFile();
+    cluster.advanceSeconds(20);
+    assertThat(cluster.getActive().countRecords(REOPENED_BLOCK_RECORD_TYPE)).isOne();
+
+    file.closeFile();
+    cluster.advanceSeconds(20);
+
+    assertThat(cluster.getActive().countRecords(REOPENED_BLOCK_RECORD_TYPE)).isZero();
   }
 
   @Test
@@ -250,7 +334,11 @@ class OpenBlockScenarioTest extends ModelScenario {
 
     OpenBlockHolders holders =
         server.blocks.findOpenBlockHolders(
-            file.blockId, server.getLastBlockStamp(file.path), JOURNALED_LENGTH, recovery);
+            file.blockId,
+            server.getLastBlockStamp(file.path),
+            JOURNALED_LENGTH,
+            recovery,
+            StoredProcesses.NONE);
 
     assertThat(holders).isNotNull().extracting(OpenBlockHolders::nodeKeys).isEqualTo(new long[0]);
   }

@@ -73,7 +73,7 @@ class RecoveryModelTest {
     /** Adds the writers of HBase and Go, and power failures that shorten finalized replicas. */
     private final boolean isExtended;
 
-    /** Finalized before their node or a server restarted, so possibly shortened for that server. */
+    /** Finalized before their node restarted, so possibly shortened. */
     private final Set<ModelReplica> unprovenReplicas = new HashSet<>();
 
     Trial(ModelCluster cluster, Random random, boolean isExtended) {
@@ -216,7 +216,7 @@ class RecoveryModelTest {
       cluster.nodes.forEach(
           other -> other.isStarting |= isExtended && other.status == Status.STOPPED);
       cluster.nodes.stream()
-          .filter(other -> other.status == Status.STOPPED || fault == Fault.STANDBY_RESTART)
+          .filter(other -> other.status == Status.STOPPED)
           .flatMap(other -> other.replicas.values().stream())
           .filter(replica -> replica.state == State.FINALIZED)
           .forEach(unprovenReplicas::add);
