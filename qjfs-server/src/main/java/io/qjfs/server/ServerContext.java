@@ -47,7 +47,7 @@ record ServerContext(
         server,
         identity,
         security,
-        new FailoverControl(config, server.id(), new AdminClient(identity)),
+        new FailoverControl(config, server.id(), new AdminClient(config, identity)),
         forwardingConnector,
         new RebuildRequests(),
         new TakeoverHistory(takeoverLog),

@@ -60,7 +60,7 @@ public record ServerResources(
         DataDirectory.open(server.dataDirectory(), config.clusterId(), server.id());
     try {
       CheckpointRepository repository = openRepository(directory, config.clusterId());
-      AdminClient client = new AdminClient(identity);
+      AdminClient client = new AdminClient(config, identity);
       CheckpointTransfer transfer = new CheckpointTransfer(repository, client);
       AdminServer adminServer =
           AdminServer.start(server.getBindAddress(server.adminPort()), identity);

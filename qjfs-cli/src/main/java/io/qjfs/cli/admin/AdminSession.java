@@ -30,7 +30,7 @@ record AdminSession(ClusterConfig config, AdminClient client) {
   static AdminSession open(ConfigOptions options) throws IOException {
     ClusterConfig config = options.loadConfig();
     return new AdminSession(
-        config, new AdminClient(TlsIdentity.load(config, ClusterConfig.ADMIN_NAME)));
+        config, new AdminClient(config, TlsIdentity.load(config, ClusterConfig.ADMIN_NAME)));
   }
 
   ClusterReport collectReport() {

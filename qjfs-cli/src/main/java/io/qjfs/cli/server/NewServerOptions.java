@@ -59,7 +59,7 @@ final class NewServerOptions {
                 .formatted(server.id(), markFile));
       }
     }
-    AdminClient client = new AdminClient(TlsIdentity.load(config, servers.getFirst().id()));
+    AdminClient client = new AdminClient(config, TlsIdentity.load(config, servers.getFirst().id()));
     ClusterReport report = new ClusterReporter(config, client).collectReport();
     for (JournalProcessStatus status : ServerReport.getStatuses(report.journalServers())) {
       if (status.journal() != null) {

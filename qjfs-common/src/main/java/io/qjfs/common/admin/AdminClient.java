@@ -3,6 +3,8 @@ package io.qjfs.common.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.util.NetUtil;
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.ServerConfig;
 import io.qjfs.common.tls.MemberRole;
 import io.qjfs.common.tls.TlsIdentity;
 import java.io.IOException;
@@ -13,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
@@ -27,6 +30,7 @@ public final class AdminClient {
   private static final int MAX_REPLY_BYTES = 16 << 20;
 
   private final SSLSocketFactory socketFactory;
+  private final List<ServerConfig> servers;
 
   public AdminClient(TlsIdentity identity) {
     this(identity, MemberRole.NAMESPACE_SERVER, MemberRole.JOURNAL_SERVER);
@@ -34,7 +38,20 @@ public final class AdminClient {
 
   /** Creates a client that calls only servers with one of {@code serverRoles}. */
   public AdminClient(TlsIdentity identity, MemberRole... serverRoles) {
+    this(identity, List.of(), serverRoles);
+  }
+
+  /**
+   * Creates a client whose calls to a configured address are refused by any other server, so that
+   * two addresses that lead to one server do not count as two.
+   */
+  public AdminClient(ClusterConfig config, TlsIdentity identity) {
+    this(identity, config.getServers(), MemberRole.NAMESPACE_SERVER, MemberRole.JOURNAL_SERVER);
+  }
+
+  private AdminClient(TlsIdentity identity, List<ServerConfig> servers, MemberRole... serverRoles) {
     this.socketFactory = identity.newJdkContext(serverRoles).getSocketFactory();
+    this.servers = servers;
   }
 
   /** Makes a call without arguments. */
@@ -87,6 +104,11 @@ public final class AdminClient {
     connection.setConnectTimeout(Math.clamp(timeout.toMillis(), 1, MAX_CONNECT_TIMEOUT_MILLIS));
     connection.setReadTimeout(Math.clamp(timeout.toMillis(), 1, Integer.MAX_VALUE));
     connection.setRequestProperty("Content-Type", contentType);
+    for (ServerConfig server : servers) {
+      if (server.isAdminAddress(address)) {
+        connection.setRequestProperty(AdminServer.SERVER_ID_HEADER, server.id());
+      }
+    }
     connection.setDoOutput(true);
     // Streaming mode also prevents the JDK from sending the request a second time.
     connection.setFixedLengthStreamingMode(body.length);

@@ -8,6 +8,7 @@ public final class AdminException extends IOException {
   public static final int FORBIDDEN = 403;
   public static final int NOT_FOUND = 404;
   public static final int CONFLICT = 409;
+  public static final int MISDIRECTED_REQUEST = 421;
   public static final int INTERNAL_ERROR = 500;
   public static final int UNAVAILABLE = 503;
 

@@ -37,6 +37,7 @@ public final class AdminServer implements AutoCloseable {
   public static final long UNKNOWN_LENGTH = -1;
 
   static final String PATH_PREFIX = "/v1";
+  static final String SERVER_ID_HEADER = "Qjfs-Server-Id";
   private static final int MAX_REQUEST_BYTES = 64 << 10;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(AdminServer.class);
@@ -161,9 +162,20 @@ public final class AdminServer implements AutoCloseable {
     }
   }
 
+  private void checkServerId(HttpExchange exchange) throws AdminException {
+    String expectedId = exchange.getRequestHeaders().getFirst(SERVER_ID_HEADER);
+    if (expectedId != null && !expectedId.equals(identity.getName())) {
+      throw new AdminException(
+          AdminException.MISDIRECTED_REQUEST,
+          "The address of %s leads to %s; check its host and admin-port"
+              .formatted(expectedId, identity.getName()));
+    }
+  }
+
   private void handleExchange(HttpExchange exchange) throws IOException {
     String path = exchange.getRequestURI().getPath();
     try {
+      checkServerId(exchange);
       Route route = routes.get(path);
       if (route == null) {
         throw new AdminException(

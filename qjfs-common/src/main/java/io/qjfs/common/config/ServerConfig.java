@@ -1,5 +1,7 @@
 package io.qjfs.common.config;
 
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Map;
@@ -31,5 +33,12 @@ public sealed interface ServerConfig permits NamespaceServerConfig, JournalServe
 
   default InetSocketAddress getAdminAddress() {
     return new InetSocketAddress(host(), adminPort());
+  }
+
+  /** Recognizes a result of {@link #getAdminAddress} without resolving the host name. */
+  default boolean isAdminAddress(InetSocketAddress address) {
+    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host());
+    return address.getPort() == adminPort()
+        && address.getHostString().equals(literal == null ? host() : literal.getHostAddress());
   }
 }

@@ -144,6 +144,11 @@ public final class TlsIdentity {
     return Files.exists(PemFiles.getCertificateFile(directory, name));
   }
 
+  /** Returns the server ID or {@link ClusterConfig#ADMIN_NAME}. */
+  public String getName() {
+    return name;
+  }
+
   /** Writes {@code NAME.crt} and {@code NAME.key}. */
   public void save(Path directory) throws IOException {
     PemFiles.writeKeyAndCertificate(directory, name, key, chain[0]);

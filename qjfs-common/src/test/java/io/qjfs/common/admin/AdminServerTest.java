@@ -51,6 +51,26 @@ class AdminServerTest {
   }
 
   @Test
+  void refusesCallThatIsAddressedToAnotherServer() throws IOException {
+    ClusterConfig config =
+        ClusterConfig.parse(
+            """
+            cluster-id: test
+            namespace-servers: [{id: ns1, host: localhost, admin-port: %1$d}]
+            journal-servers: [{id: jn1, host: 127.0.0.1, admin-port: %1$d}]
+            """
+                .formatted(server.getAddress().getPort()),
+            Path.of("."));
+    var clusterClient = new AdminClient(config, AUTHORITY.issueIdentity("admin"));
+    server.addHandler("/id", () -> "ns1");
+    InetSocketAddress ownAddress = config.getServer("ns1").getAdminAddress();
+    InetSocketAddress otherAddress = config.getServer("jn1").getAdminAddress();
+    assertThat(clusterClient.call(ownAddress, "/id", String.class, TIMEOUT)).isEqualTo("ns1");
+    assertThatThrownBy(() -> clusterClient.call(otherAddress, "/id", String.class, TIMEOUT))
+        .hasMessageContaining("The address of jn1 leads to ns1");
+  }
+
+  @Test
   void servesCallsConcurrently() throws Exception {
     CyclicBarrier barrier = new CyclicBarrier(8);
     server.addHandler(

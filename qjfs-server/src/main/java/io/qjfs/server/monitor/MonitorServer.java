@@ -75,7 +75,7 @@ public final class MonitorServer implements AutoCloseable {
   public static MonitorServer startForNamespaceServer(
       ClusterConfig config, String id, Supplier<NamespaceServerStatus> status) throws IOException {
     ClusterReporter reporter =
-        new ClusterReporter(config, new AdminClient(TlsIdentity.load(config, id)));
+        new ClusterReporter(config, new AdminClient(config, TlsIdentity.load(config, id)));
     MonitorServer monitor =
         new MonitorServer(
             config.getServer(id),
