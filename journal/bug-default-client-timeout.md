@@ -10,5 +10,7 @@
 - **Tests.** The `defaultFiles` tests of `ClientRetryTest`.
 - **Rejected.** A table of counts fails for any count that it lacks. Prefixing the count to a number also shortens YARN's timeout.
   Naming the provider fails every task that lacks its jar.
-- **Cost.** Hadoop 2 cannot expand the value. Another HA nameservice in the same files gets the 5 s. Connection attempts of the
-  whole JVM time out after 3 s instead of 20 s.
+- **Cost.** Hadoop 2 cannot expand the value. Another HA nameservice in the same files gets the 5 s.
+- **A mistake of the first fix.** It also shortened the connection attempts of the whole JVM from 20 s to 3 s, as a reviewing model found.
+  Hadoop keeps that timeout per socket factory, so the same expansion now selects both the timeout and the JDK's factory for failover
+  proxies. Their copy of the configuration does not name the nameservice, so other HA nameservices cannot be excluded.

@@ -6,4 +6,4 @@
   the soft limit, which a cold start can exceed. The benchmark's case was not isolated.
 - **Effect.** The lease ends as it does for any pause, and the other server takes over. Nothing is lost.
 - **Not tried.** Committing the maximum heap at the start costs 6 GiB per server. A longer lease timeout delays real takeovers.
-- **Test.** None: the stall depends on the machine's memory, and a failover is the right response to an injected pause.
+- **Test.** `HeapCommitTest`, an expected failure, shows only that the heap can grow during service. The stall depends on the machine.

@@ -24,7 +24,8 @@ moves forward. An earlier release replays all of this to the same digest, becaus
 
 **Cost.** 224 MiB for a full default table, and one more hash lookup for a call that may be a retry. By reading, an earlier release
 that becomes active and repeats a stamped outcome shows the stamp at the end of an error message, and takes it for an
-unknown `addBlock` target, which it omits once it has run for 30 s.
+unknown `addBlock` target, which it omits once it has run for 30 s. A second reading of the decoders of all three releases found no
+other effect: the other results end before the stamp, or skip it as an unknown field.
 
 ## What no server can decide
 

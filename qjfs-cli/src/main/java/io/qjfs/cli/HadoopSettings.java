@@ -27,7 +27,6 @@ public final class HadoopSettings {
   public static HadoopSiteFiles createClientFiles(ClusterConfig config) {
     HadoopSiteFiles files = createCommonClientFiles(config);
     putFailoverProxyTimeout(files);
-    files.core().put("ipc.client.connect.timeout", "3000");
     // A call outlasts two minutes of refusals. 600 timeouts stay below the retry table's hour.
     putRetryPolicy(files, 200, 600);
     return files;
@@ -44,13 +43,20 @@ public final class HadoopSettings {
     files.hdfs().put("dfs.client.failover.connection.retries.on.timeouts", "-1");
     // Hadoop's default, for a program that does not load core-default.xml.
     files.core().put(retriesKey, "45");
-    files
-        .core()
-        .put(
-            "ipc.client.rpc-timeout.ms",
-            "${qjfs.rpc-timeout.${env.QJFS_UNSET${" + retriesKey + "}-ms}}");
+    String selector = "${env.QJFS_UNSET${" + retriesKey + "}-ms}";
+    files.core().put("ipc.client.rpc-timeout.ms", "${qjfs.rpc-timeout." + selector + "}");
     files.core().put("qjfs.rpc-timeout.ms", "120000");
     files.core().put("qjfs.rpc-timeout.1-ms", "5000");
+    files.core().put("ipc.client.connect.timeout", "${qjfs.connect-timeout." + selector + "}");
+    files.core().put("qjfs.connect-timeout.ms", "20000");
+    files.core().put("qjfs.connect-timeout.1-ms", "3000");
+    // All users of a socket factory share the first one's connection timeout. An empty class name
+    // selects the JDK's factory.
+    files
+        .core()
+        .put("hadoop.rpc.socket.factory.class.default", "${qjfs.socket-factory." + selector + "}");
+    files.core().put("qjfs.socket-factory.ms", "org.apache.hadoop.net.StandardSocketFactory");
+    files.core().put("qjfs.socket-factory.1-ms", "${env.QJFS_UNSET-}");
   }
 
   /** For clients that use no other HDFS cluster: every HDFS call times out after 1 s of silence. */
@@ -127,6 +133,7 @@ public final class HadoopSettings {
     // Lets the node start without HTTPS. qjfs sends no client to its HTTP port, and the data port
     // demands SASL regardless of this key.
     files.hdfs().put("ignore.secure.ports.for.testing", "true");
+    files.hdfs().put("dfs.datanode.http.address", "127.0.0.1:9864");
   }
 
   private static HadoopSiteFiles createCommonFiles(ClusterConfig config) {

@@ -7,6 +7,7 @@ import java.net.InetAddress;
 import java.security.MessageDigest;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +109,37 @@ public final class Authentication {
     return trustedNetworks.test(address);
   }
 
+  String describeSimpleRefusal(InetAddress address) {
+    return saslAcceptor != null
+        ? "SIMPLE authentication is not enabled. Available: [TOKEN, KERBEROS]"
+        : "Client address=" + address.getHostAddress() + " is not in a trusted network";
+  }
+
+  /**
+   * Applies this policy to a caller whom another server has authenticated. The result has this
+   * server's groups, or fails with a {@link RemoteError}.
+   */
+  public CompletableFuture<Caller> authorizeForwardedCaller(Caller caller) {
+    InetAddress address = caller.remoteAddress();
+    if ((saslAcceptor == null || caller.authenticationMethod() == AuthenticationMethod.SIMPLE)
+        && !isSimpleAllowed(address)) {
+      return CompletableFuture.failedFuture(
+          new RemoteError(ErrorType.ACCESS_CONTROL, describeSimpleRefusal(address)));
+    }
+    return groupResolver
+        .resolveGroups(caller.user())
+        .thenCompose(
+            groups -> {
+              try {
+                Caller resolved = caller.withGroups(groups);
+                authorizeImpersonation(resolved);
+                return CompletableFuture.completedFuture(resolved);
+              } catch (RemoteError e) {
+                return CompletableFuture.failedFuture(e);
+              }
+            });
+  }
+
   /** A Kerberos client that falls back to simple authentication states its full principal. */
   UserNames resolveSimpleNames(UserNames statedNames) throws RemoteError {
     UserNames names = statedNames;
@@ -151,13 +183,7 @@ public final class Authentication {
     if (groups.equals(caller.groups())) {
       return caller;
     }
-    Caller refreshed =
-        new Caller(
-            caller.user(),
-            groups,
-            caller.remoteAddress(),
-            caller.authenticationMethod(),
-            caller.realUser());
+    Caller refreshed = caller.withGroups(groups);
     authorizeImpersonation(refreshed);
     return refreshed;
   }

@@ -32,6 +32,10 @@ public record Caller(
         user, Set.of(groups), InetAddress.getLoopbackAddress(), AuthenticationMethod.SIMPLE, null);
   }
 
+  Caller withGroups(Set<String> newGroups) {
+    return new Caller(user, newGroups, remoteAddress, authenticationMethod, realUser);
+  }
+
   /** Returns whether the name service has neither confirmed nor excluded a membership. */
   public boolean isMembershipUnknown(String group) {
     return !groups.contains(group)

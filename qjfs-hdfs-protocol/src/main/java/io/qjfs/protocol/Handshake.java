@@ -79,10 +79,7 @@ final class Handshake {
 
   private void selectSimple() throws FatalRpcException {
     if (!authentication.isSimpleAllowed(address)) {
-      throw FatalRpcException.createUnauthorized(
-          authentication.getSaslAcceptor() != null
-              ? "SIMPLE authentication is not enabled. Available: [TOKEN, KERBEROS]"
-              : "Client address=" + address.getHostAddress() + " is not in a trusted network");
+      throw FatalRpcException.createUnauthorized(authentication.describeSimpleRefusal(address));
     }
     exchange = null;
     state = State.CONTEXT;

@@ -126,6 +126,18 @@ class RpcLimitsTest {
   }
 
   @Test
+  void silentClientsReleaseTheBudgetForLargeFrames() throws Exception {
+    try (TestServer server =
+        new TestServer(new RpcLimits(99, 1 << 20, 999, 1 << 20, LONG, SHORT))) {
+      for (int count = 0; count < 6; count++) {
+        server.connectAs("alice").sendBytes(new byte[] {0, 15, 0, 0, 5});
+      }
+      // Each times out only after it has obtained the budget.
+      server.waitUntil(statistics -> statistics.limitedConnections() == 6);
+    }
+  }
+
+  @Test
   void closesIdleConnectionsUnlessACallIsOutstanding() throws Exception {
     Duration idleTimeout = Duration.ofSeconds(2);
     try (TestServer server =

@@ -152,7 +152,11 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
             new HandoverPolicy(
                 config.storage().heartbeatInterval(), context.takeovers()::logHandover),
             System::nanoTime);
-    forwarding = new ForwardingService(context.server().id(), context.forwardingConnector());
+    forwarding =
+        new ForwardingService(
+            context.server().id(),
+            context.forwardingConnector(),
+            context::authorizeForwardedCaller);
     journal = connectJournal();
     journalStatus = callJournal(JournalClient::getStatus);
     var descriptors = new DescriptorBudget(Transport.getDescriptorLimit());

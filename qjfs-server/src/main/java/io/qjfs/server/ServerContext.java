@@ -1,12 +1,16 @@
 package io.qjfs.server;
 
+import io.qjfs.common.Failures;
 import io.qjfs.common.admin.AdminClient;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.common.tls.TlsIdentity;
+import io.qjfs.protocol.Caller;
+import io.qjfs.protocol.RemoteError;
 import io.qjfs.server.forwarding.AdminPortConnector;
 import io.qjfs.server.forwarding.ForwardingChannel;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,12 +54,26 @@ record ServerContext(
         new FailoverControl(config, server.id(), new AdminClient(config, identity)),
         forwardingConnector,
         new RebuildRequests(),
-        new TakeoverHistory(takeoverLog),
+        new TakeoverHistory(server.dataDirectory(), takeoverLog),
         CallRecorders.open(config, server.id()));
+  }
+
+  CompletableFuture<Caller> authorizeForwardedCaller(Caller caller) {
+    return security
+        .getClientAuthentication()
+        .authorizeForwardedCaller(caller)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null
+                  && Failures.unwrapFailure(failure) instanceof RemoteError refusal) {
+                recorders.auditLog().recordDenial(caller, "connect", refusal);
+              }
+            });
   }
 
   @Override
   public void close() {
+    takeovers.close();
     recorders.close();
   }
 }

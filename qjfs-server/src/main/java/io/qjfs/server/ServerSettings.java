@@ -8,6 +8,7 @@ import io.qjfs.common.config.StorageConfig;
 import io.qjfs.namespace.NamespaceOptions;
 import io.qjfs.server.monitor.AuditLog;
 import io.qjfs.server.retry.RetryLimits;
+import io.qjfs.server.retry.RetryTable;
 import io.qjfs.store.BlockListener;
 import io.qjfs.store.InodeAttributes;
 import io.qjfs.store.NamespaceStore;
@@ -22,6 +23,11 @@ final class ServerSettings {
 
   /** The default limit is at least this fraction of a machine too small for the maximum heap. */
   private static final int MIN_LIMIT_DIVISOR = 8;
+
+  /** No client record expires while all of them fit this fraction of the memory limit. */
+  private static final int RETAINED_CLIENTS_DIVISOR = 256;
+
+  private static final int MAX_RETAINED_CLIENT_COUNT = 1 << 22;
 
   static final int STORAGE_THREAD_COUNT = Math.clamp(CORE_COUNT / 4, 1, 8);
   static final int CHECKPOINT_THREAD_COUNT = Math.clamp(CORE_COUNT / 4, 2, 16);
@@ -61,7 +67,7 @@ final class ServerSettings {
 
   static long getMemoryLimitBytes(ClusterConfig config, long totalBytes, long maxHeapBytes) {
     long reservedBytes =
-        maxHeapBytes + getRetryLimits(config).getMaxOutcomeBytes() + OVERHEAD_BYTES;
+        maxHeapBytes + getRetryLimits(config, 0).getMaxOutcomeBytes() + OVERHEAD_BYTES;
     return config
         .resources()
         .memoryLimitBytes()
@@ -69,10 +75,18 @@ final class ServerSettings {
   }
 
   static RetryLimits getRetryLimits(ClusterConfig config) {
+    long retainedBytes = getMemoryLimitBytes(config) / RETAINED_CLIENTS_DIVISOR;
+    return getRetryLimits(
+        config,
+        (int) Math.min(retainedBytes / RetryTable.CLIENT_RECORD_BYTES, MAX_RETAINED_CLIENT_COUNT));
+  }
+
+  private static RetryLimits getRetryLimits(ClusterConfig config, int retainedClientCount) {
     return new RetryLimits(
         config.resources().retryTableOutcomes(),
         RetryLimits.DEFAULT.maxClientCount(),
-        RetryLimits.DEFAULT.clientExpiryMillis());
+        RetryLimits.DEFAULT.clientExpiryMillis(),
+        retainedClientCount);
   }
 
   static BlockOptions getBlockOptions(ClusterConfig config) {

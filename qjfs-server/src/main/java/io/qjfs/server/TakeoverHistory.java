@@ -11,6 +11,7 @@ import io.qjfs.server.status.NamespaceServerStatus.ClientPhases;
 import io.qjfs.server.status.NamespaceServerStatus.Takeover;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /** Logs the phases of every takeover and retains the recent ones. Thread-safe. */
-final class TakeoverHistory {
+final class TakeoverHistory implements AutoCloseable {
   private static final int RETAINED_COUNT = 16;
 
   /** Long enough for clients to leave a frozen server after their timeout of 1 s. */
@@ -29,11 +30,15 @@ final class TakeoverHistory {
       ManagementFactory.getCompilationMXBean();
 
   private final Logger log;
+  private final TakeoverFile file;
   private final TreeMap<Long, Takeover> takeoversByEpoch = new TreeMap<>();
   private volatile ClientPhaseMeter meter = new ClientPhaseMeter(System.nanoTime());
 
-  TakeoverHistory(Logger log) {
+  TakeoverHistory(Path dataDirectory, Logger log) {
     this.log = log;
+    file = new TakeoverFile(dataDirectory, log);
+    file.readTakeovers()
+        .forEach(takeover -> takeoversByEpoch.put(takeover.phases().epoch(), takeover));
   }
 
   /** Call it at the promotion, before any call is served. */
@@ -88,11 +93,17 @@ final class TakeoverHistory {
     return List.copyOf(takeoversByEpoch.values());
   }
 
-  private synchronized void putTakeover(Takeover takeover) {
+  synchronized void putTakeover(Takeover takeover) {
     takeoversByEpoch.put(takeover.phases().epoch(), takeover);
     if (takeoversByEpoch.size() > RETAINED_COUNT) {
       takeoversByEpoch.pollFirstEntry();
     }
+    file.submitTakeovers(getTakeovers());
+  }
+
+  @Override
+  public void close() {
+    file.close();
   }
 
   private static void sampleConnections(

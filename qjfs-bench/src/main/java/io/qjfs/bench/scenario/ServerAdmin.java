@@ -61,7 +61,9 @@ final class ServerAdmin implements ServerProbe {
     return status;
   }
 
-  /** Returns the takeovers in every status so far, because a restarted server forgets its own. */
+  /**
+   * Returns the takeovers in every status so far, because a server retains only its recent ones.
+   */
   List<Takeover> getSeenTakeovers(long startMillis) {
     return takeoversByEpoch.values().stream()
         .filter(takeover -> takeover.timeMillis() >= startMillis)

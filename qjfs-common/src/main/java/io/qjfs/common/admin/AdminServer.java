@@ -208,6 +208,6 @@ public final class AdminServer implements AutoCloseable {
           0);
       exchange.getResponseBody().write(Failures.describeFailure(cause).getBytes(UTF_8));
     }
-    exchange.close();
+    HttpServers.finishExchange(exchange);
   }
 }

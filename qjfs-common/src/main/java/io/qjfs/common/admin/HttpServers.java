@@ -1,10 +1,15 @@
 package io.qjfs.common.admin;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -50,5 +55,31 @@ public final class HttpServers {
         TimeUnit.MINUTES,
         new SynchronousQueue<>(),
         Thread.ofPlatform().daemon().name(name + "-", 0).factory());
+  }
+
+  /** Interrupts each task after {@code timeout}, which closes the socket that blocks it. */
+  public static Executor addTimeout(Executor executor, Duration timeout) {
+    return task -> {
+      var future = new FutureTask<>(task, true);
+      var completion = new CompletableFuture<Boolean>();
+      executor.execute(
+          () -> {
+            future.run();
+            completion.complete(true);
+          });
+      completion
+          .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+          .exceptionally(_ -> future.cancel(true));
+    };
+  }
+
+  /**
+   * Replaces {@link HttpExchange#close}, which hides a failure from the server. The connection
+   * would then count toward {@link #MAX_CONNECTIONS} for ever. The handler must propagate the
+   * exception.
+   */
+  public static void finishExchange(HttpExchange exchange) throws IOException {
+    exchange.getRequestBody().close();
+    exchange.getResponseBody().close();
   }
 }

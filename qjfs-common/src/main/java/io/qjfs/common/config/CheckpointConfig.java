@@ -11,5 +11,5 @@ import java.time.Duration;
  */
 public record CheckpointConfig(
     @Default("20000000") @Range(min = 1) long intervalEdits,
-    @Default("1h") Duration interval,
+    @Default("1h") @Range(min = 1) Duration interval,
     @Default("8000000") long retainedEdits) {}

@@ -148,14 +148,18 @@ public record ClusterConfig(
     }
   }
 
+  private static void checkHost(String key, String host) {
+    if (!host.matches("[A-Za-z0-9._:-]+")) {
+      throw new InvalidValueException(
+          key, "invalid value '%s': expected a host name or an IP address".formatted(host));
+    }
+  }
+
   private static void checkServer(String listKey, ServerConfig server, Map<String, String> owners) {
     String prefix = listKey + "." + server.id() + ".";
     checkIdentifier(prefix + "id", server.id());
-    if (!server.host().matches("[A-Za-z0-9._:-]+")) {
-      throw new InvalidValueException(
-          prefix + "host",
-          "invalid value '%s': expected a host name or an IP address".formatted(server.host()));
-    }
+    checkHost(prefix + "host", server.host());
+    server.bindHost().ifPresent(host -> checkHost(prefix + "bind-host", host));
     Map<String, String> resources = new LinkedHashMap<>();
     resources.put("id", "ID " + server.id());
     server

@@ -4,6 +4,7 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -101,14 +102,16 @@ final class ConfigBinder {
   private Object bindComponent(RecordComponent component, Node node, String key) {
     Object value = bindValue(component.getGenericType(), node, key);
     Object content = value instanceof Optional<?> optional ? optional.orElse(null) : value;
-    if (content instanceof Number number) {
-      Range range = component.getAnnotation(Range.class);
+    Range range = component.getAnnotation(Range.class);
+    Object magnitude = content instanceof Duration duration ? duration.toMillis() : content;
+    if (magnitude instanceof Number number) {
+      String unit = content instanceof Duration ? "ms" : "";
       long minimum = range == null ? 0 : range.min();
       if (number.doubleValue() < minimum) {
-        throw createError(node, key, "%s is below the minimum %d".formatted(number, minimum));
+        throw createError(node, key, number + unit + " is below the minimum " + minimum + unit);
       }
       if (range != null && number.doubleValue() > range.max()) {
-        throw createError(node, key, "%s exceeds the maximum %d".formatted(number, range.max()));
+        throw createError(node, key, number + unit + " exceeds the maximum " + range.max() + unit);
       }
     }
     return value;
@@ -128,7 +131,7 @@ final class ConfigBinder {
     if (valueClass.isRecord()) {
       return bindRecord(valueClass, node, key);
     }
-    if (!(node instanceof ScalarNode scalar) || isNull(node)) {
+    if (!(node instanceof ScalarNode scalar) || isNull(node) || scalar.getValue().isBlank()) {
       throw createError(node, key, "expected one value");
     }
     try {

@@ -13,5 +13,5 @@ import java.time.Duration;
  */
 public record JournalConfig(
     @Default("/dev/shm/qjfs") Path markDirectory,
-    @Default("400ms") Duration leaseTimeout,
+    @Default("400ms") @Range(min = 20, max = Range.HOUR_MILLIS) Duration leaseTimeout,
     @Default("33554432") @Range(min = 4096, max = 1 << 27) int segmentBytes) {}

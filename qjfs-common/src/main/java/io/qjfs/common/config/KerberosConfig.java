@@ -30,12 +30,12 @@ public record KerberosConfig(
     Path keytab,
     @Default("privacy") Protection protection,
     List<String> principalRules,
-    @Default("24h") Duration tokenRenewInterval,
-    @Default("168h") Duration tokenMaxLifetime,
+    @Default("24h") @Range(min = 1000) Duration tokenRenewInterval,
+    @Default("168h") @Range(min = 1000) Duration tokenMaxLifetime,
     @Default("true") boolean secureStorage,
     Optional<String> dataNodePrincipal,
     @Default("/etc/security/keytabs/dn.service.keytab") Path dataNodeKeytab,
-    @Default("10h") Duration blockTokenLifetime,
+    @Default("10h") @Range(min = 1000) Duration blockTokenLifetime,
     @Default("false") boolean encryptDataTransfer) {
   private static final String PRINCIPAL_PATTERN = "[^/@]+/[^/@]+@[^/@]+";
 
@@ -54,9 +54,6 @@ public record KerberosConfig(
     if (dataNodePrincipal.isPresent() && !dataNodePrincipal.get().matches(PRINCIPAL_PATTERN)) {
       throw new InvalidValueException(
           "data-node-principal", "expected SERVICE/HOST@REALM, such as dn/_HOST@EXAMPLE.COM");
-    }
-    if (blockTokenLifetime.toSeconds() < 1) {
-      throw new InvalidValueException("block-token-lifetime", "expected at least 1s");
     }
     if (principalRules.isEmpty()) {
       principalRules = List.of("DEFAULT");

@@ -21,14 +21,22 @@ public record NamespaceConfig(
     Optional<String> superuser,
     @Default("supergroup") String supergroup,
     @Default("3") @Range(min = 1, max = 512) int defaultReplication,
-    @Default("134217728") @Range(min = 1) long defaultBlockSize,
-    @Default("1048576") long minBlockSize,
+    @Default("134217728") @Range(min = 1, max = 1L << 40) long defaultBlockSize,
+    @Default("1048576") @Range(max = 1L << 40) long minBlockSize,
     @Default("1048576") @Range(min = 1) int maxDirectoryEntries,
-    @Default("1m") Duration leaseSoftLimit,
-    @Default("20m") Duration leaseHardLimit,
+    @Default("1m") @Range(min = 1) Duration leaseSoftLimit,
+    @Default("20m") @Range(min = 1000) Duration leaseHardLimit,
     @Default("0s") Duration trashInterval,
     @Default("true") boolean closeWaitsForReport,
     @Default("false") boolean handoverPreconnect) {
+
+  public NamespaceConfig {
+    // A client demands a multiple of its checksum chunk.
+    if (defaultBlockSize < minBlockSize || defaultBlockSize % 512 != 0) {
+      throw new InvalidValueException(
+          "default-block-size", "expected a multiple of 512 that is at least min-block-size");
+    }
+  }
 
   public String getSuperuser() {
     return superuser.orElseGet(() -> System.getProperty("user.name"));

@@ -16,19 +16,16 @@ import java.util.Map;
  * @param topology the rack of each storage node, by IP address or host name
  */
 public record StorageConfig(
-    @Default("3s") Duration heartbeatInterval,
-    @Default("30s") Duration staleTimeout,
-    @Default("10m") Duration deadTimeout,
-    @Default("2m") Duration transferTimeout,
+    @Default("3s") @Range(min = 1, max = Range.HOUR_MILLIS) Duration heartbeatInterval,
+    @Default("30s") @Range(max = Range.DECADE_MILLIS) Duration staleTimeout,
+    @Default("10m") @Range(max = Range.DECADE_MILLIS) Duration deadTimeout,
+    @Default("2m") @Range(min = 1000, max = Range.DECADE_MILLIS) Duration transferTimeout,
     @Default("8") @Range(min = 1, max = 10_000) int maxTransfersPerNode,
     @Default("0") @Range(max = 256) int reportThreads,
     @Default("32") @Range(min = 1, max = 1024) int maxReportLeases,
     Map<String, String> topology) {
 
   public StorageConfig {
-    if (heartbeatInterval.toMillis() < 1) {
-      throw new InvalidValueException("heartbeat-interval", "expected at least 1ms");
-    }
     if (staleTimeout.compareTo(heartbeatInterval) <= 0) {
       throw new InvalidValueException("stale-timeout", "expected more than heartbeat-interval");
     }

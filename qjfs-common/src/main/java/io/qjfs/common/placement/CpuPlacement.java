@@ -27,7 +27,8 @@ public final class CpuPlacement {
   private static final AtomicBoolean SHOULD_START = new AtomicBoolean(true);
 
   private static final Map<Integer, LoopThread> LOOPS = new ConcurrentHashMap<>();
-  private static final CpuSystem SYSTEM = new LinuxCpuSystem(Path.of("/sys/devices/system/cpu"));
+  private static final CpuSystem SYSTEM =
+      new LinuxCpuSystem(Path.of("/dev/shm/qjfs-cpus-" + System.getProperty("user.name")));
   private static final PauseControl PAUSE_CONTROL = new PauseControl(SYSTEM, System.nanoTime());
 
   /** Bound while a thread creates servers without real clients, whose loops reserve no CPU. */

@@ -4,7 +4,11 @@ import io.qjfs.common.Libc;
 import io.qjfs.common.ThreadScheduling;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,14 +17,16 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 
 /**
- * Reads {@code /proc}. The lock of a CPU is an advisory lock on its directory in sysfs, which needs
- * no file of its own and no privilege, and ends with the process. The pause lock is on the parent
- * directory.
+ * Reads {@code /proc}. The lock of a CPU is an advisory lock on a subdirectory of a private
+ * directory, and ends with the process. The pause lock is on the private directory itself.
  */
 final class LinuxCpuSystem implements CpuSystem {
   private static final Path THREADS_DIRECTORY = Path.of("/proc/self/task");
+  private static final Set<PosixFilePermission> OWNER_ONLY =
+      PosixFilePermissions.fromString("rwx------");
   private static final long NANOS_PER_TICK = 10_000_000;
   private static final int NICE_FIELD_INDEX = 2;
   private static final int IDLE_FIELD_INDEX = 4;
@@ -41,7 +47,7 @@ final class LinuxCpuSystem implements CpuSystem {
   private final Set<Integer> heldLockIds = new HashSet<>();
   private final Path cpuDirectory;
 
-  /** {@code cpuDirectory} contains {@code cpu0}, {@code cpu1} and so on. */
+  /** Creates {@code cpuDirectory} when it first needs a lock. */
   LinuxCpuSystem(Path cpuDirectory) {
     this.cpuDirectory = cpuDirectory;
   }
@@ -127,10 +133,29 @@ final class LinuxCpuSystem implements CpuSystem {
   }
 
   private int getDescriptor(int lockId) {
-    return lockDescriptors.computeIfAbsent(
-        lockId,
-        id ->
-            Libc.open(
-                id == PAUSE_LOCK_ID ? cpuDirectory : cpuDirectory.resolve("cpu" + id), O_CLOEXEC));
+    return lockDescriptors.computeIfAbsent(lockId, this::openLock);
+  }
+
+  /** Returns -1 for a lock that another user could hold, which then is neither taken nor obeyed. */
+  private int openLock(int lockId) {
+    try {
+      Files.createDirectories(cpuDirectory, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
+      PosixFileAttributes attributes =
+          Files.readAttributes(cpuDirectory, PosixFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+      if (!attributes.permissions().equals(OWNER_ONLY)
+          || !attributes.owner().equals(Files.getOwner(THREADS_DIRECTORY))) {
+        throw new IOException(cpuDirectory + " is accessible to another user");
+      }
+      return Libc.open(
+          lockId == PAUSE_LOCK_ID
+              ? cpuDirectory
+              : Files.createDirectories(cpuDirectory.resolve("cpu" + lockId)),
+          O_CLOEXEC);
+    } catch (IOException e) {
+      if (!lockDescriptors.containsValue(-1)) {
+        LoggerFactory.getLogger(CpuPlacement.class).warn("Cannot reserve CPUs: {}", e.toString());
+      }
+      return -1;
+    }
   }
 }

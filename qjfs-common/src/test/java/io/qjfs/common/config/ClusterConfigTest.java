@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterConfigTest {
   private static final String MINIMAL =
@@ -91,6 +92,34 @@ class ClusterConfigTest {
     assertThatThrownBy(() -> loadConfig(MINIMAL + extraLine))
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "journal.lease-timeout=0s",
+        "journal.lease-timeout=36500d",
+        "journal.mark-directory=''",
+        "checkpoint.interval=0s",
+        "storage.transfer-timeout=0s",
+        "storage.heartbeat-interval=2d",
+        "storage.dead-timeout=36500d",
+        "namespace.lease-soft-limit=0s",
+        "namespace.lease-hard-limit=0s",
+        "namespace.default-block-size=1024",
+        "namespace.default-block-size=2000000",
+        "namespace.default-block-size=2199023255552",
+        "namespace.min-block-size=2199023255552",
+        "namespace.superuser=''",
+        "namespace.supergroup=' '",
+        "resources.memory-limit-bytes=32",
+        "resources.memory-limit-bytes=999999999999999999",
+        "namespace-servers.ns1.bind-host=a/b",
+      })
+  void rejectsValueWithWhichNoServerWorks(String override) {
+    assertThatThrownBy(() -> loadConfig(MINIMAL, override))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageStartingWith("--set: " + override.substring(0, override.indexOf('=')) + ": ");
   }
 
   @Test

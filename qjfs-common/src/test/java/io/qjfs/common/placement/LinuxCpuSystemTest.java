@@ -6,6 +6,7 @@ import io.qjfs.common.ThreadScheduling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.BitSet;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -13,8 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class LinuxCpuSystemTest {
   @Test
-  void locksCpuExclusively(@TempDir Path cpuDirectory) throws IOException {
-    Files.createDirectory(cpuDirectory.resolve("cpu0"));
+  void locksCpuExclusively(@TempDir Path parentDirectory) {
+    Path cpuDirectory = parentDirectory.resolve("locks");
     var holder = new LinuxCpuSystem(cpuDirectory);
     var contender = new LinuxCpuSystem(cpuDirectory);
 
@@ -24,7 +25,16 @@ class LinuxCpuSystemTest {
     assertThat(contender.tryLock(0)).isFalse();
     holder.unlock(0);
     assertThat(contender.isLocked(0)).isFalse();
-    assertThat(holder.tryLock(1)).as("CPU without a directory").isFalse();
+  }
+
+  @Test
+  void ignoresLocksThatOtherUsersCanTake(@TempDir Path cpuDirectory) throws IOException {
+    assertThat(new LinuxCpuSystem(cpuDirectory).tryLock(CpuSystem.PAUSE_LOCK_ID)).isTrue();
+    Files.setPosixFilePermissions(cpuDirectory, PosixFilePermissions.fromString("rwxr-xr-x"));
+
+    var system = new LinuxCpuSystem(cpuDirectory);
+    assertThat(system.isLocked(CpuSystem.PAUSE_LOCK_ID)).isFalse();
+    assertThat(system.tryLock(1)).isFalse();
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.RpcConnection;
 import io.qjfs.protocol.RpcHandler;
 import io.qjfs.server.pipeline.TaskScheduler;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
@@ -21,6 +22,7 @@ final class CallReceiver implements ForwardingChannel.Listener {
 
   private final TaskScheduler eventLoop;
   private final RpcHandler handler;
+  private final CallerAuthorizer authorizer;
   private final ForwardingChannel channel;
   private final RecentCalls directRetries;
   private final ForwardedAttempts attempts;
@@ -32,12 +34,14 @@ final class CallReceiver implements ForwardingChannel.Listener {
   CallReceiver(
       TaskScheduler eventLoop,
       RpcHandler handler,
+      CallerAuthorizer authorizer,
       ForwardingChannel channel,
       RecentCalls directRetries,
       ForwardedAttempts attempts,
       LongAdder callCount) {
     this.eventLoop = eventLoop;
     this.handler = handler;
+    this.authorizer = authorizer;
     this.channel = channel;
     this.directRetries = directRetries;
     this.attempts = attempts;
@@ -55,12 +59,34 @@ final class CallReceiver implements ForwardingChannel.Listener {
       channel.close();
       return;
     }
-    RpcCall call = new ForwardedCall(header);
+    var call = new ForwardedCall(header);
     callCount.increment();
     attempts.addAttempt(call, eventLoop);
     if (directRetries.removeCall(call, 0, 0) != RecentCalls.ABSENT) {
       channel.sendMessage(new ForwardingMessage.DirectContact(header.sequence()));
     }
+    CompletableFuture<Caller> authorization = authorizer.authorizeCaller(header.caller());
+    if (authorization.isDone()) {
+      dispatchCall(call, authorization);
+    } else {
+      authorization.whenComplete(
+          (_, _) -> eventLoop.execute(() -> dispatchCall(call, authorization)));
+    }
+  }
+
+  private void dispatchCall(ForwardedCall call, CompletableFuture<Caller> authorization) {
+    if (!call.isOpen()) {
+      return;
+    }
+    if (authorization.isCompletedExceptionally()) {
+      if (authorization.exceptionNow() instanceof RemoteError refusal) {
+        call.sendError(refusal);
+      } else {
+        call.close();
+      }
+      return;
+    }
+    call.caller = authorization.resultNow();
     handler.handleCall(call);
     if (!isReadCompleteScheduled) {
       isReadCompleteScheduled = true;
@@ -82,10 +108,12 @@ final class CallReceiver implements ForwardingChannel.Listener {
   private final class ForwardedCall implements RpcCall, RpcConnection {
     private final ForwardingMessage.Call message;
     private final byte[] request;
+    private Caller caller;
     private volatile boolean isCompleted;
 
     ForwardedCall(ForwardingMessage.Call message) {
       this.message = message;
+      caller = message.caller();
       request = message.request().toByteArray();
     }
 
@@ -126,7 +154,7 @@ final class CallReceiver implements ForwardingChannel.Listener {
 
     @Override
     public Caller getCaller() {
-      return message.caller();
+      return caller;
     }
 
     @Override

@@ -27,6 +27,7 @@ public final class ForwardingService {
 
   private final String localId;
   private final ForwardingChannel.Connector connector;
+  private final CallerAuthorizer authorizer;
   private final ForwardingPolicy policy = new ForwardingPolicy();
   private final RecentCalls directRetries = new RecentCalls();
   private final ForwardedAttempts attempts = new ForwardedAttempts();
@@ -36,7 +37,9 @@ public final class ForwardingService {
   private @Nullable LeaseHolder holder;
   private long holderUpdateCount;
 
-  public ForwardingService(String localId, ForwardingChannel.Connector connector) {
+  public ForwardingService(
+      String localId, ForwardingChannel.Connector connector, CallerAuthorizer authorizer) {
+    this.authorizer = authorizer;
     this.localId = localId;
     this.connector = connector;
   }
@@ -60,7 +63,13 @@ public final class ForwardingService {
     Loop loop = loops.get(Math.floorMod(acceptedChannelCount.getAndIncrement(), loops.size()));
     channel.sendMessage(new ForwardingMessage.Accepted());
     return new CallReceiver(
-        loop.eventLoop(), loop.handler(), channel, directRetries, attempts, receivedCallCount);
+        loop.eventLoop(),
+        loop.handler(),
+        authorizer,
+        channel,
+        directRetries,
+        attempts,
+        receivedCallCount);
   }
 
   /** Returns the number of calls that standbys have forwarded to this server. */

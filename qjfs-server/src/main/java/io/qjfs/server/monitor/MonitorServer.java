@@ -17,6 +17,7 @@ import io.qjfs.server.status.NamespaceServerStatus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -35,6 +36,7 @@ public final class MonitorServer implements AutoCloseable {
   public static final String PID_HEADER = "Qjfs-Pid";
 
   private static final int MAX_CONCURRENT_REQUESTS = 64;
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration REPORT_MAX_AGE = Duration.ofMillis(500);
   private static final String TEXT_TYPE = "text/plain";
   private static final String PLOT_LIBRARY = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
@@ -59,8 +61,11 @@ public final class MonitorServer implements AutoCloseable {
   private @Nullable Response cachedReport;
   private long cachedReportNanos;
 
-  private MonitorServer(
-      ServerConfig server, Supplier<String> stateName, Supplier<PrometheusMetrics> metrics)
+  MonitorServer(
+      ServerConfig server,
+      Duration requestTimeout,
+      Supplier<String> stateName,
+      Supplier<PrometheusMetrics> metrics)
       throws IOException {
     routes.put("/health", () -> new Response(HttpURLConnection.HTTP_OK, "ok"));
     routes.put("/ready", () -> getReadiness(stateName.get()));
@@ -68,7 +73,7 @@ public final class MonitorServer implements AutoCloseable {
         "/metrics", () -> new Response(TEXT_TYPE + "; version=0.0.4", metrics.get().formatText()));
     httpServer =
         HttpServers.bindServer(HttpServer::create, server.getBindAddress(server.httpPort()));
-    httpServer.setExecutor(executor);
+    httpServer.setExecutor(HttpServers.addTimeout(executor, requestTimeout));
     httpServer.createContext("/", this::handleExchange);
   }
 
@@ -79,6 +84,7 @@ public final class MonitorServer implements AutoCloseable {
     MonitorServer monitor =
         new MonitorServer(
             config.getServer(id),
+            REQUEST_TIMEOUT,
             () -> ServerStates.getStateName(status.get().state()),
             () -> ServerMetrics.collectMetrics(config, status.get()));
     monitor.routes.put("/status.json", () -> monitor.getReport(reporter));
@@ -87,7 +93,7 @@ public final class MonitorServer implements AutoCloseable {
     monitor.addResource("/status.js", "text/javascript", "status.js");
     monitor.addResource("/uplot.css", "text/css", PLOT_LIBRARY + "uPlot.min.css");
     monitor.addResource("/uplot.js", "text/javascript", PLOT_LIBRARY + "uPlot.iife.min.js");
-    monitor.httpServer.start();
+    monitor.startServer();
     return monitor;
   }
 
@@ -96,10 +102,16 @@ public final class MonitorServer implements AutoCloseable {
     MonitorServer monitor =
         new MonitorServer(
             config.getServer(id),
+            REQUEST_TIMEOUT,
             () -> ServerStates.getStateName(status.get()),
             () -> ServerMetrics.collectMetrics(config, status.get()));
-    monitor.httpServer.start();
+    monitor.startServer();
     return monitor;
+  }
+
+  InetSocketAddress startServer() {
+    httpServer.start();
+    return httpServer.getAddress();
   }
 
   @Override
@@ -138,30 +150,29 @@ public final class MonitorServer implements AutoCloseable {
   }
 
   private void handleExchange(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      boolean isHead = exchange.getRequestMethod().equals("HEAD");
-      Response response =
-          isHead || exchange.getRequestMethod().equals("GET")
-              ? routes
-                  .getOrDefault(
-                      exchange.getRequestURI().getPath(),
-                      () ->
-                          new Response(
-                              HttpURLConnection.HTTP_NOT_FOUND,
-                              "Paths: " + new TreeSet<>(routes.keySet())))
-                  .getResponse()
-              : new Response(HttpURLConnection.HTTP_BAD_METHOD, "This port is read-only");
-      Headers headers = exchange.getResponseHeaders();
-      headers.set("Allow", "GET, HEAD");
-      headers.set("Cache-Control", "no-store");
-      headers.set("Content-Type", response.contentType() + "; charset=utf-8");
-      headers.set("Content-Security-Policy", "default-src 'self'; img-src data:");
-      headers.set("X-Content-Type-Options", "nosniff");
-      headers.set(PID_HEADER, Long.toString(ProcessHandle.current().pid()));
-      exchange.sendResponseHeaders(response.statusCode(), isHead ? -1 : response.body().length);
-      if (!isHead) {
-        exchange.getResponseBody().write(response.body());
-      }
+    boolean isHead = exchange.getRequestMethod().equals("HEAD");
+    Response response =
+        isHead || exchange.getRequestMethod().equals("GET")
+            ? routes
+                .getOrDefault(
+                    exchange.getRequestURI().getPath(),
+                    () ->
+                        new Response(
+                            HttpURLConnection.HTTP_NOT_FOUND,
+                            "Paths: " + new TreeSet<>(routes.keySet())))
+                .getResponse()
+            : new Response(HttpURLConnection.HTTP_BAD_METHOD, "This port is read-only");
+    Headers headers = exchange.getResponseHeaders();
+    headers.set("Allow", "GET, HEAD");
+    headers.set("Cache-Control", "no-store");
+    headers.set("Content-Type", response.contentType() + "; charset=utf-8");
+    headers.set("Content-Security-Policy", "default-src 'self'; img-src data:");
+    headers.set("X-Content-Type-Options", "nosniff");
+    headers.set(PID_HEADER, Long.toString(ProcessHandle.current().pid()));
+    exchange.sendResponseHeaders(response.statusCode(), isHead ? -1 : response.body().length);
+    if (!isHead) {
+      exchange.getResponseBody().write(response.body());
     }
+    HttpServers.finishExchange(exchange);
   }
 }

@@ -2,6 +2,7 @@ package io.qjfs.server.pipeline;
 
 import static io.qjfs.server.retry.RetryLookup.Absent.NEW_CALL;
 import static io.qjfs.server.retry.RetryLookup.Absent.NEW_CLIENT;
+import static io.qjfs.server.retry.RetryLookup.Absent.POSSIBLY_EVICTED;
 import static io.qjfs.server.retry.RetryLookup.Absent.POSSIBLY_REUSED;
 
 import io.qjfs.server.retry.ClientKey;
@@ -39,6 +40,12 @@ final class RetryMatcher {
   Match matchCall(PendingChange.FromClient request, long serviceMillis) {
     ClientKey key = request.clientKey();
     RetryLookup byId = table.findCall(key, request.callId(), request.isRetry());
+    if (byId == POSSIBLY_EVICTED
+        && request.retryCount() <= 0
+        && serviceMillis - table.getEvictionServiceMillis(key) > MIN_WRAP_MILLIS) {
+      // This late, only a declared retry is likelier than a reused client ID or call ID.
+      byId = NEW_CALL;
+    }
     boolean isIdUnused = byId == NEW_CALL || byId == NEW_CLIENT;
     if (isIdUnused && !request.isRetry()) {
       return new Match(key, byId);

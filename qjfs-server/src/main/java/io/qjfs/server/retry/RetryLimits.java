@@ -7,11 +7,18 @@ package io.qjfs.server.retry;
  * @param maxOutcomeCount outcomes retained, newest first
  * @param maxClientCount clients known at once
  * @param clientExpiryMillis service time for which a client's highest evicted call ID is retained
+ * @param retainedClientCount number of clients up to which none is forgotten after that time
  */
-public record RetryLimits(int maxOutcomeCount, int maxClientCount, long clientExpiryMillis) {
+public record RetryLimits(
+    int maxOutcomeCount, int maxClientCount, long clientExpiryMillis, int retainedClientCount) {
   public static final RetryLimits DEFAULT = new RetryLimits(1 << 24, 1 << 25, 3_600_000);
 
   static final long MEAN_OUTCOME_BYTES = 64 + RequestStamp.SIZE_BYTES;
+
+  /** Forgets every client after {@code clientExpiryMillis}. */
+  public RetryLimits(int maxOutcomeCount, int maxClientCount, long clientExpiryMillis) {
+    this(maxOutcomeCount, maxClientCount, clientExpiryMillis, 0);
+  }
 
   /** The oldest outcomes are evicted while more clients have one, so that those clients expire. */
   int getMaxClientsWithOutcomes() {

@@ -118,6 +118,11 @@ public final class RetryTable {
         : RetryLookup.Absent.NEW_CALL;
   }
 
+  /** Returns the service time of a known client's last eviction. */
+  public long getEvictionServiceMillis(ClientKey key) {
+    return clients.getRecord(clients.keyIndex.findIndex(key)).evictionServiceMillis();
+  }
+
   /** Returns the outcome that callId had 2^31 call IDs before the one of {@link #findCall}. */
   public RetryLookup.@Nullable Recorded findCallOfPreviousCycle(ClientKey key, int callId) {
     int clientIndex = clients.keyIndex.findIndex(key);
@@ -201,6 +206,9 @@ public final class RetryTable {
 
   /** Returns a cutoff that expires about one second's clients, or 0 if none is due. */
   public long findExpiryCutoffMillis() {
+    if (clients.rows.getRowCount() <= limits.retainedClientCount()) {
+      return 0;
+    }
     long cutoffMillis = clients.expiryIndex.getFirstIntervalEndMillis();
     return cutoffMillis <= serviceMillis - limits.clientExpiryMillis() ? cutoffMillis : 0;
   }

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.common.JournalId;
 import io.qjfs.journal.JournalStatus;
+import io.qjfs.protocol.Authentication;
 import io.qjfs.protocol.AuthenticationMethod;
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.FakeCall;
+import io.qjfs.protocol.GroupResolver;
 import io.qjfs.protocol.RpcCall;
 import io.qjfs.server.failover.Readiness;
 import io.qjfs.server.forwarding.ForwardingChannel;
@@ -18,6 +20,7 @@ import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.apache.hadoop.hdfs.protocol.proto.AclProtos.FsPermissionProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFileInfoRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.MkdirsRequestProto;
@@ -93,6 +96,56 @@ class ForwardingTest {
             RpcCall::getRetryCount)
         .containsExactly(caller, 1L, 2L, 7, 2);
     assertThat(standby.observedCalls).isEmpty();
+  }
+
+  @Test
+  void activeAppliesItsOwnRulesToForwardedCalls() {
+    var groups = new GroupResolver(Map.of("root", Set.of(), "alice", Set.of("staff")));
+    active.authorizer = Authentication.createSimple(groups)::authorizeForwardedCaller;
+    startForwarding();
+    InetAddress remote = InetAddress.ofLiteral("192.0.2.7");
+    InetAddress local = InetAddress.getLoopbackAddress();
+
+    assertThat(forwardChange(Caller.createLocal("alice", "supergroup")).error)
+        .hasMessageContaining("Permission denied");
+    assertThat(
+            forwardChange(new Caller("root", Set.of(), remote, AuthenticationMethod.SIMPLE, null))
+                .error)
+        .hasMessageContaining("not in a trusted network");
+    assertThat(
+            forwardChange(new Caller("root", Set.of(), local, AuthenticationMethod.SIMPLE, "hive"))
+                .error)
+        .hasMessageContaining("may not impersonate");
+    assertThat(forwardChange(Caller.createLocal("root")).reply).isNotEmpty();
+  }
+
+  @Test
+  void forwardedCallWaitsForTheGroupLookupOfTheActive() {
+    startForwarding();
+    var lookup = new CompletableFuture<Caller>();
+    active.authorizer = _ -> lookup;
+    FakeCall change = sendThroughStandby(createChange(++lastCallId));
+    assertThat(active.appendedBatches).isEmpty();
+
+    lookup.complete(change.caller);
+    active.runTasks();
+    assertThat(active.appendedBatches).hasSize(1);
+  }
+
+  private FakeCall forwardChange(Caller caller) {
+    lastCallId++;
+    FakeCall attempt = null;
+    for (int retryCount = 0; retryCount < 2; retryCount++) {
+      attempt = createChange(lastCallId);
+      attempt.caller = caller;
+      attempt.retryCount = retryCount;
+      sendThroughStandby(attempt);
+    }
+    active.commitAppendedBatches();
+    active.pipeline.onConfirm(1, active.lastTicket);
+    active.runTasks();
+    standby.runTasks();
+    return attempt;
   }
 
   @Test

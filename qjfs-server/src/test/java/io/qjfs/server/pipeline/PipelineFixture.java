@@ -13,6 +13,7 @@ import io.qjfs.namespace.ServerAction;
 import io.qjfs.protocol.FakeCall;
 import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.RpcHandler;
+import io.qjfs.server.forwarding.CallerAuthorizer;
 import io.qjfs.server.forwarding.ForwardingChannel;
 import io.qjfs.server.forwarding.ForwardingService;
 import io.qjfs.server.retry.RetryLimits;
@@ -30,6 +31,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 
 /** One request pipeline on the test's thread. The test acts as the journal. */
 final class PipelineFixture implements TaskScheduler, PipelineListener, AutoCloseable {
@@ -55,7 +57,7 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
       new ReplicatedState(
           NamespaceStore.createEmpty(
               1 << 26, blocks.getBlockListener(), new InodeAttributes("root", "root", 0755, 0, 0)),
-          new RetryTable(new RetryLimits(4, 100, 1000)));
+          new RetryTable(new RetryLimits(4, 100, 1000, 2)));
   final ClientMethods methods =
       new ClientMethods(
           OPTIONS,
@@ -69,9 +71,12 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
   final RequestPipeline pipeline =
       new RequestPipeline(state, methods, this, InstantSource.system(), this);
   ForwardingChannel.Connector connector = ForwardingChannel.Connector.DISCONNECTED;
+  CallerAuthorizer authorizer = CompletableFuture::completedFuture;
   final ForwardingService forwarding =
       new ForwardingService(
-          "local", (serverId, listener) -> connector.openChannel(serverId, listener));
+          "local",
+          (serverId, listener) -> connector.openChannel(serverId, listener),
+          caller -> authorizer.authorizeCaller(caller));
   final List<ServerAction> observedActions = new ArrayList<>();
   final List<RpcCall> observedCalls = new ArrayList<>();
   final RpcHandler handler =

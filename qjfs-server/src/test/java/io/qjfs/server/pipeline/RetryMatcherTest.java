@@ -213,9 +213,24 @@ class RetryMatcherTest {
     assertThat(executedRequests).as("executions for two clients").hasSize(2);
   }
 
+  @Test
+  void lateRetryIsRefusedWhileTheClientRecordsFit() {
+    evictOutcomesAfter(5, 0);
+    advanceServiceTime(Duration.ofHours(2));
+    sendCallOfOtherUser(100);
+    failOver();
+    assertOutcomeUnknown(sendCall(5, 1, "a"));
+    assertThat(sendCall(3, 0, "wrapped").error).isNull();
+    assertThat(sendCall(4, UNCOUNTED, "colliding").error).isNull();
+  }
+
+  /** The fixture retains the records of two clients. */
   @ExpectedFailure("executions of a forgotten call")
   void retryAfterItsClientRecordHasExpiredIsNotExecutedAgain() {
     evictOutcomesAfter(1, 0);
+    FakeCall thirdClient = new FakeCall(METHOD, 1, new byte[0]);
+    thirdClient.clientIdLow++;
+    completeCall(thirdClient);
     advanceServiceTime(Duration.ofMinutes(1));
     sendCallOfOtherUser(100);
     sendCall(1, 1, "a");

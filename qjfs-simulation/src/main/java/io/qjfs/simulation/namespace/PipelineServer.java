@@ -131,7 +131,8 @@ final class PipelineServer implements PipelineListener {
         new ForwardingService(
             node.getId(),
             (serverId, listener) ->
-                SimulatedChannel.openChannel(workload, node, serverId, listener));
+                SimulatedChannel.openChannel(workload, node, serverId, listener),
+            CompletableFuture::completedFuture);
     pipeline =
         new RequestPipeline(
             state,

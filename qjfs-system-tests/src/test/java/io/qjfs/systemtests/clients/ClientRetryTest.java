@@ -33,6 +33,7 @@ import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CreateResponseProto;
 import org.apache.hadoop.hdfs.protocolPB.PBHelperClient;
 import org.apache.hadoop.hdfs.server.namenode.ha.ClientHAProxyFactory;
+import org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider;
 import org.apache.hadoop.ipc.Client;
 import org.apache.hadoop.net.NetUtils;
 import org.junit.jupiter.api.AutoClose;
@@ -121,6 +122,27 @@ class ClientRetryTest {
     assertThat(Client.getTimeout(configuration)).isEqualTo(Client.getTimeout(new Configuration()));
   }
 
+  /** Hadoop shares one IPC client, and so one connection timeout, per socket factory. */
+  @Test
+  void defaultFilesShortenOnlyTheConnectionTimeoutOfFailoverProxies() throws Exception {
+    servers.startServer(this::recordAttempt);
+    Configuration configuration =
+        servers.createConfiguration(directory, HadoopSettings::createClientFiles);
+    var provider =
+        new ConfiguredFailoverProxyProvider<ClientProtocol>(
+            configuration,
+            FileSystem.getDefaultUri(configuration),
+            ClientProtocol.class,
+            new ClientHAProxyFactory<>()) {
+          final Configuration copy = conf;
+        };
+
+    assertThat(provider.copy.get("ipc.client.connect.timeout")).isEqualTo("3000");
+    assertThat(NetUtils.getDefaultSocketFactory(configuration))
+        .isEqualTo(NetUtils.getDefaultSocketFactory(new Configuration()))
+        .isNotEqualTo(NetUtils.getDefaultSocketFactory(provider.copy));
+  }
+
   @Test
   void defaultFilesOutlastTheKeepAlivesOfALongCall() throws Exception {
     servers.startServer(
@@ -142,7 +164,6 @@ class ClientRetryTest {
     Configuration configuration =
         servers.createConfiguration(directory, HadoopSettings::createClientFiles);
     Configuration expected = new Configuration();
-    expected.setInt("ipc.client.connect.timeout", 3000);
     assertThat(configuration.getPropsWithPrefix("ipc."))
         .isEqualTo(expected.getPropsWithPrefix("ipc."));
     InetSocketAddress otherCluster =
