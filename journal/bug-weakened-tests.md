@@ -11,5 +11,3 @@ Model testers who did not write the changes found these by reading. All are open
 | `HealingScenarioTest` | That a standby which reaches one journal server catches up. It now needs a majority to follow a rollback, which is a cost of the fix. |
 | `MessageCodecTest` | The decoding of the tail requests and `OpenStream` of protocol version 2. |
 | `JournalPurgerTest` | A frozen standby; it freezes a journal server instead. |
-| `FailoverTest` | The default of `namespace.handover-preconnect`, which it sets to `true`. |
-| `RequestFuzzTest` | That random requests alone make `concat` succeed. |

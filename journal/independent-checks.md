@@ -34,7 +34,7 @@ Three models that had written none of the code followed the defects' steps on re
 
 ## Changed tests
 
-The checker judged these weaker than before, and they need replacements:
+The checker judged these weaker than before, and they were [replaced](test-replacements.md):
 
 | Test | What it no longer checks |
 |---|---|

@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.blocks.TestNode.StoredReplica;
 import io.qjfs.protocol.FakeCall;
+import io.qjfs.store.BlockConstruction;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.CommitBlockSynchronizationRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ErrorReportRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.RegisterDatanodeRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ReportBadBlocksRequestProto;
 import org.apache.hadoop.thirdparty.protobuf.Descriptors.FieldDescriptor;
@@ -31,6 +35,7 @@ class StorageRequestFuzzTest {
           "blockReceivedAndDeleted",
           "errorReport",
           "reportBadBlocks");
+  private static final String RECOVERY_METHOD = "commitBlockSynchronization";
   private static final List<Long> BOUNDARY_NUMBERS =
       List.of(
           0L,
@@ -56,17 +61,29 @@ class StorageRequestFuzzTest {
 
   @Test
   void answersEveryRequestWithoutAnException() {
+    sendRandomRequests(METHODS);
+  }
+
+  @Test
+  void answersEveryRequestDuringBlockRecoveriesWithoutAnException() {
+    List<String> methods = new ArrayList<>(METHODS);
+    methods.add(RECOVERY_METHOD);
+    sendRandomRequests(methods);
+  }
+
+  private static void sendRandomRequests(List<String> methods) {
     Set<String> succeededMethods = new HashSet<>();
     for (int seed = 0; seed < Integer.getInteger("qjfs.fuzz.seeds", 20); seed++) {
       long minChecksumReplicas = seed % 2 == 0 ? 0 : Long.MAX_VALUE;
       try (TestServer server =
           new TestServer(options -> options.setMinChecksumReplicas(minChecksumReplicas))) {
-        new Scenario(server.finishEmptyLoad(), new Random(seed)).runSteps(succeededMethods);
+        new Scenario(server.finishEmptyLoad(), new Random(seed))
+            .runSteps(methods, succeededMethods);
       } catch (AssertionError | RuntimeException e) {
         throw new AssertionError("Failed with seed=" + seed, e);
       }
     }
-    assertThat(succeededMethods).containsExactlyInAnyOrderElementsOf(METHODS);
+    assertThat(succeededMethods).containsExactlyInAnyOrderElementsOf(methods);
   }
 
   private static final class Scenario {
@@ -75,17 +92,27 @@ class StorageRequestFuzzTest {
     private final List<TestNode> nodes = TestNode.createNodes(5, 2);
     private final Deque<Long> liveBlockIds = new ArrayDeque<>();
     private long nextBlockId = BlockIds.FIRST_ID;
+    private long lastRecoveryId = 1001;
+
+    /** The valid result of the last recovery command. */
+    private final CommitBlockSynchronizationRequestProto.Builder recoveryResult =
+        CommitBlockSynchronizationRequestProto.newBuilder();
+
+    private boolean isActive;
 
     Scenario(TestServer server, Random random) {
       this.server = server;
       this.random = random;
     }
 
-    void runSteps(Set<String> succeededMethods) {
+    void runSteps(List<String> methods, Set<String> succeededMethods) {
       server.joinNodes(nodes);
       for (int step = 0; step < 3000; step++) {
         changeServerState(step);
-        String method = chooseElement(METHODS);
+        String method = chooseElement(methods);
+        if (method.equals(RECOVERY_METHOD)) {
+          advanceRecoveries();
+        }
         FakeCall call = server.sendCall(method, generateRequest(method, chooseElement(nodes)));
         assertThat(call.isAnswered()).as("step=%d, method=%s", step, method).isTrue();
         if (call.error == null) {
@@ -96,8 +123,14 @@ class StorageRequestFuzzTest {
 
     private void changeServerState(int step) {
       switch (random.nextInt(40)) {
-        case 0 -> server.manager.becomeStandby();
-        case 1, 2 -> server.becomeActive(step + 1);
+        case 0 -> {
+          server.manager.becomeStandby();
+          isActive = false;
+        }
+        case 1, 2 -> {
+          server.becomeActive(step + 1);
+          isActive = true;
+        }
         case 3, 4 -> server.advanceSeconds(random.nextInt(50) == 0 ? 700 : 2);
         case 5, 6 -> addBlock();
         case 7 -> {
@@ -120,6 +153,31 @@ class StorageRequestFuzzTest {
       liveBlockIds.add(blockId);
       if (liveBlockIds.size() > 4) {
         server.listener.onBlockRemoved(liveBlockIds.remove(), 1001);
+      }
+    }
+
+    private void advanceRecoveries() {
+      if (!isActive) {
+        return;
+      }
+      if (random.nextInt(5) == 0) {
+        List<TestNode> holders = nodes.subList(0, random.nextInt(1, nodes.size()));
+        long[] keys = holders.stream().mapToLong(node -> node.key).toArray();
+        var recovery =
+            new BlockConstruction(BlockConstruction.State.UNDER_RECOVERY, ++lastRecoveryId, keys);
+        server.addOpenBlock(nextBlockId, holders);
+        server.listener.onBlockChanged(nextBlockId, 1001, 0, keys.length, recovery);
+        liveBlockIds.add(nextBlockId++);
+      }
+      server.manager.findRecoveries().collectDecisions(StoredAddresses.NONE, StoredProcesses.NONE);
+      FakeCall call = server.sendCall("sendHeartbeat", chooseElement(nodes).buildHeartbeat(false));
+      if (call.error != null) {
+        return;
+      }
+      for (var command : call.parseReply(HeartbeatResponseProto.parser()).getCmdsList()) {
+        for (var block : command.getRecoveryCmd().getBlocksList()) {
+          recoveryResult.setBlock(block.getBlock().getB()).setNewGenStamp(block.getNewGenStamp());
+        }
       }
     }
 
@@ -160,6 +218,12 @@ class StorageRequestFuzzTest {
                 .setErrorCode(random.nextInt(4))
                 .setMsg("message")
                 .build();
+        case RECOVERY_METHOD ->
+            recoveryResult
+                .setNewLength(chooseNumber(TestNode.BLOCK_LENGTH))
+                .setCloseFile(random.nextBoolean())
+                .setDeleteBlock(random.nextInt(4) == 0)
+                .buildPartial();
         default ->
             ReportBadBlocksRequestProto.newBuilder()
                 .addBlocks(server.locateBlock(chooseBlockId()))

@@ -4,8 +4,10 @@ import static io.qjfs.namespace.NamespaceFixture.ALICE;
 import static io.qjfs.namespace.NamespaceFixture.BOB;
 import static io.qjfs.namespace.NamespaceFixture.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.qjfs.protocol.Caller;
+import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -61,16 +63,20 @@ class RequestFuzzTest {
         sendRandomRequests(namespace, seed, List.copyOf(supported), succeeded);
       }
     }
+    // The full mix rarely leaves the two closed siblings that a valid concat needs.
+    for (int seed = 0; seed < 2; seed++) {
+      try (NamespaceFixture namespace = new NamespaceFixture()) {
+        sendRandomRequests(namespace, seed, List.of("addBlock", "complete", "concat"), succeeded);
+      }
+    }
+    assertThat(succeeded).as("methods that succeeded").containsAll(supported);
     try (NamespaceFixture namespace = new NamespaceFixture()) {
-      // Random requests rarely leave the two closed siblings that a valid concat needs.
       for (int index = 0; index < 10; index++) {
         namespace.writeFile(ALICE, "/closed" + index, 10);
       }
       namespace.createFile(ALICE, "/open");
       sendRandomRequests(namespace, SEED_COUNT, List.copyOf(supported), succeeded);
     }
-    supported.removeAll(succeeded);
-    assertThat(supported).as("methods that never succeeded").isEmpty();
   }
 
   private static void sendRandomRequests(
@@ -133,10 +139,14 @@ class RequestFuzzTest {
           String description = "seed=%d, step=%d, method=%s".formatted(seed, step, method);
           pendingCommits.add(
               () -> {
-                assertThat(formatResult(change, () -> prepared.commitChange(method, change)))
+                assertThat(
+                        formatResult(
+                            prepared, caller, change, () -> prepared.commitChange(method, change)))
                     .as(description)
                     .isEqualTo(
                         formatResult(
+                            reference,
+                            caller,
                             change,
                             () ->
                                 reference.commitChange(
@@ -153,14 +163,35 @@ class RequestFuzzTest {
     }
   }
 
-  private static String formatResult(Change change, Callable<byte[]> call) {
+  private static String formatResult(
+      NamespaceFixture namespace, Caller caller, Change change, Callable<byte[]> call) {
     try {
       return HexFormat.of().formatHex(call.call());
     } catch (RemoteError error) {
       String message = maskDeniedDescendant(error.getMessage(), change.getDescription().source());
+      if (!message.equals(error.getMessage())) {
+        assertThatNoException()
+            .as(error.getMessage())
+            .isThrownBy(() -> assertNamedInodeIsProtected(namespace, caller, error.getMessage()));
+      }
       return error.getClassName() + ": " + message;
     } catch (Exception e) {
       throw new AssertionError(e);
+    }
+  }
+
+  private static void assertNamedInodeIsProtected(
+      NamespaceFixture namespace, Caller caller, String message) throws Exception {
+    String path = message.substring(message.indexOf('"') + 1, message.lastIndexOf('"'));
+    var status = namespace.getFileInfo(path).getFs();
+    if (message.contains("sticky bit")) {
+      var parent = namespace.getFileInfo(path.replaceFirst("(?<=.)/[^/]+$|[^/]+$", "")).getFs();
+      assertThat(parent.getPermission().getPerm() & 01000).isNotZero();
+      assertThat(List.of(status.getOwner(), parent.getOwner())).doesNotContain(caller.user());
+    } else {
+      assertThat(status.getChildrenNum()).isPositive();
+      namespace.assertError(
+          ErrorType.ACCESS_CONTROL, caller, "checkAccess", "path: '%s' mode: PERM_ALL", path);
     }
   }
 

@@ -18,6 +18,9 @@ class RateSearchTest {
     int disturbanceSeconds;
     int timeSeconds;
     double lastHeldRate;
+    int refinementCount;
+    int refinementSeconds;
+    double unrefinedRate;
 
     double runSearch() throws IOException {
       double probedRate = RateSearch.estimateLimit(PROBE_LIMIT, this::probeRate);
@@ -34,6 +37,19 @@ class RateSearchTest {
 
     @Override
     public boolean holdRate(double rate, double abortDeadlineSeconds) {
+      int startSeconds = timeSeconds;
+      boolean hasHeld = runAttempt(rate);
+      // Only a refinement has no abort deadline.
+      if (abortDeadlineSeconds == 0) {
+        refinementCount++;
+        refinementSeconds += timeSeconds - startSeconds;
+      } else {
+        unrefinedRate = lastHeldRate;
+      }
+      return hasHeld;
+    }
+
+    private boolean runAttempt(double rate) {
       for (int second = 1; second <= HOLD_SECONDS; second++) {
         if (!probeRate(rate) || (rate > holdLimit && second == secondsUntilFailure)) {
           return false;
@@ -64,7 +80,9 @@ class RateSearchTest {
       assertThat(trials.runSearch())
           .as("startSeconds=%d", startSeconds)
           .isGreaterThan(trials.holdLimit / 3);
-      assertThat(trials.timeSeconds).isLessThan(6 * HOLD_SECONDS);
+      assertThat(trials.unrefinedRate).isGreaterThan(trials.holdLimit / 3);
+      assertThat(trials.timeSeconds - trials.refinementSeconds).isLessThan(3 * HOLD_SECONDS);
+      assertThat(trials.refinementCount).isLessThanOrEqualTo(3);
     }
   }
 

@@ -75,22 +75,23 @@ final class FileModel {
 
   /**
    * As in HDFS, a complete that returns false has recorded the length of the block that it names.
+   * Only the holder of a file with an open block gets that result.
    */
   static Transition applyDeferredComplete(
       ModelNode root, Operation.Complete complete, String client) {
     for (List<String> path : root.findPaths(node -> node.fileId() == complete.fileId())) {
       ModelNode file = requireNonNull(root.findNode(path));
       Lease lease = file.lease();
-      if (lease != null
-          && client.equals(lease.holder())
-          && lease.hasOpenBlock()
-          && complete.lastBlockId() != 0) {
-        var updatedLease = new Lease(client, true, NamespaceModel.BLOCK_LENGTH);
+      if (lease != null && client.equals(lease.holder()) && lease.hasOpenBlock()) {
+        var updatedLease =
+            complete.lastBlockId() == 0
+                ? lease
+                : new Lease(client, true, NamespaceModel.BLOCK_LENGTH);
         return new Transition(
             root.withNode(path, file.withBlocks(file.blockIds(), updatedLease)), Result.FALSE);
       }
     }
-    return new Transition(root, Result.FALSE);
+    return applyWrite(root, complete, client, 0);
   }
 
   /** Every committed block is full, so append opens none. */

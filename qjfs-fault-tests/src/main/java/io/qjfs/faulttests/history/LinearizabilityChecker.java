@@ -77,7 +77,10 @@ public final class LinearizabilityChecker {
           return true;
         }
         linearized.clear(index);
-        if (call.hasNoEffect() && transition.state().equals(state)) {
+        // Whether a complete that returns false has an effect depends on the state.
+        boolean isDeferredComplete =
+            call.operation() instanceof Operation.Complete && call.result().equals(Result.FALSE);
+        if (call.hasNoEffect() && !isDeferredComplete) {
           // Any valid order would remain valid with this call moved to the front.
           return false;
         }

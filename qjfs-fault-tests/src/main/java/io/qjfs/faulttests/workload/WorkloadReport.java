@@ -33,6 +33,9 @@ public record WorkloadReport(
     List<String> violations) {
 
   public boolean hasPassed() {
-    return violationCount == 0 && failedCalls == 0 && acknowledgedChanges > 0;
+    return violationCount == 0
+        && failedCalls == 0
+        && missingLocations == 0
+        && acknowledgedChanges > 0;
   }
 }

@@ -131,6 +131,15 @@ class LinearizabilityCheckerTest {
   }
 
   @Test
+  void rejectsADeferredCompleteWithoutTheLease() {
+    Call creation = createCall(0, 1, CREATE_A, new Result.Allocated(7));
+    Call allocation = createCall(2, 3, new Operation.AddBlock(A, 7, 0), new Result.Allocated(9));
+    Call complete = createCall(6, 7, new Operation.Complete(A, 7, 9), Result.FALSE);
+    assertAccepted(creation, allocation, complete);
+    assertRejected(creation, allocation, createCall(4, 5, DELETE_A, TRUE), complete);
+  }
+
+  @Test
   void acceptsLongConcurrentHistories() {
     for (int seed = 0; seed < 100; seed++) {
       assertAccepted(generateHistory(new SplittableRandom(seed), 600).toArray(Call[]::new));
