@@ -8,9 +8,13 @@ import io.qjfs.cli.ExitCodes;
 import io.qjfs.cli.OutputOptions;
 import io.qjfs.cli.ProgressReporter;
 import io.qjfs.cli.Units;
+import io.qjfs.common.PrivateFiles;
+import io.qjfs.journal.protocol.LogPosition;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -23,6 +27,8 @@ import picocli.CommandLine.Option;
     description = "Write a checkpoint on a running cluster, download it and verify the copy.",
     footer = "%nExample:%n  qjfs backup --output /backup")
 public final class BackupCommand implements Callable<Integer> {
+  private static final String LOCK_FILE = ".lock";
+
   private record Result(String file, CheckpointInfo checkpoint) {}
 
   @Mixin private ConfigOptions configOptions = new ConfigOptions();
@@ -50,14 +56,45 @@ public final class BackupCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     AdminSession session = AdminSession.open(configOptions);
     String clusterId = session.config().clusterId();
-    CheckpointRepository repository =
-        CheckpointRepository.open(outputDirectory.resolve(clusterId), clusterId);
+    Path directory = outputDirectory.resolve(clusterId);
+    PrivateFiles.createDirectory(directory);
+    // A repository has one owner: opening it deletes every unfinished file.
+    try (FileChannel lockFile =
+        PrivateFiles.openFile(
+            directory.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      try (ProgressReporter _ =
+          new ProgressReporter("Waiting for another backup to " + directory)) {
+        lockFile.lock();
+      }
+      saveCheckpoint(session, CheckpointRepository.open(directory, clusterId));
+    }
+    return ExitCodes.SUCCESS;
+  }
+
+  private CheckpointInfo writeCheckpoint(AdminSession session, String id) throws IOException {
+    if (acceptsStale) {
+      return session.writeCheckpoint(id);
+    }
+    LogPosition current = BackupFreshness.waitUntilCurrent(session, id);
+    CheckpointInfo checkpoint = session.writeCheckpoint(id);
+    if (checkpoint.txid() < current.txid()) {
+      // The source has restarted, or is an active that had yet to apply its last commit.
+      BackupFreshness.waitUntilCurrent(session, id);
+      checkpoint = session.writeCheckpoint(id);
+    }
+    if (checkpoint.txid() < current.txid()) {
+      throw new IOException(
+          "A backup of %s may lack acknowledged changes: it has returned from txid %d to txid %d. Repeat the command."
+              .formatted(id, current.txid(), checkpoint.txid()));
+    }
+    return checkpoint;
+  }
+
+  private void saveCheckpoint(AdminSession session, CheckpointRepository repository)
+      throws IOException {
     String id = session.selectCheckpointServer(requestedId);
     InetSocketAddress source = session.config().getNamespaceServer(id).getAdminAddress();
-    if (!acceptsStale) {
-      BackupFreshness.waitUntilCurrent(session, id);
-    }
-    CheckpointInfo checkpoint = session.writeCheckpoint(id);
+    CheckpointInfo checkpoint = writeCheckpoint(session, id);
     long txid = checkpoint.txid();
     // After a forced claim, one txid can denote two states.
     if (repository
@@ -79,6 +116,5 @@ public final class BackupCommand implements Callable<Integer> {
           "Saved %s (%s)"
               .formatted(result.file(), Units.formatBytes(result.checkpoint().sizeBytes())));
     }
-    return ExitCodes.SUCCESS;
   }
 }

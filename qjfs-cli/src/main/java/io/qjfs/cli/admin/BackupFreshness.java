@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Checks that the source of a backup has every change that was acknowledged before the backup. */
 final class BackupFreshness {
@@ -22,8 +21,11 @@ final class BackupFreshness {
 
   private BackupFreshness() {}
 
-  /** Waits while {@code sourceId} catches up, and throws if it stops before it is current. */
-  static void waitUntilCurrent(AdminSession session, String sourceId) throws IOException {
+  /**
+   * Waits while {@code sourceId} catches up, and returns its position. Throws if it stops before it
+   * is current.
+   */
+  static LogPosition waitUntilCurrent(AdminSession session, String sourceId) throws IOException {
     LogPosition required = null;
     LogPosition applied = null;
     long progressNanos = System.nanoTime();
@@ -43,7 +45,7 @@ final class BackupFreshness {
             && required.getIncarnation() == applied.getIncarnation()
             && (applied.txid() >= required.txid()
                 || (applied.epoch() > required.epoch() && applied.txid() >= source.commitTxid()))) {
-          return;
+          return applied;
         }
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
@@ -52,7 +54,7 @@ final class BackupFreshness {
     if (applied == null) {
       reason = "it is unreachable or has not loaded a checkpoint";
     } else if (required == null) {
-      reason = "neither an active nor a majority of voting journal servers is reachable";
+      reason = "no majority of voting journal servers is reachable";
     } else {
       reason = "it stays at %s, and the journal ends at %s".formatted(applied, required);
     }
@@ -74,18 +76,14 @@ final class BackupFreshness {
             .filter(JournalServerStatus::voter)
             .map(JournalServerStatus::getLogEnd)
             .toList();
-    Optional<LogPosition> activeEnd =
-        findJournalStatus(report, report.readiness().activeId())
-            .filter(active -> active.journalId().isCompatibleWith(source.journalId()))
-            .map(JournalStatus::getAppliedPosition);
-    if (activeEnd.isEmpty() && 2 * voterEnds.size() <= report.journalServers().size()) {
+    // An active's position is no bound, because it may have been deposed without knowing it.
+    if (2 * voterEnds.size() <= report.journalServers().size()) {
       return Optional.empty();
     }
-    return Stream.concat(voterEnds.stream(), activeEnd.stream()).max(Comparator.naturalOrder());
+    return voterEnds.stream().max(Comparator.naturalOrder());
   }
 
-  private static Optional<JournalStatus> findJournalStatus(
-      ClusterReport report, @Nullable String serverId) {
+  private static Optional<JournalStatus> findJournalStatus(ClusterReport report, String serverId) {
     return ServerReport.getStatuses(report.namespaceServers()).stream()
         .filter(status -> status.id().equals(serverId))
         .findFirst()

@@ -1,5 +1,7 @@
 package io.qjfs.systemtests.operations;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +10,9 @@ import io.qjfs.harness.Commands;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.Stream;
@@ -45,6 +50,49 @@ class BackupTest {
 
     assertThatThrownBy(() -> runBackup("--id=ns2").getOutputOrThrow())
         .hasMessageContaining("may lack acknowledged changes");
+  }
+
+  /** From such an active's side of a partition, a successor's changes are invisible. */
+  @Test
+  void refusesAnActiveThatNoJournalMajorityConfirms() {
+    cluster =
+        LocalCluster.newBuilder(directory)
+            .addArguments("--storage-nodes=0", "--journal-servers=1", "--namespace-servers=1")
+            .setConfig("journal.lease-timeout", "15s")
+            .start();
+    cluster.killNode("jn1");
+
+    assertThatThrownBy(() -> runBackup("--id=ns1").getOutputOrThrow())
+        .hasMessageContaining("may lack acknowledged changes");
+  }
+
+  @Test
+  void waitsForAnotherBackupAndKeepsItsUnfinishedFile() throws Exception {
+    cluster =
+        LocalCluster.newBuilder(directory)
+            .addArguments("--storage-nodes=0", "--journal-servers=1", "--namespace-servers=1")
+            .start();
+    Path saved =
+        Path.of(Json.MAPPER.readTree(runBackup().getOutputOrThrow()).get("file").asString());
+    Path unfinished = Files.createFile(saved.resolveSibling("checkpoint-1.2.tmp"));
+    Process backup;
+    try (FileChannel channel = FileChannel.open(saved.resolveSibling(".lock"), CREATE, WRITE);
+        FileLock _ = channel.lock()) {
+      backup =
+          new ProcessBuilder(
+                  LocalCluster.findQjfsScript().toString(),
+                  "backup",
+                  "--dir=" + directory,
+                  "--output=" + directory.resolve("backup"))
+              .start();
+      boolean isWaiting =
+          backup.errorReader().lines().anyMatch(line -> line.contains("another backup"));
+
+      assertThat(unfinished).exists();
+      assertThat(isWaiting).isTrue();
+    }
+    assertThat(backup.waitFor()).isZero();
+    assertThat(unfinished).doesNotExist();
   }
 
   private static long getTxid(Commands.Result backup) {
