@@ -6,7 +6,6 @@
 - **Cause:** a journal server judges itself by the reports of its peers, and takes an unreachable peer for one without a
   writer.
 - **Fix:** the cluster report, which also sees the active, warns about a voter without a lease holder, and `--wait` fails.
-  The server's own `/ready` and `journal_voter` are still wrong. Counting unreachable peers as written would correct them,
-  but would also show the survivor of a lost majority as `recovering`; that was not tried.
-- **Test:** `JournalHealthTest.isolatedVoterFailsTheWait`, and the expected failure `isolatedVoterReportsThatItIsNotReady`.
-- **Cost:** none.
+  A server without a lease holder also counts unreachable peers as written, and reports `recovering` if they could be a majority.
+- **Test:** `JournalHealthTest.isolatedVoterFailsTheWait` and `isolatedVoterReportsThatItIsNotReady`.
+- **Cost:** the survivor of a lost majority is shown as `recovering` too. Its vote is not affected.

@@ -26,6 +26,9 @@ tests:
       - {series: 'qjfs_audit_dropped_entries_total{cluster_id="c",server="s1"}', values: 0+0x420}
       - {series: 'qjfs_journal_voter{cluster_id="c",server="s2"}', values: 1+0x420}
       - {series: 'qjfs_journal_voter{cluster_id="c",server="s3"}', values: 1+0x420}
+      - {series: 'qjfs_checkpoint_copy{cluster_id="c",server="s1"}', values: 1+0x420}
+      - {series: 'qjfs_checkpoint_copy{cluster_id="c",server="s2"}', values: 1+0x420}
+      - {series: 'qjfs_checkpoint_copy{cluster_id="c",server="s3"}', values: 0+0x420}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 7h
@@ -36,6 +39,9 @@ tests:
       - {series: 'qjfs_namespace_state{cluster_id="c",server="s1",state="active"}', values: 1+0x420}
       - {series: 'qjfs_namespace_state{cluster_id="c",server="s1",state="standby"}', values: 0+0x420}
       - {series: 'qjfs_journal_voter{cluster_id="c",server="s1"}', values: 0+0x420}
+      - {series: 'qjfs_checkpoint_copy{cluster_id="c",server="s1"}', values: 1+0x420}
+      - {series: 'qjfs_checkpoint_copy{cluster_id="c",server="ns1"}', values: 1+0x420}
+      - {series: 'qjfs_checkpoint_copy{cluster_id="c",server="ns2"}', values: 1+0x420}
       - {series: 'qjfs_journal_servers{cluster_id="c",server="s1"}', values: 3+0x420}
       - {series: 'up{cluster_id="c",server="s1",job="qjfs"}', values: 0+0x420}
       - {series: 'qjfs_journal_disk_error{cluster_id="c",server="s1"}', values: 1+0x420}
@@ -70,6 +76,7 @@ tests:
           - {labels: '{alertname="QjfsDigestMismatch"}', value: 1}
           - {labels: '{alertname="QjfsFrequentFailovers"}', value: 1}
           - {labels: '{alertname="QjfsCheckpointOld"}', value: 1}
+          - {labels: '{alertname="QjfsCheckpointCopiesLow"}', value: 1}
           - {labels: '{alertname="QjfsMissingBlocks"}', value: 1}
           - {labels: '{alertname="QjfsStorageNodesDead"}', value: 1}
           - {labels: '{alertname="QjfsMemoryHigh"}', value: 1}

@@ -51,6 +51,12 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations: {summary: "The newest checkpoint is more than six hours old"}
+      - alert: QjfsCheckpointCopiesLow
+        expr: sum by (cluster_id) (qjfs_checkpoint_copy and on (cluster_id, server) qjfs_journal_voter)
+          <= max by (cluster_id) (qjfs_journal_servers) / 2
+        for: 15m
+        labels: {severity: critical}
+        annotations: {summary: "No majority of the journal servers holds a checkpoint"}
       - alert: QjfsMissingBlocks
         expr: qjfs_missing_blocks > 0 and on (cluster_id, server) qjfs_namespace_state{state="active"} == 1
         for: 5m

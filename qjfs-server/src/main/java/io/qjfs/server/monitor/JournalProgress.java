@@ -65,8 +65,13 @@ public final class JournalProgress {
             .toList();
     // Unless the others form a majority with a writer, no edit is committed without this server.
     boolean areOthersWritten = writtenLogs.size() > servers.size() / 2;
-    boolean isDisconnected = areOthersWritten && log.leaseHolderId() == null;
-    if (!areOthersWritten) {
+    long unreachableCount =
+        servers.stream()
+            .filter(peer -> peer.status() == null && !peer.id().equals(local.id()))
+            .count();
+    boolean mayOthersBeWritten = writtenLogs.size() + unreachableCount > servers.size() / 2;
+    boolean isDisconnected = mayOthersBeWritten && log.leaseHolderId() == null;
+    if (!areOthersWritten && !isDisconnected) {
       target = null;
       logObstacle = null;
     } else if (!isDisconnected) {

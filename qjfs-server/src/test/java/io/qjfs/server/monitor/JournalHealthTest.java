@@ -2,7 +2,6 @@ package io.qjfs.server.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.qjfs.common.ExpectedFailure;
 import io.qjfs.common.JournalId;
 import io.qjfs.common.admin.Json;
 import io.qjfs.journal.JournalCounters;
@@ -138,7 +137,7 @@ class JournalHealthTest {
     assertThat(isReadyWithActive("{}")).isFalse();
   }
 
-  @ExpectedFailure("obstacle of the isolated server")
+  @Test
   void isolatedVoterReportsThatItIsNotReady() {
     updateState(10, 10, "ns1");
     JournalProcessStatus local = createStatus("jn3", 10, null, null);
