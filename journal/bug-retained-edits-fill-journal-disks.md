@@ -1,10 +1,10 @@
-# Open: the retained edits can fill the journal disks
+# The retained edits filled the journal disks
 
 - **Found by:** a model tester, by reading.
-- **Symptom:** 8 million `setXAttr` edits of 12 KB need 96 GB. Smaller journal disks fill with nothing to purge, and service stops until an
-  operator adds space, or lowers `checkpoint.retained-edits` and restarts the namespace servers.
+- **Symptom:** 8 million `setXAttr` edits of 12 KB need 96 GB. Smaller journal disks filled with nothing to purge, and service stopped.
 - **Cause:** retention counts edits, not bytes.
-- **Failed attempt:** purging the retained edits of a nearly full disk breaks the promise that they are never purged.
-- **Untried:** refuse client edits above 1 KiB while retained edits fill three quarters of a majority of the journal disks.
-- **Test:** `CheckpointReplicatorTest.journalDisksThatLargeEditsHaveFilledRegainSpace`, an expected failure. It shows that full disks are
-  not purged, so a fix that keeps them from filling needs another test.
+- **Fix:** if no majority has space, a checkpoint is requested. If that still holds 3 s after the purge of all other edits, the retained
+  ones are purged too. A purge still needs `f + 1` checkpoint copies.
+- **Rejected:** purging them for one full disk, which stops no service. Refusing large edits: small ones fill a small disk too.
+- **Tests:** `CheckpointReplicatorTest.journalDisksThatLargeEditsHaveFilledRegainSpace` and the two tests after it.
+- **Cost:** `checkpoint.retained-edits` no longer holds where it would stop service. A standby that is behind then loads a checkpoint.

@@ -215,7 +215,7 @@ class CheckpointReplicatorTest implements CheckpointServers {
     assertThat(purgedTxids).isEmpty();
   }
 
-  @ExpectedFailure("the retained edits keep the journal disks full")
+  @Test
   void journalDisksThatLargeEditsHaveFilledRegainSpace() {
     replicator = new CheckpointReplicator(this, 10 * COMMIT_TXID, () -> timeNanos);
     runSeconds(2);
@@ -223,6 +223,36 @@ class CheckpointReplicatorTest implements CheckpointServers {
     activeId = null;
     runSeconds(60);
     assertThat(purgedTxids).as("the retained edits keep the journal disks full").isNotEmpty();
+  }
+
+  @Test
+  void majorityWithoutSpaceRequestsACheckpointOfTheRetainedEdits() {
+    replicator = new CheckpointReplicator(this, 10 * COMMIT_TXID, () -> timeNanos);
+    runSeconds(2);
+    fullIds.add("jn3");
+    runSeconds(60);
+    assertThat(replicator.isCheckpointUrgent()).isFalse();
+    assertThat(purgedTxids).isEmpty();
+
+    fullIds.add("jn2");
+    runSeconds(2);
+    assertThat(replicator.isCheckpointUrgent()).isTrue();
+    copies.put("ns2", createCheckpoint(JournalId.LEGACY, COMMIT_TXID));
+    runSeconds(60);
+    assertThat(purgedTxids).endsWith(COMMIT_TXID);
+    assertThat(replicator.isCheckpointUrgent()).isFalse();
+  }
+
+  @Test
+  void keepsTheRetainedEditsIfPurgingTheOthersFreesSpace() {
+    copies.put("ns2", createCheckpoint(JournalId.LEGACY, COMMIT_TXID));
+    fullIds.addAll(List.of("jn1", "jn2", "jn3"));
+    for (int second = 0; second < 60 && purgedTxids.isEmpty(); second++) {
+      runSeconds(1);
+    }
+    fullIds.clear();
+    runSeconds(60);
+    assertThat(purgedTxids).containsOnly(900L);
   }
 
   @ExpectedFailure("too few servers have space for a copy")

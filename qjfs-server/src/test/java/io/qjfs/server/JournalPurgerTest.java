@@ -25,6 +25,7 @@ class JournalPurgerTest implements CopyTargets {
   private final JournalPurger purger = new JournalPurger(this, 100, () -> timeNanos);
   private CheckpointInfo checkpoint = createCheckpoint(500, 1L << 30);
   private LogPosition committed = new LogPosition(1, 1000);
+  private List<String> standbyIds = List.of("ns1");
   private boolean isFirstServerSilent;
 
   @Override
@@ -51,9 +52,7 @@ class JournalPurgerTest implements CopyTargets {
     LogPosition[] logEnds = Collections.nCopies(5, committed).toArray(LogPosition[]::new);
     logEnds[0] = isFirstServerSilent ? null : committed;
     purger.purgeJournal(
-        checkpoint,
-        JournalStatuses.createStatus(committed, List.of("ns1"), logEnds),
-        purgedTxids::add);
+        checkpoint, JournalStatuses.createStatus(committed, standbyIds, logEnds), purgedTxids::add);
   }
 
   private void answerRequests(boolean isConfirmed, String... serverIds) {
@@ -86,6 +85,29 @@ class JournalPurgerTest implements CopyTargets {
     checkpoint = createCheckpoint(600, 1L << 30);
     runPurger();
     assertThat(replies).containsOnlyKeys("jn2", "jn3", "jn4");
+  }
+
+  /** A standby's copy is requested and counts only while the journal disks are full. */
+  @Test
+  void doesNotWaitForAStandbyThatFreezes() {
+    purger.setSpaceLow(true, false, committed.txid(), 0);
+    failRoundOnJournalServers();
+    assertThat(replies).containsOnlyKeys("ns1", "ns2", "jn1");
+    standbyIds = List.of();
+    runPurger();
+    answerRequests(true, "ns2", "jn1", "jn2");
+    assertThat(purgedTxids).containsExactly(500L);
+    checkpoint = createCheckpoint(600, 1L << 30);
+    failRoundOnJournalServers();
+    assertThat(replies).containsOnlyKeys("ns2", "jn1", "jn2");
+  }
+
+  private void failRoundOnJournalServers() {
+    runPurger();
+    timeNanos += Duration.ofSeconds(5).toNanos();
+    answerRequests(false, "jn1", "jn2", "jn3");
+    replies.clear();
+    runPurger();
   }
 
   @Test

@@ -50,7 +50,7 @@ final class JournalStatuses {
                 end.txid(),
                 0,
                 0,
-                0,
+                2,
                 0,
                 0,
                 null,

@@ -6,6 +6,7 @@ import io.qjfs.checkpoint.CheckpointRepository;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -98,6 +99,17 @@ final class CheckpointInventory implements CopyTargets {
     return streamReachable()
         .flatMap(entry -> Stream.ofNullable(entry.listing.spareBytes()))
         .anyMatch(spareBytes -> spareBytes < sizeBytes);
+  }
+
+  /**
+   * Counts the reachable eligible servers that do not report fewer than {@code sizeBytes} to spare.
+   */
+  long countServersWithSpace(Predicate<String> isEligible, long sizeBytes) {
+    return streamReachable()
+        .filter(entry -> isEligible.test(entry.id))
+        .filter(
+            entry -> Objects.requireNonNullElse(entry.listing.spareBytes(), sizeBytes) >= sizeBytes)
+        .count();
   }
 
   @Override

@@ -63,14 +63,26 @@ public final class CheckpointReplicator {
     if (newest == null) {
       return;
     }
-    boolean isSpaceLow = inventory.isSpaceBelow(MIN_SPARE_CHECKPOINT_COUNT * newest.sizeBytes());
-    isCheckpointUrgent = isSpaceLow && journal.appliedTxid() - retainedEdits > newest.txid();
     int requiredCount = journal.servers().size() / 2 + 1;
+    long minSpareBytes = MIN_SPARE_CHECKPOINT_COUNT * newest.sizeBytes();
+    boolean isSpaceLow = inventory.isSpaceBelow(minSpareBytes);
+    boolean isQuorumSpaceLow =
+        isSpaceLow
+            && inventory.countServersWithSpace(journal::containsServer, minSpareBytes)
+                < requiredCount;
+    // A purge deletes whole segments, so it cannot shorten a log that has only one.
+    boolean mayPurgeRetained =
+        isQuorumSpaceLow
+            && JournalCoverage.listCurrentLogs(journal).stream()
+                .anyMatch(log -> log.segmentCount() > 1);
+    isCheckpointUrgent =
+        isSpaceLow
+            && journal.appliedTxid() - (mayPurgeRetained ? 0 : retainedEdits) > newest.txid();
     // A server that a majority refuses must not store its checkpoint on an empty disk.
     if (!isResponsible(journal) || !JournalCoverage.hasCurrentMajority(journal)) {
       return;
     }
-    purger.setSpaceLow(isSpaceLow);
+    purger.setSpaceLow(isSpaceLow, isQuorumSpaceLow, journal.commitTxid(), coverage.purgedTxid());
     Predicate<String> isEligible = purger.getEligibleServers(journal);
     purger.purgeJournal(
         newest,

@@ -27,6 +27,9 @@ public final class JournalPurger {
 
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** Time in which the space that a purge has freed is reported. */
+  private static final long SHORTAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private final CopyTargets targets;
   private final long retainedEdits;
   private final LongSupplier nanoClock;
@@ -39,7 +42,14 @@ public final class JournalPurger {
   private @Nullable CheckpointInfo confirmedCheckpoint;
   private long confirmedPurgeTxid;
   private boolean isSpaceLow;
+  private boolean isQuorumSpaceLow;
   private boolean hasRoundFailed;
+
+  /** The last edit that was not retained when a majority ceased to have space. */
+  private long unretainedTxid;
+
+  private long shortageStartNanos;
+  private boolean isRetentionSuspended;
 
   public JournalPurger(CopyTargets targets, long retainedEdits, LongSupplier nanoClock) {
     this.targets = targets;
@@ -47,9 +57,22 @@ public final class JournalPurger {
     this.nanoClock = nanoClock;
   }
 
-  /** While a journal disk is nearly full, every possible purge is made. */
-  public void setSpaceLow(boolean isLow) {
+  /**
+   * While a journal disk is nearly full, every possible purge is made. If that leaves no majority
+   * with space, the retained edits are purged too, because service would otherwise stop.
+   */
+  public void setSpaceLow(boolean isLow, boolean isQuorumLow, long commitTxid, long purgedTxid) {
     isSpaceLow = isLow;
+    long nowNanos = nanoClock.getAsLong();
+    if (!isQuorumLow || !isQuorumSpaceLow) {
+      unretainedTxid = commitTxid - retainedEdits;
+      shortageStartNanos = nowNanos;
+    } else if (Math.max(confirmedPurgeTxid, purgedTxid)
+        < Math.min(unretainedTxid, commitTxid - retainedEdits)) {
+      shortageStartNanos = nowNanos;
+    }
+    isQuorumSpaceLow = isQuorumLow;
+    isRetentionSuspended = nowNanos - shortageStartNanos >= SHORTAGE_TIMEOUT_NANOS;
   }
 
   /** Returns the servers whose copies permit a purge. */
@@ -62,7 +85,7 @@ public final class JournalPurger {
    * Never blocks; call it periodically with the latest checkpoint.
    */
   public void purgeJournal(CheckpointInfo latest, JournalStatus journal, LongConsumer purgeAction) {
-    if (isSpaceLow && Math.max(confirmedPurgeTxid, 0) < getPurgeTxid(latest, journal)) {
+    if (isSpaceLow && confirmedPurgeTxid < getPurgeTxid(latest, journal)) {
       confirmedCheckpoint = null;
     }
     if (round == null || roundEpoch != journal.appliedEpoch()) {
@@ -76,7 +99,7 @@ public final class JournalPurger {
       confirmedCheckpoint = round.getCheckpoint();
       round = null;
       long purgeTxid = getPurgeTxid(confirmedCheckpoint, journal);
-      confirmedPurgeTxid = purgeTxid;
+      confirmedPurgeTxid = Math.max(purgeTxid, 0);
       if (purgeTxid > 0) {
         LOG.info(
             "Purging the journal: txid={}, checkpointTxid={}",
@@ -122,6 +145,9 @@ public final class JournalPurger {
   }
 
   private long getPurgeTxid(CheckpointInfo checkpoint, JournalStatus journal) {
+    if (isRetentionSuspended) {
+      return checkpoint.txid();
+    }
     return Math.min(checkpoint.txid(), journal.commitTxid() - retainedEdits);
   }
 }
