@@ -1,9 +1,15 @@
-# Open: two formats by release 0.1.0 or 0.2.0 have the same identity
+# Two formats by release 0.1.0 or 0.2.0 have the same identity
 
 - **Found by:** a model, by reading.
-- **Symptom:** if such a release formatted one `cluster-id` twice, a journal disk or DataNode of the first format is accepted by the
-  second, also after an upgrade. The older log can replace acknowledged changes.
+- **Symptom:** if such a release formatted one `cluster-id` twice, a journal disk of the first format was accepted by the second, also after
+  an upgrade. Its log could replace acknowledged changes.
 - **Cause:** those releases stored nothing random, so both formats have the nonce 0.
-- **Why no fix was made:** a disk of the first format looks like a disk of the second that was offline during the upgrade. A nonce drawn at
-  the upgrade would have to refuse both. For a DataNode that means refusing all file data.
-- **Test:** `IdentityScenarioTest.diskOfAnEarlierFormatWithoutANonceIsRefused`, expected to fail.
+- **Fix:** the [upgrade nonce](../docs/journal-protocol.md#identity-and-members). A disk of the first format looks like a disk of the second
+  that missed the upgrade, so both set their log aside and fetch the current one.
+- **Rejected on paper:** a new journal ID, which standbys of an earlier release would be refused for. A new incarnation, which invalidates every
+  checkpoint. Storing the nonce when a stream opens: a majority could then have it before it has the adopted log.
+- **Tests:** `IdentityScenarioTest.diskOfAnEarlierFormatWithoutANonceIsRefused` and `diskFromBeforeTheUpgrade*`.
+- **Cost:** until a server that missed the upgrade has met an active, it forms no majority with a server that did not.
+- **Open:** a disk that returns before the upgrade has nothing that distinguishes it (expected failure
+  `diskOfAnEarlierFormatThatReturnsBeforeTheUpgradeIsRefused`). Nor has a DataNode, whose identifiers cannot change. Checkpoint headers could
+  carry the nonce; that was not tried.

@@ -1,5 +1,6 @@
 package io.qjfs.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.qjfs.simulation.cluster.ClusterSettings;
@@ -45,6 +46,7 @@ class DiskReplacementTest {
       }
       node.start();
       Progress.waitUntilHealthy(cluster);
+      assertThat(cluster.findCheckpointCopies().orElseThrow().hasLostLastCopy()).isFalse();
     }
   }
 }

@@ -9,6 +9,7 @@ import io.qjfs.journal.protocol.Message;
 import io.qjfs.simulation.cluster.JournalNode;
 import io.qjfs.simulation.cluster.Node;
 import io.qjfs.simulation.environment.World;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -209,5 +210,38 @@ class FailoverScenarioTest extends ScenarioTestBase {
     ns2.node.callClient(JournalClient::reportRetriedCalls);
     runMillis(200);
     assertThat(ns2.isActive()).isTrue();
+  }
+
+  /** The operator lowers the lease timeout, and restarts the journal servers first. */
+  @Test
+  void activeWithALongerLeaseTimeoutThanTheJournalServersKeepsItsLease() {
+    JournalOptions lowered = cluster.getOptions();
+    Duration timeout = Duration.ofSeconds(20);
+    var previous =
+        new JournalOptions(
+            Duration.ofSeconds(10),
+            timeout,
+            timeout,
+            timeout,
+            timeout,
+            lowered.scrubInterval(),
+            lowered.segmentBytes(),
+            lowered.cacheBytes(),
+            lowered.windowBytes(),
+            lowered.readBytes());
+    for (ScriptedServer server : List.of(ns1, ns2)) {
+      server.node.kill();
+      server.node.setOptions(previous);
+      server.node.start();
+      server.setEligible(true);
+    }
+    runUntil(() -> ns1.isActive() || ns2.isActive());
+    runMillis(5_000);
+    long epoch = Math.max(ns1.activeEpoch, ns2.activeEpoch);
+
+    runMillis(60_000);
+
+    assertThat(getEventCount(JournalEvent.LEASE_EXPIRED)).isZero();
+    assertThat(List.of(ns1.activeEpoch, ns2.activeEpoch)).containsExactlyInAnyOrder(0L, epoch);
   }
 }

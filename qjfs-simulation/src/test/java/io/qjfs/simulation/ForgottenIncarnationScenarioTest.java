@@ -3,6 +3,7 @@ package io.qjfs.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.common.Epochs;
+import io.qjfs.common.ExpectedFailure;
 import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.protocol.Message;
@@ -227,5 +228,22 @@ class ForgottenIncarnationScenarioTest extends ScenarioTestBase {
     runMillis(1000);
     assertThat(ns2.rollback).isNull();
     assertThat(ns2.appliedEdits).isEqualTo(ns1.appliedEdits);
+  }
+
+  /** No running server has seen the forced claim. */
+  @ExpectedFailure("an active of the abandoned incarnation")
+  void majorityOfTheAbandonedIncarnationElectsNoActive() {
+    startIncarnation(true);
+    jn1.switchMachine();
+    forceClaimOnEmptyDisks(true);
+    cluster.clearObservers();
+    List.of(ns1.node, jn2).forEach(Node::kill);
+
+    jn1.switchMachine();
+    jn1.start();
+    reconnect(ns2, jn1, jn3);
+    runMillis(10_000);
+
+    assertThat(ns2.isActive()).as("an active of the abandoned incarnation").isFalse();
   }
 }

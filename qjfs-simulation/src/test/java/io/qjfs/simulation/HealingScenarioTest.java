@@ -2,6 +2,7 @@ package io.qjfs.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.qjfs.common.Epochs;
 import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.protocol.Message;
@@ -45,6 +46,23 @@ class HealingScenarioTest extends ScenarioTestBase {
         });
     ns2.node.start();
     runUntil(() -> ns2.appliedEdits.equals(edits));
+
+    // One server does not suffice to learn the journal ID or a later incarnation.
+    ns2.node.setCheckpointJournalId(ns1.node.getJournalId());
+    cluster.getJournalNodes().stream()
+        .filter(other -> other != server)
+        .forEach(other -> disconnect(ns2, other));
+    if (Epochs.getIncarnation(ns1.activeEpoch) == 0) {
+      ns2.node.kill();
+      ns2.node.start();
+      runUntil(() -> ns2.appliedEdits.equals(edits));
+    }
+    runUntil(
+        () ->
+            ns2.node.getStatus().servers().stream().filter(link -> link.status() != null).count()
+                == 1);
+    commitEdits(ns1, 10);
+    runUntil(() -> ns2.appliedEdits.equals(ns1.appliedEdits));
   }
 
   private void forceClaimAfterWaiting(String expectedObstacle, String... excludedIds) {

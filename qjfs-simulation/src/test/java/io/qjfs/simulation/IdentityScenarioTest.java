@@ -1,5 +1,6 @@
 package io.qjfs.simulation;
 
+import io.qjfs.journal.io.MarkStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.common.Epochs;
@@ -11,6 +12,8 @@ import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Message;
 import io.qjfs.journal.protocol.Supersessions;
+import io.qjfs.journal.runtime.SegmentInspector;
+import io.qjfs.journal.storage.LogFiles;
 import io.qjfs.journal.storage.PersistentState;
 import io.qjfs.journal.storage.StateFile;
 import io.qjfs.simulation.cluster.ClusterObserver;
@@ -21,7 +24,9 @@ import io.qjfs.simulation.cluster.SimulatedCluster;
 import io.qjfs.simulation.environment.SimulatedDisk;
 import io.qjfs.simulation.invariant.Invariants;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -158,7 +163,7 @@ class IdentityScenarioTest extends ScenarioTestBase {
     runUntil(() -> ns1.appliedEdits.equals(edits));
   }
 
-  @ExpectedFailure("the edits of the second format")
+  @Test
   void diskOfAnEarlierFormatWithoutANonceIsRefused() throws IOException {
     startLegacyCluster();
     commitEdits(getActive(), 20);
@@ -173,6 +178,97 @@ class IdentityScenarioTest extends ScenarioTestBase {
     jn1.replaceDisk(oldDisk);
     startStoppedNodes();
     assertThat(getActive().appliedEdits).as("the edits of the second format").isEqualTo(edits);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void diskFromBeforeTheUpgradeGetsTheCurrentLog(boolean isClusterRunning) throws IOException {
+    SimulatedDisk oldDisk = createDiskOfAnEarlierRelease();
+    startLegacyCluster();
+    List<String> edits = commitEdits(getActive(), 3);
+    if (!isClusterRunning) {
+      cluster.getNodes().forEach(Node::kill);
+    }
+    jn1.replaceDisk(oldDisk);
+    jn1.start();
+    ns1.node.start();
+    runMillis(1_000);
+    jn2.start();
+    runMillis(1_000);
+    startStoppedNodes();
+    assertThat(List.of(ns1.appliedEdits, ns2.appliedEdits)).containsOnly(edits);
+    assertThat(jn1.isVoter()).isTrue();
+    assertThat(jn1.getDisk().listFiles()).anyMatch(name -> name.startsWith("before-rollback-"));
+
+    List<String> storedEdits = new ArrayList<>();
+    SegmentInspector.inspect(
+        jn1.getDisk().viewDurable(),
+        batch -> storedEdits.add(StandardCharsets.UTF_8.decode(batch.getPayload()).toString()));
+    assertThat(storedEdits).filteredOn(edit -> !edit.isEmpty()).isEqualTo(edits);
+  }
+
+  @Test
+  void diskFromBeforeTheUpgradeFormsNoMajorityAlthoughItMatchesTheMark() throws IOException {
+    startLegacyCluster();
+    commitEdits(getActive(), 20);
+    MarkStore.Mark oldMark = jn1.readMark();
+    stopCluster();
+    SimulatedDisk oldDisk = jn1.getDisk().copyDurable();
+    startLegacyCluster();
+    List<String> edits = commitEdits(getActive(), 3);
+    Supersessions current = jn1.getStatus().supersessions();
+    setSupersessions(oldDisk, new Supersessions(current.incarnations(), current.admissions()));
+    cluster.getNodes().forEach(Node::kill);
+    jn1.replaceDisk(oldDisk);
+    jn1.writeMark(oldMark);
+    List.of(jn1, jn2, ns1.node).forEach(Node::start);
+    ns1.setEligible(true);
+    runMillis(3_000);
+    assertThat(jn1.isVoter()).isTrue();
+
+    startStoppedNodes();
+    assertThat(getActive().appliedEdits).isEqualTo(edits);
+  }
+
+  @ExpectedFailure("the edits of the second format")
+  void diskOfAnEarlierFormatThatReturnsBeforeTheUpgradeIsRefused() throws IOException {
+    SimulatedDisk oldDisk = createDiskOfAnEarlierRelease();
+    startLegacyCluster();
+    List<String> edits = commitEdits(getActive(), 3);
+    stopCluster();
+    setSupersessions(jn2.getDisk(), Supersessions.NONE);
+    setSupersessions(jn3.getDisk(), Supersessions.NONE);
+    jn1.replaceDisk(oldDisk);
+    startStoppedNodes();
+    assertThat(getActive().appliedEdits).as("the edits of the second format").isEqualTo(edits);
+  }
+
+  private SimulatedDisk createDiskOfAnEarlierRelease() throws IOException {
+    startLegacyCluster();
+    commitEdits(getActive(), 20);
+    for (int index = 0; index < 5; index++) {
+      stopCluster();
+      startStoppedNodes();
+    }
+    SimulatedDisk disk = jn1.getDisk().copyDurable();
+    setSupersessions(disk, Supersessions.NONE);
+    return disk;
+  }
+
+  private static void setSupersessions(SimulatedDisk disk, Supersessions supersessions)
+      throws IOException {
+    try (LogFiles files = new LogFiles(disk, SimulatedCluster.CLUSTER_ID)) {
+      PersistentState state = files.recoverLog().state();
+      files.writeState(
+          new PersistentState(
+              state.identity(),
+              state.promisedEpoch(),
+              state.dataLost(),
+              state.purgedTxid(),
+              state.finalTxid(),
+              state.history(),
+              supersessions));
+    }
   }
 
   /** Starts on disks as releases 0.1.0 and 0.2.0 format them, without the invariants. */
@@ -296,6 +392,47 @@ class IdentityScenarioTest extends ScenarioTestBase {
       }
       interruptFirstStart(messageIndex, this::stopCluster);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void diskOfAnInterruptedFirstStartRejoins(boolean isClusterRunning) {
+    recreateCluster(0);
+    interceptMessage(
+        jn1,
+        Message.OpenStream.class::isInstance,
+        _ -> world.schedule(0, () -> List.of(jn2, jn3).forEach(Node::cutPower)));
+    startStoppedNodes();
+    SimulatedDisk oldDisk = jn1.getDisk().copyDurable();
+    stopCluster();
+    jn1.replaceDisk(new SimulatedDisk(world));
+    startStoppedNodes();
+    commitEdits(getActive(), 3);
+    if (!isClusterRunning) {
+      stopCluster();
+    }
+
+    jn1.replaceDisk(oldDisk);
+    startStoppedNodes();
+    assertThat(jn1.isVoter()).isTrue();
+    jn2.kill();
+    commitEdits(getActive(), 1);
+    assertThat(getActive().appliedEdits).hasSize(4);
+  }
+
+  @Test
+  void diskOfAnEarlierFormatKeepsItsOnlyEdit() {
+    commitEdits(ns1, 1);
+    runMillis(100);
+    SimulatedDisk oldDisk = jn1.getDisk().copyDurable();
+    recreateCluster(0);
+    startStoppedNodes();
+
+    jn1.replaceDisk(oldDisk);
+    startStoppedNodes();
+
+    assertThat(ns1.node.getStatus().servers().getFirst().refusal()).contains("different formats");
+    assertThat(jn1.getStatus().syncedTxid()).isEqualTo(2);
   }
 
   private void interruptFirstStart(int messageIndex, Runnable fault) {

@@ -37,4 +37,26 @@ class SlowSyncScenarioTest extends ScenarioTestBase {
     runUntil(ns2::isActive);
     assertThat(ns2.appliedEdits).isEqualTo(edits);
   }
+
+  @ParameterizedTest
+  @ValueSource(longs = {600, 2_200})
+  void rejectionByAMinorityDoesNotEndAClaimThatWaitsForSyncs(long syncMillis) {
+    cluster.addObserver(
+        new ClusterObserver() {
+          @Override
+          public void onMessage(JournalConnection connection, Message message) {
+            if (message instanceof Message.NewEpoch
+                && connection.getReceiver() instanceof JournalNode server) {
+              server.stallDiskUntil(world.getTimeNanos() + syncMillis * World.MILLISECOND);
+              // jn1 rejects the second copy at once, as if a rival had claimed that epoch first.
+              connection.setNextCopyCount(server == jn1 ? 2 : 1);
+            }
+          }
+        });
+
+    ns1.node.kill();
+
+    runUntil(ns2::isActive);
+    assertThat(ns2.activeEpoch).isEqualTo(2);
+  }
 }

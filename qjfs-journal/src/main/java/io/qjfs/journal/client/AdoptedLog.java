@@ -6,6 +6,7 @@ import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Message;
 import io.qjfs.journal.protocol.Supersessions;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -16,13 +17,15 @@ import java.util.List;
  * @param commitTxid the end of the prefix that earlier writers are known to have committed
  * @param purgedTxid the highest purge point in the claim quorum
  * @param supersessions those of the whole claim quorum
+ * @param isNonceAgreed whether a majority has stored the upgrade nonce of {@code supersessions}
  */
 record AdoptedLog(
     EpochHistory history,
     long lastTxid,
     long commitTxid,
     long purgedTxid,
-    Supersessions supersessions) {
+    Supersessions supersessions,
+    boolean isNonceAgreed) {
 
   /**
    * Takes a claim quorum's log with the highest {@code (lastLogEpoch, lastTxid)} in the lineage.
@@ -52,8 +55,19 @@ record AdoptedLog(
                 server ->
                     server.supersessions().withIncarnation(server.getLogEnd().getIncarnation()))
             .reduce(Supersessions.NONE, Supersessions::mergeWith);
+    long upgradeNonce =
+        promises.stream()
+            .filter(promise -> promise.server().supersessions().upgradeNonce() != 0)
+            .max(Comparator.comparing(AdoptedLog::getLogEnd))
+            .map(promise -> promise.server().supersessions().upgradeNonce())
+            .orElse(0L);
     return new AdoptedLog(
-        best.history(), best.server().syncedTxid(), commitTxid, purgedTxid, known);
+        best.history(),
+        best.server().syncedTxid(),
+        commitTxid,
+        purgedTxid,
+        known.withUpgradeNonce(upgradeNonce),
+        lineage.upgradeNonce() != 0);
   }
 
   private static LogPosition getLogEnd(Message.Promise promise) {
@@ -72,7 +86,7 @@ record AdoptedLog(
     long txid = applied.txid();
     var start = new LogPosition(Math.max(applied.epoch(), end.epoch()), txid);
     Supersessions known = supersessions.withIncarnation(applied.getIncarnation());
-    return new AdoptedLog(EpochHistory.startAt(start), txid, txid, txid, known);
+    return new AdoptedLog(EpochHistory.startAt(start), txid, txid, txid, known, isNonceAgreed);
   }
 
   /**
@@ -86,6 +100,7 @@ record AdoptedLog(
         || !checkpoint.matchesEpoch(history.getPositionAt(txid).epoch())) {
       return this;
     }
-    return new AdoptedLog(history, lastTxid, Math.max(commitTxid, txid), txid, supersessions);
+    return new AdoptedLog(
+        history, lastTxid, Math.max(commitTxid, txid), txid, supersessions, isNonceAgreed);
   }
 }

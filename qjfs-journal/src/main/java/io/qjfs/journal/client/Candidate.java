@@ -39,6 +39,7 @@ final class Candidate implements ClientRole {
 
   private Phase phase = Phase.PROBING;
   private long deadlineNanos;
+  private long splitVoteDeadlineNanos = Long.MAX_VALUE;
   private long epoch;
   private boolean memberLost;
 
@@ -77,7 +78,8 @@ final class Candidate implements ClientRole {
     } else if (reply instanceof Message.Rejected && awaited.remove(link)) {
       // Probably a split vote: do not hold the lease for long while waiting for a silent server.
       long timeoutNanos = context.getOptions().leaseTimeout().toNanos();
-      deadlineNanos = Math.min(deadlineNanos, context.clock().getNanos() + timeoutNanos);
+      splitVoteDeadlineNanos =
+          Math.min(splitVoteDeadlineNanos, context.clock().getNanos() + timeoutNanos);
     }
   }
 
@@ -132,8 +134,22 @@ final class Candidate implements ClientRole {
       startPhase(Phase.CONFIRMING, promises.keySet(), new Message.Confirm(epoch, CLAIM_ROUND, 0));
       return this;
     }
+    if (context.clock().getNanos() >= splitVoteDeadlineNanos && !isAcceptedByQuorum()) {
+      return abandon();
+    }
     boolean possible = promises.size() + awaited.size() >= context.quorums().getMajority();
     return possible && !awaited.isEmpty() ? this : abandon();
+  }
+
+  /** Returns whether the claim waits only for syncs. A status shows a promise before its sync. */
+  private boolean isAcceptedByQuorum() {
+    Map<ServerLink, JournalServerStatus> statuses = getPromisedStatuses();
+    for (ServerLink link : awaited) {
+      if (link.getStatus().promisedEpoch() == epoch) {
+        statuses.put(link, link.getStatus());
+      }
+    }
+    return context.claimPolicy().isSufficient(statuses);
   }
 
   private void startPhase(Phase next, Collection<ServerLink> recipients, Message request) {

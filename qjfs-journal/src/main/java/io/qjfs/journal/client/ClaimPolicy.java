@@ -146,6 +146,11 @@ final class ClaimPolicy {
     if (Lineage.findLineages(reachable).size() > 1) {
       return Lineage.CONFLICT_DESCRIPTION;
     }
+    if (quorums.findUpgradeNonce(reachable).isEmpty() && quorums.hasVoterMajority(reachable)) {
+      return "a journal server has missed the upgrade of this journal, and its log may be from"
+          + " another format, so all must be running; unreachable: "
+          + unreachable;
+    }
     if (quorums.hasLostMajority(reachable) || quorums.isClaimQuorum(reachable)) {
       return "a majority of journal servers has lost data; restore their disks, or force a claim,"
           + " which may lose acknowledged changes";

@@ -1,8 +1,10 @@
 package io.qjfs.journal.client;
 
+import io.qjfs.common.JournalId;
 import io.qjfs.journal.io.TickClock;
 import io.qjfs.journal.protocol.Batch;
 import io.qjfs.journal.protocol.Message;
+import io.qjfs.journal.protocol.Supersessions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -22,6 +24,8 @@ final class QuorumWriter {
   private final List<ServerStream> streams = new ArrayList<>();
   private final Map<Long, Long> lineageRounds = new HashMap<>();
   private final long[] serverValues;
+  private final boolean isNonceAgreed;
+  private final long epochStartTxid;
 
   private long announcedCommitTxid;
   private long roundStartNanos;
@@ -35,11 +39,25 @@ final class QuorumWriter {
     this.context = context;
     clock = context.clock();
     log = new WriterLog(epoch, adopted);
-    admissions = new AdmissionRounds(log, context.quorums(), claimMembers, adopted.supersessions());
+    admissions =
+        new AdmissionRounds(
+            log,
+            context.quorums(),
+            claimMembers,
+            assignUpgradeNonce(context, adopted.supersessions()));
+    isNonceAgreed = adopted.isNonceAgreed();
+    epochStartTxid = log.getLastTxid();
     serverValues = new long[context.quorums().serverCount()];
     streamProgressNanos = clock.getNanos();
     context.links().assignJournalId();
     context.links().getOpenLinks().forEach(this::openStream);
+  }
+
+  /** Every format by release 0.1.0 or 0.2.0 has the same journal ID, and needs another identity. */
+  private static Supersessions assignUpgradeNonce(ClientContext context, Supersessions adopted) {
+    return adopted.upgradeNonce() == 0 && context.links().getJournalId().equals(JournalId.LEGACY)
+        ? adopted.withUpgradeNonce(context.environment().random().nextLong(1, Long.MAX_VALUE))
+        : adopted;
   }
 
   private void openStream(ServerLink link) {
@@ -52,9 +70,16 @@ final class QuorumWriter {
       admissions.addIncarnation(link.getIncarnation());
     }
     streams.add(new ServerStream(context, link, log, streams));
+    boolean requiresNonce =
+        admissions.getSupersessions().upgradeNonce() != 0
+            && (isNonceAgreed || log.getCommitTxid() >= epochStartTxid);
     link.connection.send(
         new Message.OpenStream(
-            log.getEpoch(), log.getHistory(), log.getPurgedTxid(), admissions.getSupersessions()));
+            log.getEpoch(),
+            log.getHistory(),
+            log.getPurgedTxid(),
+            admissions.getSupersessions(),
+            requiresNonce));
   }
 
   void appendBatch(Batch batch) {

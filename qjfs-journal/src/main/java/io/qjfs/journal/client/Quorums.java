@@ -5,9 +5,11 @@ import io.qjfs.journal.Lineage;
 import io.qjfs.journal.protocol.Admission;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** The sets of journal servers that may decide. A majority is one of all configured servers. */
 record Quorums(int serverCount) {
@@ -46,8 +48,12 @@ record Quorums(int serverCount) {
 
   /** Returns the lineage for which {@code members} are a claim quorum, if there is exactly one. */
   Optional<Lineage> findClaimLineage(List<JournalServerStatus> members) {
+    OptionalLong nonce = findUpgradeNonce(members);
+    if (nonce.isEmpty()) {
+      return Optional.empty();
+    }
     List<Lineage> lineages =
-        Lineage.findLineages(members).stream()
+        Lineage.findLineages(members, nonce.getAsLong()).stream()
             .filter(lineage -> isClaimQuorumFor(lineage, members))
             .toList();
     return lineages.size() == 1 ? Optional.of(lineages.getFirst()) : Optional.empty();
@@ -57,7 +63,7 @@ record Quorums(int serverCount) {
    * Returns the lineage of a claim quorum or else, for a forced claim, that of a whole majority.
    */
   Optional<Lineage> findCurrentLineage(List<JournalServerStatus> servers) {
-    List<Lineage> lineages = Lineage.findLineages(servers);
+    List<Lineage> lineages = Lineage.findLineages(servers, findUpgradeNonce(servers).orElse(0));
     return lineages.size() == 1 && servers.size() >= getMajority()
         ? Optional.of(lineages.getFirst())
         : findClaimLineage(servers);
@@ -75,6 +81,21 @@ record Quorums(int serverCount) {
             .toList();
     return hasVoterMajority(intact)
         || (members.size() == serverCount && intact.size() >= getMajority());
+  }
+
+  /**
+   * Returns the upgrade nonce that a log of this journal must have: that of a majority. Returns 0
+   * if no majority has one, and nothing if that depends on the absent servers.
+   */
+  OptionalLong findUpgradeNonce(List<JournalServerStatus> servers) {
+    Map<Long, Integer> serverCounts = new HashMap<>();
+    for (JournalServerStatus server : servers) {
+      long nonce = server.supersessions().upgradeNonce();
+      if (serverCounts.merge(nonce, 1, Integer::sum) >= getMajority()) {
+        return OptionalLong.of(nonce);
+      }
+    }
+    return servers.size() == serverCount ? OptionalLong.of(0) : OptionalLong.empty();
   }
 
   boolean hasLostMajority(List<JournalServerStatus> members) {

@@ -157,6 +157,16 @@ final class ServerLinks {
     }
   }
 
+  private boolean isIdAgreed() {
+    long serverCount =
+        endpoints.stream()
+            .filter(
+                endpoint ->
+                    endpoint.hasAnswered && selector.getIdentity().equals(endpoint.identity))
+            .count();
+    return selector.hasNonce() && 2 * serverCount > endpoints.size();
+  }
+
   private void announceIdentity() {
     for (Endpoint endpoint : endpoints) {
       if (endpoint.connection != null) {
@@ -233,7 +243,14 @@ final class ServerLinks {
       lastEventNanos = clock.getNanos();
       confirmedProbeId = probeId;
       connection = connector.connect(serverId, this);
-      connection.send(new Message.Hello(clusterId, serverId, clientId, selector.getIdentity()));
+      connection.send(
+          new Message.Hello(
+              clusterId,
+              serverId,
+              clientId,
+              selector.getIdentity(),
+              isIdAgreed(),
+              options.leaseTimeout().toNanos()));
       connection.send(listener.createProbe(probeId));
     }
 

@@ -1,6 +1,7 @@
 package io.qjfs.journal.client;
 
 import io.qjfs.common.Epochs;
+import io.qjfs.common.JournalId;
 import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.JournalListener;
 import io.qjfs.journal.io.TickClock;
@@ -14,6 +15,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,9 +111,23 @@ final class Tailer {
     return commitTxid;
   }
 
-  /** Returns whether the server's txids may denote edits that a rollback has dropped. */
+  /** Returns whether the server's txids may denote edits that the journal does not contain. */
   private boolean isOutdated(ServerLink link) {
+    if (mayBeOfAnotherFormat(link)) {
+      return true;
+    }
     return link.getIncarnation() != incarnations.selectIncarnation();
+  }
+
+  private boolean mayBeOfAnotherFormat(ServerLink link) {
+    if (!links.getJournalId().equals(JournalId.LEGACY)) {
+      return false;
+    }
+    OptionalLong nonce =
+        quorums.findUpgradeNonce(links.getOpenLinks().stream().map(ServerLink::getStatus).toList());
+    return nonce.isEmpty()
+        || (nonce.getAsLong() != 0
+            && nonce.getAsLong() != link.getStatus().supersessions().upgradeNonce());
   }
 
   /** A forgotten state must be told so, because its checkpoints outrank the current ones. */

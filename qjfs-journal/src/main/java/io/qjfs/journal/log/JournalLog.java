@@ -112,7 +112,19 @@ public final class JournalLog {
   public void adoptSupersessions(Supersessions writer, Runnable onDurable) {
     // The writer knows every completed admission of its lineage.
     var adopted =
-        new Supersessions(supersessions.mergeWith(writer).incarnations(), writer.admissions());
+        new Supersessions(
+            supersessions.mergeWith(writer).incarnations(),
+            writer.admissions(),
+            supersessions.upgradeNonce());
+    setSupersessions(adopted, onDurable);
+  }
+
+  /** Persists the upgrade nonce in both state files. */
+  public void setUpgradeNonce(long nonce, Runnable onDurable) {
+    setSupersessions(supersessions.withUpgradeNonce(nonce), onDurable);
+  }
+
+  private void setSupersessions(Supersessions adopted, Runnable onDurable) {
     if (!adopted.equals(supersessions)) {
       supersessions = adopted;
       refreshState();
@@ -122,7 +134,7 @@ public final class JournalLog {
   }
 
   /** Persists the identity in both state files, so that damage to one cannot remove it. */
-  public void setIdentity(JournalIdentity newIdentity) {
+  public void setIdentity(@Nullable JournalIdentity newIdentity) {
     identity = newIdentity;
     refreshState();
     refreshState();
@@ -422,6 +434,13 @@ public final class JournalLog {
   public boolean containsPosition(LogPosition position) {
     long txid = position.txid();
     return txid < purgedTxid || (txid <= lastTxid && history.getPositionAt(txid).equals(position));
+  }
+
+  /** Returns whether the log is synced, and has only epoch-start records that are not committed. */
+  public boolean hasOnlyUncommittedEpochStarts() {
+    return commitTxid == purgedTxid
+        && syncedPosition.txid() == lastTxid
+        && lastTxid - purgedTxid == history.entries().size() - 1;
   }
 
   long getGeneration() {

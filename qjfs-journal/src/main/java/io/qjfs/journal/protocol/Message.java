@@ -17,12 +17,37 @@ public sealed interface Message {
     long epoch();
   }
 
-  /** First message of a client; {@code serverId} is the server that it expects to reach. */
+  /**
+   * First message of a client.
+   *
+   * @param serverId the server that it expects to reach
+   * @param isIdAgreed whether a majority of the servers has answered with the client's journal ID
+   * @param leaseTimeoutNanos the timeout from which the client derives its heartbeat period, or 0
+   */
   record Hello(
-      int version, String clusterId, String serverId, String clientId, JournalIdentity identity)
+      int version,
+      String clusterId,
+      String serverId,
+      String clientId,
+      JournalIdentity identity,
+      boolean isIdAgreed,
+      long leaseTimeoutNanos)
       implements Message {
-    public Hello(String clusterId, String serverId, String clientId, JournalIdentity identity) {
-      this(MessageCodec.VERSION, clusterId, serverId, clientId, identity);
+    public Hello(
+        String clusterId,
+        String serverId,
+        String clientId,
+        JournalIdentity identity,
+        boolean isIdAgreed,
+        long leaseTimeoutNanos) {
+      this(
+          MessageCodec.VERSION,
+          clusterId,
+          serverId,
+          clientId,
+          identity,
+          isIdAgreed,
+          leaseTimeoutNanos);
     }
 
     /**
@@ -80,8 +105,14 @@ public sealed interface Message {
    *
    * @param purgedTxid the highest purge point that the writer's checkpoints cover
    * @param supersessions those of the claim quorum, and the writer's own admissions
+   * @param requiresNonce a majority has the writer's upgrade nonce, and any other log is set aside
    */
-  record OpenStream(long epoch, EpochHistory history, long purgedTxid, Supersessions supersessions)
+  record OpenStream(
+      long epoch,
+      EpochHistory history,
+      long purgedTxid,
+      Supersessions supersessions,
+      boolean requiresNonce)
       implements Message {}
 
   /** Appends the next batch, and announces the commit txid. */

@@ -27,7 +27,9 @@ public final class MessageCodec {
   /** Adds {@link Supersessions}, {@link Rollback} and the epoch in {@link Message.Tail}. */
   static final int LINEAGE_VERSION = 3;
 
-  static final int VERSION = LINEAGE_VERSION;
+  /** Adds the upgrade nonce, and the last two fields of {@link Message.Hello}. */
+  static final int VERSION = 4;
+
   private static final int MAX_STRING_BYTES = 0xFFFF;
 
   private static final int HELLO = 1;
@@ -63,6 +65,7 @@ public final class MessageCodec {
   private static final int LEGACY_ROLLED_BACK = 47;
   private static final int PUBLISH = 50;
   private static final int PUBLISHED = 51;
+  private static final int OPEN_STREAM_REQUIRING_NONCE = 52;
 
   private MessageCodec() {}
 
@@ -93,7 +96,8 @@ public final class MessageCodec {
         output.writeLong(confirmed.round()).writeBoolean(confirmed.voter());
       }
       case Message.OpenStream open -> {
-        open.history().encode(output.writeByte(OPEN_STREAM).writeLong(open.epoch()));
+        output.writeByte(open.requiresNonce() ? OPEN_STREAM_REQUIRING_NONCE : OPEN_STREAM);
+        open.history().encode(output.writeLong(open.epoch()));
         open.supersessions().encode(output.writeLong(open.purgedTxid()));
       }
       case Message.Append append -> {
@@ -163,6 +167,9 @@ public final class MessageCodec {
     if (hello.version() != LEGACY_VERSION) {
       hello.identity().encode(output);
     }
+    if (hello.version() > LINEAGE_VERSION) {
+      output.writeBoolean(hello.isIdAgreed()).writeLong(hello.leaseTimeoutNanos());
+    }
   }
 
   private static void writeProbe(ByteBuf output, Message.Probe probe) {
@@ -212,13 +219,14 @@ public final class MessageCodec {
       case CONFIRM -> new Message.Confirm(input.readLong(), input.readLong(), input.readLong());
       case CONFIRMED ->
           new Message.Confirmed(input.readLong(), input.readLong(), input.readBoolean());
-      case OPEN_STREAM ->
+      case OPEN_STREAM, OPEN_STREAM_REQUIRING_NONCE ->
           new Message.OpenStream(
               input.readLong(),
               EpochHistory.decode(input),
               // Versions 1 and 2 end here.
               input.isReadable() ? input.readLong() : Long.MAX_VALUE,
-              Supersessions.decode(input));
+              Supersessions.decode(input),
+              type == OPEN_STREAM_REQUIRING_NONCE);
       case APPEND -> new Message.Append(input.readLong(), input.readLong(), readBatch(input));
       case SYNCED ->
           new Message.Synced(
@@ -285,7 +293,9 @@ public final class MessageCodec {
         readString(input),
         readString(input),
         readString(input),
-        version == LEGACY_VERSION ? JournalIdentity.LEGACY : JournalIdentity.decode(input));
+        version == LEGACY_VERSION ? JournalIdentity.LEGACY : JournalIdentity.decode(input),
+        version > LINEAGE_VERSION && input.readBoolean(),
+        version > LINEAGE_VERSION ? input.readLong() : 0);
   }
 
   private static void writeServerStatus(ByteBuf output, JournalServerStatus status) {

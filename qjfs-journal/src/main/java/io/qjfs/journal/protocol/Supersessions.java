@@ -16,9 +16,23 @@ import java.util.stream.Stream;
  * @param incarnations those above 0 that were promised or superseded; see {@link
  *     io.qjfs.journal.Lineage}
  * @param admissions each server's latest admission, by ID; a disk with an earlier one was replaced
+ * @param upgradeNonce identifies a journal whose ID has the nonce 0; in a log, 0 until it holds the
+ *     epoch-start record of a writer with that nonce.
  */
-public record Supersessions(List<Long> incarnations, Map<String, Admission> admissions) {
+public record Supersessions(
+    List<Long> incarnations, Map<String, Admission> admissions, long upgradeNonce) {
   public static final Supersessions NONE = new Supersessions(List.of(), Map.of());
+
+  /** Precedes the upgrade nonce instead of a server ID. */
+  private static final String NONCE_KEY = "";
+
+  public Supersessions(List<Long> incarnations, Map<String, Admission> admissions) {
+    this(incarnations, admissions, 0);
+  }
+
+  public Supersessions withUpgradeNonce(long nonce) {
+    return new Supersessions(incarnations, admissions, nonce);
+  }
 
   public Admission getAdmission(String serverId) {
     return admissions.getOrDefault(serverId, Admission.NONE);
@@ -39,14 +53,15 @@ public record Supersessions(List<Long> incarnations, Map<String, Admission> admi
     return mergeWith(new Supersessions(List.of(), Map.of(serverId, admission)));
   }
 
-  /** Returns the incarnations of both, and each server's later admission. */
+  /** Returns the incarnations of both, each server's later admission, and this upgrade nonce. */
   public Supersessions mergeWith(Supersessions other) {
     Map<String, Admission> merged = new TreeMap<>(admissions);
     other.admissions.forEach(
         (id, admission) -> merged.merge(id, admission, BinaryOperator.maxBy(Admission::compareTo)));
     return new Supersessions(
         Stream.concat(incarnations.stream(), other.incarnations.stream()).distinct().toList(),
-        Collections.unmodifiableMap(merged));
+        Collections.unmodifiableMap(merged),
+        upgradeNonce);
   }
 
   /** Writes the last field of a message or file. {@link #NONE} occupies no byte. */
@@ -56,6 +71,10 @@ public record Supersessions(List<Long> incarnations, Map<String, Admission> admi
     }
     output.writeShort(incarnations.size());
     incarnations.forEach(output::writeLong);
+    if (upgradeNonce != 0) {
+      MessageCodec.writeString(output, NONCE_KEY);
+      output.writeLong(upgradeNonce);
+    }
     admissions.forEach(
         (serverId, admission) -> {
           MessageCodec.writeString(output, serverId);
@@ -70,10 +89,15 @@ public record Supersessions(List<Long> incarnations, Map<String, Admission> admi
     }
     List<Long> incarnations = MessageCodec.readList(input, ByteBuf::readLong);
     Map<String, Admission> admissions = new TreeMap<>();
+    long upgradeNonce = 0;
     while (input.isReadable()) {
-      admissions.put(
-          MessageCodec.readString(input), new Admission(input.readLong(), input.readLong()));
+      String key = MessageCodec.readString(input);
+      if (key.equals(NONCE_KEY)) {
+        upgradeNonce = input.readLong();
+      } else {
+        admissions.put(key, new Admission(input.readLong(), input.readLong()));
+      }
     }
-    return new Supersessions(incarnations, Collections.unmodifiableMap(admissions));
+    return new Supersessions(incarnations, Collections.unmodifiableMap(admissions), upgradeNonce);
   }
 }

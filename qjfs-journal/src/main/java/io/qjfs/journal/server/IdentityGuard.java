@@ -88,6 +88,29 @@ final class IdentityGuard {
     return isUnused && isPrefix && client.journalId().hasNonce();
   }
 
+  /**
+   * Returns whether this log has only the ID of a first writer that stored no edit, and a majority
+   * has since got the ID {@code agreed}.
+   */
+  boolean isInterruptedFirstStart(JournalIdentity agreed) {
+    JournalIdentity stored = log.getIdentity();
+    return stored != null
+        && !stored.journalId().equals(agreed.journalId())
+        && stored.hasSameMembers(agreed)
+        && log.getPurgedTxid() == stored.journalId().originTxid()
+        && log.getPurgedTxid() == agreed.journalId().originTxid()
+        && log.hasOnlyUncommittedEpochStarts();
+  }
+
+  /** Continues as after a disk replacement, but keeps the promise. */
+  void discardIdentity() {
+    LOG.warn("Discarding the journal ID of an interrupted first start: {}", log.getIdentity());
+    counters.countEvent(JournalEvent.STARTED_WITH_LOST_DATA);
+    log.setDataLost(true, () -> {});
+    log.truncateAfter(log.getPurgedTxid());
+    log.setIdentity(null);
+  }
+
   /** Stores the identity of the first writer. Returns false if the log already has one. */
   boolean bindToWriter(JournalId journalId) {
     if (log.getIdentity() != null) {

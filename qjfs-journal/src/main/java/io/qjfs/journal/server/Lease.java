@@ -1,24 +1,23 @@
 package io.qjfs.journal.server;
 
 import io.qjfs.journal.io.TickClock;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps other candidates away from a live writer. It affects availability, never safety. */
 final class Lease {
   private final TickClock clock;
-  private final Duration timeout;
+  private long timeoutNanos;
   private @Nullable String holderId;
   private long renewedNanos;
 
-  Lease(TickClock clock, Duration timeout) {
+  Lease(TickClock clock) {
     this.clock = clock;
-    this.timeout = timeout;
     this.renewedNanos = clock.getNanos();
   }
 
   /** Grants or renews the lease. */
-  void grantTo(String clientId) {
+  void grantTo(String clientId, long leaseTimeoutNanos) {
+    timeoutNanos = leaseTimeoutNanos;
     holderId = clientId;
     renewedNanos = clock.getNanos();
   }
@@ -28,7 +27,7 @@ final class Lease {
   }
 
   boolean isExpired() {
-    return holderId != null && clock.hasElapsed(renewedNanos, timeout);
+    return holderId != null && clock.hasElapsed(renewedNanos, timeoutNanos);
   }
 
   boolean isAvailableTo(String clientId) {

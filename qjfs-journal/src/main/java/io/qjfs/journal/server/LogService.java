@@ -50,6 +50,9 @@ final class LogService {
   /** The only connection that may confirm the promised epoch or change the log. */
   private @Nullable WriterSession session;
 
+  /** Streams that wait for background operations before they roll back the log. */
+  private int deferredStreamCount;
+
   LogService(
       JournalMember member,
       JournalLog log,
@@ -62,11 +65,16 @@ final class LogService {
     this.clock = clock;
     this.options = environment.options();
     this.counters = environment.counters();
-    this.lease = new Lease(clock, options.leaseTimeout());
+    this.lease = new Lease(clock);
   }
 
   void addPeer(Connection connection, Message.Hello hello) {
-    Peer peer = new Peer(connection, hello, clock.getNanos());
+    if (hello.isIdAgreed() && identityGuard.isInterruptedFirstStart(hello.identity())) {
+      List.copyOf(peers.values()).forEach(this::closePeer);
+      voterState.revokeVote();
+      identityGuard.discardIdentity();
+    }
+    Peer peer = new Peer(connection, hello, clock.getNanos(), options.leaseTimeout().toNanos());
     if (peers.putIfAbsent(connection, peer) == null) {
       handleIdentity(peer, hello.identity());
     }
@@ -100,7 +108,7 @@ final class LogService {
       if (lease.getHolderId() != null) {
         counters.recordLeaseSilence(lease.getSilenceNanos());
       }
-      lease.grantTo(peer.clientId);
+      lease.grantTo(peer.clientId, peer.leaseTimeoutNanos);
     }
     switch (message) {
       case Message.WriterRequest request -> handleWriterRequest(peer, request);
@@ -128,7 +136,7 @@ final class LogService {
   }
 
   private boolean isSilent(Peer peer) {
-    return clock.hasElapsed(peer.lastMessageNanos, options.leaseTimeout());
+    return clock.hasElapsed(peer.lastMessageNanos, peer.leaseTimeoutNanos);
   }
 
   private void handleProbe(Peer peer, Message.Probe probe) {
@@ -138,7 +146,7 @@ final class LogService {
     boolean coversLog = probe.incarnation() == log.getSyncedPosition().getIncarnation();
     // A rollback reuses segment names, so a purge's deletions must not overlap it.
     boolean isRollbackPending = Epochs.getIncarnation(log.getPromisedEpoch()) > probe.incarnation();
-    if (coversLog && !isRollbackPending) {
+    if (coversLog && !isRollbackPending && deferredStreamCount == 0) {
       log.purgeSegments(probe.purgeTxid());
     }
     sendStatus(eligibilityChanged ? peers.values() : List.of(peer));
@@ -186,13 +194,15 @@ final class LogService {
   }
 
   private void openStream(WriterSession started, Message.OpenStream request) {
-    if (!started.startsIncarnation()) {
+    if (!started.startsIncarnation() && !started.lacksRequiredNonce(request)) {
       started.openStream(request);
       return;
     }
     // A pending repair or deletion must not affect a new segment with the same name.
+    deferredStreamCount++;
     log.runAfterMaintenance(
         () -> {
+          deferredStreamCount--;
           if (started.equals(session)) {
             started.openStream(request);
             started.reportProgress();
@@ -212,7 +222,7 @@ final class LogService {
     WriterSession previous = session;
     WriterSession started = new WriterSession(peer, epoch, log, voterState, clock, options);
     session = started;
-    lease.grantTo(peer.clientId);
+    lease.grantTo(peer.clientId, peer.leaseTimeoutNanos);
     log.promiseEpoch(
         epoch,
         () -> {
@@ -231,7 +241,7 @@ final class LogService {
       rejectMessage(peer, request);
     } else if (request instanceof Message.Release release) {
       session = null;
-      lease.grantTo(release.successorId());
+      lease.grantTo(release.successorId(), peer.leaseTimeoutNanos);
       sendStatus(peers.values());
     }
   }

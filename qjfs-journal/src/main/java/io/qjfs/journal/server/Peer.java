@@ -16,6 +16,9 @@ final class Peer {
 
   final boolean supportsLineage;
 
+  /** The longer of both ends' settings, which differ while a change is rolled out. */
+  final long leaseTimeoutNanos;
+
   JournalId journalId = JournalId.UNKNOWN;
   long lastMessageNanos;
   Message.Probe lastProbe = new Message.Probe(0, false, 0, false, 0, 0);
@@ -25,11 +28,12 @@ final class Peer {
   /** The request that waits for committed batches. */
   Message.@Nullable Tail pendingTail;
 
-  Peer(Connection connection, Message.Hello hello, long nowNanos) {
+  Peer(Connection connection, Message.Hello hello, long nowNanos, long minLeaseTimeoutNanos) {
     this.connection = connection;
     this.clientId = hello.clientId();
     this.serverId = hello.serverId();
     this.supportsLineage = hello.supportsLineage();
+    this.leaseTimeoutNanos = Math.max(minLeaseTimeoutNanos, hello.leaseTimeoutNanos());
     this.lastMessageNanos = nowNanos;
   }
 

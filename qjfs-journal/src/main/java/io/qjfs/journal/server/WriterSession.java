@@ -26,6 +26,8 @@ final class WriterSession {
   /** Whether the log is known to be a prefix of the writer's. */
   private boolean streaming;
 
+  private long writerNonce;
+  private boolean isStoringNonce;
   private long admissionTxid = NOT_ADMITTED;
   private Message.@Nullable Synced lastReport;
   private long requestedRepairTxid = -1;
@@ -48,6 +50,14 @@ final class WriterSession {
 
   /** Truncates the records that contradict the writer's history. The log must be synced. */
   void openStream(Message.OpenStream request) {
+    writerNonce = request.supersessions().upgradeNonce();
+    if (lacksRequiredNonce(request)) {
+      // The log may be from another format, in which equal epochs denote other edits.
+      voterState.revokeVote();
+      log.setDataLost(true, () -> {});
+      rollBackAfter(-1);
+      log.setUpgradeNonce(writerNonce, () -> {});
+    }
     EpochHistory writerHistory = request.history();
     long matchTxid = log.getHistory().findMatchTxid(log.getLastTxid(), writerHistory);
     if (startsIncarnation()) {
@@ -64,6 +74,11 @@ final class WriterSession {
       adoptSupersessions(request.supersessions(), () -> {});
     }
     streaming = true;
+  }
+
+  boolean lacksRequiredNonce(Message.OpenStream request) {
+    return request.requiresNonce()
+        && request.supersessions().upgradeNonce() != log.getSupersessions().upgradeNonce();
   }
 
   private void adoptSupersessions(Supersessions writer, Runnable onDurable) {
@@ -150,10 +165,19 @@ final class WriterSession {
 
   /** Acknowledges what has become durable, and completes an admission that has been reached. */
   void reportProgress() {
-    if (!streaming) {
+    if (!streaming || isStoringNonce) {
       return;
     }
     LogPosition position = log.getSyncedPosition();
+    // Logs without the nonce are ignored once a majority has it. So it is stored after the adopted
+    // log, and before the first acknowledgement that can commit an edit.
+    if (writerNonce != 0
+        && position.epoch() == epoch
+        && log.getSupersessions().upgradeNonce() != writerNonce) {
+      isStoringNonce = true;
+      log.setUpgradeNonce(writerNonce, () -> isStoringNonce = false);
+      return;
+    }
     if (!voterState.isVoter() && position.txid() >= admissionTxid) {
       voterState.acceptAdmission();
     }

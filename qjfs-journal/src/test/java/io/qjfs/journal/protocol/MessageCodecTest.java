@@ -25,9 +25,9 @@ class MessageCodecTest {
   private static final PeerReport REPORT = new PeerReport("ns1", true, 1, List.of(2L, 3L));
   private static final List<Message> SAMPLES =
       List.of(
-          new Message.Hello("cluster", "jn1", "ns\u00e9", IDENTITY),
+          new Message.Hello("cluster", "jn1", "ns\u00e9", IDENTITY, true, 4),
           new Message.Identity(IDENTITY),
-          new Message.Hello(2, "cluster", "jn1", "ns1", IDENTITY),
+          new Message.Hello(2, "cluster", "jn1", "ns1", IDENTITY, false, 0),
           new Message.LegacyRolledBack(new LogPosition(1, 2)),
           new Message.Probe(1, true, 2, false, 3, 0),
           new Message.Probe(1, true, 2, false, 3, 4),
@@ -37,7 +37,8 @@ class MessageCodecTest {
           new Message.Rejected(1),
           new Message.Confirm(1, 2, 3),
           new Message.Confirmed(1, 2, true),
-          new Message.OpenStream(1, HISTORY, 2, Supersessions.NONE),
+          new Message.OpenStream(1, HISTORY, 2, Supersessions.NONE, false),
+          new Message.OpenStream(1, HISTORY, 2, Supersessions.NONE.withUpgradeNonce(3), true),
           new Message.Append(1, 2, BATCH),
           new Message.Synced(1, 2, 3, true),
           new Message.StoreAdmissions(
@@ -128,5 +129,18 @@ class MessageCodecTest {
     byte[] hello = encodeMessage(SAMPLES.getFirst());
     hello[4] = 9;
     assertThatThrownBy(() -> decodeMessage(hello)).hasMessageContaining("version=9");
+  }
+
+  @Test
+  void decodesTheRequestsOfProtocolVersion2() {
+    assertThat(MessageCodec.decodeMessage(Unpooled.buffer().writeByte(19).writeLong(7)))
+        .isEqualTo(new Message.Tail(new LogPosition(0, 7)));
+    assertThat(
+            MessageCodec.decodeMessage(Unpooled.buffer().writeByte(46).writeLong(2).writeLong(7)))
+        .isEqualTo(new Message.Tail(new LogPosition(2L << 24, 7)));
+    ByteBuf openStream = Unpooled.buffer().writeByte(9).writeLong(5);
+    HISTORY.encode(openStream);
+    assertThat(MessageCodec.decodeMessage(openStream))
+        .isEqualTo(new Message.OpenStream(5, HISTORY, Long.MAX_VALUE, Supersessions.NONE, false));
   }
 }

@@ -41,6 +41,7 @@ public final class CheckpointCopies {
   private final Map<LogPosition, Set<Node>> holders = new HashMap<>();
 
   private LogPosition purgePoint = LogPosition.ORIGIN;
+  private boolean hasLostLastCopy;
 
   CheckpointCopies(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -58,15 +59,24 @@ public final class CheckpointCopies {
     }
   }
 
-  /** Keeps the last copy that covers the purge point, whose loss is outside the fault model. */
   void deleteLatestCopy(Node node) {
-    if (!listHolders(purgePoint).equals(List.of(node))) {
-      latestCopies.remove(node);
-    }
+    hasLostLastCopy |= listHolders(purgePoint).equals(List.of(node));
+    latestCopies.remove(node);
   }
 
-  /** Returns null if f + 1 journal servers hold a checkpoint that covers every purged edit. */
+  /** Returns whether a fault has ever deleted the last copy that covered the purge point. */
+  public boolean hasLostLastCopy() {
+    return hasLostLastCopy;
+  }
+
+  /**
+   * Returns null if f + 1 journal servers hold a checkpoint that covers every purged edit, or if
+   * faults have left none to copy.
+   */
   public @Nullable String findShortage() {
+    if (hasLostLastCopy && listHolders(purgePoint).isEmpty()) {
+      return null;
+    }
     for (JournalNode server : cluster.getJournalNodes()) {
       JournalServerStatus log = server.getStatus();
       // Only a purge proves that the workload has written a checkpoint in this incarnation.

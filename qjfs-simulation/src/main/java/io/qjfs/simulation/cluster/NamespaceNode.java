@@ -4,6 +4,7 @@ import io.qjfs.common.JournalId;
 import io.qjfs.journal.JournalBinding;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalListener;
+import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.journal.client.ClientEnvironment;
 import io.qjfs.journal.client.QuorumJournalClient;
@@ -22,6 +23,7 @@ public final class NamespaceNode extends Node {
   public static final JournalId FORMATTED_ID = JournalId.createUnassigned(0, 1);
 
   private @Nullable Instance instance;
+  private @Nullable JournalOptions options;
   private JournalId checkpointJournalId = FORMATTED_ID;
   private JournalId journalId = FORMATTED_ID;
   private Consumer<JournalId> journalIdListener = _ -> {};
@@ -47,7 +49,7 @@ public final class NamespaceNode extends Node {
             journalThread,
             connector,
             cluster.getWorld().getRandom(),
-            cluster.getOptions(),
+            options != null ? options : cluster.getOptions(),
             cluster.getCounters());
     journalId = checkpointJournalId;
     var binding = new JournalBinding(SimulatedCluster.CLUSTER_ID, journalId, this::handleFinalId);
@@ -83,6 +85,11 @@ public final class NamespaceNode extends Node {
   /** Sets the journal ID in the header of the checkpoint that the next start loads. */
   public void setCheckpointJournalId(JournalId id) {
     checkpointJournalId = id;
+  }
+
+  /** Replaces the cluster's options on this machine, for the next start. */
+  public void setOptions(JournalOptions newOptions) {
+    options = newOptions;
   }
 
   /** Calls the journal client on its thread, if the server is running. */

@@ -19,6 +19,7 @@ final class FileContent {
   private int durableSize;
   private final BitSet dirtySectors = new BitSet();
   private final BitSet corruptOffsets = new BitSet();
+  private final BitSet flippedBits = new BitSet();
 
   int getSize() {
     return size;
@@ -53,6 +54,7 @@ final class FileContent {
   private void markDirty(int start, int end) {
     dirtySectors.set(start / SECTOR_BYTES, Math.ceilDiv(end, SECTOR_BYTES));
     corruptOffsets.clear(start, end);
+    flippedBits.clear(start * Byte.SIZE, end * Byte.SIZE);
   }
 
   /**
@@ -84,7 +86,17 @@ final class FileContent {
     copy.size = durableSize;
     copy.durableSize = durableSize;
     copy.corruptOffsets.or(corruptOffsets);
+    copy.flippedBits.or(flippedBits);
     return copy;
+  }
+
+  /** Like {@link #viewDurable}, but with every flipped bit restored. */
+  FileContent viewWritten() {
+    FileContent view = viewDurable();
+    view.cached = durable.clone();
+    flippedBits.stream()
+        .forEach(bit -> view.cached[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE)));
+    return view;
   }
 
   /** Like {@link #copyDurable}, but shares the bytes: for reading, until this file changes. */
@@ -103,7 +115,9 @@ final class FileContent {
     }
     if (usedBytes > 0) {
       int offset = random.nextInt(usedBytes);
-      byte mask = (byte) (1 << random.nextInt(Byte.SIZE));
+      int bitIndex = random.nextInt(Byte.SIZE);
+      flippedBits.flip(offset * Byte.SIZE + bitIndex);
+      byte mask = (byte) (1 << bitIndex);
       cached[offset] ^= mask;
       durable[offset] ^= mask;
       corruptOffsets.set(offset);

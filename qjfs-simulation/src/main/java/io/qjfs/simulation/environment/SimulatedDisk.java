@@ -84,6 +84,13 @@ public final class SimulatedDisk implements Disk {
     return view;
   }
 
+  /** Like {@link #viewDurable}, but without the bit flips of faults. */
+  public Disk viewWritten() {
+    SimulatedDisk view = new SimulatedDisk(world);
+    durableFiles.forEach((name, content) -> view.files.put(name, content.viewWritten()));
+    return view;
+  }
+
   /** Opens the durable content of the last file whose name sorts at or before {@code name}. */
   public @Nullable DiskFile openDurableFloor(String name) {
     Map.Entry<String, FileContent> entry = durableFiles.floorEntry(name);
@@ -115,7 +122,7 @@ public final class SimulatedDisk implements Disk {
   }
 
   /** Returns whether a file whose name matches {@code nameFilter} has a flipped bit. */
-  public boolean hasCorruptFile(Predicate<String> nameFilter) {
+  private boolean hasCorruptFile(Predicate<String> nameFilter) {
     return files.entrySet().stream()
         .anyMatch(file -> file.getValue().isCorrupt() && nameFilter.test(file.getKey()));
   }

@@ -1,9 +1,5 @@
 package io.qjfs.simulation.fault;
 
-import io.qjfs.common.JournalId;
-import io.qjfs.journal.protocol.JournalIdentity;
-import io.qjfs.journal.storage.PersistentState;
-import io.qjfs.journal.storage.StateFile;
 import io.qjfs.simulation.cluster.JournalNode;
 import io.qjfs.simulation.cluster.NamespaceNode;
 import io.qjfs.simulation.cluster.Node;
@@ -11,15 +7,12 @@ import io.qjfs.simulation.cluster.SimulatedCluster;
 import io.qjfs.simulation.environment.SimulatedDisk;
 import io.qjfs.simulation.environment.SimulatedProcess;
 import io.qjfs.simulation.environment.World;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 
 /** Applies single faults, and keeps the number of journal servers with lost data at most f. */
@@ -65,36 +58,7 @@ public final class FaultInjector {
   /** Cancels pending crashes and starts every node. */
   void endFaults() {
     cluster.getJournalNodes().forEach(node -> node.getDisk().scheduleCrash(0, () -> {}));
-    emptyRefusedDisks();
     cluster.getNodes().forEach(Node::start);
-  }
-
-  /**
-   * An old disk can hold the ID of an interrupted first start. It is then refused like the disk of
-   * another format, until the operator empties it.
-   */
-  private void emptyRefusedDisks() {
-    List<JournalNode> servers = cluster.getJournalNodes();
-    if (servers.stream().flatMap(server -> findStoredId(server).stream()).distinct().count() > 1) {
-      List<JournalId> currentIds =
-          servers.stream()
-              .filter(server -> !server.hasLostData())
-              .flatMap(server -> findStoredId(server).stream())
-              .toList();
-      servers.stream()
-          .filter(server -> findStoredId(server).filter(id -> !currentIds.contains(id)).isPresent())
-          .forEach(server -> server.replaceDisk(new SimulatedDisk(world)));
-    }
-  }
-
-  private static Optional<JournalId> findStoredId(JournalNode server) {
-    try {
-      return Optional.ofNullable(StateFile.readState(server.getDisk()))
-          .map(PersistentState::identity)
-          .map(JournalIdentity::journalId);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   private boolean injectCommonFault(FaultType type, Node node, long durationNanos) {

@@ -77,12 +77,9 @@ final class RetainedCopies implements ClusterObserver {
       replaced.batchEnds().removeIf(end -> end.txid() <= status.purgedTxid());
     } else {
       replacedByServer.remove(server);
-      replaced.batchEnds().removeAll(readCopies(server.getDisk().viewDurable()));
       // A fault can flip a bit in a copy while the server catches up.
-      if (!replaced.batchEnds().isEmpty()
-          && !server
-              .getDisk()
-              .hasCorruptFile(name -> name.startsWith(RollbackCopies.NAME_PREFIX))) {
+      replaced.batchEnds().removeAll(readCopies(server.getDisk().viewWritten()));
+      if (!replaced.batchEnds().isEmpty()) {
         throw new AssertionError("P1: %s kept no copy of %s".formatted(server, replaced));
       }
     }
