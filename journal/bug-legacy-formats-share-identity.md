@@ -8,7 +8,9 @@
   that missed the upgrade, so both set their log aside and fetch the current one.
 - **Rejected on paper:** a new journal ID, which standbys of an earlier release would be refused for. A new incarnation, which invalidates every
   checkpoint. Storing the nonce when a stream opens: a majority could then have it before it has the adopted log.
-- **Tests:** `IdentityScenarioTest.diskOfAnEarlierFormatWithoutANonceIsRefused` and `diskFromBeforeTheUpgrade*`.
+- **Tests:** `IdentityScenarioTest.diskOfAnEarlierFormatWithoutANonceIsRefused` and `diskFromBeforeTheUpgrade*`;
+  `ReleasedDataTest.journalDiskFromBeforeTheUpgradeRejoins`.
+- **Wrong guess:** the first draft set aside only the log, and left the disk's checkpoint to be copied to the other servers.
 - **Cost:** until a server that missed the upgrade has met an active, it forms no majority with a server that did not.
 - **Open:** a disk that returns before the upgrade has nothing that distinguishes it (expected failure
   `diskOfAnEarlierFormatThatReturnsBeforeTheUpgradeIsRefused`). Nor has a DataNode, whose identifiers cannot change. Checkpoint headers could

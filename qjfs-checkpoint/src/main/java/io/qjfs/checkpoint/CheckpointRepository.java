@@ -286,6 +286,12 @@ public final class CheckpointRepository {
     }
   }
 
+  /** Renames every checkpoint durably, with {@code epoch} in the new name. */
+  public void archiveAllCheckpoints(long epoch) throws IOException {
+    archiveCheckpoints(epoch, _ -> true);
+    PrivateFiles.syncDirectory(directory);
+  }
+
   private static boolean precedesIncarnation(CheckpointInfo checkpoint, long epoch) {
     return Epochs.getIncarnation(checkpoint.epoch()) < Epochs.getIncarnation(epoch);
   }

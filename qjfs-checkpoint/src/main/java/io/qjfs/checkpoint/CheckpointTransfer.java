@@ -1,5 +1,6 @@
 package io.qjfs.checkpoint;
 
+import java.util.function.BooleanSupplier;
 import io.qjfs.common.ChunkSink;
 import io.qjfs.common.Epochs;
 import io.qjfs.common.JournalId;
@@ -66,6 +67,7 @@ public final class CheckpointTransfer {
   private final CheckpointRepository repository;
   private final AdminClient client;
   private volatile Predicate<JournalId> journalFilter = _ -> true;
+  private volatile BooleanSupplier legacyListingCondition = () -> true;
   private volatile Supplier<@Nullable Long> spareBytesSource = () -> null;
 
   public CheckpointTransfer(CheckpointRepository repository, AdminClient client) {
@@ -88,7 +90,7 @@ public final class CheckpointTransfer {
         LIST_PATH,
         () ->
             new CheckpointListing(
-                runLimited(listPermits, repository::listCheckpoints), spareBytesSource.get()));
+                runLimited(listPermits, repository::listCheckpoints).stream().filter(this::isListed).toList(), spareBytesSource.get()));
     server.addStreamHandler(READ_PATH, ReadRequest.class, this::handleRead);
     server.addHandler(
         FETCH_PATH,
@@ -111,6 +113,15 @@ public final class CheckpointTransfer {
   /** Sets the source of {@link CheckpointListing#spareBytes}. */
   public void setSpareBytesSource(Supplier<@Nullable Long> source) {
     spareBytesSource = source;
+  }
+
+  /** A checkpoint with the nonce 0 may be from any format, and is listed only while {@code condition} holds. */
+  public void setLegacyListingCondition(BooleanSupplier condition) {
+    legacyListingCondition = condition;
+  }
+
+  private boolean isListed(CheckpointInfo checkpoint) {
+    return !checkpoint.identity().journalId().equals(JournalId.LEGACY) || legacyListingCondition.getAsBoolean();
   }
 
   /** Restricts the checkpoints that peers can store here to those whose journal ID matches. */

@@ -1,5 +1,6 @@
 package io.qjfs.server;
 
+import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.common.DataDirectory;
 import io.qjfs.common.JournalId;
 import io.qjfs.common.config.ClusterConfig;
@@ -61,12 +62,14 @@ public final class JournalServerProcess implements AutoCloseable {
               config.journal().markDirectory(),
               resources.identity().newNettyServerContext(),
               JournalOptions.fromConfig(config.journal()),
+              resources.checkpoints().repository()::archiveAllCheckpoints,
               FatalErrors::handleFailure);
     } catch (IOException e) {
       resources.close();
       throw e;
     }
     resources.checkpoints().transfer().setJournalFilter(this::belongsToJournal);
+    resources.checkpoints().transfer().setLegacyListingCondition(progress::hasUpgradeNonceOfPeers);
     resources.adminServer().addHandler(AdminApi.STATUS_PATH, this::getStatus);
     resources.checkpoints().transfer().setSpareBytesSource(this::getSpareBytes);
     var reporter = new ClusterReporter(config, resources.adminClient());

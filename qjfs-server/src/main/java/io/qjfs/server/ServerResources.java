@@ -69,6 +69,7 @@ public record ServerResources(
       adminServer.grantAccess(AdminApi.FAILOVER_PATH, MemberRole.NAMESPACE_SERVER);
       adminServer.grantAccess(AdminApi.PRECONNECT_PATH, MemberRole.NAMESPACE_SERVER);
       transfer.setJournalFilter(_ -> false);
+      transfer.setLegacyListingCondition(() -> !(server instanceof JournalServerConfig));
       transfer.addHandlers(adminServer, CheckpointPeers.RETAINED_CHECKPOINT_COUNT);
       // A namespace server verifies its checkpoint by loading it.
       var scrubber = new CheckpointScrubber(repository, server instanceof JournalServerConfig);

@@ -131,6 +131,7 @@ final class StandbyWarmUp {
                 directory,
                 context.identity().newNettyServerContext(),
                 JournalOptions.fromConfig(config.journal()),
+                _ -> {},
                 FatalErrors::handleFailure);
         NamespaceService first = startEmptyService(context);
         NamespaceService second = startEmptyService(otherContext);

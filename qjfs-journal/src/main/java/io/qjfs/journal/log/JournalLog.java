@@ -38,6 +38,7 @@ public final class JournalLog {
 
   private final JournalOptions options;
   private final JournalCounters counters;
+  private final LogEnvironment.CheckpointArchiver checkpointArchiver;
   private final DiskTasks tasks;
   private final WriteQueue queue;
   private final SegmentRoller roller;
@@ -68,6 +69,7 @@ public final class JournalLog {
       LogListener listener) {
     options = environment.options();
     counters = environment.counters();
+    checkpointArchiver = environment.checkpointArchiver();
     tasks = new DiskTasks(environment.scheduler(), environment.executors(), environment.disk());
     queue =
         new WriteQueue(files, environment.executors().writer(), environment.scheduler(), listener);
@@ -230,6 +232,12 @@ public final class JournalLog {
       queue.submitWrite(files -> files.deleteSegments(affected), () -> {});
     }
     truncateAfter(txid);
+  }
+
+  /** Sets aside this server's checkpoints, before any later change becomes durable. */
+  public void archiveCheckpoints() {
+    long epoch = promisedEpoch;
+    queue.submitWrite(_ -> checkpointArchiver.archiveCheckpoints(epoch), () -> {});
   }
 
   /** Runs {@code task} once the background operations submitted so far have ended. */

@@ -61,6 +61,7 @@ public final class JournalServerRuntime implements AutoCloseable {
       Path markDirectory,
       SslContext sslContext,
       JournalOptions options,
+      LogEnvironment.CheckpointArchiver checkpointArchiver,
       Consumer<Throwable> fatalErrorHandler)
       throws IOException {
     Disk disk = DirectoryDisk.create(directory);
@@ -74,7 +75,7 @@ public final class JournalServerRuntime implements AutoCloseable {
             scheduler.createWorker("journal-background"));
     executors.writer().execute(ThreadScheduling::setLowLatencyPolicy);
     var environment =
-        new LogEnvironment(scheduler, disk, executors, options, new JournalCounters());
+        new LogEnvironment(scheduler, disk, executors, options, new JournalCounters(), checkpointArchiver);
     JournalServer server = new JournalServer(member, environment, markStore);
     JournalServerRuntime runtime = new JournalServerRuntime(scheduler, server, environment);
     runtime.bindPort(bindAddress, sslContext);

@@ -55,6 +55,7 @@ final class WriterSession {
       // The log may be from another format, in which equal epochs denote other edits.
       voterState.revokeVote();
       log.setDataLost(true, () -> {});
+      log.archiveCheckpoints();
       rollBackAfter(-1);
       log.setUpgradeNonce(writerNonce, () -> {});
     }

@@ -22,6 +22,7 @@ public final class JournalProgress {
 
   private volatile @Nullable String logObstacle = "has not yet compared its log with the others";
   private volatile boolean hasSeenEnoughCopies;
+  private volatile boolean hasUpgradeNonceOfPeers;
   private @Nullable LogPosition target;
   private long targetNanos;
   private boolean wasDisconnected;
@@ -29,6 +30,11 @@ public final class JournalProgress {
   /** Returns whether the log keeps up with the journal. */
   public boolean isLogCurrent() {
     return logObstacle == null;
+  }
+
+  /** Returns false if this disk may be from another format by release 0.1.0 or 0.2.0. */
+  public boolean hasUpgradeNonceOfPeers() {
+    return hasUpgradeNonceOfPeers;
   }
 
   /** Returns the predicate of a sentence that says why the server is not ready, or null. */
@@ -50,17 +56,24 @@ public final class JournalProgress {
       List<ServerReport<JournalProcessStatus>> servers, JournalProcessStatus local, long nowNanos) {
     JournalServerStatus log = local.journal();
     if (log == null) {
+      // The checkpoints of a full disk must still count, or it could not be purged.
+      hasUpgradeNonceOfPeers |= local.diskError() != null;
       return;
     }
+    List<JournalServerStatus> peerLogs =
+        ServerReport.getStatuses(servers).stream()
+            .filter(peer -> !peer.id().equals(local.id()))
+            .flatMap(peer -> Stream.ofNullable(peer.journal())).toList();
+    List<Long> peerNonces = peerLogs.stream().map(peer -> peer.supersessions().upgradeNonce())
+            .filter(nonce -> nonce != 0)
+            .toList();
+    hasUpgradeNonceOfPeers = peerNonces.isEmpty() || peerNonces.contains(log.supersessions().upgradeNonce());
     if (log.voter()
         && (Boolean.TRUE.equals(local.process().holdsCheckpoint())
             || ClusterWarnings.findCopyShortage(servers).isEmpty())) {
       hasSeenEnoughCopies = true;
     }
-    List<JournalServerStatus> writtenLogs =
-        ServerReport.getStatuses(servers).stream()
-            .filter(peer -> !peer.id().equals(local.id()))
-            .flatMap(peer -> Stream.ofNullable(peer.journal()))
+    List<JournalServerStatus> writtenLogs = peerLogs.stream()
             .filter(peer -> peer.leaseHolderId() != null)
             .toList();
     // Unless the others form a majority with a writer, no edit is committed without this server.

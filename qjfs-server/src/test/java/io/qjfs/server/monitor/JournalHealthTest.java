@@ -26,6 +26,7 @@ class JournalHealthTest {
   private Map<JournalEvent, Long> eventCounts = Map.of();
   private Set<String> holderIds = Set.of("jn1", "jn2");
   private String activeId = "ns1";
+  private Supersessions supersessions = Supersessions.NONE;
   private long timeNanos;
   private ClusterReport report;
 
@@ -45,7 +46,7 @@ class JournalHealthTest {
             0,
             leaseHolderId,
             List.of(),
-            Supersessions.NONE);
+            supersessions);
     var process = new ProcessStatus(1, Long.MAX_VALUE, Long.MAX_VALUE, 0, holderIds.contains(id));
     return new JournalProcessStatus(id, log, null, null, obstacle, eventCounts, 0L, process);
   }
@@ -152,6 +153,21 @@ class JournalHealthTest {
     assertThat(progress.findObstacle(eventCounts))
         .as("obstacle of the isolated server")
         .isNotNull();
+  }
+
+  @Test
+  void serverWithoutTheUpgradeNonceOfAPeerHidesItsCheckpoints() {
+    assertThat(progress.hasUpgradeNonceOfPeers()).isFalse();
+    updateState(10, 10, "ns1");
+    assertThat(progress.hasUpgradeNonceOfPeers()).isTrue();
+
+    JournalProcessStatus local = createStatus("jn3", 10, null, null);
+    supersessions = Supersessions.NONE.withUpgradeNonce(7);
+    progress.updateProgress(createReport(10, local).journalServers(), local, timeNanos);
+    assertThat(progress.hasUpgradeNonceOfPeers()).isFalse();
+
+    updateState(10, 10, "ns1");
+    assertThat(progress.hasUpgradeNonceOfPeers()).isTrue();
   }
 
   private boolean isReadyWithActive(String processJson) {

@@ -1,5 +1,9 @@
 package io.qjfs.systemtests.upgrade;
 
+import io.qjfs.harness.Polling;
+import java.time.Duration;
+import io.qjfs.common.PrivateFiles;
+import org.apache.hadoop.fs.FileUtil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -80,6 +84,31 @@ class ReleasedDataTest {
           .isEqualTo(readDigest(directory.resolve(ReleaseFixture.BACKUP_FILE)));
     }
     startAndCheckCluster(true);
+  }
+
+  /** Without a nonce, such a disk looks like one of another format. */
+  @Test
+  void journalDiskFromBeforeTheUpgradeRejoins(@TempDir Path original) throws IOException {
+    FileUtil.unZip(getClass().getResourceAsStream("/releases/" + release + ".zip"), original.toFile());
+    try (LocalCluster cluster = LocalCluster.newBuilder(directory).start()) {
+      cluster.waitUntilHealthy();
+      cluster.killNode("jn1");
+      Path data = cluster.getDataDirectory("jn1");
+      PrivateFiles.deleteTree(data);
+      Files.move(original.resolve("jn1/data"), data);
+      cluster.startNode("jn1");
+      if (List.of("0.1.0", "0.2.0").contains(release)) {
+        for (String name : List.of("journal", "checkpoints")) {
+          Polling.waitForValue("archived files in " + name, Duration.ofMinutes(1),
+              () -> List.of(data.resolve(name).toFile().list()),
+              files -> files.stream().anyMatch(file -> file.startsWith("before-rollback-")));
+        }
+      }
+      cluster.waitUntilHealthy();
+      try (var fixture = new ReleaseFixture(cluster)) {
+        assertThat(fixture.listState()).containsExactlyElementsOf(readExpectedListing());
+      }
+    }
   }
 
   private static long readDigest(Path checkpointFile) throws IOException {
