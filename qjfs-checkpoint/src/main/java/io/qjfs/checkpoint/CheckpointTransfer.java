@@ -1,6 +1,5 @@
 package io.qjfs.checkpoint;
 
-import java.util.function.BooleanSupplier;
 import io.qjfs.common.ChunkSink;
 import io.qjfs.common.Epochs;
 import io.qjfs.common.JournalId;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +90,10 @@ public final class CheckpointTransfer {
         LIST_PATH,
         () ->
             new CheckpointListing(
-                runLimited(listPermits, repository::listCheckpoints).stream().filter(this::isListed).toList(), spareBytesSource.get()));
+                runLimited(listPermits, repository::listCheckpoints).stream()
+                    .filter(this::isListed)
+                    .toList(),
+                spareBytesSource.get()));
     server.addStreamHandler(READ_PATH, ReadRequest.class, this::handleRead);
     server.addHandler(
         FETCH_PATH,
@@ -115,13 +118,17 @@ public final class CheckpointTransfer {
     spareBytesSource = source;
   }
 
-  /** A checkpoint with the nonce 0 may be from any format, and is listed only while {@code condition} holds. */
+  /**
+   * A checkpoint with the nonce 0 may be from any format, and is listed only while {@code
+   * condition} holds.
+   */
   public void setLegacyListingCondition(BooleanSupplier condition) {
     legacyListingCondition = condition;
   }
 
   private boolean isListed(CheckpointInfo checkpoint) {
-    return !checkpoint.identity().journalId().equals(JournalId.LEGACY) || legacyListingCondition.getAsBoolean();
+    return !checkpoint.identity().journalId().equals(JournalId.LEGACY)
+        || legacyListingCondition.getAsBoolean();
   }
 
   /** Restricts the checkpoints that peers can store here to those whose journal ID matches. */

@@ -1,6 +1,5 @@
 package io.qjfs.server;
 
-import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.common.DataDirectory;
 import io.qjfs.common.JournalId;
 import io.qjfs.common.config.ClusterConfig;

@@ -244,4 +244,18 @@ class FailoverScenarioTest extends ScenarioTestBase {
     assertThat(getEventCount(JournalEvent.LEASE_EXPIRED)).isZero();
     assertThat(List.of(ns1.activeEpoch, ns2.activeEpoch)).containsExactlyInAnyOrder(0L, epoch);
   }
+
+  @Test
+  void standbyDefersToAPeerThatHasJustBecomeReady() {
+    ns2.node.callClient(client -> client.publishReport(false, List.of()));
+    runMillis(10);
+    ns1.node.callClient(client -> client.publishReport(true, List.of()));
+    runMillis(10);
+
+    ns1.node.kill();
+    runMillis(100);
+
+    assertThat(ns2.isActive()).isFalse();
+    runUntil(ns2::isActive);
+  }
 }

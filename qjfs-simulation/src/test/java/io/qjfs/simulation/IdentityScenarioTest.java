@@ -1,12 +1,12 @@
 package io.qjfs.simulation;
 
-import io.qjfs.journal.io.MarkStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.common.Epochs;
 import io.qjfs.common.ExpectedFailure;
 import io.qjfs.common.JournalId;
 import io.qjfs.journal.JournalEvent;
+import io.qjfs.journal.io.MarkStore;
 import io.qjfs.journal.protocol.EpochHistory;
 import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.journal.protocol.LogPosition;

@@ -50,7 +50,12 @@ final class PeerExchange {
 
   void handleAnswer(ServerLink link, Message.Published message) {
     link.advanceCommit(message.commitTxid());
-    answers.put(link, new Answer(message, scheduler.getTimeNanos() - message.sentNanos()));
+    Answer previous = answers.get(link);
+    long roundTripNanos =
+        previous != null && previous.message().sentNanos() == message.sentNanos()
+            ? previous.roundTripNanos()
+            : scheduler.getTimeNanos() - message.sentNanos();
+    answers.put(link, new Answer(message, roundTripNanos));
   }
 
   void handleLinkClosed(ServerLink link) {

@@ -56,6 +56,11 @@ public sealed interface Message {
     public boolean supportsLineage() {
       return version >= MessageCodec.LINEAGE_VERSION;
     }
+
+    /** Returns whether the client expects several answers to one {@link Publish}. */
+    public boolean supportsPushedReports() {
+      return version > MessageCodec.LINEAGE_VERSION;
+    }
   }
 
   /** A server's answer to {@link Hello}, or a client's notice that it now has a journal ID. */
@@ -174,6 +179,9 @@ public sealed interface Message {
   /** Replaces the sender's report. {@code sentNanos} is on the sender's clock. */
   record Publish(long sentNanos, PeerReport report) implements Message {}
 
-  /** Answers a {@link Publish} with the reports of all namespace servers that are not silent. */
+  /**
+   * Answers a {@link Publish} with the reports of all namespace servers that are not silent. Sent
+   * again when the preference in one changes.
+   */
   record Published(long sentNanos, long commitTxid, List<PeerReport> reports) implements Message {}
 }

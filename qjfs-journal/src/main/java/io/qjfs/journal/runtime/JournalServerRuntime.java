@@ -75,7 +75,8 @@ public final class JournalServerRuntime implements AutoCloseable {
             scheduler.createWorker("journal-background"));
     executors.writer().execute(ThreadScheduling::setLowLatencyPolicy);
     var environment =
-        new LogEnvironment(scheduler, disk, executors, options, new JournalCounters(), checkpointArchiver);
+        new LogEnvironment(
+            scheduler, disk, executors, options, new JournalCounters(), checkpointArchiver);
     JournalServer server = new JournalServer(member, environment, markStore);
     JournalServerRuntime runtime = new JournalServerRuntime(scheduler, server, environment);
     runtime.bindPort(bindAddress, sslContext);

@@ -124,15 +124,23 @@ final class LogService {
   }
 
   private void handlePublish(Peer sender, Message.Publish publish) {
-    sender.lastReport = publish.report();
+    boolean wasPreferred = sender.lastPublish != null && sender.lastPublish.report().isPreferred();
+    sender.lastPublish = publish;
     List<PeerReport> reports = new ArrayList<>();
     for (Peer peer : peers.values()) {
-      if (peer.lastReport != null && !isSilent(peer)) {
-        reports.add(peer.lastReport);
+      if (peer.lastPublish != null && !isSilent(peer)) {
+        reports.add(peer.lastPublish.report());
       }
     }
-    sender.connection.send(
-        new Message.Published(publish.sentNanos(), log.getCommitTxid(), reports));
+    // The preference decides who claims, so the others must not wait for their next report.
+    boolean isPushed = wasPreferred != publish.report().isPreferred();
+    for (Peer peer : peers.values()) {
+      if (peer.lastPublish != null
+          && (peer.equals(sender) || (isPushed && peer.supportsPushedReports))) {
+        peer.connection.send(
+            new Message.Published(peer.lastPublish.sentNanos(), log.getCommitTxid(), reports));
+      }
+    }
   }
 
   private boolean isSilent(Peer peer) {

@@ -2,7 +2,6 @@ package io.qjfs.journal.server;
 
 import io.qjfs.common.JournalId;
 import io.qjfs.journal.JournalServerStatus;
-import io.qjfs.journal.PeerReport;
 import io.qjfs.journal.io.Connection;
 import io.qjfs.journal.protocol.Message;
 import io.qjfs.journal.protocol.Supersessions;
@@ -15,6 +14,7 @@ final class Peer {
   final String serverId;
 
   final boolean supportsLineage;
+  final boolean supportsPushedReports;
 
   /** The longer of both ends' settings, which differ while a change is rolled out. */
   final long leaseTimeoutNanos;
@@ -23,7 +23,7 @@ final class Peer {
   long lastMessageNanos;
   Message.Probe lastProbe = new Message.Probe(0, false, 0, false, 0, 0);
 
-  @Nullable PeerReport lastReport;
+  Message.@Nullable Publish lastPublish;
 
   /** The request that waits for committed batches. */
   Message.@Nullable Tail pendingTail;
@@ -34,6 +34,7 @@ final class Peer {
     this.serverId = hello.serverId();
     this.supportsLineage = hello.supportsLineage();
     this.leaseTimeoutNanos = Math.max(minLeaseTimeoutNanos, hello.leaseTimeoutNanos());
+    this.supportsPushedReports = hello.supportsPushedReports();
     this.lastMessageNanos = nowNanos;
   }
 

@@ -91,7 +91,7 @@ final class RuntimeCluster implements AutoCloseable {
             markDirectory,
             authority.issueIdentity(endpoint.id()).newNettyServerContext(),
             options,
- _ -> {},
+            _ -> {},
             fatalErrors::add);
   }
 

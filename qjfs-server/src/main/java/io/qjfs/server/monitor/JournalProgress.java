@@ -63,19 +63,22 @@ public final class JournalProgress {
     List<JournalServerStatus> peerLogs =
         ServerReport.getStatuses(servers).stream()
             .filter(peer -> !peer.id().equals(local.id()))
-            .flatMap(peer -> Stream.ofNullable(peer.journal())).toList();
-    List<Long> peerNonces = peerLogs.stream().map(peer -> peer.supersessions().upgradeNonce())
+            .flatMap(peer -> Stream.ofNullable(peer.journal()))
+            .toList();
+    List<Long> peerNonces =
+        peerLogs.stream()
+            .map(peer -> peer.supersessions().upgradeNonce())
             .filter(nonce -> nonce != 0)
             .toList();
-    hasUpgradeNonceOfPeers = peerNonces.isEmpty() || peerNonces.contains(log.supersessions().upgradeNonce());
+    hasUpgradeNonceOfPeers =
+        peerNonces.isEmpty() || peerNonces.contains(log.supersessions().upgradeNonce());
     if (log.voter()
         && (Boolean.TRUE.equals(local.process().holdsCheckpoint())
             || ClusterWarnings.findCopyShortage(servers).isEmpty())) {
       hasSeenEnoughCopies = true;
     }
-    List<JournalServerStatus> writtenLogs = peerLogs.stream()
-            .filter(peer -> peer.leaseHolderId() != null)
-            .toList();
+    List<JournalServerStatus> writtenLogs =
+        peerLogs.stream().filter(peer -> peer.leaseHolderId() != null).toList();
     // Unless the others form a majority with a writer, no edit is committed without this server.
     boolean areOthersWritten = writtenLogs.size() > servers.size() / 2;
     long unreachableCount =

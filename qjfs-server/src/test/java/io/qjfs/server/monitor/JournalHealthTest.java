@@ -34,19 +34,7 @@ class JournalHealthTest {
       String id, long txid, String leaseHolderId, String obstacle) {
     var log =
         new JournalServerStatus(
-            true,
-            false,
-            1,
-            1,
-            txid,
-            txid,
-            0,
-            1,
-            0,
-            0,
-            leaseHolderId,
-            List.of(),
-            supersessions);
+            true, false, 1, 1, txid, txid, 0, 1, 0, 0, leaseHolderId, List.of(), supersessions);
     var process = new ProcessStatus(1, Long.MAX_VALUE, Long.MAX_VALUE, 0, holderIds.contains(id));
     return new JournalProcessStatus(id, log, null, null, obstacle, eventCounts, 0L, process);
   }

@@ -70,7 +70,8 @@ public final class JournalNode extends Node implements MarkStore {
             process.createThread(this::drawDiskLatency),
             process.createThread(this::drawDiskLatency));
     var environment =
-        new LogEnvironment(thread, disk, executors, cluster.getOptions(), cluster.getCounters(), _ -> {});
+        new LogEnvironment(
+            thread, disk, executors, cluster.getOptions(), cluster.getCounters(), _ -> {});
     JournalServer server =
         new JournalServer(
             new JournalMember(SimulatedCluster.CLUSTER_ID, getId(), getJournalServerIds()),

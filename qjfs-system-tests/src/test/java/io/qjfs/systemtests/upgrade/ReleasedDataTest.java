@@ -1,19 +1,19 @@
 package io.qjfs.systemtests.upgrade;
 
-import io.qjfs.harness.Polling;
-import java.time.Duration;
-import io.qjfs.common.PrivateFiles;
-import org.apache.hadoop.fs.FileUtil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.qjfs.checkpoint.CheckpointReader;
+import io.qjfs.common.PrivateFiles;
 import io.qjfs.harness.LocalCluster;
+import io.qjfs.harness.Polling;
 import io.qjfs.systemtests.clients.KerberosRealm;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.hdfs.security.token.delegation.DelegationTokenIdentifier;
 import org.apache.hadoop.security.token.Token;
 import org.junit.jupiter.api.AutoClose;
@@ -89,7 +89,8 @@ class ReleasedDataTest {
   /** Without a nonce, such a disk looks like one of another format. */
   @Test
   void journalDiskFromBeforeTheUpgradeRejoins(@TempDir Path original) throws IOException {
-    FileUtil.unZip(getClass().getResourceAsStream("/releases/" + release + ".zip"), original.toFile());
+    FileUtil.unZip(
+        getClass().getResourceAsStream("/releases/" + release + ".zip"), original.toFile());
     try (LocalCluster cluster = LocalCluster.newBuilder(directory).start()) {
       cluster.waitUntilHealthy();
       cluster.killNode("jn1");
@@ -99,7 +100,9 @@ class ReleasedDataTest {
       cluster.startNode("jn1");
       if (List.of("0.1.0", "0.2.0").contains(release)) {
         for (String name : List.of("journal", "checkpoints")) {
-          Polling.waitForValue("archived files in " + name, Duration.ofMinutes(1),
+          Polling.waitForValue(
+              "archived files in " + name,
+              Duration.ofMinutes(1),
               () -> List.of(data.resolve(name).toFile().list()),
               files -> files.stream().anyMatch(file -> file.startsWith("before-rollback-")));
         }
