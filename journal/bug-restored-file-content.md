@@ -1,19 +1,25 @@
-# After a restore, an appended file was never copied, and a rewritten one had other bytes
+# After a restore, a file that had been truncated had other bytes
 
-- **Found by:** two independent model testers.
-- **Symptom:** a file with an append after the backup was lost when its disks were replaced one at a time. A file with a
-  truncation and an append read as 1,000 old and 3,096 new bytes.
-- **Cause:** replicas that were newer than their block were offered as a last resort, but never copied. Their stamp and
-  length did not show whether they still started with the block's bytes.
-- **Fix:** a stamp now shows how often users have truncated its block: the last 8 of every 2,048 values are reserved for
-  that. A newer replica with the block's count is copied as it is, and the next `append` or `truncate` cuts it. One with
-  another count is not offered, copied, recovered or deleted.
-- **Rejected:** truncating every newer replica would have made rewritten bytes a healthy file. Refusing every one would have
-  made each appended file unreadable.
-- **Test:** `RollbackScenarioTest`.
-- **Cost:** each new stamp of a truncated block advances the counter by up to 2,048. No format changed.
-- **Limits:** truncations by earlier releases leave no trace, and 8 of 2,048 stamps of theirs look like one. A block with
-  eight truncations counts as rewritten after any lost append. Until it is cut, an extended block counts as corrupt.
-- **Open, found by a model tester's reading and not reproduced:** the targets of a truncation that was running at the backup skip the
-  check (`RecoveryHolder`). A stamp of an earlier release in the reserved range makes an open block's holders count as lost, so
-  its recovery closes the file at the journaled length. `OpenBlockLocator` applies the check without a rollback too.
+- **Found by:** model testers; the gaps of the first fix partly by their reading.
+- **Symptom:** a file with a truncation and an append after the backup read as 1,000 old and 3,096 new bytes.
+- **Cause:** replicas that were newer than their block were offered as a last resort. Their stamp and length did not show whether
+  they still started with the block's bytes.
+- **Failed attempt:** the last 8 of every 2,048 stamps counted a block's truncations, and all others meant "never truncated".
+  That trusted 99.6% of an earlier release's stamps and misread the rest, even without a rollback. A 988b1ed active continued
+  inside the reserved range. Equal counts could stem from different truncations, the count saturated, and neither a forced
+  recovery nor a second restore changed it. A truncation that was running at the backup skipped the check.
+- **Fix:** a newer replica needs proof. Every stamp has a 20-bit tag, which an append keeps and a truncation changes
+  (`GenerationStamps`). A block's first stamp after a rollback starts a branch, which only backups with the same stamp and length
+  accept. Stamps of the current incarnation are not lost and need no tag, so a rolling upgrade is unaffected. A replica without
+  proof is not offered, copied or recovered, and is kept while its block has no valid one.
+- **Rejected:** a new block ID per truncation copies the block, needs two IDs in the index, and still trusts an earlier release's
+  truncations. Refusing every newer replica would make each appended file unreadable.
+- **Tests:** `RollbackScenarioTest`, `RollbackModelTest`, `GenerationStampsTest`, and `RollbackTest` with an Apache DataNode.
+- **Cost:** each new stamp advances the counter by 2^20, so a rollback raises it to `incarnation << 34`, and covers a billion lost
+  stamps. A block that was appended to or recovered takes up to 7 bytes more (calculated). No format changed. A lost append of an
+  earlier release now makes its file unreadable. So does a restore across an earlier rollback, for a block that changed both between
+  the backup and that rollback and after it, or whose first appends after it were one without and one with a new stamp.
+- **Open:** an earlier release gives an append, and a truncation with an append, the same block ID, stamp and length, so no rule
+  can keep the first and refuse the second. It also allocates every integer, so any rule on stamps accepts some: here 17 of 2^20.
+  The tags of two branches collide equally often, or always after 16 restores of one backup.
+  `GenerationStampsTest.refusesEveryUntaggedStamp` is expected to fail.

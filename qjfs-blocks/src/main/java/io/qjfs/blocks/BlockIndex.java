@@ -28,6 +28,9 @@ final class BlockIndex implements AutoCloseable {
   private final NodeRegistry registry;
   private final AtomicLong lastBlockId = new AtomicLong();
 
+  /** Those of the last epoch in which this server was the active. */
+  volatile GenerationStamps stamps = BlockRecord.INITIAL_STAMPS;
+
   BlockIndex(NodeRegistry registry) {
     this.registry = registry;
   }
@@ -130,6 +133,7 @@ final class BlockIndex implements AutoCloseable {
 
   private void decodeBlock(Row row, BlockRecord block) {
     block.resetBlock(row.blockId);
+    block.stamps = stamps;
     if (RecordFormat.hasRecord(row.word)) {
       RecordFormat.decodeRecord(row, registry, block);
     } else if (row.word != 0) {

@@ -46,10 +46,11 @@ final class BlockLocator {
                   replica ->
                       replica.isPresent()
                           && replica.generationStamp >= generationStamp
-                          && !block.mayBeRewritten(replica))
+                          && !block.mayHaveLostBytes(replica))
               .forEach(node -> locations.add(node.getLocation().encodedInfo()));
           isCorrupt = !locations.isEmpty();
           isCurrent &= isCorrupt || !maintenance.isAwaitingReports();
+          isCurrent &= !block.hasLostAppend();
         }
       }
     }

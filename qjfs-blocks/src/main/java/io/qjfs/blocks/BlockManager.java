@@ -393,7 +393,33 @@ public final class BlockManager implements BlockService, AutoCloseable {
 
   @Override
   public long[] getSourceNodeKeys(long blockId) {
-    return selectNodeKeys(blockId, BlockRecord::selectCopySources);
+    return selectNodeKeys(blockId, BlockRecord::selectTruncationTargets);
+  }
+
+  @Override
+  public boolean hasLostAppend(long blockId) {
+    BlockRecord block = ThreadBuffers.getBuffers().block();
+    return isMissing(blockId)
+        && context.index.snapshotBlock(blockId, block)
+        && block.hasLostAppend();
+  }
+
+  @Override
+  public long findMaxReplicaStamp(long blockId) {
+    BlockRecord block = ThreadBuffers.getBuffers().block();
+    return context.index.readBlock(blockId, block)
+        ? block.getReplicas().stream().mapToLong(replica -> replica.generationStamp).max().orElse(0)
+        : 0;
+  }
+
+  @Override
+  public GenerationStamps getGenerationStamps() {
+    return context.index.stamps;
+  }
+
+  @Override
+  public void setGenerationStamps(GenerationStamps stamps) {
+    context.index.stamps = stamps;
   }
 
   private long[] selectNodeKeys(long blockId, Function<BlockRecord, List<StorageNode>> selector) {

@@ -22,6 +22,8 @@ final class BlockRecord {
   /** The number of replicas of one block that a standard row holds. */
   static final int INLINE_REPLICA_COUNT = 3;
 
+  static final GenerationStamps INITIAL_STAMPS = GenerationStamps.forIncarnation(0);
+
   long blockId;
   long generationStamp;
 
@@ -34,6 +36,9 @@ final class BlockRecord {
   BlockConstruction.@Nullable State constructionState;
 
   long recoveryId;
+
+  /** Interprets the stamps of replicas that are newer than the block. */
+  GenerationStamps stamps = INITIAL_STAMPS;
 
   /** The stored form, and the lock that {@link BlockIndex} holds for this record. */
   final Row row = new Row();
@@ -106,6 +111,24 @@ final class BlockRecord {
     return nodes.isEmpty() ? selectNodes(this::hasAllBytes) : nodes;
   }
 
+  /** Like {@link #selectCopySources}, but includes replicas whose lost append was still open. */
+  List<StorageNode> selectTruncationTargets() {
+    return hasLostAppend() ? selectNodes(this::startsWithBlock) : selectCopySources();
+  }
+
+  /** Returns whether a complete block has no readable replica until a truncation repairs it. */
+  boolean hasLostAppend() {
+    return stamps.predatesRollback(blockId, generationStamp)
+        && countReplicas(this::isReadable) == 0
+        && countReplicas(this::startsWithBlock) > 0;
+  }
+
+  /** Returns whether a client that reads the replica to its end may get bytes of lost edits. */
+  boolean mayHaveLostBytes(Replica replica) {
+    return mayBeRewritten(replica)
+        || (replica.length > length && stamps.predatesRollback(blockId, generationStamp));
+  }
+
   @Nullable Replica findReplica(StorageNode node) {
     for (int i = 0; i < replicaCount; i++) {
       if (replicas[i].node.getIndex() == node.getIndex()) {
@@ -138,16 +161,21 @@ final class BlockRecord {
 
   /** Returns whether an edit that a rollback has lost may have replaced bytes of the replica. */
   boolean mayBeRewritten(Replica replica) {
-    return GenerationStamps.mayBeTruncatedSince(generationStamp, replica.generationStamp);
+    return stamps.mayBeRewritten(
+        new GenerationStamps.BlockState(blockId, generationStamp, length, recoveryId),
+        replica.generationStamp);
   }
 
-  /**
-   * Returns whether a replica starts with the bytes of a complete block. One whose append a
-   * rollback has lost is invalid, but can be read and copied.
-   */
+  /** A replica whose append a rollback has lost is invalid, but can be copied. */
   boolean hasAllBytes(Replica replica) {
+    return replica.state == ReplicaState.FINALIZED && startsWithBlock(replica);
+  }
+
+  /** Returns whether a replica starts with the bytes of a complete block. */
+  private boolean startsWithBlock(Replica replica) {
     return isComplete()
-        && replica.state == ReplicaState.FINALIZED
+        && replica.state != ReplicaState.CORRUPT
+        && replica.state != ReplicaState.EXPECTED
         && replica.isPresent()
         && replica.generationStamp >= generationStamp
         && replica.length >= length

@@ -20,6 +20,11 @@ public interface BlockRecoveries {
    */
   @Nullable String findObstacle(long blockId);
 
+  int getAttemptCount();
+
+  /** Returns whether a block with a lost append has been seen since the previous call. */
+  boolean pollLostAppends();
+
   /** Ends a recovery with the replicas that are reachable now. It can lose synced bytes. */
   void forceRecovery(long blockId);
 }

@@ -118,6 +118,17 @@ public interface BlockService {
    */
   long[] getSourceNodeKeys(long blockId);
 
+  /** Returns whether a complete block only has replicas whose append a rollback has lost. */
+  boolean hasLostAppend(long blockId);
+
+  /** Returns the highest stamp among the block's replicas, or 0. */
+  long findMaxReplicaStamp(long blockId);
+
+  GenerationStamps getGenerationStamps();
+
+  /** Call it at takeover, before the first client call. */
+  void setGenerationStamps(GenerationStamps stamps);
+
   /**
    * Returns the locations of an incomplete block, or null if they are its valid replicas and all of
    * those are live.

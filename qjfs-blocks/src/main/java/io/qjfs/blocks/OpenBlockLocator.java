@@ -50,14 +50,13 @@ final class OpenBlockLocator {
             .filter(replica -> possibleHolders.contains(replica.node))
             .filter(replica -> replica.node.isAmong(construction.targetKeys()))
             .toList();
+    if (pipeline.stream().anyMatch(block::mayBeRewritten)) {
+      return new OpenBlockHolders(new long[0], false);
+    }
     List<Replica> offered =
         block.constructionState == BlockConstruction.State.UNDER_TRUNCATION
             ? pipeline
-            : selectLengthSources(
-                block,
-                pipeline.stream().filter(replica -> !block.mayBeRewritten(replica)).toList(),
-                journaledLength,
-                storedProcesses);
+            : selectLengthSources(block, pipeline, journaledLength, storedProcesses);
     if (!offered.isEmpty()
         && offered.size() == possibleHolders.size()
         && possibleHolders.stream().allMatch(StorageNode::isLive)) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.agrona.collections.LongHashSet;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.CommitBlockSynchronizationRequestProto;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ final class PendingRecoveries implements BlockRecoveries {
   private final LongHashSet forcedBlockIds = new LongHashSet();
 
   private final BlockRecord block = new BlockRecord();
+  private final AtomicBoolean hasLostAppends = new AtomicBoolean();
   private long nextLogMillis;
 
   PendingRecoveries(
@@ -214,6 +216,20 @@ final class PendingRecoveries implements BlockRecoveries {
     return attempt.isOverdue() || resumedBlockIds.contains(blockId)
         ? attempt.describeHolders()
         : null;
+  }
+
+  @Override
+  public synchronized int getAttemptCount() {
+    return attemptsByBlock.size();
+  }
+
+  void recordLostAppend() {
+    hasLostAppends.set(true);
+  }
+
+  @Override
+  public boolean pollLostAppends() {
+    return hasLostAppends.getAndSet(false);
   }
 
   synchronized boolean isOverdue(long blockId) {

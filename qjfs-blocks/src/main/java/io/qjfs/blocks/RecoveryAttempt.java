@@ -113,7 +113,7 @@ final class RecoveryAttempt {
       case INTACT -> true;
       case RESTARTED, OUTSIDE_PIPELINE -> holder.getLength() >= minRestartedLength;
       case CORRUPT -> usesCorruptReplicas;
-      case LOST, EMPTY, RECOVERED -> false;
+      case LOST, REWRITTEN, EMPTY, RECOVERED -> false;
     };
   }
 
@@ -219,6 +219,8 @@ final class RecoveryAttempt {
     boolean needsNewStamp =
         !isTruncation(block)
             && selectHolders(this::isEligible).stream().anyMatch(RecoveryHolder::hasCommand);
+    // An append will replace the lost bytes, so a rollback must find a truncation in the stamp.
+    needsNewStamp |= isForced && maxLength < block.length;
     return createDecision(
         block, needsNewStamp ? Action.TRUNCATE : Action.CLOSE, maxLength, longest);
   }
@@ -250,7 +252,10 @@ final class RecoveryAttempt {
     }
     if (restartedLength > findMaxLength(results) && (restartedLength >= block.length || isForced)) {
       minRestartedLength = restartedLength;
-      return isTruncation(block) && restartedLength < block.length
+      // A replica outside the pipeline may have grown since its report.
+      boolean isLengthFixed =
+          isTruncation(block) || selectCandidates(Condition.OUTSIDE_PIPELINE).isEmpty();
+      return isLengthFixed && restartedLength < block.length
           ? createDecision(block, Action.TRUNCATE, restartedLength, selectHolders(this::isEligible))
           : null;
     }
@@ -267,6 +272,10 @@ final class RecoveryAttempt {
 
   private boolean mayCloseWithoutReplica(BlockRecord block, boolean isUnsynced, int unknownCount) {
     if (block.length == 0) {
+      if (!isForced && !selectHolders(Condition.REWRITTEN).isEmpty()) {
+        // Without the block, readers would miss its synced bytes and get no error.
+        return false;
+      }
       List<RecoveryHolder> empty = selectHolders(Condition.EMPTY);
       return unknownCount == 0 || (isUnsynced && empty.size() >= unknownCount);
     }

@@ -1,6 +1,5 @@
 package io.qjfs.blocks;
 
-import io.qjfs.common.Epochs;
 import io.qjfs.store.BlockConstruction;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +17,10 @@ final class RecoveryHolder {
      */
     OUTSIDE_PIPELINE,
     CORRUPT,
-    /** The node was replaced, or its replica has an outdated stamp or other bytes. */
+    /** The node was replaced, or its replica has an outdated stamp. */
     LOST,
+    /** An edit that a rollback has lost may have replaced bytes of the replica. */
+    REWRITTEN,
     /** The node has answered that it has no byte of the block. */
     EMPTY,
     /** The node has finalized its replica with the attempt's recovery ID. */
@@ -113,8 +114,8 @@ final class RecoveryHolder {
       condition = Condition.LOST;
     } else if (replica == null) {
       condition = Condition.INTACT;
-    } else if (wasRewrittenBeforeRollback(block, replica)) {
-      condition = Condition.LOST;
+    } else if (block.mayBeRewritten(replica)) {
+      condition = Condition.REWRITTEN;
     } else if (replica.generationStamp < block.generationStamp) {
       // A DataNode does not answer for such a replica. The report alone may predate the pipeline.
       boolean isConfirmed = isTimedOut() && node.getReports().hasSentLaterChanges();
@@ -129,16 +130,6 @@ final class RecoveryHolder {
     } else {
       condition = replica.state == ReplicaState.CORRUPT ? Condition.CORRUPT : Condition.INTACT;
     }
-  }
-
-  /** Earlier releases allocate any stamp, so one from after the last rollback proves nothing. */
-  private boolean wasRewrittenBeforeRollback(BlockRecord block, Replica replica) {
-    boolean isTruncationTarget =
-        block.constructionState == BlockConstruction.State.UNDER_TRUNCATION
-            && node.isAmong(targetKeys);
-    return !isTruncationTarget
-        && block.mayBeRewritten(replica)
-        && block.recoveryId - replica.generationStamp > Epochs.getFirstEpoch(Epochs.MIN_STRIDE / 2);
   }
 
   /** A truncation has a fixed length, so the late holders of a lease recovery can still join it. */
@@ -191,6 +182,7 @@ final class RecoveryHolder {
           case OUTSIDE_PIPELINE -> "has " + length + " bytes outside the pipeline";
           case CORRUPT -> "has a corrupt replica";
           case LOST, EMPTY -> "has no replica";
+          case REWRITTEN -> "has a replica that may have been rewritten before a rollback";
           case RECOVERED -> "has " + length + " bytes";
         };
     return "%s%s %s"

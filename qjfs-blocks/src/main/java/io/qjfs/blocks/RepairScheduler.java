@@ -139,6 +139,9 @@ final class RepairScheduler {
             ReplicaExclusion.forReplica(Reason.CORRUPT, block, replica.node));
       }
     }
+    if (block.hasLostAppend()) {
+      recoveries.recordLostAppend();
+    }
     List<StorageNode> holders = block.selectCopySources();
     if (holders.isEmpty()) {
       return false;

@@ -67,7 +67,7 @@ final class ReplicaChecksums implements AutoCloseable {
   }
 
   /** The finalizer of SplitMix64. */
-  private static long mixBits(long input) {
+  static long mixBits(long input) {
     long value = (input ^ (input >>> 30)) * 0xBF58476D1CE4E5B9L;
     value = (value ^ (value >>> 27)) * 0x94D049BB133111EBL;
     return value ^ (value >>> 31);

@@ -13,7 +13,7 @@ public final class ReportedIds {
 
   void recordReplica(long reportedId, long reportedStamp) {
     if (BlockIds.getLap(reportedId) < MAX_INCARNATION
-        && Epochs.getIncarnation(reportedStamp) < MAX_INCARNATION) {
+        && GenerationStamps.findIncarnation(reportedStamp) < MAX_INCARNATION) {
       blockId.accumulate(reportedId);
       generationStamp.accumulate(reportedStamp);
     }

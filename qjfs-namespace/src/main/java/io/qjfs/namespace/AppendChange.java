@@ -94,8 +94,11 @@ final class AppendChange extends PathChange {
     }
     if (reopensLastBlock(file)
         && context.blocks.getReplicaNodeKeys(getLastBlockId(file)).length == 0) {
-      truncateExtendedReplicas(context, file, edit);
+      RollbackRepair.startTruncation(context, path, file, edit);
       return LeaseRecovery.encodeRecoveryStarted(path);
+    }
+    if (startsNewBlock) {
+      RollbackRepair.checkLastBlock(context, path, file);
     }
     edit.openFile(file, holder.name(), holder.host());
     ByteBuf response = Unpooled.buffer();
@@ -116,20 +119,6 @@ final class AppendChange extends PathChange {
 
   private static long getLastBlockId(Inode file) {
     return file.getBlockId(file.getBlockCount() - 1);
-  }
-
-  /** Starts a recovery that removes the bytes of appends that a rollback has lost. */
-  private void truncateExtendedReplicas(CallContext context, Inode file, EditBuilder edit)
-      throws RemoteError {
-    int index = file.getBlockCount() - 1;
-    long blockStamp = file.getBlockGenerationStamp(index);
-    var truncation =
-        new BlockConstruction(
-            BlockConstruction.State.UNDER_TRUNCATION,
-            LeasedFile.computeNextStamp(context, file),
-            getReplicaKeys(context, lookup.getPath(), getLastBlockId(file)));
-    edit.openFile(file, LeaseHolder.SERVER.name(), LeaseHolder.SERVER.host());
-    edit.updateLastBlock(file.getId(), blockStamp, file.getBlockLength(index), truncation);
   }
 
   private void reopenLastBlock(CallContext context, Inode file, EditBuilder edit, ByteBuf response)

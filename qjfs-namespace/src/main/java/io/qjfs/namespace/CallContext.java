@@ -19,7 +19,8 @@ public final class CallContext {
   final LeaseTimers leaseTimers;
   final AccessChangeLog accessChanges;
   final SuspendedWalks<SubtreeAccessCheck.Subject, SubtreeAccessCheck> suspendedChecks;
-  final SuspendedWalks<ListCorruptFileBlocksRequestProto, CorruptFileListing> suspendedListings;
+  final SuspendedWalks<ListCorruptFileBlocksRequestProto, FileScan> suspendedListings;
+  final RollbackRepair rollbackRepair;
 
   /** The inode that the call addresses. */
   final Inode inode = new Inode();
@@ -46,7 +47,8 @@ public final class CallContext {
       ReplicaWaits replicaWaits,
       AccessChangeLog accessChanges,
       SuspendedWalks<SubtreeAccessCheck.Subject, SubtreeAccessCheck> suspendedChecks,
-      SuspendedWalks<ListCorruptFileBlocksRequestProto, CorruptFileListing> suspendedListings,
+      SuspendedWalks<ListCorruptFileBlocksRequestProto, FileScan> suspendedListings,
+      RollbackRepair rollbackRepair,
       MemoryAdmission admission) {
     this.options = options;
     this.blocks = blocks;
@@ -55,6 +57,7 @@ public final class CallContext {
     this.accessChanges = accessChanges;
     this.suspendedChecks = suspendedChecks;
     this.suspendedListings = suspendedListings;
+    this.rollbackRepair = rollbackRepair;
     this.admission = admission;
   }
 

@@ -1,6 +1,7 @@
 package io.qjfs.namespace;
 
 import io.qjfs.blocks.BlockService;
+import io.qjfs.blocks.GenerationStamps;
 import io.qjfs.protocol.Protocols;
 import io.qjfs.store.EditBuilder;
 import io.qjfs.store.NamespaceView;
@@ -22,13 +23,14 @@ public final class ClientMethods {
   private final LeaseTimers leaseTimers = new LeaseTimers();
   private final LeaseMonitor leaseMonitor = new LeaseMonitor();
   private final TrashEmptier trashEmptier = new TrashEmptier();
+  private final RollbackRepair rollbackRepair = new RollbackRepair();
   private final FreeRate freeRate = new FreeRate();
   private final ReplicaWaits replicaWaits = new ReplicaWaits();
   private final AccessChangeLog accessChanges = new AccessChangeLog();
   private final SuspendedWalks<SubtreeAccessCheck.Subject, SubtreeAccessCheck> suspendedChecks =
       new SuspendedWalks<>();
-  private final SuspendedWalks<ListCorruptFileBlocksRequestProto, CorruptFileListing>
-      suspendedListings = new SuspendedWalks<>();
+  private final SuspendedWalks<ListCorruptFileBlocksRequestProto, FileScan> suspendedListings =
+      new SuspendedWalks<>();
   private final Map<String, Map<String, ClientMethod>> methodsByProtocol = new HashMap<>();
   private final List<BackgroundTask> backgroundTasks = new ArrayList<>();
 
@@ -57,6 +59,7 @@ public final class ClientMethods {
     SafeMode.registerMethods(this, saveCheckpoint);
     addBackgroundTask(new NodeAddressExpiry());
     addBackgroundTask(new ProcessRecordExpiry());
+    addBackgroundTask(rollbackRepair);
   }
 
   private void registerDirectoryMethods() {
@@ -159,7 +162,13 @@ public final class ClientMethods {
         accessChanges,
         suspendedChecks,
         suspendedListings,
+        rollbackRepair,
         admission);
+  }
+
+  /** Call it at takeover, before the first client call. */
+  public void setGenerationStamps(GenerationStamps stamps) {
+    blocks.setGenerationStamps(stamps);
   }
 
   /** Restarts the lease timers. Call it at takeover, before the first client call. */

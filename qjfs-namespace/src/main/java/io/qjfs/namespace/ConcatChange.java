@@ -53,6 +53,7 @@ final class ConcatChange extends PathChange {
     if (target.isOpen()) {
       throw createError(lookup, "is open for writing");
     }
+    RollbackRepair.checkLastBlock(context, lookup.getPath(), target);
     List<Inode> files = new ArrayList<>(List.of(target));
     long blockCount = target.getBlockCount();
     long spaceDelta = 0;
@@ -100,6 +101,7 @@ final class ConcatChange extends PathChange {
     }
     // HDFS omits the sticky bit here, which lets concat delete another user's file.
     source.checkRemoval(file);
+    RollbackRepair.checkLastBlock(context, source.getPath(), file);
     return file;
   }
 

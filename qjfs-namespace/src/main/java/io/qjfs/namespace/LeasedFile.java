@@ -102,12 +102,30 @@ final class LeasedFile {
     }
   }
 
-  /** Returns a new stamp for the last block. A running truncation is in its recovery ID. */
+  /** Returns a new stamp for a last block that keeps its journaled bytes. */
   static long computeNextStamp(CallContext context, Inode file) {
-    long blockStamp = file.getBlockGenerationStamp(file.getBlockCount() - 1);
-    return GenerationStamps.computeNextStamp(
+    int index = file.getBlockCount() - 1;
+    return computeNextStamp(context, file, index, file.getBlockLength(index));
+  }
+
+  /** Returns a new stamp for the block at {@code index}, which is or becomes the last one. */
+  static long computeNextStamp(CallContext context, Inode file, int index, long newLength) {
+    var block =
+        new GenerationStamps.BlockState(
+            file.getBlockId(index),
+            file.getBlockGenerationStamp(index),
+            file.getBlockLength(index),
+            LeaseRecovery.getRecoveryId(file));
+    GenerationStamps stamps = context.blocks.getGenerationStamps();
+    long replicaStamp =
+        stamps.predatesRollback(block.blockId(), block.generationStamp())
+            ? context.blocks.findMaxReplicaStamp(block.blockId())
+            : 0;
+    return stamps.computeNextStamp(
         context.getView().getLastGenerationStamp(),
-        Math.max(blockStamp, LeaseRecovery.getRecoveryId(file)));
+        block,
+        replicaStamp,
+        newLength < block.length());
   }
 
   /** Records the final length of a last block that is under construction. */

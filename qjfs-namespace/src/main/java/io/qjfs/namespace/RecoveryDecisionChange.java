@@ -28,12 +28,13 @@ final class RecoveryDecisionChange extends GuardedChange {
       var truncation =
           new BlockConstruction(
               BlockConstruction.State.UNDER_TRUNCATION,
-              LeasedFile.computeNextStamp(context, file),
+              LeasedFile.computeNextStamp(context, file, file.getBlockCount() - 1, length),
               decision.holderKeys());
       edit.updateLastBlock(file.getId(), getLastBlockStamp(file), length, truncation);
     } else {
       completeLastBlock(file, length, edit);
-      edit.closeFile(file.getId(), timeMillis);
+      edit.closeFile(
+          file.getId(), RollbackRepair.isRepairing(file) ? file.getModificationTime() : timeMillis);
     }
     return Outcomes.EMPTY;
   }

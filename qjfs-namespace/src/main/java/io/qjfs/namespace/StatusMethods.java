@@ -82,7 +82,7 @@ final class StatusMethods {
     Inode file = lookup.requireFile(lookup.findInode(context));
     lookup.checkAccess(file, Permissions.READ);
     XattrMethods.checkReadableBySuperuser(context, lookup, file);
-    context.waitForLocations(
+    boolean hasLocations =
         StatusWriter.writeLocations(
             context,
             caller,
@@ -90,7 +90,11 @@ final class StatusMethods {
             GetBlockLocationsResponseProto.LOCATIONS_FIELD_NUMBER,
             file,
             offset,
-            length));
+            length);
+    if (!hasLocations) {
+      context.rollbackRepair.requestIfNeeded(context, lookup.getPath(), file);
+    }
+    context.waitForLocations(hasLocations);
   }
 
   private static void getListing(CallContext context, Caller caller, byte[] request, ByteBuf reply)

@@ -2,7 +2,6 @@ package io.qjfs.namespace;
 
 import static io.qjfs.protocol.ProtoMessages.parseMessage;
 
-import io.qjfs.blocks.GenerationStamps;
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
@@ -95,8 +94,7 @@ final class TruncateChange extends PathChange {
     var truncation =
         new BlockConstruction(
             BlockConstruction.State.UNDER_TRUNCATION,
-            GenerationStamps.computeTruncationStamp(
-                context.getView().getLastGenerationStamp(), file.getBlockGenerationStamp(index)),
+            LeasedFile.computeNextStamp(context, file, index, blockLength),
             retained.excessBytes(),
             AppendChange.getReplicaKeys(context, lookup.getPath(), file.getBlockId(index)));
     edit.updateLastBlock(

@@ -7,6 +7,7 @@ import io.qjfs.blocks.BlockRecoveries;
 import io.qjfs.blocks.BlockService;
 import io.qjfs.blocks.BlockStatistics;
 import io.qjfs.blocks.ExclusionTable;
+import io.qjfs.blocks.GenerationStamps;
 import io.qjfs.blocks.OpenBlockHolders;
 import io.qjfs.blocks.ReplicaExclusion;
 import io.qjfs.blocks.StoredAddresses;
@@ -40,6 +41,7 @@ public final class FakeBlockService implements BlockService {
   final Set<Long> unregisteredNodeKeys = new HashSet<>();
   boolean areCountsKnown = true;
   final List<ReplicaExclusion> suspects = new ArrayList<>();
+  private volatile GenerationStamps stamps = GenerationStamps.forIncarnation(0);
 
   @Override
   public void reportSuspectedReplica(String reporter, ReplicaExclusion replica) {
@@ -167,6 +169,26 @@ public final class FakeBlockService implements BlockService {
   @Override
   public void notifyOnReport(long blockId, Runnable callback) {
     reportCallback = callback;
+  }
+
+  @Override
+  public boolean hasLostAppend(long blockId) {
+    return false;
+  }
+
+  @Override
+  public long findMaxReplicaStamp(long blockId) {
+    return 0;
+  }
+
+  @Override
+  public GenerationStamps getGenerationStamps() {
+    return stamps;
+  }
+
+  @Override
+  public void setGenerationStamps(GenerationStamps stamps) {
+    this.stamps = stamps;
   }
 
   @Override

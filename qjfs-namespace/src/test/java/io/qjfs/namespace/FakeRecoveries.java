@@ -33,4 +33,14 @@ final class FakeRecoveries implements BlockRecoveries {
   public void forceRecovery(long blockId) {
     throw new UnsupportedOperationException();
   }
+
+  @Override
+  public int getAttemptCount() {
+    return 0;
+  }
+
+  @Override
+  public boolean pollLostAppends() {
+    return false;
+  }
 }

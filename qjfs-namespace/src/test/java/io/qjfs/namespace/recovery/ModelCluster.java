@@ -23,6 +23,7 @@ final class ModelCluster implements AutoCloseable {
   private final Random random;
   private long timeMillis;
   private long epoch;
+  private long incarnation;
 
   ModelCluster(int nodeCount, Random random) {
     this.random = random;
@@ -65,16 +66,32 @@ final class ModelCluster implements AutoCloseable {
     return journal.size();
   }
 
+  List<ByteBuffer> createBackup() {
+    return List.copyOf(journal);
+  }
+
+  void restoreBackup(List<ByteBuffer> backup) {
+    journal.clear();
+    journal.addAll(backup);
+    rollBack(backup.size());
+  }
+
   /** Restarts all processes with the first {@code editCount} edits, in a new incarnation. */
   void rollBack(int editCount) {
+    beginRollback(editCount);
+    advanceSeconds(40);
+  }
+
+  /** Like {@link #rollBack}, but returns before the nodes register. */
+  void beginRollback(int editCount) {
     journal.subList(editCount, journal.size()).clear();
     nodes.forEach(ModelDataNode::stopProcess);
     endNodeFaults();
     close();
     servers.replaceAll(_ -> createServer());
     getActive().becomeActive(++epoch);
-    getActive().raiseStampCounter(Epochs.getFirstEpoch(Epochs.MIN_STRIDE));
-    advanceSeconds(40);
+    incarnation += Epochs.MIN_STRIDE + 1;
+    getActive().beginIncarnation(incarnation);
   }
 
   void restartStandby() {

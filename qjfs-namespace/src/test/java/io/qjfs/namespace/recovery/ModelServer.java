@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.qjfs.blocks.BlockManager;
 import io.qjfs.blocks.BlockOptions;
+import io.qjfs.blocks.GenerationStamps;
 import io.qjfs.common.admin.AdminException;
 import io.qjfs.namespace.BlockedRecovery;
 import io.qjfs.namespace.CallContext;
@@ -118,7 +119,20 @@ final class ModelServer implements AutoCloseable {
     replayJournal();
   }
 
-  void raiseStampCounter(long generationStamp) {
+  void beginIncarnation(long incarnation) {
+    GenerationStamps stamps = GenerationStamps.forIncarnation(incarnation);
+    methods.setGenerationStamps(stamps);
+    raiseStampCounter(stamps.floor());
+  }
+
+  /** Allocates consecutive stamps, as releases up to 988b1ed do. Returns the last one. */
+  long allocateUntaggedStamps(long count) {
+    long generationStamp = store.getLatestView().getLastGenerationStamp() + count;
+    raiseStampCounter(generationStamp);
+    return generationStamp;
+  }
+
+  private void raiseStampCounter(long generationStamp) {
     EditBuilder edit = new EditBuilder().reset(store.getLatestView());
     edit.raiseCounters(0, 0, generationStamp);
     commitEdit(edit);

@@ -1,6 +1,7 @@
 package io.qjfs.server.pipeline;
 
 import io.qjfs.blocks.BlockIds;
+import io.qjfs.blocks.GenerationStamps;
 import io.qjfs.common.Epochs;
 import io.qjfs.namespace.CallContext;
 import io.qjfs.namespace.Change;
@@ -15,12 +16,13 @@ import io.qjfs.store.NamespaceView;
 record IdFloors(long incarnation) implements Change {
   /** Returns the highest incarnation whose floor one of the counters has reached. */
   static long findUsedIncarnation(NamespaceView view) {
-    return findIncarnation(
-        view.getLastBlockId(), Math.max(view.getLastGenerationStamp(), view.getLastInodeId()));
+    return Math.max(
+        findIncarnation(view.getLastBlockId(), view.getLastGenerationStamp()),
+        Epochs.getIncarnation(view.getLastInodeId()));
   }
 
   static long findIncarnation(long blockId, long generationStamp) {
-    return Math.max(BlockIds.getLap(blockId), Epochs.getIncarnation(generationStamp));
+    return Math.max(BlockIds.getLap(blockId), GenerationStamps.findIncarnation(generationStamp));
   }
 
   boolean areReachedIn(NamespaceView view) {
@@ -29,10 +31,20 @@ record IdFloors(long incarnation) implements Change {
             >= Epochs.getFirstEpoch(incarnation);
   }
 
+  /** Commit 988b1ed raised the stamp counter only to the first epoch of the incarnation. */
+  GenerationStamps createStamps(NamespaceView view) {
+    GenerationStamps stamps = GenerationStamps.forIncarnation(incarnation);
+    return areReachedIn(view) && view.getLastGenerationStamp() < stamps.floor()
+        ? new GenerationStamps(incarnation, Epochs.getFirstEpoch(incarnation))
+        : stamps;
+  }
+
   @Override
   public byte[] plan(CallContext context, long timeMillis, EditBuilder edit) {
-    long floor = Epochs.getFirstEpoch(incarnation);
-    edit.raiseCounters(floor, BlockIds.composeId(incarnation, 0), floor);
+    edit.raiseCounters(
+        Epochs.getFirstEpoch(incarnation),
+        BlockIds.composeId(incarnation, 0),
+        GenerationStamps.forIncarnation(incarnation).floor());
     return new byte[0];
   }
 

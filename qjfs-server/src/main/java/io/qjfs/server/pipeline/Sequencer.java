@@ -111,6 +111,7 @@ final class Sequencer {
     // Every active checks this, because the first one of the incarnation may have committed
     // nothing.
     IdFloors floors = new IdFloors(Epochs.getIncarnation(epoch));
+    methods.setGenerationStamps(floors.createStamps(state.getStore().getLatestView()));
     if (!floors.areReachedIn(state.getStore().getLatestView())) {
       addChanges(List.of(new PendingChange.Background(floors)));
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.blocks.BlockIds;
 import io.qjfs.common.Epochs;
+import io.qjfs.store.EditBuilder;
 import io.qjfs.store.NamespaceView;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -42,10 +43,24 @@ class IdFloorsTest {
 
     NamespaceView view = server.state.getStore().getLatestView();
     assertThat(view.getLastBlockId()).isEqualTo(BlockIds.composeId(INCARNATION, 0));
-    assertThat(view.getLastGenerationStamp()).isEqualTo(EPOCH);
+    assertThat(view.getLastGenerationStamp()).isEqualTo(INCARNATION << 34);
     assertThat(view.getLastInodeId()).isEqualTo(EPOCH);
     assertThat(server.appendedBatches).hasSize(2);
     assertThat(server.usedIncarnation).isEqualTo(INCARNATION);
+  }
+
+  @Test
+  void keepsTheStampFloorOfARollbackByAnEarlierRelease() {
+    var floors = new IdFloors(INCARNATION);
+    NamespaceView view = server.state.getStore().getLatestView();
+    assertThat(floors.createStamps(view).floor()).isEqualTo(INCARNATION << 34);
+
+    EditBuilder edit = new EditBuilder().reset(view);
+    edit.raiseCounters(EPOCH, BlockIds.composeId(INCARNATION, 0), EPOCH);
+    server.state.getStore().apply(edit.getPrimitives());
+
+    assertThat(floors.createStamps(server.state.getStore().getLatestView()).floor())
+        .isEqualTo(EPOCH);
   }
 
   @Test
@@ -64,7 +79,7 @@ class IdFloorsTest {
   @Test
   void unknownGenerationStampEndsTheIncarnation() {
     server.becomeActive(EPOCH);
-    server.pipeline.checkReportedIds(EPOCH, 0, Epochs.getFirstEpoch(80_000) + 1);
+    server.pipeline.checkReportedIds(EPOCH, 0, (80_000L << 34) + 1);
     confirmEpoch(EPOCH);
     assertThat(server.endedEpoch).isEqualTo(EPOCH);
     assertThat(server.usedIncarnation).isEqualTo(80_000);

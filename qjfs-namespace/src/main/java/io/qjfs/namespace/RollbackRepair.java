@@ -1,0 +1,154 @@
+package io.qjfs.namespace;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.qjfs.blocks.BlockRecoveries;
+import io.qjfs.protocol.Caller;
+import io.qjfs.protocol.ErrorType;
+import io.qjfs.protocol.RemoteError;
+import io.qjfs.store.BlockConstruction;
+import io.qjfs.store.EditBuilder;
+import io.qjfs.store.Inode;
+import io.qjfs.store.NamespaceView;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.hadoop.thirdparty.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Truncates replicas to their journaled length after a rollback has lost an append.
+ *
+ * <p>No table maps a block to its file, so this scans the namespace in slices whenever the block
+ * manager has seen such replicas. A file that a client reads does not wait for the scan.
+ */
+final class RollbackRepair implements BackgroundTask {
+  private static final LeaseHolder HOLDER =
+      new LeaseHolder("qjfs-rollback-repair".getBytes(UTF_8), new byte[0]);
+  private static final VisitedDirectory ROOT =
+      new VisitedDirectory(null, "/", NamespaceView.ROOT_DIRECTORY);
+
+  /** The inodes and blocks that the scan visits per millisecond. */
+  private static final int SLICE_WORK_LIMIT = 1000;
+
+  private static final int MAX_SLICES_PER_CALL = 100;
+
+  /** Bounds the requested paths, and the running recoveries with which the scan continues. */
+  private static final int MAX_PENDING_FILES = 2000;
+
+  private final Set<String> requestedPaths = ConcurrentHashMap.newKeySet();
+  private @Nullable FileScan scan;
+
+  /** Any thread may call this. */
+  void requestIfNeeded(CallContext context, PathName path, Inode file) {
+    if (needsRepair(context, file) && requestedPaths.size() < MAX_PENDING_FILES) {
+      requestedPaths.add(path.toString());
+    }
+  }
+
+  @Override
+  public List<? extends Change> collectChanges(CallContext context, long elapsedMillis) {
+    BlockRecoveries recoveries = context.blocks.findRecoveries();
+    if (recoveries == null || !context.blocks.isWarm() || SafeMode.isEnabled(context.getView())) {
+      return List.of();
+    }
+    List<String> paths = new ArrayList<>(requestedPaths);
+    paths.forEach(requestedPaths::remove);
+    if (scan == null && recoveries.pollLostAppends()) {
+      scan = new FileScan("", RollbackRepair::needsRepair);
+    }
+    int sliceCount =
+        recoveries.getAttemptCount() < MAX_PENDING_FILES
+            ? Math.clamp(elapsedMillis, 0, MAX_SLICES_PER_CALL)
+            : 0;
+    for (; sliceCount > 0 && scan != null && paths.isEmpty(); sliceCount--) {
+      boolean isFinished = scan.scanEntries(context, ROOT, SLICE_WORK_LIMIT);
+      paths.addAll(scan.paths);
+      scan.paths.clear();
+      if (isFinished) {
+        scan = null;
+      }
+    }
+    return paths.stream().map(RepairChange::new).toList();
+  }
+
+  private static boolean needsRepair(CallContext context, Inode file) {
+    return file.getBlockCount() > 0
+        && file.getConstruction() == null
+        && predatesRollback(context, file)
+        && context.blocks.hasLostAppend(file.getBlockId(file.getBlockCount() - 1));
+  }
+
+  private static boolean predatesRollback(CallContext context, Inode file) {
+    int index = file.getBlockCount() - 1;
+    return context
+        .blocks
+        .getGenerationStamps()
+        .predatesRollback(file.getBlockId(index), file.getBlockGenerationStamp(index));
+  }
+
+  /** Refuses to place a block after one that may need a repair, which only a last block can get. */
+  static void checkLastBlock(CallContext context, PathName path, Inode file) throws RemoteError {
+    int index = file.getBlockCount() - 1;
+    if (index < 0
+        || file.getBlockLength(index) >= file.getAttributes().getBlockSize()
+        || !predatesRollback(context, file)
+        || !context.blocks.isMissing(file.getBlockId(index))) {
+      return;
+    }
+    context.rollbackRepair.requestIfNeeded(context, path, file);
+    throw new RemoteError(
+        context.blocks.isAwaitingReports() || needsRepair(context, file)
+            ? ErrorType.RETRIABLE
+            : ErrorType.IO,
+        "blockId=%d of %s has no valid replica, and no new stamp since the last rollback"
+            .formatted(file.getBlockId(index), path));
+  }
+
+  /** Starts a recovery that truncates the replicas of a complete last block to its length. */
+  static void startTruncation(CallContext context, PathName path, Inode file, EditBuilder edit)
+      throws RemoteError {
+    int index = file.getBlockCount() - 1;
+    var truncation =
+        new BlockConstruction(
+            BlockConstruction.State.UNDER_TRUNCATION,
+            LeasedFile.computeNextStamp(context, file),
+            AppendChange.getReplicaKeys(context, path, file.getBlockId(index)));
+    edit.openFile(file, HOLDER.name(), HOLDER.host());
+    edit.updateLastBlock(
+        file.getId(), file.getBlockGenerationStamp(index), file.getBlockLength(index), truncation);
+  }
+
+  /** Returns whether {@link #startTruncation} has opened {@code file}. */
+  static boolean isRepairing(Inode file) {
+    return Arrays.equals(file.getHolder(), HOLDER.name()) && file.getClientMachine().length == 0;
+  }
+
+  /** Repairs a file unless it has changed since the scan. */
+  private static final class RepairChange extends GuardedChange {
+    private final String path;
+
+    RepairChange(String path) {
+      this.path = path;
+    }
+
+    @Override
+    byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
+      var lookup =
+          new PathLookup(
+              Caller.createLocal(context.options.superuser()), ByteString.copyFromUtf8(path));
+      Inode file = lookup.resolvePath(context, context.inode);
+      if (file != null && needsRepair(context, file)) {
+        startTruncation(context, lookup.getPath(), file, edit);
+      }
+      return Outcomes.EMPTY;
+    }
+
+    @Override
+    public ChangeDescription getDescription() {
+      return new ChangeDescription(path, null, "rollback repair");
+    }
+  }
+}
