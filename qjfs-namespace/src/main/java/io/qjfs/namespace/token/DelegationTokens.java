@@ -104,18 +104,19 @@ public final class DelegationTokens {
     @Override
     public byte[] plan(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
       String realUser = Objects.requireNonNullElse(caller.realUser(), "");
-      TokenIdentifier identifier =
-          new TokenIdentifier(
-              caller.user(),
-              renewer,
-              realUser,
-              timeMillis,
-              timeMillis + maxLifetimeMillis,
-              sequenceNumber);
-      if (context.getView().getRecord(RECORD_TYPE, identifier.toKey()) != null) {
-        // Another token of this millisecond has the same random sequence number.
-        return plan(context, timeMillis + 1, edit);
-      }
+      long issueMillis = Math.max(timeMillis, TokenRevocation.getMinIssueMillis(context.getView()));
+      TokenIdentifier identifier;
+      // Another token of that millisecond may have the same random sequence number.
+      do {
+        identifier =
+            new TokenIdentifier(
+                caller.user(),
+                renewer,
+                realUser,
+                issueMillis++,
+                timeMillis + maxLifetimeMillis,
+                sequenceNumber);
+      } while (context.getView().getRecord(RECORD_TYPE, identifier.toKey()) != null);
       usage.addToken(identifier, context.getAdmission());
       putToken(edit, identifier, password, timeMillis);
       TokenProto.Builder token =
@@ -169,6 +170,7 @@ public final class DelegationTokens {
     public byte[] plan(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
       StoredToken token = findToken(context.getView());
       token.checkNotExpired(timeMillis);
+      TokenRevocation.checkNotRevoked(context.getView(), identifier);
       if (!user.equals(identifier.renewer())) {
         throw new RemoteError(
             ErrorType.ACCESS_CONTROL,

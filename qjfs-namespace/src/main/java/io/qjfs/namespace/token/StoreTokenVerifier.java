@@ -59,6 +59,7 @@ public final class StoreTokenVerifier implements TokenVerifier {
       StoredToken token = StoredToken.findToken(view, identifier);
       token.checkNotExpired(clock.millis());
       TokenIdentifier parsed = TokenIdentifier.parseBytes(identifier);
+      TokenRevocation.checkNotRevoked(view, parsed);
       return new VerifiedToken(parsed.owner(), parsed.realUser(), token.password());
     } finally {
       reader.end();

@@ -38,6 +38,10 @@ record TokenIdentifier(
         .array();
   }
 
+  static long getIssueMillis(byte[] key) {
+    return ByteBuffer.wrap(key).getLong();
+  }
+
   byte[] toBytes() {
     ByteBuf output = Unpooled.buffer();
     output.writeByte(VERSION);

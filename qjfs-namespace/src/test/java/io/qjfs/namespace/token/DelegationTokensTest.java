@@ -113,6 +113,23 @@ class DelegationTokensTest {
   }
 
   @Test
+  void rollbackRevokesOnlyEarlierTokensAlthoughTheClockGoesBack() throws Exception {
+    timeMillis = 50;
+    TokenProto token = issueToken();
+    timeMillis = 10;
+    EditBuilder edit = new EditBuilder().reset(store.getLatestView());
+    TokenRevocation.revokeAllTokens(store.getLatestView(), edit);
+    store.apply(edit.getPrimitives());
+    TokenProto laterToken = issueToken();
+
+    assertRefused(token.getIdentifier().toByteArray(), ErrorType.INVALID_TOKEN);
+    assertThatThrownBy(() -> renewToken(token)).hasMessageContaining("has revoked the token");
+    assertThat(verifier.verifyToken(laterToken.getIdentifier().toByteArray()).password())
+        .isEqualTo(laterToken.getPassword().toByteArray());
+    assertThat(renewToken(laterToken)).isEqualTo(110);
+  }
+
+  @Test
   void renewalExtendsATokenUpToItsMaximumLifetime() throws Exception {
     TokenProto token = issueToken();
     byte[] identifier = token.getIdentifier().toByteArray();

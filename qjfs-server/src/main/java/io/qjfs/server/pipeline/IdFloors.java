@@ -6,12 +6,14 @@ import io.qjfs.common.Epochs;
 import io.qjfs.namespace.CallContext;
 import io.qjfs.namespace.Change;
 import io.qjfs.namespace.ChangeDescription;
+import io.qjfs.namespace.token.TokenRevocation;
 import io.qjfs.store.EditBuilder;
 import io.qjfs.store.NamespaceView;
 
 /**
  * Raises the counters to the values at which an incarnation starts. Storage nodes and writers may
  * still use the block IDs, generation stamps and inode IDs of the edits that a rollback has lost.
+ * The same edit revokes the delegation tokens.
  */
 record IdFloors(long incarnation) implements Change {
   /** Returns the highest incarnation whose floor one of the counters has reached. */
@@ -45,6 +47,7 @@ record IdFloors(long incarnation) implements Change {
         Epochs.getFirstEpoch(incarnation),
         BlockIds.composeId(incarnation, 0),
         GenerationStamps.forIncarnation(incarnation).floor());
+    TokenRevocation.revokeAllTokens(context.getView(), edit);
     return new byte[0];
   }
 

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.qjfs.blocks.BlockIds;
 import io.qjfs.common.Epochs;
 import io.qjfs.store.EditBuilder;
+import io.qjfs.store.NamespaceStore;
 import io.qjfs.store.NamespaceView;
+import java.nio.ByteBuffer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -13,6 +15,8 @@ class IdFloorsTest {
   private static final long INCARNATION = 70_000;
   private static final long EPOCH = Epochs.getFirstEpoch(INCARNATION);
   private static final long LATER_BLOCK_ID = BlockIds.composeId(90_000, 5);
+  private static final int TOKEN_RECORD_TYPE = 1;
+  private static final int REVOCATION_RECORD_TYPE = 61;
 
   @AutoClose private final PipelineFixture server = new PipelineFixture();
 
@@ -61,6 +65,22 @@ class IdFloorsTest {
 
     assertThat(floors.createStamps(server.state.getStore().getLatestView()).floor())
         .isEqualTo(EPOCH);
+  }
+
+  @Test
+  void rollbackRevokesTheDelegationTokens() {
+    NamespaceStore store = server.state.getStore();
+    EditBuilder edit = new EditBuilder().reset(store.getLatestView());
+    edit.putRecord(TOKEN_RECORD_TYPE, ByteBuffer.allocate(12).putLong(7).array(), new byte[1]);
+    store.apply(edit.getPrimitives());
+
+    NamespaceView view = store.getLatestView();
+    new IdFloors(INCARNATION)
+        .plan(server.methods.newContext().reset(view, false), 0, edit.reset(view));
+    store.apply(edit.getPrimitives());
+
+    assertThat(store.getLatestView().getRecord(REVOCATION_RECORD_TYPE, new byte[1]))
+        .isEqualTo(ByteBuffer.allocate(Long.BYTES).putLong(8).array());
   }
 
   @Test
