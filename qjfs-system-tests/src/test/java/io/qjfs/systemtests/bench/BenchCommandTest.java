@@ -143,8 +143,11 @@ class BenchCommandTest {
       String simulatorOption =
           "--simulator="
               + cluster.getStatus().getNodes(ClusterStatus.STORAGE_ROLE).getFirst().address();
-      runBench("steady", "--seed=1", clientOption, configOption, simulatorOption)
+      String output =
+          runBench("steady", "--seed=1", clientOption, configOption, simulatorOption)
           .getOutputOrThrow();
+      // The faults that an operator injects are unknown to the benchmark.
+      assertThat(output).contains("\"failovers\"").doesNotContain("falseFailovers");
 
       assertRestrictedProjects(cluster);
 

@@ -52,15 +52,16 @@ class FailoverTest {
 
   @BeforeAll
   static void startCluster() {
-    LocalCluster.Builder builder = LocalCluster.newBuilder(directory);
+    cluster = createBuilder(directory).start();
+  }
+
+  private static LocalCluster.Builder createBuilder(java.nio.file.Path clusterDirectory) {
+    LocalCluster.Builder builder = LocalCluster.newBuilder(clusterDirectory);
     Workloads.PRODUCTION_ENVIRONMENT.forEach(builder::setEnvironment);
     // The long lease prevents unplanned failovers on an overloaded test machine.
-    cluster =
-        builder
+    return builder
             .setConfig("journal.lease-timeout", "2s")
-            .setConfig("namespace.handover-preconnect", "true")
-            .addArguments("--storage-nodes=0")
-            .start();
+            .addArguments("--storage-nodes=0");
   }
 
   @AfterAll
@@ -102,15 +103,32 @@ class FailoverTest {
   }
 
   @Test
-  void failsNoCallWhenAHandoverPreconnectsTheClients() throws Exception {
+  void failsNoCallInAHandoverWithManyConnections() throws Exception {
+    assertThat(handOverWithManyConnections(cluster)).doesNotContain("Preconnecting the clients");
+  }
+
+  @Test
+  void failsNoCallWhenAHandoverPreconnectsTheClients(@TempDir java.nio.file.Path clusterDirectory)
+      throws Exception {
+    try (LocalCluster preconnectingCluster =
+        createBuilder(clusterDirectory).setConfig("namespace.handover-preconnect", true).start()) {
+      assertThat(handOverWithManyConnections(preconnectingCluster))
+          .contains("Preconnecting the clients");
+    }
+  }
+
+  /** Returns the log of the previous active. */
+  private static String handOverWithManyConnections(LocalCluster target) throws Exception {
+    ClusterStatus status = target.waitUntilHealthy();
+    ClusterStatus.Node previousActive = status.getNode(status.active());
     List<Socket> idleSockets = new ArrayList<>();
-    try (StockClientLoad load = new StockClientLoad(cluster.openFileSystem())) {
+    try (StockClientLoad load = new StockClientLoad(target.openFileSystem())) {
       while (idleSockets.size() < 500) {
         idleSockets.add(new Socket());
-        idleSockets.getLast().connect(active.getSocketAddress());
+        idleSockets.getLast().connect(previousActive.getSocketAddress());
       }
       load.waitForProgress();
-      String configFile = cluster.getDirectory().resolve("qjfs.yaml").toString();
+      String configFile = target.getDirectory().resolve("qjfs.yaml").toString();
       LocalCluster.runQjfs("admin", "failover", "--config", configFile).getOutputOrThrow();
       load.stopAndVerify();
     } finally {
@@ -118,8 +136,8 @@ class FailoverTest {
         socket.close();
       }
     }
-    assertThat(cluster.readLog(active.id())).contains("Preconnecting the clients");
-    assertThat(cluster.waitForActive()).isNotEqualTo(active.id());
+    assertThat(target.waitForActive()).isNotEqualTo(previousActive.id());
+    return target.readLog(previousActive.id());
   }
 
   @Test

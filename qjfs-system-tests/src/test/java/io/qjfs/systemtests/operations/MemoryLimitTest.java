@@ -34,12 +34,14 @@ class MemoryLimitTest {
       String standbyId = cluster.waitForStandby();
       assertThatThrownBy(() -> addDirectories(fileSystem, 2 * LIMIT_BYTES / XATTR_VALUE.length))
           .hasMessageContaining(EXPECTED_ERROR);
+      // What was too little for one attribute suffices for a few files.
+      assertThatThrownBy(() -> openFiles(fileSystem, 32)).hasMessageContaining(EXPECTED_ERROR);
 
       cluster.killNode(activeId);
       assertThat(cluster.waitForActive()).isEqualTo(standbyId);
       var file = new Path("/file");
-      // What was too little for one attribute suffices for a few files.
-      assertThatThrownBy(() -> openFiles(fileSystem, 32)).hasMessageContaining(EXPECTED_ERROR);
+      assertThatThrownBy(() -> fileSystem.create(file).close())
+          .hasMessageContaining(EXPECTED_ERROR);
       assertThat(fileSystem.getXAttr(new Path("/full/0"), XATTR_NAME)).isEqualTo(XATTR_VALUE);
 
       assertThat(fileSystem.delete(new Path("/full"), true)).isTrue();
@@ -65,7 +67,7 @@ class MemoryLimitTest {
 
   private static void openFiles(FileSystem fileSystem, int count) throws IOException {
     for (int index = 0; index < count; index++) {
-      fileSystem.create(new Path("/open" + index));
+      fileSystem.create(new Path("/full/f%03d".formatted(index)));
     }
   }
 
