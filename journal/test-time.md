@@ -30,3 +30,9 @@ gain was not measured alone.
 
 At commit b891292, `.ci/run` takes 1,334 s on 8 cores, which exceeds the aim of 20 minutes. Eight parts, each on 2 cores, took 77
 minutes together; seven of them wrote their own archive.
+
+## Upgrades and external clients
+
+`mvn verify` omitted the rolling upgrade, the comparison with HDFS and the external clients, although the README said "all tests".
+All run now, and `.ci/run` fails if a missing program skips a test. The rolling upgrades run in the second checkout, which ended first.
+The earlier releases are built from an archive of their sources (0.7 MB), because a checkout may have no Git history.

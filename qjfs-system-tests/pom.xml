@@ -10,7 +10,6 @@
   <description>Tests against real processes with the stock Hadoop client.</description>
 
   <properties>
-    <excludedGroups>compatibility</excludedGroups>
     <skipTests>false</skipTests>
     <!-- Test classes have their own clusters: three at a time on 8 cores, one on 2. -->
     <forkCount>0.4C</forkCount>
@@ -102,12 +101,12 @@
         </plugins>
       </build>
     </profile>
-    <!-- Only the tests that need Apache HDFS, large downloads or other programs. -->
+    <!-- Of this module's tests, runs only the rolling upgrades. -->
     <profile>
-      <id>compatibility</id>
+      <id>rolling-upgrade</id>
       <properties>
-        <groups>compatibility</groups>
-        <excludedGroups/>
+        <groups>rolling-upgrade</groups>
+        <forkCount>1</forkCount>
       </properties>
     </profile>
   </profiles>

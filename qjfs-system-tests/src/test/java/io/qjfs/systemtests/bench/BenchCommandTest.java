@@ -145,7 +145,7 @@ class BenchCommandTest {
               + cluster.getStatus().getNodes(ClusterStatus.STORAGE_ROLE).getFirst().address();
       String output =
           runBench("steady", "--seed=1", clientOption, configOption, simulatorOption)
-          .getOutputOrThrow();
+              .getOutputOrThrow();
       // The faults that an operator injects are unknown to the benchmark.
       assertThat(output).contains("\"failovers\"").doesNotContain("falseFailovers");
 

@@ -1,5 +1,6 @@
 package io.qjfs.systemtests.compatibility;
 
+import static io.qjfs.systemtests.InstalledPrograms.assumeInstalled;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.harness.LocalCluster;
@@ -12,13 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -27,7 +25,6 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Sends the same random operations to qjfs and to Apache HDFS, and compares results, exception
  * classes and trees. The properties {@code qjfs.firstSeed} and {@code qjfs.seedCount} select seeds.
  */
-@Tag("compatibility")
 class DifferentialTest {
   private static final int OPERATIONS_PER_SEED = 500;
   private static final int OPERATIONS_PER_TREE_COMPARISON = 10;
@@ -40,6 +37,8 @@ class DifferentialTest {
 
   @BeforeAll
   static void startClusters() {
+    assumeInstalled("python3");
+    Path java17Home = ExternalPrograms.findJava17Home();
     qjfsCluster =
         LocalCluster.newBuilder(directory.resolve("qjfs"))
             .addArguments("--data-nodes", "1")
@@ -58,6 +57,7 @@ class DifferentialTest {
                     LocalCluster.findQjfsScript()
                         .resolveSibling("../peer/hdfs-cluster")
                         .toString()))
+            .setEnvironment("JAVA_HOME", java17Home.toString())
             .addArguments("--storage-nodes", "1", "--heap", "256m")
             .setConfig("dfs.heartbeat.interval", 1)
             .setConfig("dfs.namenode.fs-limits.min-block-size", 1024)
@@ -94,19 +94,18 @@ class DifferentialTest {
         // A block recovery waits for a heartbeat, so run both sides at once.
         CompletableFuture<Object> qjfsResult =
             CompletableFuture.supplyAsync(() -> operation.runOn(qjfs));
-        if (operation.arguments().contains("OVERWRITE")
-            && isOverwriteDenied(operation, qjfsResult.join())) {
-          continue;
+        if (isStickyOverwrite(operation, hdfs)) {
+          // A documented difference: HDFS would delete the entry.
+          assertThat(qjfsResult.join())
+              .as("seed=%d, step=%d, %.900s", seed, step, operation)
+              .isInstanceOf(IOException.class);
+          if (qjfsResult.join().toString().contains("denied by sticky bit")) {
+            continue;
+          }
         }
-        Object hdfsResult = operation.runOn(hdfs);
+        Object hdfsResult = runOnHdfs(operation, hdfs);
         Object actual = qjfsResult.join();
         String expected = ResultFormatter.formatResult(hdfsResult);
-        if (operation.name().matches("getBlockLocations|read")
-            && expected.endsWith("FileNotFoundException")
-            && String.valueOf(actual).contains("access=EXECUTE")) {
-          // A documented difference: HDFS reports the missing file before the denied traversal.
-          continue;
-        }
         assertThat(ResultFormatter.formatResult(actual))
             .as(
                 "seed=%d, step=%d, %.900s%nqjfs: %.400s%nHDFS: %.400s",
@@ -136,13 +135,43 @@ class DifferentialTest {
     }
   }
 
-  /** A documented difference: HDFS does not apply the sticky bit to an overwritten entry. */
-  private static boolean isOverwriteDenied(Operation operation, Object result) {
-    Matcher denial =
-        Pattern.compile("denied by sticky bit.*path=\"(.*)\"").matcher(String.valueOf(result));
-    return denial.find()
-        && (operation.name().equals("create")
-            || operation.arguments().endsWith(", " + denial.group(1) + ", [OVERWRITE]]"));
+  /** Returns whether the sticky bit protects an overwritten entry, by the attributes in HDFS. */
+  private static boolean isStickyOverwrite(Operation operation, ComparedSystem hdfs)
+      throws IOException {
+    if (!operation.toString().contains("OVERWRITE")
+        || List.of(ComparedSystem.SUPERUSER, "admin").contains(operation.user())) {
+      return false;
+    }
+    String path = operation.getPath(operation.name().equals("create") ? 0 : 1).replaceAll("/$", "");
+    if (hdfs.listTree().stream().noneMatch(entry -> entry.path().equals(path))) {
+      return false;
+    }
+    var protocol = hdfs.getProtocol(ComparedSystem.SUPERUSER);
+    var parent = protocol.getFileInfo(getParentPath(path));
+    return parent.getPermission().getStickyBit()
+        && !parent.getOwner().equals(operation.user())
+        && !protocol.getFileInfo(path).getOwner().equals(operation.user());
+  }
+
+  /**
+   * A documented difference: HDFS's {@code getBlockLocations} reports a missing file before a
+   * denied traversal. Its {@code getFileInfo} shows whether the traversal is denied.
+   */
+  private static Object runOnHdfs(Operation operation, ComparedSystem hdfs) {
+    Object result = operation.runOn(hdfs);
+    if (operation.name().matches("getBlockLocations|read")
+        && ResultFormatter.formatResult(result).endsWith("FileNotFoundException")) {
+      try {
+        hdfs.getProtocol(operation.user()).getFileInfo(operation.getPath(0));
+      } catch (IOException e) {
+        return e.toString().contains("access=EXECUTE") ? e : result;
+      }
+    }
+    return result;
+  }
+
+  private static String getParentPath(String path) {
+    return path.substring(0, path.lastIndexOf('/') + 1);
   }
 
   private static void assertSameTree(
@@ -161,7 +190,7 @@ class DifferentialTest {
     for (TreeEntry entry : system.listTree()) {
       String path = entry.path();
       if (entry.isDirectory() == isDirectory && otherProtocol.getFileInfo(path) == null) {
-        String parent = path.substring(0, path.lastIndexOf('/') + 1);
+        String parent = getParentPath(path);
         protocol.delete(path, true);
         protocol.setTimes(parent, otherProtocol.getFileInfo(parent).getModificationTime(), -1);
         return;

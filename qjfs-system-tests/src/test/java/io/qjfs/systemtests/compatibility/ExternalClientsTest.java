@@ -1,5 +1,7 @@
 package io.qjfs.systemtests.compatibility;
 
+import static io.qjfs.systemtests.InstalledPrograms.assumeInstalled;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.harness.Commands;
@@ -9,19 +11,23 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.util.VersionInfo;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Unmodified programs from other projects, across failovers where they support one. */
-@Tag("compatibility")
+@Timeout(900)
 class ExternalClientsTest {
   @TempDir private static Path directory;
   @AutoClose private static LocalCluster cluster;
@@ -173,12 +179,88 @@ class ExternalClientsTest {
 
   /** Runs Debian's hdfs-cli, whose executable is named hdfs. */
   private static String runGoClient(String arguments) {
+    String executable = System.getProperty("qjfs.goClient", "/usr/bin/hdfs");
+    assumeInstalled(executable);
     return Commands.runCommand(
-            List.of(
-                (System.getProperty("qjfs.goClient", "/usr/bin/hdfs") + " " + arguments)
-                    .split(" ")),
-            Map.of("HADOOP_CONF_DIR", cluster.getDirectory().resolve("client").toString()))
+            List.of((executable + " " + arguments).split(" ")), getGoEnvironment())
         .getOutputOrThrow();
+  }
+
+  private static Map<String, String> getGoEnvironment() {
+    return Map.of("HADOOP_CONF_DIR", cluster.getDirectory().resolve("client").toString());
+  }
+
+  /** The Go library appends without a new generation stamp, and flushes without an fsync call. */
+  @Test
+  void newActiveRecoversTheFlushedAppendOfTheGoLibrary() throws IOException {
+    String path = "/go-library";
+    String content = createContent(10_000);
+    Path localFile = Files.writeString(directory.resolve("appended.txt"), content);
+    Path executable = ExternalPrograms.buildGoProgram(directory, "appender.go");
+    var builder = new ProcessBuilder(executable.toString(), localFile.toString(), path);
+    builder.environment().putAll(getGoEnvironment());
+    Process appender = builder.redirectErrorStream(true).start();
+    try (var fileSystem = cluster.openFileSystem()) {
+      assertThat(appender.inputReader().readLine()).isEqualTo("flushed");
+      Polling.waitUntil(
+          "the flushed bytes",
+          Duration.ofMinutes(2),
+          () -> readFile(fileSystem.getClient(), path).length == 3 * content.length());
+    } finally {
+      appender.destroyForcibly();
+    }
+
+    assertRecoveryAfterKill(path, content.repeat(3));
+  }
+
+  /** HBase's log writer never adds a second block, so its block exceeds the block size. */
+  @Test
+  void newActiveRecoversEverySyncedByteOfAnHbaseLog() throws IOException {
+    // This build of HBase is compiled against Hadoop 2.
+    String classpath =
+        ExternalPrograms.resolveClasspath(
+            directory,
+            "org.apache.hadoop:hadoop-client:2.10.2",
+            "org.apache.hbase:hbase-asyncfs:2.6.3");
+    String path = "/hbase/log";
+    String content = createContent(150_000);
+    Path localFile = Files.writeString(directory.resolve("log.txt"), content);
+    ExternalPrograms.runJava(
+            cluster,
+            classpath,
+            ExternalPrograms.getSourcePath("LogWriter.java"),
+            localFile.toString(),
+            path,
+            Integer.toString(1 << 20))
+        .getOutputOrThrow();
+
+    assertRecoveryAfterKill(path, content);
+  }
+
+  /** Returns distinct lines of 10 bytes. */
+  private static String createContent(int lineCount) {
+    return IntStream.range(0, lineCount)
+        .mapToObj("%09d\n"::formatted)
+        .collect(Collectors.joining());
+  }
+
+  private static void assertRecoveryAfterKill(String path, String expected) throws IOException {
+    cluster.killNode(cluster.waitForActive());
+    try (var fileSystem = cluster.openFileSystem()) {
+      DFSClient client = fileSystem.getClient();
+      client.getNamenode().recoverLease(path, client.getClientName());
+      Polling.waitUntil("lease recovery", Duration.ofMinutes(2), () -> client.isFileClosed(path));
+      assertThat(client.getFileInfo(path).getLen()).isEqualTo(expected.length());
+      assertThat(Arrays.mismatch(readFile(client, path), expected.getBytes(UTF_8)))
+          .as("first wrong offset")
+          .isEqualTo(-1);
+    }
+  }
+
+  private static byte[] readFile(DFSClient client, String path) throws IOException {
+    try (var input = client.open(path)) {
+      return input.readAllBytes();
+    }
   }
 
   @Test

@@ -2,16 +2,18 @@ package io.qjfs.systemtests.compatibility;
 
 import io.qjfs.harness.Commands;
 import io.qjfs.harness.LocalCluster;
+import io.qjfs.systemtests.InstalledPrograms;
+import java.io.File;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
 
-/** Runs Java programs whose libraries conflict with this build's, in their own JVM. */
+/** Builds and runs Go programs, and Java programs whose libraries conflict with this build's. */
 final class ExternalPrograms {
   private ExternalPrograms() {}
 
@@ -54,12 +56,34 @@ final class ExternalPrograms {
     List<String> command =
         new ArrayList<>(
             List.of(
-                findJava17().toString(),
+                findJava17Home().resolve("bin/java").toString(),
                 "-Xmx1g",
+                "-XX:TieredStopAtLevel=1",
                 "-cp",
                 cluster.getDirectory().resolve("client") + ":" + classpath));
     command.addAll(List.of(arguments));
     return Commands.runCommand(command, Map.of("SPARK_LOCAL_IP", "127.0.0.1"));
+  }
+
+  /** Compiles a test resource against Debian's Go library, and returns the executable. */
+  static Path buildGoProgram(Path workDirectory, String fileName) {
+    InstalledPrograms.assumeInstalled("go");
+    String goPath = "/usr/share/gocode";
+    Assumptions.assumeTrue(
+        Files.exists(Path.of(goPath, "src/github.com/colinmarc/hdfs")),
+        "golang-github-colinmarc-hdfs-dev is not installed");
+    Path executable = workDirectory.resolve(fileName + ".out");
+    Commands.runCommand(
+            List.of("go", "build", "-o", executable.toString(), getSourcePath(fileName)),
+            Map.of(
+                "GO111MODULE",
+                "off",
+                "GOPATH",
+                goPath,
+                "GOCACHE",
+                System.getProperty("user.home") + "/.cache/go-build"))
+        .getOutputOrThrow();
+    return executable;
   }
 
   /** Returns the path of a single-file program among the test resources. */
@@ -67,19 +91,17 @@ final class ExternalPrograms {
     return Path.of("src/test/resources/compatibility", fileName).toAbsolutePath().toString();
   }
 
-  private static Path findJava17() {
+  /** Skips the calling test if JDK 17 is not installed. */
+  static Path findJava17Home() {
     if (System.getenv("JAVA17_HOME") != null) {
-      return Path.of(System.getenv("JAVA17_HOME"), "bin/java");
+      return Path.of(System.getenv("JAVA17_HOME"));
     }
-    try (Stream<Path> homes = Files.list(Path.of("/usr/lib/jvm"))) {
-      return homes
-          .filter(home -> home.getFileName().toString().contains("-17"))
-          .map(home -> home.resolve("bin/java"))
-          .filter(Files::isExecutable)
-          .findFirst()
-          .orElseThrow(() -> new IllegalStateException("JDK 17 was not found; set JAVA17_HOME"));
-    } catch (IOException e) {
-      throw new UncheckedIOException("JDK 17 was not found; set JAVA17_HOME", e);
-    }
+    return Stream.ofNullable(new File("/usr/lib/jvm").listFiles())
+        .flatMap(Stream::of)
+        .map(File::toPath)
+        .filter(home -> home.getFileName().toString().contains("-17"))
+        .filter(home -> Files.isExecutable(home.resolve("bin/javac")))
+        .findFirst()
+        .orElseGet(() -> Assumptions.abort("JDK 17 was not found; set JAVA17_HOME"));
   }
 }

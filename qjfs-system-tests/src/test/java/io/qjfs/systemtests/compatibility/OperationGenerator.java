@@ -73,7 +73,11 @@ final class OperationGenerator {
     Object runAction(ComparedSystem system, DFSClient client) throws Exception;
   }
 
-  record Operation(String user, String name, String arguments, Action action) {
+  record Operation(String user, String name, List<?> arguments, Action action) {
+    String getPath(int argumentIndex) {
+      return (String) arguments.get(argumentIndex);
+    }
+
     /** Returns the result or the exception. */
     Object runOn(ComparedSystem system) {
       try {
@@ -87,7 +91,7 @@ final class OperationGenerator {
 
     @Override
     public String toString() {
-      return user + ": " + name + arguments;
+      return user + ": " + name + Arrays.deepToString(arguments.toArray());
     }
   }
 
@@ -257,7 +261,7 @@ final class OperationGenerator {
         random.nextBoolean() ? EnumSet.of(SyncFlag.UPDATE_LENGTH) : EnumSet.noneOf(SyncFlag.class);
     return createOperation(
         name,
-        List.of(arguments, data.length, staysOpen, syncFlags),
+        Stream.concat(arguments.stream(), Stream.of(data.length, staysOpen, syncFlags)).toList(),
         (system, client) -> {
           var output = (HdfsDataOutputStream) opener.runAction(system, client);
           output.write(data);
@@ -347,12 +351,12 @@ final class OperationGenerator {
     return new Operation(
         chooseValue(USERS),
         name,
-        Arrays.deepToString(arguments),
+        Arrays.asList(arguments),
         (_, client) -> method.invoke(client.getNamenode(), arguments));
   }
 
   private Operation createOperation(String name, List<?> arguments, Action action) {
-    return new Operation(chooseValue(USERS), name, arguments.toString(), action);
+    return new Operation(chooseValue(USERS), name, arguments, action);
   }
 
   private String generatePath() {

@@ -59,9 +59,7 @@ class FailoverTest {
     LocalCluster.Builder builder = LocalCluster.newBuilder(clusterDirectory);
     Workloads.PRODUCTION_ENVIRONMENT.forEach(builder::setEnvironment);
     // The long lease prevents unplanned failovers on an overloaded test machine.
-    return builder
-            .setConfig("journal.lease-timeout", "2s")
-            .addArguments("--storage-nodes=0");
+    return builder.setConfig("journal.lease-timeout", "2s").addArguments("--storage-nodes=0");
   }
 
   @AfterAll

@@ -1,5 +1,6 @@
 package io.qjfs.systemtests.operations;
 
+import static io.qjfs.systemtests.InstalledPrograms.assumeInstalled;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -22,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.security.AccessControlException;
@@ -91,13 +91,6 @@ class MonitoringTest {
 
   private static String runProgram(String... command) {
     return Commands.runCommand(List.of(command), Map.of()).getOutputOrThrow();
-  }
-
-  private static void assumeInstalled(String program) {
-    assumeTrue(
-        Stream.of(System.getenv("PATH").split(":"))
-            .anyMatch(directory -> Files.isExecutable(Path.of(directory, program))),
-        program + " is not on the PATH");
   }
 
   @Test
