@@ -121,11 +121,12 @@ class FailoverTest {
     ClusterStatus.Node previousActive = status.getNode(status.active());
     List<Socket> idleSockets = new ArrayList<>();
     try (StockClientLoad load = new StockClientLoad(target.openFileSystem())) {
+      load.waitForProgress();
+      // Connected last, because the server closes a socket without a handshake after 60 s.
       while (idleSockets.size() < 500) {
         idleSockets.add(new Socket());
         idleSockets.getLast().connect(previousActive.getSocketAddress());
       }
-      load.waitForProgress();
       String configFile = target.getDirectory().resolve("qjfs.yaml").toString();
       LocalCluster.runQjfs("admin", "failover", "--config", configFile).getOutputOrThrow();
       load.stopAndVerify();
