@@ -31,6 +31,7 @@ A model that did not write these changes reviewed them by reading:
 | A stopping server waits for its background tasks | `ShutdownTest` |
 | The benchmark counts no false failovers on a running cluster | `BenchCommandTest` |
 
+A first `ShutdownTest` stopped a real server during its warm-up, and passed without the fix.
 The limit of direct buffers is still tested only through the JVM's effective option.
 
 ## Seed 4227 of `ReplicaSafetyTest`
