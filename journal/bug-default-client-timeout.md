@@ -12,5 +12,8 @@
   Naming the provider fails every task that lacks its jar.
 - **Cost.** Hadoop 2 cannot expand the value. Another HA nameservice in the same files gets the 5 s.
 - **A mistake of the first fix.** It also shortened the connection attempts of the whole JVM from 20 s to 3 s, as a reviewing model found.
-  Hadoop keeps that timeout per socket factory, so the same expansion now selects both the timeout and the JDK's factory for failover
+  Hadoop keeps that timeout per socket factory, so the same expansion now selects both the timeout and another factory for failover
   proxies. Their copy of the configuration does not name the nameservice, so other HA nameservices cannot be excluded.
+- **A second one**, found by an independent model tester. For a proxy user, Hadoop 3.3.1 expands no `env.` variable, so
+  `FileSystem.get` threw `NumberFormatException`. The files now also define the selector as plain keys, for Hadoop's default counts
+  (`HadoopSettingsTest.timeoutsResolveWithoutEnvironmentLookups`).

@@ -10,7 +10,7 @@
   others' old answers. The page had one long timeout, and replaced all its nodes.
 - **Fix:** `HolderContacts` remembers each server's last real contact, and the takeover uses the majority's. The report has
   the missing warnings, and asks the reachable servers again after a slow round. The page first requests `/health` with a
-  short timeout, and updates only changed nodes. Takeover rows still vanish with their server, because they are kept in its
-  memory.
+  short timeout, and updates only changed nodes. Each server keeps its takeovers in `takeovers.json`, so they return
+  after its restart (`TakeoverHistoryTest`).
 - **Test:** `StatusReportTest`. The repeated round and the page's changes have no automatic test beyond `MonitoringTest`.
 - **Cost:** one more request per refresh, and a second round of requests while a server is frozen.

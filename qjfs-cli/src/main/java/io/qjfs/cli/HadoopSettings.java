@@ -50,13 +50,18 @@ public final class HadoopSettings {
     files.core().put("ipc.client.connect.timeout", "${qjfs.connect-timeout." + selector + "}");
     files.core().put("qjfs.connect-timeout.ms", "20000");
     files.core().put("qjfs.connect-timeout.1-ms", "3000");
-    // All users of a socket factory share the first one's connection timeout. An empty class name
-    // selects the JDK's factory.
+    // All users of a socket factory share the first one's connection timeout. Without a SOCKS
+    // server, the second factory connects directly.
     files
         .core()
         .put("hadoop.rpc.socket.factory.class.default", "${qjfs.socket-factory." + selector + "}");
     files.core().put("qjfs.socket-factory.ms", "org.apache.hadoop.net.StandardSocketFactory");
-    files.core().put("qjfs.socket-factory.1-ms", "${env.QJFS_UNSET-}");
+    files.core().put("qjfs.socket-factory.1-ms", "org.apache.hadoop.net.SocksSocketFactory");
+    // For a proxy user, Hadoop 3.3.1 looks the selector up as a plain key. These counts are the
+    // defaults of Hadoop's proxies.
+    for (int count : new int[] {-1, 0, 1, 3, 45}) {
+      files.core().put("env.QJFS_UNSET" + count + "-ms", count < 0 ? "1-ms" : "ms");
+    }
   }
 
   /** For clients that use no other HDFS cluster: every HDFS call times out after 1 s of silence. */

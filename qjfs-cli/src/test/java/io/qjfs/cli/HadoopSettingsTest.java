@@ -4,21 +4,43 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.common.config.ClusterConfig;
 import java.nio.file.Path;
+import org.apache.hadoop.conf.Configuration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HadoopSettingsTest {
+  private static final ClusterConfig CONFIG =
+      ClusterConfig.parse(
+          """
+          cluster-id: test
+          namespace-servers: [{id: ns1, host: h}]
+          journal-servers: [{id: jn1, host: h}]
+          security: {authentication: kerberos, kerberos: {principal: qjfs/_HOST@R, keytab: k}}
+          """,
+          Path.of(""));
+
   @Test
   void secureDataNodeServesPlainHttpOnlyOnLoopback() {
-    ClusterConfig config =
-        ClusterConfig.parse(
-            """
-            cluster-id: test
-            namespace-servers: [{id: ns1, host: h}]
-            journal-servers: [{id: jn1, host: h}]
-            security: {authentication: kerberos, kerberos: {principal: qjfs/_HOST@R, keytab: k}}
-            """,
-            Path.of(""));
-    assertThat(HadoopSettings.createDataNodeFiles(config).hdfs().get("dfs.datanode.http.address"))
+    assertThat(HadoopSettings.createDataNodeFiles(CONFIG).hdfs().get("dfs.datanode.http.address"))
         .startsWith("127.0.0.1:");
+  }
+
+  /** Hadoop 3.3.1 ignores the prefix "env." for a proxy user, as if it were any other. */
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0, 45})
+  void timeoutsResolveWithoutEnvironmentLookups(int retryCount) {
+    var configuration = new Configuration(false);
+    HadoopSettings.createClientFiles(CONFIG)
+        .core()
+        .forEach(
+            (key, value) ->
+                configuration.set(key.replace("env.", "key."), value.replace("env.", "key.")));
+    configuration.setInt("ipc.client.connect.max.retries.on.timeouts", retryCount);
+
+    assertThat(configuration.get("ipc.client.rpc-timeout.ms"))
+        .isEqualTo(retryCount < 0 ? "5000" : "120000");
+    assertThat(configuration.getPropsWithPrefix("").values())
+        .noneMatch(value -> value.contains("${"));
   }
 }

@@ -118,6 +118,15 @@ public final class RpcServer implements AutoCloseable {
     }
   }
 
+  /** Refuses new connections, and keeps serving the open ones. */
+  public void stopAccepting() {
+    for (ServerLoop loop : loops) {
+      if (!loop.eventLoop.isShuttingDown()) {
+        loop.eventLoop.execute(loop::closeListeners);
+      }
+    }
+  }
+
   /** Stops listening and closes every connection. */
   @Override
   public void close() {

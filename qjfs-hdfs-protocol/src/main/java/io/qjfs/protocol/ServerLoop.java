@@ -282,11 +282,15 @@ final class ServerLoop {
     }
   }
 
+  void closeListeners() {
+    listeners.forEach(TcpListener::close);
+  }
+
   void close() {
     if (!closed) {
       closed = true;
       timer.cancel(false);
-      listeners.forEach(TcpListener::close);
+      closeListeners();
       List.copyOf(connections).forEach(ServerConnection::close);
     }
   }

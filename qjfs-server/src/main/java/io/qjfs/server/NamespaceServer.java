@@ -183,6 +183,9 @@ public final class NamespaceServer implements AutoCloseable {
         LOG.warn("Stopping without a handover: {}", Failures.describeFailure(e));
       }
     }
+    if (current != null && !current.isActive()) {
+      current.drainClients();
+    }
     backgroundThreads.shutdownNow();
     supervisorThread.interrupt();
     try (resources;

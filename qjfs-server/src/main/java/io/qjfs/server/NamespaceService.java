@@ -73,6 +73,7 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
   private final RequestPipeline pipeline;
   private final FailoverMonitor failoverMonitor;
   private final ForwardingService forwarding;
+  private final ShutdownDrain drain = new ShutdownDrain();
   private final SnapshotSource snapshots;
   private final JournalClientRuntime journal;
   private final RpcServer clientServer;
@@ -250,6 +251,10 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
     rejectionEndNanos = System.nanoTime() + duration.toNanos();
   }
 
+  void drainClients() {
+    drain.waitForClients(clientServer);
+  }
+
   ForwardingService getForwarding() {
     return forwarding;
   }
@@ -293,6 +298,7 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
       context.takeovers().startClientPhases();
       blocks.becomeActive(epoch, () -> pipeline.confirmEpoch(epoch));
     } else if (isActive()) {
+      drain.recordStepDown();
       blocks.becomeStandby();
     }
     role = newRole;
@@ -366,6 +372,7 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
         blocks,
         context.recorders().auditLog(),
         new HaService(this, context.failoverControl(), context.config().namespace()),
+        drain,
         () -> role instanceof ServerRole.Standby && System.nanoTime() - rejectionEndNanos < 0);
   }
 

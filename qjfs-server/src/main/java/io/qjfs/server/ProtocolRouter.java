@@ -25,6 +25,7 @@ record ProtocolRouter(
     BlockManager blocks,
     AuditLog auditLog,
     HaService haService,
+    ShutdownDrain drain,
     BooleanSupplier rejectsRetries)
     implements RpcHandler {
   @Override
@@ -57,6 +58,9 @@ record ProtocolRouter(
   }
 
   private void handleClientCall(RpcCall call) {
+    if (call.getRetryCount() < 0) {
+      drain.recordUncountedCall();
+    }
     if (call.getRetryCount() > 0 && rejectsRetries.getAsBoolean()) {
       call.sendError(new RemoteError(ErrorType.STANDBY, "This namespace server is a standby"));
     } else {
