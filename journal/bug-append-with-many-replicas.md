@@ -1,8 +1,8 @@
-# `append` is refused for a block with hundreds of replicas (open)
+# `append` was refused for a block with hundreds of replicas
 
-**Found by** an independent model tester, by reading. It has not been reproduced, and no test shows it.
-
-**Cause.** The outcome of `append` is its whole reply, with the address of every replica. From about 330 replicas it exceeds the
-32 KiB of a retry outcome, and the call fails without effect. Lowering the replication first avoids it.
-
-**Remedy, not built.** Record node keys, as `addBlock` does. An earlier release could not repeat such an outcome, so only large ones should use that form.
+- **Found by:** an independent model tester, by reading.
+- **Symptom:** from about 330 replicas, the call failed without effect.
+- **Cause:** the outcome was the whole reply, with every replica's address, and exceeded the 32 KiB of a retry outcome.
+- **Fix:** above 16 KiB, `AppendOutcome` records node keys, as `addBlock` does. Smaller outcomes keep the form that earlier releases can repeat.
+- **Test:** `LargePipelineTest`.
+- **Cost:** an earlier release that takes over cannot answer the retry of such a call.

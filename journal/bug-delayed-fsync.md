@@ -7,9 +7,11 @@
   nor any node states a byte. The first draft asked only the nodes, which report no length for an open replica, so it let a
   writer abandon synced bytes.
 - **Test:** `WriterScenarioTest`.
-- **Cost:** none measured.
-- **Open:** until the block is committed or recovered, the file's length is too high. The call has nothing that tells it from
-  a sync of the new block.
+- **Second fix:** while a stream sets up its next pipeline, its threads state the full block size. A block that is really full is
+  reported at once, so `FsyncChange` journals that length only after the report.
+- **Cost:** such a late call waits for a holder's next heartbeat. A fixed timeout would drop the length of a full block whose report is slow.
+- **Open:** a call with a shorter length of the previous block has nothing that tells it from a sync of the new block, and
+  DataNodes report no length of an open replica. Until the block is committed or recovered, the file's length is then too high.
 - **Wrong guess:** with a dead DataNode, writers with several syncing threads still fail with "All datanodes are bad". Hadoop 3.5.0's
   `setupPipelineForCreate` creates that exception before it calls `abandonBlock`, and another thread sees it. No server is involved.
 - **Failed attempt:** recoveries also removed such a block if a running holder had no replica. A model tester saw that this silently

@@ -74,7 +74,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
     datanodeService = new DatanodeService(context, reportProcessor, updater);
     maintenance = new BlockMaintenance(context, reportProcessor);
     locator = new BlockLocator(context, maintenance);
-    openBlockLocator = new OpenBlockLocator(context);
+    openBlockLocator = new OpenBlockLocator(context, maintenance);
   }
 
   /**
@@ -326,6 +326,11 @@ public final class BlockManager implements BlockService, AutoCloseable {
   }
 
   @Override
+  public long[] getLiveNodeKeys() {
+    return collectKeys(context.registry.getNodes().stream().filter(StorageNode::isLive).toList());
+  }
+
+  @Override
   public boolean isNodeLive(long nodeKey) {
     StorageNode node = context.registry.findNode(nodeKey);
     return node != null && node.isLive();
@@ -350,6 +355,14 @@ public final class BlockManager implements BlockService, AutoCloseable {
                         && replica.length == length
                         && replica.isPresent())
             > 0;
+  }
+
+  @Override
+  public boolean hasRecentHeartbeat(long[] nodeKeys, long maxAgeMillis) {
+    long sinceMillis = context.clock.getTimeMillis() - maxAgeMillis;
+    return findRegisteredNodes(nodeKeys).stream()
+        .anyMatch(
+            node -> !node.mayHaveUnreportedReplicas() && node.getLastContactMillis() > sinceMillis);
   }
 
   @Override
@@ -517,7 +530,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
         updater.getDeferredCount(),
         liveNodes.size(),
         (int) liveNodes.stream().filter(node -> !node.isResponsive()).count(),
-        (int) nodes.stream().filter(StorageNode::isDead).count(),
+        (int) nodes.stream().filter(StorageNode::isListedAsDead).count(),
         context.registry.getDeclaredDeadCount(),
         (int) liveNodes.stream().filter(node -> !node.getReports().hasReported()).count(),
         reportProcessor.getFullReportCount(),
@@ -530,7 +543,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
   @Override
   public List<DatanodeStorageReportProto> getNodeReports(boolean isLive) {
     return context.registry.getNodes().stream()
-        .filter(node -> isLive ? node.isLive() : node.isDead())
+        .filter(node -> isLive ? node.isLive() : node.isListedAsDead())
         .map(this::buildNodeReport)
         .toList();
   }

@@ -80,11 +80,19 @@ public interface BlockService {
    */
   @Nullable UUID findProcessId(long nodeKey);
 
+  long[] getLiveNodeKeys();
+
   /** Returns whether the node has registered with this server and is not dead. */
   boolean isNodeLive(long nodeKey);
 
   /** Returns whether a live node has reported a finalized replica with this stamp and length. */
   boolean hasFinalizedReplica(long blockId, long generationStamp, long length);
+
+  /**
+   * Returns whether one of the nodes owes no full report, and has sent a heartbeat less than {@code
+   * maxAgeMillis} ago.
+   */
+  boolean hasRecentHeartbeat(long[] nodeKeys, long maxAgeMillis);
 
   /** Returns whether any node has reported a byte of the block. Takes no lock. */
   boolean hasReportedBytes(long blockId);

@@ -25,16 +25,20 @@ final class NodeEndpoints {
       return node.getLocation().getEndpoint();
     }
     byte[] address = storedAddresses.findAddress(node.getKey());
+    return address == null ? null : parseEndpoint(address);
+  }
+
+  static String parseEndpoint(byte[] address) {
     try {
-      return address == null
-          ? null
-          : NodeLocation.formatEndpoint(DatanodeInfoProto.parseFrom(address).getId());
+      return NodeLocation.formatEndpoint(DatanodeInfoProto.parseFrom(address).getId());
     } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("Stored address is malformed: node=" + node, e);
+      throw new IllegalStateException(
+          "Stored address is malformed: sizeBytes=" + address.length, e);
     }
   }
 
-  boolean isReplaced(StorageNode node, String endpoint) {
+  /** A node that has moved to {@code endpoint} proves nothing about the disks of {@code node}. */
+  boolean isReplaced(StorageNode node, String endpoint, StoredAddresses storedAddresses) {
     if (node.isLive()) {
       return false;
     }
@@ -46,6 +50,10 @@ final class NodeEndpoints {
           .filter(StorageNode::isLive)
           .forEach(liveNode -> liveNodes.put(liveNode.getLocation().getEndpoint(), liveNode));
     }
-    return !liveNodes.getOrDefault(endpoint, node).equals(node);
+    StorageNode successor = liveNodes.getOrDefault(endpoint, node);
+    byte[] address = storedAddresses.findAddress(successor.getKey());
+    return !successor.equals(node)
+        && !storedAddresses.hasMoved(successor.getKey())
+        && (address == null || parseEndpoint(address).equals(endpoint));
   }
 }

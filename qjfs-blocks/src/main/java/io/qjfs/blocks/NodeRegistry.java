@@ -168,6 +168,12 @@ final class NodeRegistry {
       nodesByEndpoint.remove(getEndpoint(node.getLocation()), node);
     }
     StorageNode replacedNode = nodesByEndpoint.put(getEndpoint(location), node);
+    node.setReplaced(false);
+    if (replacedNode != null) {
+      replacedNode.setReplaced(
+          !node.hasLocation()
+              && replacedNode.getLocation().getEndpoint().equals(location.getEndpoint()));
+    }
     if (replacedNode != null && replacedNode.isLive()) {
       LOG.warn("Storage node was replaced by one with another UUID: node={}", replacedNode);
       declareDead(replacedNode);

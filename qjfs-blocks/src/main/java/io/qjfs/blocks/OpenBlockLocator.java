@@ -10,13 +10,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A client takes the length of such a block from the first location that has a replica, and
  * reads the block as empty if none has one. So a replica that may lack synced bytes is omitted, an
- * absent holder is listed, and the block has no location unless a listed node can have the bytes.
+ * absent holder is listed, and the block has no location unless a live node can have the bytes.
  */
 final class OpenBlockLocator {
   private final BlockContext context;
+  private final BlockMaintenance maintenance;
 
-  OpenBlockLocator(BlockContext context) {
+  OpenBlockLocator(BlockContext context, BlockMaintenance maintenance) {
     this.context = context;
+    this.maintenance = maintenance;
   }
 
   /** Implements {@link BlockService#findOpenBlockHolders}. */
@@ -68,7 +70,9 @@ final class OpenBlockLocator {
             .sorted(Comparator.comparing(node -> !node.isResponsive()))
             .mapToLong(StorageNode::getKey)
             .toArray(),
-        offered.isEmpty() && pipeline.stream().anyMatch(OpenBlockLocator::isUnreported));
+        offered.isEmpty()
+            && (!maintenance.isWarm()
+                || pipeline.stream().anyMatch(OpenBlockLocator::isUnreported)));
   }
 
   private static List<Replica> selectLengthSources(
@@ -103,12 +107,11 @@ final class OpenBlockLocator {
       return isSafe ? trusted : List.of();
     }
     if (trusted.size() == pipeline.size()) {
-      // Without a journaled byte, the writer may not have created the replicas yet.
+      // Without a journaled byte, the writer may not have created the replicas yet. Another node
+      // may answer at the address of an absent one.
       boolean mayBeEmpty =
-          journaledLength == 0 && pipeline.stream().noneMatch(replica -> replica.node.isDead());
-      return mayBeEmpty || pipeline.stream().anyMatch(replica -> !replica.node.hasLocation())
-          ? pipeline
-          : List.of();
+          journaledLength == 0 && pipeline.stream().allMatch(replica -> replica.node.isLive());
+      return mayBeEmpty ? pipeline : List.of();
     }
     if (trusted.stream().anyMatch(replica -> !replica.node.isLive())
         || pipeline.stream().anyMatch(OpenBlockLocator::isUnreported)) {

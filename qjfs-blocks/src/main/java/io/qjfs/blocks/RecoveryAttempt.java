@@ -84,7 +84,7 @@ final class RecoveryAttempt {
   /** Records a command. Returns false if the node must not get one now. */
   boolean tryBeginCommand(BlockRecord block, StorageNode node) {
     RecoveryHolder holder = findOrAddHolder(node);
-    holder.updateCondition(block, endpoints);
+    holder.updateCondition(block);
     if (!needsCommand(holder)) {
       return false;
     }
@@ -173,9 +173,9 @@ final class RecoveryAttempt {
     }
     block.selectNodes(replica -> mayHaveContent(block, replica)).forEach(this::findOrAddHolder);
     for (RecoveryHolder holder : holders) {
-      holder.setEndpoint(NodeEndpoints.findEndpoint(holder.getNode(), storedAddresses));
+      holder.updateEndpoint(endpoints, storedAddresses);
       holder.setOpeningProcessId(holder.getNode().findOpeningProcessId(block, storedProcesses));
-      holder.updateCondition(block, endpoints);
+      holder.updateCondition(block);
     }
     return true;
   }

@@ -35,6 +35,7 @@ final class RecoveryHolder {
   private final long[] targetKeys;
   private Condition condition = Condition.INTACT;
   private @Nullable String endpoint;
+  private boolean isReplaced;
   private @Nullable UUID openingProcessId;
   private long length;
   private long commandMillis = NO_COMMAND;
@@ -96,8 +97,9 @@ final class RecoveryHolder {
     return (!isResponsive() && !node.isResponsive()) || (isTimedOut() && timer.hasMaxTimeout());
   }
 
-  void setEndpoint(@Nullable String endpoint) {
-    this.endpoint = endpoint;
+  void updateEndpoint(NodeEndpoints endpoints, StoredAddresses storedAddresses) {
+    endpoint = NodeEndpoints.findEndpoint(node, storedAddresses);
+    isReplaced = endpoint != null && endpoints.isReplaced(node, endpoint, storedAddresses);
   }
 
   void setOpeningProcessId(@Nullable UUID openingProcessId) {
@@ -105,12 +107,12 @@ final class RecoveryHolder {
   }
 
   /** Derives the condition from the node's reports, unless it has answered. */
-  void updateCondition(BlockRecord block, NodeEndpoints endpoints) {
+  void updateCondition(BlockRecord block) {
     if (condition == Condition.EMPTY || condition == Condition.RECOVERED) {
       return;
     }
     Replica replica = block.findReplica(node);
-    if (endpoint != null && endpoints.isReplaced(node, endpoint)) {
+    if (isReplaced && !node.isLive()) {
       condition = Condition.LOST;
     } else if (replica == null) {
       condition = Condition.INTACT;

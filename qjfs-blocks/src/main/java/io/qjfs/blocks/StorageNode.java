@@ -48,6 +48,7 @@ final class StorageNode {
   private volatile @Nullable NodeLocation storedLocation;
   private volatile NodeUsage usage = NodeUsage.UNKNOWN;
   private volatile long lastContactMillis;
+  private volatile boolean isReplaced;
 
   StorageNode(int index, long key, AtomicLongArray entryCounts, LocationTable locationTable) {
     this.index = index;
@@ -124,6 +125,15 @@ final class StorageNode {
 
   boolean isDead() {
     return liveness == Liveness.DEAD;
+  }
+
+  /** Omits the former identity of a node that has returned with an empty disk. */
+  boolean isListedAsDead() {
+    return isDead() && !isReplaced;
+  }
+
+  void setReplaced(boolean isReplaced) {
+    this.isReplaced = isReplaced;
   }
 
   boolean hasLocation() {

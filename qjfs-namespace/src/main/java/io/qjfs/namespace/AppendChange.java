@@ -114,7 +114,7 @@ final class AppendChange extends PathChange {
         false,
         false);
     context.leaseTimers.renewLease(holder);
-    return ByteBufUtil.getBytes(response);
+    return AppendOutcome.encodeOutcome(ByteBufUtil.getBytes(response));
   }
 
   private static long getLastBlockId(Inode file) {

@@ -122,7 +122,7 @@ public final class BlockTokenMethods {
     if (outcome[0] == Outcomes.ADD_BLOCK_FORMAT) {
       return Outcomes.openOutcome(outcome, Outcomes.ADD_BLOCK_FORMAT).readVarint();
     }
-    MessageFields response = new MessageFields(outcome, blockField);
+    MessageFields response = new MessageFields(AppendOutcome.getResponse(outcome), blockField);
     return !response.hasField(blockField)
         ? 0
         : parseMessage(LocatedBlockProto.parser(), response.getBytes(blockField))

@@ -58,6 +58,7 @@ public final class ClientMethods {
     FeatureQueries.registerMethods(this);
     SafeMode.registerMethods(this, saveCheckpoint);
     addBackgroundTask(new NodeAddressExpiry());
+    addBackgroundTask(new NodeAddressUpdates());
     addBackgroundTask(new ProcessRecordExpiry());
     addBackgroundTask(rollbackRepair);
   }
@@ -82,7 +83,12 @@ public final class ClientMethods {
             AddBlockChange::parse,
             (outcome, reader, reply) -> AddBlockChange.writeReply(blocks, outcome, reader, reply)));
     registerChange("complete", CompleteChange::parse);
-    registerChange("append", AppendChange::parse);
+    register(
+        Protocols.CLIENT,
+        "append",
+        new ChangeMethod(
+            AppendChange::parse,
+            (outcome, reader, reply) -> AppendOutcome.writeReply(blocks, outcome, reader, reply)));
     registerChange("truncate", TruncateChange::parse);
     registerChange("concat", ConcatChange::parse);
     PipelineMethods.registerMethods(this);

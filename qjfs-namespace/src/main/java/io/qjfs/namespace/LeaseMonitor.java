@@ -47,8 +47,7 @@ final class LeaseMonitor {
     }
     recoveries
         .collectDecisions(
-            nodeKey -> NodeAddresses.findAddress(context.getView(), nodeKey),
-            new ProcessRecords(context.getView()))
+            new NodeAddresses(context.getView()), new ProcessRecords(context.getView()))
         .forEach(decision -> changes.add(new RecoveryDecisionChange(decision)));
     return changes;
   }

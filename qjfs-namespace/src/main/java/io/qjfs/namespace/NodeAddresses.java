@@ -12,14 +12,20 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The store records with the addresses of block targets. They let a server repeat an {@code
+ * The store records with the addresses of storage nodes. They let a server repeat an {@code
  * addBlock} reply whose targets have not registered with it. The key is the node key, and the value
  * an encoded {@code DatanodeInfoProto}.
  */
-final class NodeAddresses {
+record NodeAddresses(NamespaceView view) implements StoredAddresses {
   private static final int RECORD_TYPE = 2;
 
-  private NodeAddresses() {}
+  /** Marks a node whose endpoint has changed. It has no value. */
+  private static final int MOVED_RECORD_TYPE = 44;
+
+  @Override
+  public boolean hasMoved(long nodeKey) {
+    return view.getRecord(MOVED_RECORD_TYPE, encodeKey(nodeKey)) != null;
+  }
 
   /** Returns whether no target needs a new record. Requires a committed view. */
   static boolean areCommitted(CallContext context, long[] nodeKeys) {
@@ -36,8 +42,12 @@ final class NodeAddresses {
   static void storeAddresses(CallContext context, long[] nodeKeys, EditBuilder edit) {
     for (long nodeKey : nodeKeys) {
       byte[] address = context.blocks.findUnstoredAddress(nodeKey, StoredAddresses.NONE);
-      if (address != null && !Arrays.equals(address, findAddress(context.getView(), nodeKey))) {
+      byte[] oldAddress = address == null ? null : findAddress(context.getView(), nodeKey);
+      if (address != null && !Arrays.equals(address, oldAddress)) {
         edit.putRecord(RECORD_TYPE, encodeKey(nodeKey), address);
+        if (oldAddress != null && !StoredAddresses.haveSameEndpoint(address, oldAddress)) {
+          edit.putRecord(MOVED_RECORD_TYPE, encodeKey(nodeKey), new byte[0]);
+        }
       }
     }
   }
@@ -60,6 +70,7 @@ final class NodeAddresses {
 
   static void removeAddress(long nodeKey, EditBuilder edit) {
     edit.removeRecord(RECORD_TYPE, encodeKey(nodeKey));
+    edit.removeRecord(MOVED_RECORD_TYPE, encodeKey(nodeKey));
   }
 
   static byte @Nullable [] readAddress(NamespaceReader reader, long nodeKey) {
@@ -69,6 +80,11 @@ final class NodeAddresses {
     } finally {
       reader.end();
     }
+  }
+
+  @Override
+  public byte @Nullable [] findAddress(long nodeKey) {
+    return findAddress(view, nodeKey);
   }
 
   static byte @Nullable [] findAddress(NamespaceView view, long nodeKey) {

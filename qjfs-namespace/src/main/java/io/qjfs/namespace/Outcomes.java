@@ -22,6 +22,7 @@ final class Outcomes {
   static final byte CREATE_FORMAT = 1;
   static final byte ADD_BLOCK_FORMAT = 2;
   private static final byte ERROR_FORMAT = 3;
+  static final byte APPEND_FORMAT = 4;
 
   private Outcomes() {}
 

@@ -64,20 +64,14 @@ final class PipelineMethods {
 
   private static Change parseFsync(Caller caller, byte[] bytes) throws RemoteError {
     var request = parseMessage(FsyncRequestProto.parser(), bytes);
-    return new LeasedFileChange(
+    return new FsyncChange(
         new LeasedFile(
             caller,
             bytes,
             FsyncRequestProto.SRC_FIELD_NUMBER,
             request.getFileId(),
-            request.getClientBytes().toByteArray())) {
-      @Override
-      byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
-        LeasedFile.raiseLastBlockLength(
-            leasedFile.getFile(context), request.getLastBlockLength(), edit);
-        return Outcomes.EMPTY;
-      }
-    };
+            request.getClientBytes().toByteArray()),
+        request.getLastBlockLength());
   }
 
   private static Change parseAbandonBlock(Caller caller, byte[] bytes) throws RemoteError {

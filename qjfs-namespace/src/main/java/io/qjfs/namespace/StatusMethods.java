@@ -7,6 +7,7 @@ import static io.qjfs.protocol.ProtoWriter.endMessage;
 import static io.qjfs.protocol.ProtoWriter.writeVarintField;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
@@ -82,6 +83,8 @@ final class StatusMethods {
     Inode file = lookup.requireFile(lookup.findInode(context));
     lookup.checkAccess(file, Permissions.READ);
     XattrMethods.checkReadableBySuperuser(context, lookup, file);
+    OpenFileReads.waitForTruncation(context, lookup.getPath(), file, offset, length);
+    int start = reply.writerIndex();
     boolean hasLocations =
         StatusWriter.writeLocations(
             context,
@@ -95,6 +98,15 @@ final class StatusMethods {
       context.rollbackRepair.requestIfNeeded(context, lookup.getPath(), file);
     }
     context.waitForLocations(hasLocations);
+    if (!StatusWriter.hasFinalLength(file)) {
+      byte[] response = ByteBufUtil.getBytes(reply, start, reply.writerIndex() - start);
+      OpenFileReads.checkLastBlockLocated(
+          lookup.getPath(),
+          response,
+          offset,
+          length,
+          !hasLocations || context.blocks.isAwaitingReports());
+    }
   }
 
   private static void getListing(CallContext context, Caller caller, byte[] request, ByteBuf reply)

@@ -88,7 +88,7 @@ final class StatusWriter {
   /**
    * Clients such as {@code hdfs dfs -truncate -w} take the new length as the end of a truncation.
    */
-  private static long getReportedLength(Inode inode) {
+  static long getReportedLength(Inode inode) {
     BlockConstruction construction = inode.getConstruction();
     return inode.getLength() + (construction == null ? 0 : construction.excessBytes());
   }
@@ -250,7 +250,7 @@ final class StatusWriter {
   }
 
   /** During a truncation, some replicas have the old length, so clients must not ask them. */
-  private static boolean hasFinalLength(Inode file) {
+  static boolean hasFinalLength(Inode file) {
     BlockConstruction construction = file.getConstruction();
     return construction == null || construction.state() == BlockConstruction.State.UNDER_TRUNCATION;
   }

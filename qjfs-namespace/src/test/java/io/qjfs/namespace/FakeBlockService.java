@@ -154,6 +154,11 @@ public final class FakeBlockService implements BlockService {
   }
 
   @Override
+  public boolean hasRecentHeartbeat(long[] nodeKeys, long maxAgeMillis) {
+    return maxAgeMillis > 0;
+  }
+
+  @Override
   public boolean hasReportedBytes(long blockId) {
     return !isMissing(blockId);
   }
@@ -234,6 +239,11 @@ public final class FakeBlockService implements BlockService {
   @Override
   public UUID findProcessId(long nodeKey) {
     return null;
+  }
+
+  @Override
+  public long[] getLiveNodeKeys() {
+    return new long[0];
   }
 
   @Override

@@ -35,7 +35,7 @@ class FileLifecycleTest {
 
   @Test
   void refusesReadWithoutLocationsWhileReportsAreOutstanding() throws Exception {
-    writeUnreportedBlock();
+    namespace.addBlock(ALICE, "/file", writeUnreportedBlock(), 10);
     byte[] request =
         NamespaceFixture.encodeRequest("getBlockLocations", "src: '/file' offset: 0 length: 1");
     assertThat(namespace.callMethod(ALICE, "getBlockLocations", request, false)).isNotEmpty();

@@ -6,6 +6,7 @@ import io.qjfs.faulttests.history.Operation;
 import io.qjfs.faulttests.history.Result;
 import io.qjfs.storagesim.site.NodeTopology;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -20,6 +21,7 @@ import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 import org.apache.hadoop.hdfs.protocol.DirectoryListing;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
+import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 import org.apache.hadoop.io.EnumSetWritable;
@@ -100,8 +102,7 @@ final class OperationExecutor {
             summary.getLength(),
             Math.max(0, summary.getQuota()));
       }
-      case Operation.GetBlockLocations _ ->
-          convertBlocks(path, server.getBlockLocations(path, 0, Integer.MAX_VALUE));
+      case Operation.GetBlockLocations _ -> readBlocks(server, path);
       case Operation.Mkdirs(_, int permission, boolean createParent) ->
           new Result.Returned(server.mkdirs(path, new FsPermission(permission), createParent));
       case Operation.Create create -> createFile(server, path, create);
@@ -219,8 +220,32 @@ final class OperationExecutor {
             .toList());
   }
 
-  private Result convertBlocks(String path, LocatedBlocks file) {
-    List<LocatedBlock> blocks = file.getLocatedBlocks();
+  /** An open block without a location fails a read, but the file's status still lists it. */
+  private Result readBlocks(ClientProtocol server, String path) throws IOException {
+    while (true) {
+      try {
+        LocatedBlocks file = server.getBlockLocations(path, 0, Integer.MAX_VALUE);
+        return convertBlocks(path, file, file.getLocatedBlocks());
+      } catch (RemoteException e) {
+        if (!String.valueOf(e.getMessage()).startsWith("The open last block has no readable")) {
+          throw e;
+        }
+      }
+      HdfsLocatedFileStatus status = server.getLocatedFileInfo(path, false);
+      if (status != null && !status.isDirectory()) {
+        LocatedBlocks file = status.getLocatedBlocks();
+        List<LocatedBlock> blocks = new ArrayList<>(file.getLocatedBlocks());
+        LocatedBlock last = file.getLastLocatedBlock();
+        if (last != null
+            && (blocks.isEmpty() || !blocks.getLast().getBlock().equals(last.getBlock()))) {
+          blocks.add(last);
+        }
+        return convertBlocks(path, file, blocks);
+      }
+    }
+  }
+
+  private Result convertBlocks(String path, LocatedBlocks file, List<LocatedBlock> blocks) {
     for (LocatedBlock block : blocks) {
       if (!file.isUnderConstruction() && block.getLocations().length == 0) {
         context.statistics.missingLocations.increment();

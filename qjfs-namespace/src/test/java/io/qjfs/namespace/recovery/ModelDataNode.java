@@ -40,11 +40,12 @@ final class ModelDataNode {
   boolean losesRecoveryResults;
   boolean delaysFullReport;
   int restartCount;
+  String hostName;
 
   /** A DataNode serves no client before it has registered. */
   boolean isStarting;
 
-  private final String hostName;
+  private final String name;
   private final Function<DatanodeInfoProto, ModelDataNode> peers;
   private final Map<ModelServer, ModelSession> sessions = new LinkedHashMap<>();
   private final List<QueuedCommand> commands = new ArrayList<>();
@@ -56,6 +57,7 @@ final class ModelDataNode {
       String hostName,
       long firstHeartbeatMillis,
       Function<DatanodeInfoProto, ModelDataNode> peers) {
+    name = hostName;
     this.hostName = hostName;
     this.peers = peers;
     nextHeartbeatMillis = firstHeartbeatMillis;
@@ -65,7 +67,7 @@ final class ModelDataNode {
     return DatanodeIDProto.newBuilder()
         .setIpAddr("127.0.0.1")
         .setHostName(hostName)
-        .setDatanodeUuid(hostName + "-" + diskNumber)
+        .setDatanodeUuid(name + "-" + diskNumber)
         .setXferPort(1)
         .setInfoPort(2)
         .setIpcPort(3)

@@ -238,13 +238,19 @@ final class ModelFile {
   }
 
   LocatedBlocksProto getLocations() throws Exception {
+    return getLocations(0, 1);
+  }
+
+  LocatedBlocksProto getLocations(long offset, long length) throws Exception {
     return cluster
         .getActive()
         .callMethod(
             GetBlockLocationsResponseProto.parser(),
             "getBlockLocations",
-            "src: '%s' offset: 0 length: 1",
-            path)
+            "src: '%s' offset: %d length: %d",
+            path,
+            offset,
+            length)
         .getLocations();
   }
 
@@ -260,7 +266,8 @@ final class ModelFile {
       return locations.getFileLength();
     }
     List<ModelDataNode> nodes = getNodes(locations.getLastBlock());
-    boolean isUnwritten = !nodes.isEmpty() || locations.getLastBlock().getB().getNumBytes() == 0;
+    // libhdfs3 also takes a block without locations as empty, whatever its length.
+    boolean isUnwritten = true;
     for (ModelDataNode node : nodes) {
       ModelReplica replica = node.replicas.get(blockId);
       boolean isServing = node.status == Status.RUNNING && !node.isStarting;

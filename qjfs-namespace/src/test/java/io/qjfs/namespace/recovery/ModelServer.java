@@ -30,6 +30,7 @@ import io.qjfs.store.NamespaceView;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -46,12 +47,14 @@ final class ModelServer implements AutoCloseable {
   private static final Caller ROOT = Caller.createLocal("root");
 
   final BlockManager blocks;
+  byte[] lastOutcome;
   private final List<ByteBuffer> journal;
   private final NamespaceStore store;
   private final NamespaceReader reader;
   private final ClientMethods methods;
   private final CallContext context;
   private int appliedCount;
+  private boolean isWaitingAllowed;
 
   ModelServer(List<ByteBuffer> journal, LongSupplier nanoClock, Random random) {
     this.journal = journal;
@@ -138,6 +141,14 @@ final class ModelServer implements AutoCloseable {
     commitEdit(edit);
   }
 
+  /**
+   * Lets later calls throw {@code NotReadyException}, as if they had waited for {@code duration}.
+   */
+  void allowWaiting(Duration duration) {
+    isWaitingAllowed = true;
+    context.setWaitedNanos(duration.toNanos());
+  }
+
   /** Calls a client method with a request in protobuf text format. */
   <T> T callMethod(Parser<T> parser, String name, String format, Object... arguments)
       throws Exception {
@@ -149,7 +160,7 @@ final class ModelServer implements AutoCloseable {
     ClientMethod method = methods.find(Protocols.CLIENT, name);
     ByteBuf reply = Unpooled.buffer();
     Change change;
-    context.reset(reader.begin(), false);
+    context.reset(reader.begin(), isWaitingAllowed);
     try {
       if (method instanceof ReadMethod read) {
         read.execute(context, ROOT, request, reply);
@@ -160,7 +171,8 @@ final class ModelServer implements AutoCloseable {
     } finally {
       reader.end();
     }
-    ((ChangeMethod) method).writeReply(commitChange(change), reader, reply);
+    lastOutcome = commitChange(change);
+    ((ChangeMethod) method).writeReply(lastOutcome, reader, reply);
     return parser.parseFrom(ByteBufUtil.getBytes(reply));
   }
 

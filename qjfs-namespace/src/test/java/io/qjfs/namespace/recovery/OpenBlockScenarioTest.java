@@ -1,9 +1,11 @@
 package io.qjfs.namespace.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.qjfs.blocks.OpenBlockHolders;
 import io.qjfs.blocks.StoredProcesses;
+import io.qjfs.common.ExpectedFailure;
 import io.qjfs.namespace.recovery.ModelDataNode.Status;
 import io.qjfs.namespace.recovery.ModelReplica.State;
 import io.qjfs.store.BlockConstruction;
@@ -304,6 +306,73 @@ class OpenBlockScenarioTest extends ModelScenario {
     cluster.advanceSeconds(4);
 
     assertReadLength(file, ModelFile.READ_FAILURE);
+  }
+
+  @Test
+  void failsOnlyRangesThatReachOpenBlockWithoutLocation() throws Exception {
+    ModelFile file = new ModelFile(cluster, "/file", 3);
+    file.createReplicas();
+    file.syncBytes(ModelFile.BLOCK_SIZE);
+    file.addBlock();
+    cluster.advanceSeconds(40);
+    file.recoverLease();
+
+    assertThat(file.getLocations(0, ModelFile.BLOCK_SIZE).getBlocks(0).getLocsList()).hasSize(3);
+    assertThatThrownBy(() -> file.getLocations(1, ModelFile.BLOCK_SIZE))
+        .hasMessageContaining("has no readable replica");
+    assertThatThrownBy(() -> file.getLocations(ModelFile.BLOCK_SIZE + 1, Long.MAX_VALUE))
+        .hasMessageContaining("has no readable replica");
+  }
+
+  @Test
+  void failsReadIfOnlyHolderWithBytesHasNoKnownAddress() throws Exception {
+    ModelFile file = createSyncedFile(1);
+    ModelDataNode source = file.pipeline.getFirst();
+    ModelDataNode addedNode =
+        cluster.nodes.stream().filter(node -> !node.equals(source)).findFirst().orElseThrow();
+    addedNode.replicas.put(file.blockId, new ModelReplica(State.BEING_WRITTEN, 0, SYNCED_LENGTH));
+    file.setUpPipeline(List.of(source, addedNode));
+    file.updatePipeline();
+    addedNode.status = Status.FROZEN;
+    source.stopProcess();
+    source.replicas.clear();
+    source.status = Status.RUNNING;
+    restartServers();
+    cluster.advanceSeconds(OUTAGE_SECONDS);
+
+    assertReadLength(file, ModelFile.READ_FAILURE);
+  }
+
+  /** The Go client takes a file's size from its status, and reads a block in whole chunks. */
+  @Test
+  void defersReadOfWholeStatusLengthUntilTruncationEnds() throws Exception {
+    ModelFile file = createClosedFile(3);
+    cluster.advanceSeconds(40);
+    file.truncateFile(50);
+    long statusLength = file.getLength();
+
+    assertThatThrownBy(() -> file.getLocations(0, statusLength))
+        .hasMessageContaining("is being truncated");
+    assertThat(file.getLocations(0, Long.MAX_VALUE).getFileLength()).isEqualTo(50);
+    assertClosesWithin(4, file, 50);
+    assertThat(file.getLocations(0, statusLength).getFileLength()).isEqualTo(50);
+  }
+
+  @ExpectedFailure("length at an earlier location")
+  void earlierLocationShowsNoByteThatRecoveryDiscards() throws Exception {
+    ModelFile file = createSyncedFile(3);
+    ModelReplica replica =
+        file.getNodes(file.getLocations().getLastBlock()).getFirst().replicas.get(file.blockId);
+    replica.length += 20;
+    file.recoverLease();
+    while (replica.state != State.FINALIZED) {
+      cluster.runStep();
+    }
+    long visibleLength = replica.length;
+
+    cluster.advanceSeconds(10);
+
+    assertThat(visibleLength).as("length at an earlier location").isEqualTo(file.getLength());
   }
 
   @Test

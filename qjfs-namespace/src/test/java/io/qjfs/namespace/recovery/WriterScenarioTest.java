@@ -5,21 +5,60 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.qjfs.common.ExpectedFailure;
+import io.qjfs.namespace.NotReadyException;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls of a writer that do not name the block to which they refer. */
 class WriterScenarioTest extends ModelScenario {
-  /** Returns a file whose empty second block has the journaled length of its first. */
-  private ModelFile createFileWithDelayedFsync() throws Exception {
+  private ModelFile createFileWithEmptySecondBlock() throws Exception {
     ModelFile file = new ModelFile(cluster, "/file", 1);
     file.createReplicas();
     file.syncBytes(BLOCK_SIZE);
     file.finalizeReplica(0);
     file.addBlock();
-    file.journalLength(BLOCK_SIZE);
     return file;
+  }
+
+  /** Returns a file whose empty second block has a length that its first had before its end. */
+  private ModelFile createFileWithDelayedFsync() throws Exception {
+    ModelFile file = createFileWithEmptySecondBlock();
+    file.journalLength(BLOCK_SIZE - 1);
+    return file;
+  }
+
+  @Test
+  void ignoresFsyncOfFullPreviousBlock() throws Exception {
+    ModelFile file = createFileWithEmptySecondBlock();
+
+    file.journalLength(BLOCK_SIZE);
+
+    assertThat(file.getLength()).isEqualTo(BLOCK_SIZE);
+    file.recoverLease();
+    assertClosesWithin(4, file, BLOCK_SIZE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fsyncOfFullBlockWaitsForReportOrHeartbeat(boolean isBlockFull) throws Exception {
+    ModelFile file = createFileWithEmptySecondBlock();
+    file.createReplicas();
+    if (isBlockFull) {
+      file.syncBytes(BLOCK_SIZE);
+      file.finalizeReplica(0);
+    }
+    file.pipeline.getFirst().status = ModelDataNode.Status.FROZEN;
+    cluster.advanceSeconds(4);
+    cluster.getActive().allowWaiting(Duration.ofSeconds(4));
+    assertThatThrownBy(() -> file.journalLength(BLOCK_SIZE)).isInstanceOf(NotReadyException.class);
+    cluster.endNodeFaults();
+    cluster.runStep();
+
+    file.journalLength(BLOCK_SIZE);
+
+    assertThat(file.getLength()).isEqualTo(isBlockFull ? 2 * BLOCK_SIZE : BLOCK_SIZE);
   }
 
   @Test
@@ -49,7 +88,7 @@ class WriterScenarioTest extends ModelScenario {
     assertClosesWithin(4, file, BLOCK_SIZE + SYNCED_LENGTH);
   }
 
-  @ExpectedFailure("2097152")
+  @ExpectedFailure("2097151")
   void recoveryRemovesEmptyBlockAfterDelayedFsync() throws Exception {
     ModelFile file = createFileWithDelayedFsync();
 

@@ -129,7 +129,11 @@ final class ReleaseFixture implements AutoCloseable {
         listSubtree(child.getFullName(path), child, lines);
       }
     } else {
-      LocatedBlocks blocks = newCall().getBlockLocations(path, 0, Integer.MAX_VALUE);
+      // getBlockLocations fails for an open block whose holders are absent.
+      LocatedBlocks blocks =
+          newCall().isFileClosed(path)
+              ? newCall().getBlockLocations(path, 0, Integer.MAX_VALUE)
+              : newCall().getLocatedFileInfo(path, false).getLocatedBlocks();
       fields.add("isFileClosed=" + newCall().isFileClosed(path));
       fields.add("isLastBlockComplete=" + blocks.isLastBlockComplete());
       for (var block : blocks.getLocatedBlocks()) {

@@ -1,0 +1,61 @@
+package io.qjfs.namespace;
+
+import io.qjfs.protocol.RemoteError;
+import io.qjfs.store.BlockConstruction;
+import io.qjfs.store.EditBuilder;
+import io.qjfs.store.Inode;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * {@code fsync}. It names no block, and until a new pipeline is set up, the other threads of a
+ * stream state the length of the full previous block. A block that is really full is finalized and
+ * reported at once, so only that report makes such a length count.
+ */
+final class FsyncChange extends LeasedFileChange {
+  /** An earlier heartbeat may have been sent before the report. */
+  private static final long HEARTBEAT_TRANSIT_MILLIS = 250;
+
+  private final long length;
+
+  FsyncChange(LeasedFile leasedFile, long length) {
+    super(leasedFile);
+    this.length = length;
+  }
+
+  @Override
+  public void prepare(CallContext context) throws NotReadyException {
+    Inode file;
+    try {
+      file = leasedFile.getFile(context);
+    } catch (RemoteError _) {
+      return;
+    }
+    BlockConstruction construction = file.getConstruction();
+    long maxAgeMillis =
+        TimeUnit.NANOSECONDS.toMillis(context.getWaitedNanos()) - HEARTBEAT_TRANSIT_MILLIS;
+    if (construction != null
+        && mayConcernPreviousBlock(context, file)
+        && !context.blocks.hasRecentHeartbeat(construction.targetKeys(), maxAgeMillis)) {
+      context.waitForReplica(file.getBlockId(file.getBlockCount() - 1));
+    }
+  }
+
+  @Override
+  byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
+    Inode file = leasedFile.getFile(context);
+    if (!mayConcernPreviousBlock(context, file)) {
+      LeasedFile.raiseLastBlockLength(file, length, edit);
+    }
+    return Outcomes.EMPTY;
+  }
+
+  private boolean mayConcernPreviousBlock(CallContext context, Inode file) {
+    int index = file.getBlockCount() - 1;
+    return index > 0
+        && length == file.getAttributes().getBlockSize()
+        && length == file.getBlockLength(index - 1)
+        && length > file.getBlockLength(index)
+        && !context.blocks.hasFinalizedReplica(
+            file.getBlockId(index), file.getBlockGenerationStamp(index), length);
+  }
+}

@@ -1,0 +1,55 @@
+package io.qjfs.namespace;
+
+import io.qjfs.protocol.ErrorType;
+import io.qjfs.protocol.RemoteError;
+import io.qjfs.store.Inode;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetBlockLocationsResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlocksProto;
+
+/** Refuses the {@code getBlockLocations} responses from which a client would read wrong bytes. */
+final class OpenFileReads {
+  private OpenFileReads() {}
+
+  /**
+   * libhdfs3 reads an incomplete block without locations as empty. It requests the locations at its
+   * position before it reports the end of a file, so ranges before that block are safe.
+   *
+   * @param isTransient whether the block is likely to have a location soon
+   */
+  static void checkLastBlockLocated(
+      PathName path, byte[] response, long offset, long length, boolean isTransient)
+      throws RemoteError {
+    MessageFields block =
+        new MessageFields(response, GetBlockLocationsResponseProto.LOCATIONS_FIELD_NUMBER)
+            .getMessage(
+                GetBlockLocationsResponseProto.LOCATIONS_FIELD_NUMBER,
+                LocatedBlocksProto.LASTBLOCK_FIELD_NUMBER)
+            .getMessage(
+                LocatedBlocksProto.LASTBLOCK_FIELD_NUMBER, LocatedBlockProto.LOCS_FIELD_NUMBER);
+    if (!block.hasField(LocatedBlockProto.LOCS_FIELD_NUMBER)
+        && length > block.getLong(LocatedBlockProto.OFFSET_FIELD_NUMBER) - offset) {
+      throw new RemoteError(
+          isTransient ? ErrorType.RETRIABLE : ErrorType.IO,
+          "The open last block has no readable replica, because it is under recovery or its"
+              + " storage nodes are absent or have restarted: path="
+              + path);
+    }
+  }
+
+  /**
+   * The Go client requests the length of the file's status, and returns a block's last checksum
+   * chunk as the replica has it. So that request waits until the replicas are truncated.
+   */
+  static void waitForTruncation(
+      CallContext context, PathName path, Inode file, long offset, long length)
+      throws NotReadyException, RemoteError {
+    if (offset == 0
+        && length > file.getLength()
+        && length == StatusWriter.getReportedLength(file)) {
+      context.waitUntil(false);
+      throw new RemoteError(
+          ErrorType.RETRIABLE, path + " is being truncated to length=" + file.getLength());
+    }
+  }
+}
