@@ -86,6 +86,7 @@ final class ServerSession implements ReplyHandler {
   private @Nullable NodeMessages messages;
 
   private boolean heartbeatDue;
+  private boolean wasHeartbeatLast;
   private boolean registrationDue;
   private boolean incrementalReportDue;
   private boolean incrementalTimerRunning;
@@ -196,15 +197,22 @@ final class ServerSession implements ReplyHandler {
       pendingChanges.removePrefix(pendingChanges.getSize());
       fullReportDue = true;
     }
+    // If replies take longer than the interval, a heartbeat is always due.
+    boolean hasFullReport = reportBuffer != null && leaseId != 0;
+    boolean hasIncrementalReport = incrementalReportDue && pendingChanges.getSize() > 0;
+    boolean isReportNext = wasHeartbeatLast && (hasFullReport || hasIncrementalReport);
     if (messages == null) {
       releaseReportBuffer();
       beginCall(VERSION);
       sendCall(this::sendRegistration);
-    } else if (heartbeatDue) {
+    } else if (heartbeatDue && !isReportNext) {
+      wasHeartbeatLast = true;
       sendHeartbeat(messages);
     } else if (reportBuffer != null && leaseId != 0) {
+      wasHeartbeatLast = false;
       sendFullReport(messages, reportBuffer);
-    } else if (incrementalReportDue && pendingChanges.getSize() > 0) {
+    } else if (hasIncrementalReport) {
+      wasHeartbeatLast = false;
       sendIncrementalReport(messages);
     }
   }

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockReceivedAndDeletedRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockReportContextProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockReportRequestProto;
@@ -49,6 +50,7 @@ final class FakeNamespaceServer implements AutoCloseable {
   final List<CommitBlockSynchronizationRequestProto> recoveries = new CopyOnWriteArrayList<>();
   final List<FullReport> fullReports = new CopyOnWriteArrayList<>();
   volatile boolean grantLeases = true;
+  volatile long heartbeatDelayNanos;
   volatile String clusterId = "test";
 
   /** One blockReport call. */
@@ -141,6 +143,7 @@ final class FakeNamespaceServer implements AutoCloseable {
 
   private HeartbeatResponseProto handleHeartbeat(HeartbeatRequestProto request) {
     heartbeatCount.incrementAndGet();
+    LockSupport.parkNanos(heartbeatDelayNanos);
     int nodeIndex = getNodeIndex(request.getRegistration());
     var response = HeartbeatResponseProto.newBuilder().setHaStatus(haStatus);
     if (!replicasByNode.containsKey(nodeIndex)) {

@@ -132,6 +132,14 @@ class StorageSimulatorTest {
   }
 
   @Test
+  void reportsAlthoughEachHeartbeatOutlastsItsInterval() throws Exception {
+    standby.heartbeatDelayNanos = Duration.ofMillis(40).toNanos();
+    startSimulator();
+    control.storeReplicas(NEW_BLOCK_ID, 1001, 77, FINALIZED, 1);
+    waitUntil(() -> standby.getReplicas(1).containsKey(NEW_BLOCK_ID));
+  }
+
+  @Test
   void resendsIncrementalReportsAfterAConnectionFailure() throws Exception {
     startSimulator();
     standby.remainingDroppedReports.set(3);
