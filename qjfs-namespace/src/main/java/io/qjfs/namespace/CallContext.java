@@ -118,6 +118,16 @@ public final class CallContext {
     waitUntil(!mayWaitForReplica(blockId));
   }
 
+  /** Like {@link #waitUntil}, with a timeout that all attempts to extend a pipeline share. */
+  void waitForTargets(long blockId, boolean hasTargets) throws NotReadyException {
+    // The complement keeps this timeout apart from that of the block's replica report.
+    waitUntil(
+        hasTargets
+            || (waitedNanos >= ReplicaWaits.UNTRACKED_NANOS
+                && blocks.isWarm()
+                && replicaWaits.pollTimeout(~blockId, leaseTimers.getTimeMillis())));
+  }
+
   /** Returns false once the timeout of {@link #waitForReplica} has expired. */
   boolean mayWaitForReplica(long blockId) {
     if (waitedNanos < ReplicaWaits.UNTRACKED_NANOS) {

@@ -142,14 +142,15 @@ final class PipelineMethods {
               excludedKeys,
               existingKeys);
     } catch (RemoteError e) {
-      context.waitUntil(knowsAllNodes);
+      context.waitForTargets(block.blockId(), knowsAllNodes);
       throw e;
     }
     long[] nodeKeys =
         LongStream.concat(Arrays.stream(existingKeys), Arrays.stream(registeredKeys))
             .distinct()
             .toArray();
-    context.waitUntil(
+    context.waitForTargets(
+        block.blockId(),
         knowsAllNodes || nodeKeys.length >= existingKeys.length + request.getNumAdditionalNodes());
     Map<Long, byte[]> existingAddresses = new HashMap<>();
     existingNodes.forEach(

@@ -168,6 +168,25 @@ class FileLifecycleTest {
   }
 
   @Test
+  void attemptsOfAPipelineReplacementShareOneTimeout() throws Exception {
+    String method = "getAdditionalDatanode";
+    byte[] request =
+        NamespaceFixture.encodeRequest(
+            method,
+            "src: '/file' clientName: 'alice' blk {%s} numAdditionalNodes: 2 existings {id {"
+                + "ipAddr: '' hostName: '' datanodeUuid: 'a' xferPort: 1 infoPort: 2 ipcPort: 3}}",
+            writeUnreportedBlock());
+    namespace.blocks.isAwaitingReports = true;
+    namespace.setWaitedNanos(ReplicaWaits.UNTRACKED_NANOS);
+    for (int second = 0; second < 10; second++) {
+      assertThatThrownBy(() -> namespace.callMethod(ALICE, method, request, true))
+          .isInstanceOf(NotReadyException.class);
+      namespace.advanceSeconds(1);
+    }
+    assertThat(namespace.callMethod(ALICE, method, request, true)).isNotEmpty();
+  }
+
+  @Test
   void pipelineReplacementAwaitsRegistrationsAndKeepsExistingNodes() throws Exception {
     String method = "getAdditionalDatanode";
     byte[] request =
