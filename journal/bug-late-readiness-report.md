@@ -6,3 +6,5 @@
 - **Fix:** journal servers push the reports when a preference changes.
 - **Test:** `FailoverScenarioTest.standbyDefersToAPeerThatHasJustBecomeReady`.
 - **Cost:** one message per namespace server and change.
+- **Wrong test:** `ReadinessScenarioTest` failed again at the next shift: the second standby had lost a storage node too, as its
+  workload pauses and restarts them at random. It now stops those faults before it kills the active, with unchanged assertions.

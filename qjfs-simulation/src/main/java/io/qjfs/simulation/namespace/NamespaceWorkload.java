@@ -38,6 +38,7 @@ public final class NamespaceWorkload implements Workload {
   private final Map<NamespaceNode, PipelineServer> servers = new HashMap<>();
   private final Map<String, SimulatedStorageNode> storageNodes = new TreeMap<>();
   private final List<FileWriterClient> fileWriters = new ArrayList<>();
+  private boolean hasStorageFaults = true;
   private boolean loadRunning = true;
   private int runningClientCount;
   private int startedChangeCount;
@@ -75,8 +76,17 @@ public final class NamespaceWorkload implements Workload {
     return workload;
   }
 
+  /** Ends the random restarts and pauses of storage nodes. */
+  void stopStorageFaults() {
+    hasStorageFaults = false;
+  }
+
+  boolean hasStorageFaults() {
+    return hasStorageFaults;
+  }
+
   private void restartPeriodically(SimulatedStorageNode node) {
-    if (loadRunning) {
+    if (loadRunning && hasStorageFaults) {
       node.restart();
       world.schedule(
           world.getRandom().nextLong(60 * World.SECOND), () -> restartPeriodically(node));

@@ -48,6 +48,10 @@ final class SimulatedStorageNode {
     }
   }
 
+  boolean hasFaults() {
+    return workload.hasStorageFaults();
+  }
+
   String getId() {
     return id;
   }

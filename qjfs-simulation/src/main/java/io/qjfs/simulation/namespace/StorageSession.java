@@ -136,6 +136,7 @@ final class StorageSession {
   private void handleHeartbeatReply(
       DatanodeRegistrationProto identity, HeartbeatResponseProto reply) {
     if (reply.getCmdsList().stream().anyMatch(DatanodeCommandProto::hasBlkCmd)
+        && node.hasFaults()
         && world.drawBoolean(PAUSE_PROBABILITY)) {
       // If a failover happens meanwhile, the node obeys a deposed active.
       host.pauseBefore(

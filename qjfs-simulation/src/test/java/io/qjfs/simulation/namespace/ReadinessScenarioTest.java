@@ -123,6 +123,8 @@ class ReadinessScenarioTest {
   }
 
   private void assertReadyStandbyTakesOver(List<String> unreachableHosts, int phaseMillis) {
+    // A paused or restarting storage node would make both standbys unready.
+    workload.stopStorageFaults();
     disconnect(standby, unreachableHosts, 60 * SECOND);
     world.runFor(5 * SECOND);
     runUntil(() -> isReady(lastStandby));
