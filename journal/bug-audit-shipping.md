@@ -13,5 +13,8 @@ synced. If it did not and the buffer is new, the log gets a `bufferLost` line.
 **Tests.** `AuditLogTest`: `continuesAfterTheOpenFileIsDeletedOrTruncated`, `neverRepeatsTheNameOfAFileThatWasMovedAway` and
 `marksTheLossOfItsBuffer`; mutation `audit-buffer-loss-unmarked`.
 
+**A mistake of the first fix**, which a model tester found by reading: a buffer without records counted as new, so killing an idle
+standby wrote a false mark (`killWithoutEntriesLeavesNoMark`).
+
 **Limits.** A tool that copies the newest file and then deletes it removes the lines that were synced in between. The entries of a
 cleared tmpfs are marked but still lost: keeping them needs a sync before each reply, and the log must never delay a call.

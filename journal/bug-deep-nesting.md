@@ -16,8 +16,8 @@ keeps every 16th offset, and a lookup keeps 32 directory numbers and follows par
 | Refuse deep writes | The close at lease expiry changes every ancestor, and must not be refused. |
 
 **Tests.** `NestingLimitTest`, `QueuedChangeMemoryTest`, `NamespaceStoreTest.loadComputesHeights`; mutation `rename-unbounded-depth`.
-The expected failure in `ReplayHeapTest` demanded undo memory that is independent of the depth (256 KiB at 10,000 levels), which this
-fix does not provide. It now bounds a change at the greatest depth by 1,200 KiB.
+
+**Open.** The undo memory of a change is bounded, but still proportional to its depth (`ReplayHeapTest`, an expected failure).
 
 **Cost.** Up to 4 bytes per directory, which the memory limit does not count. Until the next load, the bound of a tree with more than
 16,000 directories also includes levels that it no longer has.

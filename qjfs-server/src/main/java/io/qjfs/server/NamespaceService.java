@@ -251,7 +251,10 @@ final class NamespaceService implements PipelineListener, AutoCloseable {
     rejectionEndNanos = System.nanoTime() + duration.toNanos();
   }
 
+  /** For a standby that stops. It takes over no more. */
   void drainClients() {
+    failoverMonitor.markStopping();
+    journal.getExecutor().execute(() -> journal.getClient().setEligible(false));
     drain.waitForClients(clientServer);
   }
 

@@ -155,6 +155,12 @@ class NamespaceServiceTest {
   }
 
   @Test
+  void drainingServerIsNotReady() {
+    service.drainClients();
+    assertThat(service.getReadiness().getNotReadyReason()).isEqualTo("it is stopping");
+  }
+
+  @Test
   void waitingRequestsShareOneCheckpoint() {
     List<Runnable> tasks = new ArrayList<>();
     var first = checkpointer.requestCheckpoint(service.getSnapshots(), tasks::add);

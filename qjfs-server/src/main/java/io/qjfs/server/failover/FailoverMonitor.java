@@ -54,6 +54,7 @@ public final class FailoverMonitor {
   private Optional<StorageReach> lastHolderReach = Optional.empty();
   private Replacement replacement = Replacement.NONE;
   private volatile Evaluation evaluation;
+  private volatile boolean isStopping;
 
   public FailoverMonitor(
       BlockManager blocks,
@@ -74,11 +75,19 @@ public final class FailoverMonitor {
   /** Returns the readiness that this server has as a standby. Callable from any thread. */
   public Readiness getReadiness() {
     Evaluation latest = evaluation;
+    if (isStopping) {
+      return new Readiness.Stopping();
+    }
     if (hasDigestMismatch.getAsBoolean()) {
       return new Readiness.Diverged();
     }
     boolean wasPaused = nanoClock.getAsLong() - latest.timeNanos() > MAX_LAG_NANOS;
     return wasPaused ? new Readiness.Lagging(0) : latest.readiness();
+  }
+
+  /** Makes the server unready for good. Callable from any thread. */
+  public void markStopping() {
+    isStopping = true;
   }
 
   /** Runs on the executor of {@code journal}, whose current status is {@code status}. */

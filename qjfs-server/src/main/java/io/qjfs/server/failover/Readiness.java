@@ -28,6 +28,9 @@ public sealed interface Readiness {
   /** The server's digest differs from the journaled one. */
   record Diverged() implements Readiness {}
 
+  /** The server only waits for its clients to leave. */
+  record Stopping() implements Readiness {}
+
   default @Nullable String getNotReadyReason() {
     return switch (this) {
       case Ready _ -> null;
@@ -45,6 +48,7 @@ public sealed interface Readiness {
                   + " stuck"
               : "it is %,d edits behind".formatted(lagEdits);
       case NoClaimQuorum(String reason) -> reason;
+      case Stopping _ -> "it is stopping";
       case Diverged _ -> "its digest differs from the journaled one";
     };
   }

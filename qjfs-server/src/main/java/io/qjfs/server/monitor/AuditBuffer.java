@@ -34,6 +34,7 @@ final class AuditBuffer {
   private final UnsafeBuffer header;
   private final UnsafeBuffer frames;
   private final long nonce;
+  private final boolean isInherited;
 
   /** Before this position, a frame without a tag belongs to a killed producer. */
   private final long inheritedTail;
@@ -47,7 +48,8 @@ final class AuditBuffer {
     header = new UnsafeBuffer(memory, 0, HEADER_BYTES);
     frames = new UnsafeBuffer(memory, HEADER_BYTES, memory.capacity() - HEADER_BYTES);
     long version = header.getLong(VERSION_OFFSET);
-    if (version == 0) {
+    isInherited = version != 0;
+    if (!isInherited) {
       header.putLong(NONCE_OFFSET, new SecureRandom().nextLong() | 1);
       header.putInt(SELECTOR_OFFSET, FIRST_SLOT);
       header.putLongRelease(VERSION_OFFSET, VERSION);
@@ -63,9 +65,9 @@ final class AuditBuffer {
     readPosition = releasedPosition;
   }
 
-  /** Returns whether an earlier process has added a record, released or not. */
-  boolean hasInheritedRecords() {
-    return inheritedTail > 0;
+  /** Returns whether an earlier process has created this buffer. */
+  boolean isInherited() {
+    return isInherited;
   }
 
   int getCapacityBytes() {

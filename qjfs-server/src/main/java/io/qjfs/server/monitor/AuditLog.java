@@ -96,7 +96,7 @@ public final class AuditLog implements AutoCloseable {
 
   /** Gives a new buffer the last file number, and a mark if its predecessor was lost. */
   private void restoreState() {
-    if (buffer.hasInheritedRecords()) {
+    if (buffer.isInherited()) {
       return;
     }
     AuditState state = AuditState.readFrom(dataDirectory);

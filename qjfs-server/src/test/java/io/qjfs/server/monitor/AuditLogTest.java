@@ -179,6 +179,14 @@ class AuditLogTest {
   }
 
   @Test
+  void killWithoutEntriesLeavesNoMark() throws IOException {
+    var _ = new AuditBuffer(mapBufferFile(), "test");
+    new AuditState(0, false).writeTo(baseDirectory);
+    openLog(SMALL_BUFFER).close();
+    assertThat(readEntries()).isEmpty();
+  }
+
+  @Test
   void marksTheLossOfItsBuffer() throws IOException {
     try (AuditLog log = openLog(SMALL_BUFFER)) {
       failDisk();

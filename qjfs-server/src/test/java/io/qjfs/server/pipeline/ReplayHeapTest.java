@@ -4,6 +4,7 @@ import static io.qjfs.store.NamespaceView.ROOT_DIRECTORY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.qjfs.common.ExpectedFailure;
 import io.qjfs.journal.protocol.Batch;
 import io.qjfs.server.state.BatchWriter;
 import io.qjfs.server.state.EditBatch;
@@ -15,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -73,14 +73,14 @@ class ReplayHeapTest {
     assertBoundedReplay(isCompacted);
   }
 
-  /** Renames can build no longer chain, and an open file at its end can still be written. */
-  @Test
+  /** Renames can build such a chain, and an open file at its end can still be written. */
+  @ExpectedFailure("undo bytes of one deep change")
   void changeBelowDeeplyNestedDirectoriesRetainsBoundedHeap() {
     int[] deepest = {ROOT_DIRECTORY};
     commitEdit(
         edit -> {
           long inodeId = view.getLastInodeId();
-          for (int depth = 0; depth < 16_384; depth++) {
+          for (int depth = 0; depth < 10_000; depth++) {
             deepest[0] =
                 edit.addDirectory(
                     deepest[0], toName(0), ++inodeId, ATTRIBUTES, 1, EditBuilder.NO_EXTENSION);
@@ -94,7 +94,7 @@ class ReplayHeapTest {
     writer.sealBatch();
     assertThat(active.state.getStore().getMemoryUsage().getUndoBytes())
         .as("undo bytes of one deep change")
-        .isLessThan(1200L << 10);
+        .isLessThan(256L << 10);
   }
 
   private void assertBoundedReplay(boolean isCompacted) {
