@@ -11,7 +11,9 @@
 - **Tests:** `IdentityScenarioTest.diskOfAnEarlierFormatWithoutANonceIsRefused` and `diskFromBeforeTheUpgrade*`;
   `ReleasedDataTest.journalDiskFromBeforeTheUpgradeRejoins`.
 - **Wrong guess:** the first draft set aside only the log, and left the disk's checkpoint to be copied to the other servers.
-- **Cost:** until a server that missed the upgrade has met an active, it forms no majority with a server that did not.
+- **Cost:** until a server that missed the upgrade has met an active, it forms no majority with a server that did not (expected
+  failure `serverThatMissedTheUpgradeFormsAMajority`). Its mark is no proof, because the marks of both formats have the nonce 0. A model tester
+  found that the first fix also ignored it if another disk was old, although all servers ran; a lost disk's nonce no longer counts then.
 - **Open:** a disk that returns before the upgrade has nothing that distinguishes it (expected failure
   `diskOfAnEarlierFormatThatReturnsBeforeTheUpgradeIsRefused`). Nor has a DataNode, whose identifiers cannot change. Checkpoint headers could
   carry the nonce; that was not tried.

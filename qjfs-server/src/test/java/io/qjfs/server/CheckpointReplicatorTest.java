@@ -34,6 +34,7 @@ class CheckpointReplicatorTest implements CheckpointServers {
   private final Set<String> unreadableIds = new HashSet<>();
   private final Map<String, CompletableFuture<Boolean>> delayedReplies = new HashMap<>();
   private final List<Long> purgedTxids = new ArrayList<>();
+  private Long spareBytes;
   private long timeNanos;
   private CheckpointReplicator replicator = new CheckpointReplicator(this, 100, () -> timeNanos);
   private String activeId = "ns1";
@@ -58,7 +59,7 @@ class CheckpointReplicatorTest implements CheckpointServers {
     var listing =
         new CheckpointListing(
             Stream.ofNullable(copies.get(serverId)).toList(),
-            serverId.startsWith("jn") && fullIds.contains(serverId) ? Long.valueOf(0) : null);
+            serverId.startsWith("jn") && fullIds.contains(serverId) ? Long.valueOf(0) : spareBytes);
     return CompletableFuture.completedFuture(
         Optional.of(listing).filter(_ -> !downIds.contains(serverId)));
   }
@@ -251,6 +252,14 @@ class CheckpointReplicatorTest implements CheckpointServers {
       runSeconds(1);
     }
     fullIds.clear();
+    runSeconds(60);
+    assertThat(purgedTxids).containsOnly(900L);
+  }
+
+  @Test
+  void keepsTheRetainedEditsWhileTheNextCheckpointFits() {
+    copies.put("ns2", createCheckpoint(JournalId.LEGACY, COMMIT_TXID));
+    spareBytes = CHECKPOINT.sizeBytes();
     runSeconds(60);
     assertThat(purgedTxids).containsOnly(900L);
   }

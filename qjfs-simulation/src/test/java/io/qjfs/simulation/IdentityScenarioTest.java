@@ -243,6 +243,38 @@ class IdentityScenarioTest extends ScenarioTestBase {
     assertThat(getActive().appliedEdits).as("the edits of the second format").isEqualTo(edits);
   }
 
+  @Test
+  void serverThatMissedTheUpgradeCountsIfAnotherHasLostData() throws IOException {
+    startLegacyCluster();
+    SimulatedDisk oldDisk = jn2.getDisk().copyDurable();
+    List<String> edits = commitEdits(getActive(), 3);
+    killClusterAndRemoveUpgradeNonce(jn3);
+
+    jn2.replaceDisk(oldDisk);
+    startStoppedNodes();
+
+    assertThat(getActive().appliedEdits).isEqualTo(edits);
+  }
+
+  @ExpectedFailure("an active on two voters")
+  void serverThatMissedTheUpgradeFormsAMajority() throws IOException {
+    startLegacyCluster();
+    killClusterAndRemoveUpgradeNonce(jn3);
+
+    List.of(jn1, jn3, ns1.node).forEach(Node::start);
+    ns1.setEligible(true);
+    runMillis(10_000);
+
+    assertThat(List.of(jn1, jn3)).allMatch(JournalNode::isVoter);
+    assertThat(ns1.isActive()).as("an active on two voters").isTrue();
+  }
+
+  private void killClusterAndRemoveUpgradeNonce(JournalNode server) throws IOException {
+    Supersessions stored = server.getStatus().supersessions();
+    cluster.getNodes().forEach(Node::kill);
+    setSupersessions(server.getDisk(), stored.withUpgradeNonce(0));
+  }
+
   private SimulatedDisk createDiskOfAnEarlierRelease() throws IOException {
     startLegacyCluster();
     commitEdits(getActive(), 20);
@@ -421,10 +453,23 @@ class IdentityScenarioTest extends ScenarioTestBase {
   }
 
   @Test
-  void diskOfAnEarlierFormatKeepsItsOnlyEdit() {
+  void diskOfAnEarlierFormatKeepsItsOnlyEdit() throws IOException {
     commitEdits(ns1, 1);
     runMillis(100);
     SimulatedDisk oldDisk = jn1.getDisk().copyDurable();
+    // With full-size segments none would be final, so the disk would not show the commit.
+    try (LogFiles files = new LogFiles(oldDisk, SimulatedCluster.CLUSTER_ID)) {
+      PersistentState state = files.recoverLog().state();
+      files.writeState(
+          new PersistentState(
+              state.identity(),
+              state.promisedEpoch(),
+              false,
+              0,
+              0,
+              EpochHistory.startAt(LogPosition.ORIGIN),
+              state.supersessions()));
+    }
     recreateCluster(0);
     startStoppedNodes();
 

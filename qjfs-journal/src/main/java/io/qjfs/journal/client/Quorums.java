@@ -90,6 +90,11 @@ record Quorums(int serverCount) {
   OptionalLong findUpgradeNonce(List<JournalServerStatus> servers) {
     Map<Long, Integer> serverCounts = new HashMap<>();
     for (JournalServerStatus server : servers) {
+      // Such a server is the permitted bad disk, so one without the nonce has only missed the
+      // upgrade.
+      if (server.dataLost() && servers.size() == serverCount) {
+        continue;
+      }
       long nonce = server.supersessions().upgradeNonce();
       if (serverCounts.merge(nonce, 1, Integer::sum) >= getMajority()) {
         return OptionalLong.of(nonce);

@@ -64,11 +64,10 @@ public final class CheckpointReplicator {
       return;
     }
     int requiredCount = journal.servers().size() / 2 + 1;
-    long minSpareBytes = MIN_SPARE_CHECKPOINT_COUNT * newest.sizeBytes();
-    boolean isSpaceLow = inventory.isSpaceBelow(minSpareBytes);
+    boolean isSpaceLow = inventory.isSpaceBelow(MIN_SPARE_CHECKPOINT_COUNT * newest.sizeBytes());
     boolean isQuorumSpaceLow =
         isSpaceLow
-            && inventory.countServersWithSpace(journal::containsServer, minSpareBytes)
+            && inventory.countServersWithSpace(journal::containsServer, newest.sizeBytes())
                 < requiredCount;
     // A purge deletes whole segments, so it cannot shorten a log that has only one.
     boolean mayPurgeRetained =
