@@ -34,6 +34,7 @@ final class BlockContext {
   final CorruptReplicas corruptReplicas;
   final ExclusionTable exclusions = new ExclusionTable();
   final SuspectedReplicas suspects = new SuspectedReplicas();
+  final FailedAppends failedAppends = new FailedAppends();
   final ReportWaiters reportWaiters = new ReportWaiters();
   final DeletionPolicy deletionPolicy = new DeletionPolicy(this);
 

@@ -410,6 +410,14 @@ public final class BlockManager implements BlockService, AutoCloseable {
   }
 
   @Override
+  public boolean hasFailedAppend(long blockId) {
+    BlockRecord block = ThreadBuffers.getBuffers().block();
+    return context.index.readBlock(blockId, block)
+        && context.failedAppends.containsBlock(block)
+        && !block.selectTruncationTargets().isEmpty();
+  }
+
+  @Override
   public boolean hasLostAppend(long blockId) {
     BlockRecord block = ThreadBuffers.getBuffers().block();
     return isMissing(blockId)

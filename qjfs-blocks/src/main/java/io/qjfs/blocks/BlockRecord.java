@@ -113,7 +113,20 @@ final class BlockRecord {
 
   /** Like {@link #selectCopySources}, but includes replicas whose lost append was still open. */
   List<StorageNode> selectTruncationTargets() {
-    return hasLostAppend() ? selectNodes(this::startsWithBlock) : selectCopySources();
+    List<StorageNode> nodes =
+        hasLostAppend() ? selectNodes(this::startsWithBlock) : selectCopySources();
+    return nodes.isEmpty() ? selectNodes(this::isLeftOpen) : nodes;
+  }
+
+  /** Returns whether a replica has exactly the bytes of a complete block, but is not finalized. */
+  boolean isLeftOpen(Replica replica) {
+    // The node may have finalized the replica after it created its last full report.
+    return startsWithBlock(replica)
+        && replica.state != ReplicaState.FINALIZED
+        && replica.generationStamp == generationStamp
+        && replica.length == length
+        && (replica.state == ReplicaState.AWAITING_RECOVERY
+            || replica.node.getReports().hasSentLaterChanges());
   }
 
   /** Returns whether a complete block has no readable replica until a truncation repairs it. */

@@ -129,6 +129,9 @@ public interface BlockService {
   /** Returns whether a complete block only has replicas whose append a rollback has lost. */
   boolean hasLostAppend(long blockId);
 
+  /** Returns whether a complete block has replicas that a failed append has left open. */
+  boolean hasFailedAppend(long blockId);
+
   /** Returns the highest stamp among the block's replicas, or 0. */
   long findMaxReplicaStamp(long blockId);
 

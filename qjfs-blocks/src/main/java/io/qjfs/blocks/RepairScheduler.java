@@ -97,6 +97,9 @@ final class RepairScheduler {
       nextExclusionPassMillis =
           context.clock.getTimeMillis() + context.options.heartbeatIntervalMillis() / 2;
       exclusionScanner.beginPass();
+      if (context.failedAppends.pollFailures(context.index, epoch)) {
+        recoveries.recordLostAppend();
+      }
     }
     if (isEnabled) {
       exclusionScanner.runStep(this::proposeBlock);
@@ -144,6 +147,9 @@ final class RepairScheduler {
     }
     List<StorageNode> holders = block.selectCopySources();
     if (holders.isEmpty()) {
+      block.getReplicas().stream()
+          .filter(block::isLeftOpen)
+          .forEach(replica -> context.failedAppends.addReplica(block, replica));
       return false;
     }
     List<StorageNode> counted = selectCountedHolders(block);

@@ -150,6 +150,9 @@ final class ReplicaUpdater {
               case FINALIZED -> state == ReplicaState.UNFINALIZED && !isFullReport;
               case UNFINALIZED, AWAITING_RECOVERY, DELETED -> false;
             };
+    if (isRetained && replica.state == ReplicaState.FINALIZED) {
+      context.failedAppends.addReplica(block, replica);
+    }
     // A recovery must learn of a target that has returned with an old disk.
     boolean isLostTarget = block.isUnderRecovery() && state != ReplicaState.UNFINALIZED;
     // A target adopts a new stamp before that stamp is journaled, so a lower one is outdated.

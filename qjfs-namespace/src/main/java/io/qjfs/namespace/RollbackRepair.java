@@ -19,7 +19,8 @@ import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Truncates replicas to their journaled length after a rollback has lost an append.
+ * Truncates replicas to their journaled length after a rollback has lost an append. The same
+ * truncation finalizes the replicas that a failed append has left open.
  *
  * <p>No table maps a block to its file, so this scans the namespace in slices whenever the block
  * manager has seen such replicas. A file that a client reads does not wait for the scan.
@@ -77,8 +78,10 @@ final class RollbackRepair implements BackgroundTask {
   private static boolean needsRepair(CallContext context, Inode file) {
     return file.getBlockCount() > 0
         && file.getConstruction() == null
-        && predatesRollback(context, file)
-        && context.blocks.hasLostAppend(file.getBlockId(file.getBlockCount() - 1));
+        && ((predatesRollback(context, file)
+                && context.blocks.hasLostAppend(file.getBlockId(file.getBlockCount() - 1)))
+            || (!file.isOpen()
+                && context.blocks.hasFailedAppend(file.getBlockId(file.getBlockCount() - 1))));
   }
 
   private static boolean predatesRollback(CallContext context, Inode file) {

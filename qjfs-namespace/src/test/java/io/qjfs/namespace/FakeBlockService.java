@@ -177,6 +177,11 @@ public final class FakeBlockService implements BlockService {
   }
 
   @Override
+  public boolean hasFailedAppend(long blockId) {
+    return false;
+  }
+
+  @Override
   public boolean hasLostAppend(long blockId) {
     return false;
   }

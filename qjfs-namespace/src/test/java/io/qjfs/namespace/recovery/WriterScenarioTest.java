@@ -124,6 +124,48 @@ class WriterScenarioTest extends ModelScenario {
     assertThatThrownBy(file::abandonBlock).hasMessageContaining("length=" + SYNCED_LENGTH);
   }
 
+  /** The Go client keeps the stamp, and closes the file although its pipeline setup has failed. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void finalizesReplicasOfFailedAppend(boolean restartsAllAtOnce) throws Exception {
+    ModelFile file = createClosedFile(3);
+    file.reopenFile();
+    file.pipeline.getLast().replaceDisk();
+    file.pipeline = file.pipeline.subList(0, 2);
+    file.reopenReplicas();
+    assertThat(file.tryComplete(true)).isTrue();
+
+    if (restartsAllAtOnce) {
+      restartServers();
+    } else {
+      cluster.advanceSeconds(15);
+      assertThat(file.getReplica(0).state).isEqualTo(ModelReplica.State.FINALIZED);
+    }
+    file.pipeline.forEach(ModelDataNode::stopProcess);
+    cluster.endNodeFaults();
+    cluster.advanceSeconds(60);
+
+    assertClosesWithin(0, file, JOURNALED_LENGTH);
+    assertThat(cluster.getActive().blocks.getReplicaNodeKeys(file.blockId)).hasSize(3);
+  }
+
+  @Test
+  void keepsStampAfterSuccessfulAndEmptyAppends() throws Exception {
+    ModelFile file = createClosedFile(3);
+    long stamp = cluster.getActive().getLastBlockStamp(file.path);
+    file.reopenFile();
+    file.reopenReplicas();
+    cluster.advanceSeconds(4);
+    file.syncBytes(SYNCED_LENGTH);
+    file.closeFile();
+    file.reopenFile();
+    assertThat(file.tryComplete(true)).isTrue();
+
+    cluster.advanceSeconds(15);
+
+    assertThat(cluster.getActive().getLastBlockStamp(file.path)).isEqualTo(stamp);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void repeatedCompleteNeedsNoBlock(boolean isFirstCallLost) throws Exception {
