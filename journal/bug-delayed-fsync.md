@@ -8,7 +8,8 @@
   writer abandon synced bytes.
 - **Test:** `WriterScenarioTest`.
 - **Second fix:** while a stream sets up its next pipeline, its threads state the full block size. A block that is really full is
-  reported at once, so `FsyncChange` journals that length only after the report.
+  reported at once, so `FsyncChange` ignores that length if a holder's heartbeat arrives instead. The first draft also ignored it
+  after a timeout; a model tester saw that this drops the real length of a silent holder.
 - **Cost:** such a late call waits for a holder's next heartbeat. A fixed timeout would drop the length of a full block whose report is slow.
 - **Open:** a call with a shorter length of the previous block has nothing that tells it from a sync of the new block, and
   DataNodes report no length of an open replica. Until the block is committed or recovered, the file's length is then too high.

@@ -7,4 +7,5 @@
 - **Fix:** an open block has no location unless a live node can have its bytes. While a file is open, every node's address is journaled,
   and a node whose address has changed replaces no other.
 - **Test:** `NodeAddressScenarioTest`.
-- **Cost:** one edit per 100 joining nodes. A node that is new to the cluster still counts as the holder with a new disk.
+- **Cost:** one edit per 100 joining nodes.
+- **Open:** a node that the cluster does not know registers exactly as the holder with a new disk would, and still counts as that.

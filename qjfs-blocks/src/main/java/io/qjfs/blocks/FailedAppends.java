@@ -20,7 +20,9 @@ final class FailedAppends {
     }
   }
 
-  /** The versions with a reopened replica, oldest first, and the last epoch that has polled each. */
+  /**
+   * The versions with a reopened replica, oldest first, and the last epoch that has polled each.
+   */
   private final SequencedMap<BlockVersion, Long> epochsByVersion = new LinkedHashMap<>();
 
   /** Records that {@code replica}, with its last reported length, is open. */

@@ -53,6 +53,7 @@ final class NodeEndpoints {
     StorageNode successor = liveNodes.getOrDefault(endpoint, node);
     byte[] address = storedAddresses.findAddress(successor.getKey());
     return !successor.equals(node)
+        && !successor.hasMoved()
         && !storedAddresses.hasMoved(successor.getKey())
         && (address == null || parseEndpoint(address).equals(endpoint));
   }

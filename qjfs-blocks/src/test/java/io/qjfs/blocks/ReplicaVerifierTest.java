@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.qjfs.blocks.ReplicaExclusion.Reason;
 import io.qjfs.blocks.transfer.ReplicaReader;
+import io.qjfs.common.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -98,6 +99,18 @@ class ReplicaVerifierTest {
         assertThat(isInPayload).as("bit=%d, error=%s", bit, e).isFalse();
       }
     }
+  }
+
+  @ExpectedFailure("reports that are verified")
+  void verifiesEveryReportOfOneUser() {
+    SuspectedReplicas suspects = new SuspectedReplicas();
+    for (int blockId = 1; blockId <= 100; blockId++) {
+      suspects.addReplica("bob", new ReplicaExclusion(Reason.CORRUPT, blockId, 1001, 7));
+    }
+
+    assertThat(Stream.generate(suspects::pollReplica).takeWhile(Objects::nonNull).count())
+        .as("reports that are verified")
+        .isEqualTo(100);
   }
 
   @Test

@@ -9,13 +9,16 @@ import java.util.concurrent.TimeUnit;
 /**
  * {@code fsync}. It names no block, and until a new pipeline is set up, the other threads of a
  * stream state the length of the full previous block. A block that is really full is finalized and
- * reported at once, so only that report makes such a length count.
+ * reported at once, so such a length is ignored if a holder's heartbeat arrives instead.
  */
 final class FsyncChange extends LeasedFileChange {
   /** An earlier heartbeat may have been sent before the report. */
   private static final long HEARTBEAT_TRANSIT_MILLIS = 250;
 
   private final long length;
+
+  /** The block of which no holder has sent a report or a heartbeat in time, or 0. */
+  private long timedOutBlockId;
 
   FsyncChange(LeasedFile leasedFile, long length) {
     super(leasedFile);
@@ -36,7 +39,9 @@ final class FsyncChange extends LeasedFileChange {
     if (construction != null
         && mayConcernPreviousBlock(context, file)
         && !context.blocks.hasRecentHeartbeat(construction.targetKeys(), maxAgeMillis)) {
-      context.waitForReplica(file.getBlockId(file.getBlockCount() - 1));
+      long blockId = file.getBlockId(file.getBlockCount() - 1);
+      context.waitForReplica(blockId);
+      timedOutBlockId = blockId;
     }
   }
 
@@ -52,6 +57,7 @@ final class FsyncChange extends LeasedFileChange {
   private boolean mayConcernPreviousBlock(CallContext context, Inode file) {
     int index = file.getBlockCount() - 1;
     return index > 0
+        && file.getBlockId(index) != timedOutBlockId
         && length == file.getAttributes().getBlockSize()
         && length == file.getBlockLength(index - 1)
         && length > file.getBlockLength(index)

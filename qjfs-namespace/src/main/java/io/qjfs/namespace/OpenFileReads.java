@@ -1,5 +1,6 @@
 package io.qjfs.namespace;
 
+import io.qjfs.blocks.BlockRecoveries;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.Inode;
@@ -35,6 +36,17 @@ final class OpenFileReads {
               + " storage nodes are absent or have restarted: path="
               + path);
     }
+  }
+
+  /**
+   * A read fails its checksum while a DataNode truncates the replica. The block manager must have
+   * applied the view's edits.
+   */
+  static void waitForRunningTruncation(CallContext context, Inode file) throws NotReadyException {
+    BlockRecoveries recoveries = context.blocks.findRecoveries();
+    context.waitUntil(
+        recoveries == null
+            || recoveries.findObstacle(file.getBlockId(file.getBlockCount() - 1)) != null);
   }
 
   /**

@@ -106,6 +106,8 @@ final class StatusMethods {
           offset,
           length,
           !hasLocations || context.blocks.isAwaitingReports());
+    } else if (file.getConstruction() != null) {
+      OpenFileReads.waitForRunningTruncation(context, file);
     }
   }
 

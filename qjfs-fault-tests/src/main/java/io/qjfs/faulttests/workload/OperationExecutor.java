@@ -232,7 +232,7 @@ final class OperationExecutor {
         }
       }
       HdfsLocatedFileStatus status = server.getLocatedFileInfo(path, false);
-      if (status != null && !status.isDirectory()) {
+      if (status != null && !status.isDirectory() && lacksLastLocation(status.getLocatedBlocks())) {
         LocatedBlocks file = status.getLocatedBlocks();
         List<LocatedBlock> blocks = new ArrayList<>(file.getLocatedBlocks());
         LocatedBlock last = file.getLastLocatedBlock();
@@ -243,6 +243,11 @@ final class OperationExecutor {
         return convertBlocks(path, file, blocks);
       }
     }
+  }
+
+  private static boolean lacksLastLocation(LocatedBlocks file) {
+    LocatedBlock last = file.getLastLocatedBlock();
+    return last != null && !file.isLastBlockComplete() && last.getLocations().length == 0;
   }
 
   private Result convertBlocks(String path, LocatedBlocks file, List<LocatedBlock> blocks) {

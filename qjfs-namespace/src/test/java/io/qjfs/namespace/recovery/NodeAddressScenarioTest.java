@@ -43,6 +43,34 @@ class NodeAddressScenarioTest extends ModelScenario {
   }
 
   @Test
+  void movedNodeWithoutJournaledAddressDoesNotReplaceHolder() throws Exception {
+    cluster.nodes.getFirst().stopProcess();
+    cluster.advanceSeconds(OUTAGE_SECONDS);
+    ModelFile file = createSyncedFile(1);
+    exchangeAddresses(file.pipeline.getFirst());
+
+    file.recoverLease();
+
+    assertBlocked(file, "(absent) has not answered");
+  }
+
+  @ExpectedFailure("length after the holder's return")
+  void unknownNodeDoesNotReplaceAbsentHolder() throws Exception {
+    ModelFile file = createSyncedFile(1);
+    cluster.nodes.stream()
+        .filter(node -> !file.pipeline.contains(node))
+        .forEach(ModelDataNode::replaceDisk);
+    exchangeAddresses(file.pipeline.getFirst());
+    file.recoverLease();
+    cluster.advanceSeconds(20);
+
+    cluster.endNodeFaults();
+    cluster.advanceSeconds(20);
+
+    assertThat(file.getLength()).as("length after the holder's return").isEqualTo(SYNCED_LENGTH);
+  }
+
+  @Test
   void nodeWithNewDiskIsListedOnce() {
     cluster.nodes.getFirst().replaceDisk();
     cluster.endNodeFaults();

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.qjfs.blocks.OpenBlockHolders;
 import io.qjfs.blocks.StoredProcesses;
 import io.qjfs.common.ExpectedFailure;
+import io.qjfs.namespace.NotReadyException;
 import io.qjfs.namespace.recovery.ModelDataNode.Status;
 import io.qjfs.namespace.recovery.ModelReplica.State;
 import io.qjfs.store.BlockConstruction;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ReceivedDeletedBlockInfoProto.BlockStatus;
@@ -356,6 +358,34 @@ class OpenBlockScenarioTest extends ModelScenario {
     assertThat(file.getLocations(0, Long.MAX_VALUE).getFileLength()).isEqualTo(50);
     assertClosesWithin(4, file, 50);
     assertThat(file.getLocations(0, statusLength).getFileLength()).isEqualTo(50);
+  }
+
+  /** A DataNode truncates a replica's data and checksums in two steps. */
+  @Test
+  void defersReadDuringTruncationUntilItIsOverdue() throws Exception {
+    ModelFile file = createClosedFile(3);
+    cluster.nodes.forEach(node -> node.commandDelayMillis = 60_000);
+    file.truncateFile(50);
+    cluster.getActive().allowWaiting(Duration.ZERO);
+
+    assertThatThrownBy(file::getLocations).isInstanceOf(NotReadyException.class);
+    cluster.advanceSeconds(11);
+    assertReadLength(file, 50);
+  }
+
+  @ExpectedFailure("locations of the closed file")
+  void offersNoTargetThatNeverReportedItsReplica() throws Exception {
+    ModelFile file = new ModelFile(cluster, "/file", 3);
+    file.pipeline = file.pipeline.subList(0, 2);
+    file.createReplicas();
+    file.syncBytes(SYNCED_LENGTH);
+    file.closeFile();
+
+    cluster.advanceSeconds(20);
+
+    assertThat(file.getNodes(file.getLocations().getLastBlock()))
+        .as("locations of the closed file")
+        .allMatch(file::hasIntactReplica);
   }
 
   @ExpectedFailure("length at an earlier location")

@@ -30,8 +30,21 @@ class WriterScenarioTest extends ModelScenario {
   }
 
   @Test
+  void journalsFullBlockOfSilentHolderAfterTimeout() throws Exception {
+    ModelFile file = createFileWithEmptySecondBlock();
+    file.createReplicas();
+    file.syncBytes(BLOCK_SIZE);
+    file.pipeline.getFirst().stopProcess();
+
+    file.journalLength(BLOCK_SIZE);
+
+    assertThat(file.getLength()).isEqualTo(2 * BLOCK_SIZE);
+  }
+
+  @Test
   void ignoresFsyncOfFullPreviousBlock() throws Exception {
     ModelFile file = createFileWithEmptySecondBlock();
+    cluster.getActive().allowWaiting(Duration.ofSeconds(4));
 
     file.journalLength(BLOCK_SIZE);
 
