@@ -8,4 +8,5 @@
   length finalizes the replicas. So it does if full reports show only such replicas.
 - **Test:** `WriterScenarioTest.finalizesReplicasOfFailedAppend`.
 - **Rejected:** requesting a full report. It would invalidate the open replicas, which could then be deleted in favor of the lost node's.
+- **Failed attempt:** the first draft also reopened a file whose replicas were all lost, which then stayed open (`RecoveryModelTest`, seed 104).
 - **Cost:** a background scan of the namespace, and the file is open again for a few seconds.

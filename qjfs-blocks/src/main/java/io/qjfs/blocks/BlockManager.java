@@ -414,7 +414,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
     BlockRecord block = ThreadBuffers.getBuffers().block();
     return context.index.readBlock(blockId, block)
         && context.failedAppends.containsBlock(block)
-        && !block.selectTruncationTargets().isEmpty();
+        && block.hasRepairSource();
   }
 
   @Override

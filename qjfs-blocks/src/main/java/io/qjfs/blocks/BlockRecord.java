@@ -118,6 +118,13 @@ final class BlockRecord {
     return nodes.isEmpty() ? selectNodes(this::isLeftOpen) : nodes;
   }
 
+  /** Returns whether a responsive node has reported the bytes of a complete block. */
+  boolean hasRepairSource() {
+    return countReplicas(
+            replica -> replica.node.isResponsive() && (hasAllBytes(replica) || isLeftOpen(replica)))
+        > 0;
+  }
+
   /** Returns whether a replica has exactly the bytes of a complete block, but is not finalized. */
   boolean isLeftOpen(Replica replica) {
     // The node may have finalized the replica after it created its last full report.

@@ -45,9 +45,10 @@ final class FailedAppends {
     boolean hasNewFailure = false;
     for (BlockVersion version : getVersions()) {
       if (!index.snapshotBlock(version.blockId(), block)
+          || block.isUnderRecovery()
           || (block.isComplete() && !version.equals(BlockVersion.fromBlock(block)))) {
         removeVersion(version);
-      } else if (block.isComplete() && !block.selectTruncationTargets().isEmpty()) {
+      } else if (block.isComplete() && block.hasRepairSource()) {
         hasNewFailure |= tryChangeEpoch(version, epoch);
       } else {
         // No repair can start until the append has ended and a holder is present.
