@@ -12,11 +12,15 @@
   (`GenerationStamps`). A block's first stamp after a rollback starts a branch, which only backups with the same stamp and length
   accept. Stamps of the current incarnation are not lost and need no tag, so a rolling upgrade is unaffected. A replica without
   proof is not offered, copied or recovered, and is kept while its block has no valid one.
+- **Regression, found by a model tester's reading:** files with an append that an earlier release had lost became unreadable at the
+  upgrade, for good. Trusting them would keep the wrong bytes, so `force-recovery` now accepts such replicas for one named file.
 - **Rejected:** a new block ID per truncation copies the block, needs two IDs in the index, and still trusts an earlier release's
   truncations. Refusing every newer replica would make each appended file unreadable.
 - **Tests:** `RollbackScenarioTest`, `RollbackModelTest`, `GenerationStampsTest`, and `RollbackTest` with an Apache DataNode.
 - **Cost:** each new stamp advances the counter by 2^20, so a rollback raises it to `incarnation << 34`, and covers a billion lost
-  stamps. A block that was appended to or recovered takes up to 7 bytes more (calculated). No format changed. A lost append of an
+  stamps (31 days at the aged site's rate; reports raise the counter beyond that). A block that was appended to or recovered takes
+  up to 7 bytes more, and about 14 more if its stamp no longer fits a sparse row. That is calculated: the aged benchmark still generates
+  consecutive stamps. No format changed. A lost append of an
   earlier release now makes its file unreadable. So does a restore across an earlier rollback, for a block that changed both between
   the backup and that rollback and after it, or whose first appends after it were one without and one with a new stamp.
 - **Open:** an earlier release gives an append, and a truncation with an append, the same block ID, stamp and length, so no rule

@@ -5,4 +5,8 @@
 - **Cause:** both restores start from identical bytes, so only a random number separates them, and a 64-bit block ID leaves it 22 bits.
 - **Why no fix was made:** only the DataNodes remember the first restore. Their reports already raise the counters, and waiting for all of
   them would block writes while one is down. A clock would fail whenever it is wrong. More random bits would permit fewer rollbacks.
+- **Why no allocation rule suffices:** on new machines, and while the first restore's DataNodes are down, both restores have the same
+  inputs except for their clocks and random numbers, and either can repeat.
+- **Not attempted:** a repeated ID could be made harmless. The journal would have to record each DataNode's first report of an
+  incarnation before that node gets a block, and exclude every replica with a new ID in that report.
 - **Test:** `EpochsTest.restoresOfOneBackupGetDistinctIncarnations`, expected to fail.

@@ -3,6 +3,7 @@ package io.qjfs.blocks;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.LongArrayList;
 
@@ -30,6 +31,9 @@ final class BlockIndex implements AutoCloseable {
 
   /** Those of the last epoch in which this server was the active. */
   volatile GenerationStamps stamps = BlockRecord.INITIAL_STAMPS;
+
+  /** The blocks whose recovery an operator has forced since this server's last takeover. */
+  final Set<Long> forcedBlockIds = ConcurrentHashMap.newKeySet();
 
   BlockIndex(NodeRegistry registry) {
     this.registry = registry;
@@ -134,6 +138,7 @@ final class BlockIndex implements AutoCloseable {
   private void decodeBlock(Row row, BlockRecord block) {
     block.resetBlock(row.blockId);
     block.stamps = stamps;
+    block.forcedBlockIds = forcedBlockIds;
     if (RecordFormat.hasRecord(row.word)) {
       RecordFormat.decodeRecord(row, registry, block);
     } else if (row.word != 0) {

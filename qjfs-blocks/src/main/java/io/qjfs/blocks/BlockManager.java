@@ -440,6 +440,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
 
   @Override
   public void setGenerationStamps(GenerationStamps stamps) {
+    context.index.forcedBlockIds.clear();
     context.index.stamps = stamps;
   }
 

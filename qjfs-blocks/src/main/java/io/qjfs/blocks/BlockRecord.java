@@ -6,6 +6,7 @@ import io.qjfs.store.BlockConstruction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,9 @@ final class BlockRecord {
 
   /** Interprets the stamps of replicas that are newer than the block. */
   GenerationStamps stamps = INITIAL_STAMPS;
+
+  /** The blocks whose newer replicas are accepted with any stamp. */
+  Set<Long> forcedBlockIds = Set.of();
 
   /** The stored form, and the lock that {@link BlockIndex} holds for this record. */
   final Row row = new Row();
@@ -182,8 +186,9 @@ final class BlockRecord {
   /** Returns whether an edit that a rollback has lost may have replaced bytes of the replica. */
   boolean mayBeRewritten(Replica replica) {
     return stamps.mayBeRewritten(
-        new GenerationStamps.BlockState(blockId, generationStamp, length, recoveryId),
-        replica.generationStamp);
+            new GenerationStamps.BlockState(blockId, generationStamp, length, recoveryId),
+            replica.generationStamp)
+        && !forcedBlockIds.contains(blockId);
   }
 
   /** A replica whose append a rollback has lost is invalid, but can be copied. */

@@ -25,6 +25,12 @@ public interface BlockRecoveries {
   /** Returns whether a block with a lost append has been seen since the previous call. */
   boolean pollLostAppends();
 
-  /** Ends a recovery with the replicas that are reachable now. It can lose synced bytes. */
+  /** Returns whether a complete block only has replicas that lost edits may have rewritten. */
+  boolean hasOnlyUnverifiedReplicas(long blockId);
+
+  /**
+   * Ends a recovery with the replicas that are reachable now, including those that lost edits may
+   * have rewritten. It can lose synced bytes.
+   */
   void forceRecovery(long blockId);
 }

@@ -42,9 +42,7 @@ final class OpenBlockLocator {
     }
     if (block.constructionState == BlockConstruction.State.UNDER_RECOVERY) {
       // A command makes a holder's unacknowledged bytes visible, and the recovery may discard them.
-      RepairScheduler scheduler = context.scheduler;
-      return new OpenBlockHolders(
-          new long[0], scheduler == null || !scheduler.getRecoveries().isOverdue(blockId));
+      return new OpenBlockHolders(new long[0], !isRecoveryOverdue(block));
     }
     List<StorageNode> possibleHolders = block.selectPossibleHolders();
     List<Replica> pipeline =
@@ -54,6 +52,10 @@ final class OpenBlockLocator {
             .toList();
     if (pipeline.stream().anyMatch(block::mayBeRewritten)) {
       return new OpenBlockHolders(new long[0], false);
+    }
+    if (block.constructionState == BlockConstruction.State.UNDER_TRUNCATION
+        && construction.excessBytes() == 0) {
+      return findTruncatedHolders(block, pipeline);
     }
     List<Replica> offered =
         block.constructionState == BlockConstruction.State.UNDER_TRUNCATION
@@ -73,6 +75,23 @@ final class OpenBlockLocator {
         offered.isEmpty()
             && (!maintenance.isWarm()
                 || pipeline.stream().anyMatch(OpenBlockLocator::isUnreported)));
+  }
+
+  /** The Go client returns a replica's last checksum chunk whole, with the bytes to be removed. */
+  private OpenBlockHolders findTruncatedHolders(BlockRecord block, List<Replica> pipeline) {
+    long[] nodeKeys =
+        pipeline.stream()
+            .filter(
+                replica ->
+                    replica.state == ReplicaState.FINALIZED && replica.length == block.length)
+            .mapToLong(replica -> replica.node.getKey())
+            .toArray();
+    return new OpenBlockHolders(nodeKeys, nodeKeys.length == 0 && !isRecoveryOverdue(block));
+  }
+
+  private boolean isRecoveryOverdue(BlockRecord block) {
+    RepairScheduler scheduler = context.scheduler;
+    return scheduler != null && scheduler.getRecoveries().isOverdue(block.blockId);
   }
 
   private static List<Replica> selectLengthSources(

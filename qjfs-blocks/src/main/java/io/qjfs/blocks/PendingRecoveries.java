@@ -238,7 +238,26 @@ final class PendingRecoveries implements BlockRecoveries {
   }
 
   @Override
+  public synchronized boolean hasOnlyUnverifiedReplicas(long blockId) {
+    return index.snapshotBlock(blockId, block)
+        && block.isComplete()
+        && block.selectTruncationTargets().isEmpty()
+        && block.countReplicas(
+                replica ->
+                    replica.isPresent()
+                        && replica.length >= block.length
+                        && block.mayBeRewritten(replica))
+            > 0;
+  }
+
+  @Override
   public synchronized void forceRecovery(long blockId) {
+    boolean needsRepair = hasOnlyUnverifiedReplicas(blockId);
+    index.forcedBlockIds.add(blockId);
+    if (needsRepair) {
+      recordLostAppend();
+      return;
+    }
     RecoveryAttempt attempt = findAttempt(blockId);
     if (attempt == null) {
       forcedBlockIds.add(blockId);

@@ -14,7 +14,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A file that stays open because closing it could lose synced bytes.
+ * A file that stays open because closing it could lose synced bytes, or that stays unreadable
+ * because its replicas may have other bytes after a rollback.
  *
  * @param journaledLength the bytes of the last block that the journal records as synced
  * @param obstacle the state of each node that may hold the block
@@ -29,8 +30,20 @@ public record BlockedRecovery(String path, long blockId, long journaledLength, S
     Map<Integer, String> directoryPaths = new HashMap<>();
     NamespaceView view = reader.begin();
     try {
-      String prefix = appendSlash(resolvePath(view, path));
+      Inode root = new Inode();
+      String rootPath = resolvePath(view, path, root);
+      String prefix = appendSlash(rootPath);
       String suffix = SafeMode.isEnabled(view) ? "; safe mode suspends the recovery" : "";
+      int lastIndex = root.getBlockCount() - 1;
+      // Only the operator knows whether a file was truncated, so each needs its own command.
+      if (lastIndex >= 0 && recoveries.hasOnlyUnverifiedReplicas(root.getBlockId(lastIndex))) {
+        result.add(
+            new BlockedRecovery(
+                rootPath,
+                root.getBlockId(lastIndex),
+                root.getBlockLength(lastIndex),
+                "its replicas may have been rewritten before a rollback" + suffix));
+      }
       view.forEachOpenFile(
           new Inode(),
           file -> {
@@ -60,15 +73,15 @@ public record BlockedRecovery(String path, long blockId, long journaledLength, S
     }
   }
 
-  /** Returns the normalized form of an existing path. */
-  private static String resolvePath(NamespaceView view, String path) throws AdminException {
+  /** Loads {@code inode}, and returns the normalized form of its path. */
+  private static String resolvePath(NamespaceView view, String path, Inode inode)
+      throws AdminException {
     PathName name;
     try {
       name = PathName.parse(path.getBytes(UTF_8));
     } catch (RemoteError e) {
       throw new AdminException(AdminException.BAD_REQUEST, e.getMessage());
     }
-    Inode inode = new Inode();
     view.readDirectory(NamespaceView.ROOT_DIRECTORY, inode);
     for (int depth = 1; depth <= name.getDepth(); depth++) {
       if (!inode.isDirectory() || !view.lookup(inode.getDirectory(), name.getName(depth), inode)) {

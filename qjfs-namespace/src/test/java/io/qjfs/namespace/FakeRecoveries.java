@@ -35,6 +35,11 @@ final class FakeRecoveries implements BlockRecoveries {
   }
 
   @Override
+  public boolean hasOnlyUnverifiedReplicas(long blockId) {
+    return false;
+  }
+
+  @Override
   public int getAttemptCount() {
     return 0;
   }

@@ -242,6 +242,7 @@ class RollbackScenarioTest extends ModelScenario {
     cluster.getActive().runBackgroundChanges(0);
 
     assertThat(file.isClosed()).isFalse();
+    assertThat(file.readLength()).isEqualTo(ModelFile.READ_FAILURE);
     assertClosesWithin(7, file, JOURNALED_LENGTH);
     assertRepaired(file, JOURNALED_LENGTH);
   }
@@ -298,6 +299,23 @@ class RollbackScenarioTest extends ModelScenario {
   }
 
   @Test
+  void operatorAcceptsTheUntaggedReplicasOfOneFile() throws Exception {
+    ModelFile file = createClosedFile(2);
+    int editCount = cluster.getEditCount();
+    appendAndClose(file);
+    setUntaggedStamp(file, 1);
+    cluster.rollBack(editCount);
+    assertBlocked(file, "may have been rewritten");
+    assertThat(cluster.getActive().listBlockedRecoveries("/")).isEmpty();
+
+    forceRecovery(file);
+    cluster.advanceSeconds(10);
+
+    assertRepaired(file, JOURNALED_LENGTH);
+    assertThat(cluster.getActive().listBlockedRecoveries(file.path)).isEmpty();
+  }
+
+  @Test
   void readsOftenTruncatedFileDuringPipelineSetup() throws Exception {
     ModelFile file = createTruncatedFile(8);
     file.reopenFile();
@@ -321,7 +339,7 @@ class RollbackScenarioTest extends ModelScenario {
 
     assertBlocked(file, "may have been rewritten");
     forceRecovery(file);
-    assertClosesWithin(7, file, 0);
+    assertClosesWithin(7, file, SYNCED_LENGTH);
   }
 
   @Test

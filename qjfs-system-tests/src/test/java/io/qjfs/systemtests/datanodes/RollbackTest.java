@@ -78,11 +78,7 @@ class RollbackTest {
     for (int restoreCount = 1; restoreCount <= 2; restoreCount++) {
       cluster.killNodes(List.of("ns1", "jn1", "dn1"));
       java.nio.file.Path lostReplica = findReplica(allocated.getLast().blockId());
-      cluster.stopAllNodes();
-      SERVER_IDS.forEach(cluster::wipeNode);
-      LocalCluster.runQjfs("restore", "--dir=" + directory, "--id=ns1", "--id=jn1", backupFile)
-          .getOutputOrThrow();
-      cluster.startAllNodes();
+      restoreBackup(backupFile);
 
       // A replica is deleted only once a higher block ID has been allocated.
       Polling.waitUntil(
@@ -101,6 +97,47 @@ class RollbackTest {
     assertThat(allocated).extracting(FileIds::inodeId).isSorted().doesNotHaveDuplicates();
   }
 
+  @Test
+  void restoreRemovesLostAppendsAndRefusesRewrittenReplicas() throws IOException {
+    List<String> appendedPaths = List.of("/closed-append", "/open-append");
+    var rewrittenPath = new Path("/rewritten");
+    for (String path : appendedPaths) {
+      writeFile(path);
+    }
+    writeFile(rewrittenPath.toString());
+    String backupFile = createBackup();
+    try (DistributedFileSystem fileSystem = cluster.openFileSystem()) {
+      fileSystem.truncate(rewrittenPath, 1);
+      Polling.waitUntil("the truncation", TIMEOUT, () -> fileSystem.isFileClosed(rewrittenPath));
+      appendAndSync(fileSystem, rewrittenPath).close();
+      appendAndSync(fileSystem, new Path("/closed-append")).close();
+      appendAndSync(fileSystem, new Path("/open-append"));
+      fileSystem.getClient().closeAllFilesBeingWritten(true);
+    }
+
+    restoreBackup(backupFile);
+
+    try (DistributedFileSystem fileSystem = cluster.openFileSystem()) {
+      Polling.waitUntil("the repair", TIMEOUT, () -> fileSystem.getMissingBlocksCount() == 1);
+      for (String path : appendedPaths) {
+        Polling.waitUntil("the truncation", TIMEOUT, () -> fileSystem.isFileClosed(new Path(path)));
+        long blockId =
+            fileSystem.getClient().getLocatedBlocks(path, 0).get(0).getBlock().getBlockId();
+        assertThat(findReplica(blockId)).hasContent(path);
+        assertThat(readFile(new Path(path))).isEqualTo(path);
+      }
+      assertThat(fileSystem.getFileBlockLocations(rewrittenPath, 0, 1)[0].getHosts()).isEmpty();
+    }
+  }
+
+  private static FSDataOutputStream appendAndSync(DistributedFileSystem fileSystem, Path path)
+      throws IOException {
+    FSDataOutputStream output = fileSystem.append(path);
+    output.write(" written after the backup".getBytes(UTF_8));
+    output.hsync();
+    return output;
+  }
+
   /**
    * Returns a backup in which the file is open. Its replica then gets more bytes and higher stamps.
    */
@@ -110,13 +147,7 @@ class RollbackTest {
       try (FSDataOutputStream output = fileSystem.create(OPEN_PATH, (short) 1)) {
         output.write("saved".getBytes(UTF_8));
         output.hsync();
-        backup =
-            LocalCluster.runQjfs(
-                    "backup",
-                    "--dir=" + directory,
-                    "--json",
-                    "--output=" + directory.resolve("backup"))
-                .getOutputOrThrow();
+        backup = createBackup();
       }
       for (String suffix : List.of(" first", " second")) {
         try (FSDataOutputStream output = fileSystem.append(OPEN_PATH)) {
@@ -124,6 +155,22 @@ class RollbackTest {
         }
       }
     }
+    return backup;
+  }
+
+  private void restoreBackup(String backupFile) {
+    cluster.stopAllNodes();
+    SERVER_IDS.forEach(cluster::wipeNode);
+    LocalCluster.runQjfs("restore", "--dir=" + directory, "--id=ns1", "--id=jn1", backupFile)
+        .getOutputOrThrow();
+    cluster.startAllNodes();
+  }
+
+  private String createBackup() {
+    String backup =
+        LocalCluster.runQjfs(
+                "backup", "--dir=" + directory, "--json", "--output=" + directory.resolve("backup"))
+            .getOutputOrThrow();
     return Json.MAPPER.readTree(backup).get("file").asString();
   }
 
