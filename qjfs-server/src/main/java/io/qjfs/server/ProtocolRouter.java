@@ -31,7 +31,7 @@ record ProtocolRouter(
   @Override
   public void handleCall(RpcCall call) {
     try {
-      checkProtocolAllowed(call.getProtocol());
+      checkProtocolAllowed(call.getProtocol(), call.getMethod());
       switch (call.getProtocol()) {
         case Protocols.HA_SERVICE -> haService.handleCall(call, eventLoop);
         case Protocols.DATANODE, Protocols.NAMENODE -> blocks.handleCall(call, eventLoop);
@@ -46,7 +46,11 @@ record ProtocolRouter(
   }
 
   /** Each port authenticates only its own kind of peer. */
-  private void checkProtocolAllowed(String protocol) throws RemoteError {
+  private void checkProtocolAllowed(String protocol, String method) throws RemoteError {
+    if (protocol.equals(Protocols.NAMENODE) && method.equals("versionRequest")) {
+      // NNThroughputBenchmark asks the client port for the block pool ID.
+      return;
+    }
     boolean isStorageProtocol =
         protocol.equals(Protocols.DATANODE) || protocol.equals(Protocols.NAMENODE);
     if (servesClients == isStorageProtocol) {

@@ -3,7 +3,9 @@ package io.qjfs.systemtests.compatibility;
 import static io.qjfs.systemtests.InstalledPrograms.assumeInstalled;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.qjfs.common.ExpectedFailure;
 import io.qjfs.harness.Commands;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
@@ -69,7 +71,30 @@ class ExternalClientsTest {
   }
 
   @Test
-  void throughputBenchmarkRunsEveryRemoteOperation() throws IOException {
+  void throughputBenchmarkRunsEveryClientOperation() throws IOException {
+    runThroughputBenchmark(
+        "client-operations",
+        "create -close -files 500",
+        "mkdirs -dirs 500",
+        "open -files 500",
+        "fileStatus -files 500",
+        "append -files 500",
+        "rename -files 500",
+        "delete -files 500",
+        "clean");
+  }
+
+  @ExpectedFailure(
+      "does not serve protocol=org.apache.hadoop.hdfs.server.protocol.DatanodeProtocol")
+  void throughputBenchmarkRunsBlockReports() {
+    String operation =
+        "blockReport -datanodes 4 -reports 3 -blocksPerReport 30 -blocksPerFile 2 -blockSize 1m";
+    assertThatCode(() -> runThroughputBenchmark("block-reports", operation))
+        .doesNotThrowAnyException();
+  }
+
+  private static void runThroughputBenchmark(String clusterName, String... operations)
+      throws IOException {
     String version = VersionInfo.getVersion();
     String classpath =
         ExternalPrograms.resolveClasspath(
@@ -81,21 +106,10 @@ class ExternalClientsTest {
             "org.apache.hadoop:hadoop-hdfs:" + version + ":tests");
     // The blockReport operation requires that its own simulated nodes are the only ones.
     try (LocalCluster empty =
-        LocalCluster.newBuilder(directory.resolve("empty"))
+        LocalCluster.newBuilder(directory.resolve(clusterName))
             .addArguments("--storage-nodes", "0")
             .start()) {
-      for (String operation :
-          List.of(
-              "create -close -files 500",
-              "mkdirs -dirs 500",
-              "open -files 500",
-              "fileStatus -files 500",
-              "append -files 500",
-              "rename -files 500",
-              "delete -files 500",
-              "clean",
-              "blockReport -datanodes 4 -reports 3 -blocksPerReport 30 -blocksPerFile 2 -blockSize"
-                  + " 1m")) {
+      for (String operation : operations) {
         String address = empty.getStatus().getNode(empty.waitForActive()).address();
         String arguments =
             "-Dlog4j.configuration=file:src/test/resources/compatibility/log4j.properties "
