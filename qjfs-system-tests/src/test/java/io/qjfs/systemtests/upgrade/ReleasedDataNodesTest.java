@@ -27,14 +27,14 @@ class ReleasedDataNodesTest {
   @AutoClose private ReleaseArchive archive;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "0.2.0", "988b1ed"})
+  @ValueSource(strings = {"0.1.0", "0.2.0", "988b1ed", "0.3.0"})
   void readsFilesAfterAnUpgrade(String release) throws IOException {
     archive = new ReleaseArchive(release + "-data-nodes", directory);
     startAndReadFiles("/checkpointed", "/journaled");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.2.0", "988b1ed"})
+  @ValueSource(strings = {"0.2.0", "988b1ed", "0.3.0"})
   void readsFilesAfterARestore(String release) throws IOException {
     archive = new ReleaseArchive(release + "-data-nodes", directory);
     archive.restoreBackup();

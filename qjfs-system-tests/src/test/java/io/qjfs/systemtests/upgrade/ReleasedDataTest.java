@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * the fixture of a release: {@link ReleaseFixtureWriter} only adds one.
  */
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.2.0", "988b1ed"})
+@ValueSource(strings = {"0.1.0", "0.2.0", "988b1ed", "0.3.0"})
 @Timeout(300)
 class ReleasedDataTest {
 
