@@ -32,7 +32,7 @@ final class BlockIndex implements AutoCloseable {
   /** Those of the last epoch in which this server was the active. */
   volatile GenerationStamps stamps = BlockRecord.INITIAL_STAMPS;
 
-  /** The blocks whose recovery an operator has forced since this server's last takeover. */
+  /** The complete blocks whose repair an operator has forced since this server's last takeover. */
   final Set<Long> forcedBlockIds = ConcurrentHashMap.newKeySet();
 
   BlockIndex(NodeRegistry registry) {

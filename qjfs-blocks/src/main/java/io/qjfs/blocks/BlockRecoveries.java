@@ -29,8 +29,8 @@ public interface BlockRecoveries {
   boolean hasOnlyUnverifiedReplicas(long blockId);
 
   /**
-   * Ends a recovery with the replicas that are reachable now, including those that lost edits may
-   * have rewritten. It can lose synced bytes.
+   * Ends a recovery with the replicas that are reachable now. It can lose synced bytes. For a
+   * complete block, accepts the replicas that lost edits may have rewritten.
    */
   void forceRecovery(long blockId);
 }

@@ -252,9 +252,8 @@ final class PendingRecoveries implements BlockRecoveries {
 
   @Override
   public synchronized void forceRecovery(long blockId) {
-    boolean needsRepair = hasOnlyUnverifiedReplicas(blockId);
-    index.forcedBlockIds.add(blockId);
-    if (needsRepair) {
+    if (hasOnlyUnverifiedReplicas(blockId)) {
+      index.forcedBlockIds.add(blockId);
       recordLostAppend();
       return;
     }

@@ -339,7 +339,7 @@ class RollbackScenarioTest extends ModelScenario {
 
     assertBlocked(file, "may have been rewritten");
     forceRecovery(file);
-    assertClosesWithin(7, file, SYNCED_LENGTH);
+    assertClosesWithin(7, file, 0);
   }
 
   @Test
