@@ -14,6 +14,7 @@
   proof is not offered, copied or recovered, and is kept while its block has no valid one.
 - **Regression, found by a model tester's reading:** files with an append that an earlier release had lost became unreadable at the
   upgrade, for good. Trusting them would keep the wrong bytes, so `force-recovery` now accepts such replicas for one named file.
+  Its first version did so for every forced recovery, and changed a test to expect the rewritten bytes; a model tester caught both.
 - **Rejected:** a new block ID per truncation copies the block, needs two IDs in the index, and still trusts an earlier release's
   truncations. Refusing every newer replica would make each appended file unreadable.
 - **Tests:** `RollbackScenarioTest`, `RollbackModelTest`, `GenerationStampsTest`, and `RollbackTest` with an Apache DataNode.

@@ -3,6 +3,7 @@ package io.qjfs.namespace.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.qjfs.common.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AppendResponseProto;
@@ -298,13 +299,27 @@ class RollbackScenarioTest extends ModelScenario {
     assertRepaired(file, JOURNALED_LENGTH - truncationCount);
   }
 
-  @Test
-  void operatorAcceptsTheUntaggedReplicasOfOneFile() throws Exception {
+  private ModelFile createFileWithUntaggedLostAppend() throws Exception {
     ModelFile file = createClosedFile(2);
     int editCount = cluster.getEditCount();
     appendAndClose(file);
     setUntaggedStamp(file, 1);
     cluster.rollBack(editCount);
+    return file;
+  }
+
+  @ExpectedFailure("length after an untagged lost append")
+  void readsFileWhoseLostAppendIsFromAnEarlierRelease() throws Exception {
+    ModelFile file = createFileWithUntaggedLostAppend();
+    cluster.advanceSeconds(30);
+    assertThat(file.readLength())
+        .as("length after an untagged lost append")
+        .isEqualTo(JOURNALED_LENGTH);
+  }
+
+  @Test
+  void operatorAcceptsTheUntaggedReplicasOfOneFile() throws Exception {
+    ModelFile file = createFileWithUntaggedLostAppend();
     assertBlocked(file, "may have been rewritten");
     assertThat(cluster.getActive().listBlockedRecoveries("/")).isEmpty();
 
