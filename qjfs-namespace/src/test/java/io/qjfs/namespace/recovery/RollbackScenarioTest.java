@@ -308,13 +308,13 @@ class RollbackScenarioTest extends ModelScenario {
     return file;
   }
 
-  @ExpectedFailure("length after an untagged lost append")
+  @ExpectedFailure("locations after an untagged lost append")
   void readsFileWhoseLostAppendIsFromAnEarlierRelease() throws Exception {
     ModelFile file = createFileWithUntaggedLostAppend();
     cluster.advanceSeconds(30);
-    assertThat(file.readLength())
-        .as("length after an untagged lost append")
-        .isEqualTo(JOURNALED_LENGTH);
+    assertThat(file.getLocations().getLastBlock().getLocsList())
+        .as("locations after an untagged lost append")
+        .isNotEmpty();
   }
 
   @Test
