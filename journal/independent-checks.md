@@ -11,7 +11,9 @@ Three models that had written none of the code followed the defects' steps on re
 | `qjfs data-node` exited when its registration was refused. The fix has no test. | A DataNode with a new UUID |
 | A standby tailed a disk of another format; a stalled first writer stored a superseded ID | 20,000 simulation seeds ([cluster-identity.md](cluster-identity.md)) |
 
-## Not fixed
+## Not fixed at commit 988b1ed
+
+[Bug status](bug-status.md) has the later verdicts.
 
 1. **A forgotten incarnation.** Force a claim with some servers excluded, then force another on servers that never saw the first.
    Return the first group without renaming its directories. If its random incarnation is the higher one, it outranks the current

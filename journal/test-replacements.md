@@ -21,6 +21,9 @@ A model that did not write these changes reviewed them by reading:
 | The simulation ignores flipped bits in rollback copies | Ignoring the damaged copy is right, because it has no redundancy. Ignoring the server's other copies too was weaker. |
 | `ReplicaSafetyTest` waits an hour (seed 430) | Accepted. It waits only after a corruption that left an excess replica, which the documented rule keeps for that hour. The final assertions are unchanged. |
 | `RollbackTest` expects later deletions (ba2b246) | Accepted. The deletion is still required, with the same timeout. Before a higher block ID exists, the replica may belong to an edit that the server has yet to see. |
+| `ReadinessScenarioTest` stops storage faults (0e89de5) | As strict. Its two affected tests need one ready standby, which those faults could prevent. Assertions and timing are unchanged, and the other tests keep the faults. |
+| `StorageRequestFuzzTest` (669a5c8) | As strict, together with the random decisions of `RequestFuzzTest`. In one instrumented run, 290 results reached a running recovery. |
+| `RollbackScenarioTest` (6f63f25, 3e11743) | The first restores the original expectation. The second replaces a length that also matched without any location; it does not check the replicas' lengths. |
 
 ## Tests for earlier fixes
 
