@@ -9,4 +9,4 @@
   `namespaceServersPermitAPurgeOnlyIfTheJournalDisksAreFull` and
   `fullJournalDiskRequestsACheckpointAndRetainsTheNewestEdits`.
 - **Rejected:** a first draft purged the retained edits of a nearly full disk, which breaks the promise of
-  `checkpoint.retained-edits`.
+  `checkpoint.retained-edits`. A [later fix](bug-retained-edits-fill-journal-disks.md) does so once no majority has space.
