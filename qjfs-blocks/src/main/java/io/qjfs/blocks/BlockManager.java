@@ -326,11 +326,6 @@ public final class BlockManager implements BlockService, AutoCloseable {
   }
 
   @Override
-  public long[] getLiveNodeKeys() {
-    return collectKeys(context.registry.getNodes().stream().filter(StorageNode::isLive).toList());
-  }
-
-  @Override
   public boolean isNodeLive(long nodeKey) {
     StorageNode node = context.registry.findNode(nodeKey);
     return node != null && node.isLive();

@@ -80,8 +80,6 @@ public interface BlockService {
    */
   @Nullable UUID findProcessId(long nodeKey);
 
-  long[] getLiveNodeKeys();
-
   /** Returns whether the node has registered with this server and is not dead. */
   boolean isNodeLive(long nodeKey);
 

@@ -30,7 +30,6 @@ final class PendingRecoveries implements BlockRecoveries {
 
   private final BlockIndex index;
   private final NodeRegistry registry;
-  private final NodeEndpoints endpoints;
   private final ServiceClock clock;
   private final long heartbeatIntervalMillis;
 
@@ -57,7 +56,6 @@ final class PendingRecoveries implements BlockRecoveries {
     this.index = index;
     lastInheritedBlockId = index.getLastBlockId();
     this.registry = registry;
-    endpoints = new NodeEndpoints(registry);
     this.clock = clock;
     this.heartbeatIntervalMillis = heartbeatIntervalMillis;
   }
@@ -72,7 +70,6 @@ final class PendingRecoveries implements BlockRecoveries {
         previous == null
             ? new RecoveryAttempt(
                 registry,
-                endpoints,
                 new RecoveryTimer(clock, heartbeatIntervalMillis),
                 recoveryId,
                 targetKeys)

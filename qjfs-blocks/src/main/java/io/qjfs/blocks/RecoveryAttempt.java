@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecoveryAttempt {
   private final NodeRegistry registry;
-  private final NodeEndpoints endpoints;
   private final RecoveryTimer timer;
   private final long recoveryId;
   private final long[] targetKeys;
@@ -37,12 +36,10 @@ final class RecoveryAttempt {
 
   RecoveryAttempt(
       NodeRegistry registry,
-      NodeEndpoints endpoints,
       RecoveryTimer timer,
       long recoveryId,
       long[] targetKeys) {
     this.registry = registry;
-    this.endpoints = endpoints;
     this.timer = timer;
     this.recoveryId = recoveryId;
     this.targetKeys = targetKeys;
@@ -54,7 +51,7 @@ final class RecoveryAttempt {
 
   RecoveryAttempt createSuccessor(long newRecoveryId, long[] newTargetKeys) {
     timer.doubleTimeout();
-    var successor = new RecoveryAttempt(registry, endpoints, timer, newRecoveryId, newTargetKeys);
+    var successor = new RecoveryAttempt(registry, timer, newRecoveryId, newTargetKeys);
     successor.isForced = isForced;
     return successor;
   }
@@ -173,7 +170,7 @@ final class RecoveryAttempt {
     }
     block.selectNodes(replica -> mayHaveContent(block, replica)).forEach(this::findOrAddHolder);
     for (RecoveryHolder holder : holders) {
-      holder.updateEndpoint(endpoints, storedAddresses);
+      holder.updateEndpoint(storedAddresses);
       holder.setOpeningProcessId(holder.getNode().findOpeningProcessId(block, storedProcesses));
       holder.updateCondition(block);
     }
@@ -247,7 +244,13 @@ final class RecoveryAttempt {
           ? createDecision(block, Action.CLOSE, block.length, List.of())
           : null;
     }
-    if (unknownCount > 0) {
+    // No absent holder can add to a replica that has every byte that a truncation keeps.
+    boolean hasTruncationSource =
+        isTruncation(block)
+            && selectCandidates(Condition.OUTSIDE_PIPELINE).isEmpty()
+            && selectCandidates(Condition.RESTARTED).stream()
+                .anyMatch(holder -> holder.getLength() >= block.length);
+    if (unknownCount > 0 && !hasTruncationSource) {
       return null;
     }
     if (restartedLength > findMaxLength(results) && (restartedLength >= block.length || isForced)) {

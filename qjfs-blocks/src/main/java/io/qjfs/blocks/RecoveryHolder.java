@@ -17,7 +17,7 @@ final class RecoveryHolder {
      */
     OUTSIDE_PIPELINE,
     CORRUPT,
-    /** The node was replaced, or its replica has an outdated stamp. */
+    /** The replica has an outdated stamp. */
     LOST,
     /** An edit that a rollback has lost may have replaced bytes of the replica. */
     REWRITTEN,
@@ -35,7 +35,6 @@ final class RecoveryHolder {
   private final long[] targetKeys;
   private Condition condition = Condition.INTACT;
   private @Nullable String endpoint;
-  private boolean isReplaced;
   private @Nullable UUID openingProcessId;
   private long length;
   private long commandMillis = NO_COMMAND;
@@ -97,9 +96,12 @@ final class RecoveryHolder {
     return (!isResponsive() && !node.isResponsive()) || (isTimedOut() && timer.hasMaxTimeout());
   }
 
-  void updateEndpoint(NodeEndpoints endpoints, StoredAddresses storedAddresses) {
-    endpoint = NodeEndpoints.findEndpoint(node, storedAddresses);
-    isReplaced = endpoint != null && endpoints.isReplaced(node, endpoint, storedAddresses);
+  /** Only for {@link #toString}. Another UUID at that endpoint proves nothing about the replica. */
+  void updateEndpoint(StoredAddresses storedAddresses) {
+    endpoint =
+        node.isLive() || node.isDead()
+            ? node.getLocation().getEndpoint()
+            : storedAddresses.findEndpoint(node.getKey());
   }
 
   void setOpeningProcessId(@Nullable UUID openingProcessId) {
@@ -112,9 +114,7 @@ final class RecoveryHolder {
       return;
     }
     Replica replica = block.findReplica(node);
-    if (isReplaced && !node.isLive()) {
-      condition = Condition.LOST;
-    } else if (replica == null) {
+    if (replica == null) {
       condition = Condition.INTACT;
     } else if (block.mayBeRewritten(replica)) {
       condition = Condition.REWRITTEN;

@@ -49,7 +49,6 @@ final class StorageNode {
   private volatile NodeUsage usage = NodeUsage.UNKNOWN;
   private volatile long lastContactMillis;
   private volatile boolean isReplaced;
-  private volatile boolean hasMoved;
 
   StorageNode(int index, long key, AtomicLongArray entryCounts, LocationTable locationTable) {
     this.index = index;
@@ -145,15 +144,7 @@ final class StorageNode {
     return Objects.requireNonNull(location, "The storage node has never registered");
   }
 
-  /** Returns whether the node has registered with this server at two endpoints. */
-  boolean hasMoved() {
-    return hasMoved;
-  }
-
   void setLocation(NodeLocation location) {
-    if (hasLocation() && !getLocation().getEndpoint().equals(location.getEndpoint())) {
-      hasMoved = true;
-    }
     this.location = location;
     publishState();
   }

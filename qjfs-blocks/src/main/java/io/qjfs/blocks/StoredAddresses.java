@@ -1,5 +1,7 @@
 package io.qjfs.blocks;
 
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
+import org.apache.hadoop.thirdparty.protobuf.InvalidProtocolBufferException;
 import org.jspecify.annotations.Nullable;
 
 /** The storage node addresses in the replicated state. */
@@ -12,13 +14,17 @@ public interface StoredAddresses {
    */
   byte @Nullable [] findAddress(long nodeKey);
 
-  /** Returns whether the node had another endpoint before its stored one. */
-  default boolean hasMoved(long nodeKey) {
-    return false;
-  }
-
-  /** Returns whether two results of {@link #findAddress} name the same host and data port. */
-  static boolean haveSameEndpoint(byte[] address, byte[] otherAddress) {
-    return NodeEndpoints.parseEndpoint(address).equals(NodeEndpoints.parseEndpoint(otherAddress));
+  /** Returns the stored host name, IP address and data port of {@code nodeKey}. */
+  default @Nullable String findEndpoint(long nodeKey) {
+    byte[] address = findAddress(nodeKey);
+    if (address == null) {
+      return null;
+    }
+    try {
+      return NodeLocation.formatEndpoint(DatanodeInfoProto.parseFrom(address).getId());
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException(
+          "Stored address is malformed: sizeBytes=" + address.length, e);
+    }
   }
 }

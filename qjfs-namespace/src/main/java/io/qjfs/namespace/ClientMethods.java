@@ -58,7 +58,6 @@ public final class ClientMethods {
     FeatureQueries.registerMethods(this);
     SafeMode.registerMethods(this, saveCheckpoint);
     addBackgroundTask(new NodeAddressExpiry());
-    addBackgroundTask(new NodeAddressUpdates());
     addBackgroundTask(new ProcessRecordExpiry());
     addBackgroundTask(rollbackRepair);
   }

@@ -19,14 +19,6 @@ import org.jspecify.annotations.Nullable;
 record NodeAddresses(NamespaceView view) implements StoredAddresses {
   private static final int RECORD_TYPE = 2;
 
-  /** Marks a node whose endpoint has changed. It has no value. */
-  private static final int MOVED_RECORD_TYPE = 44;
-
-  @Override
-  public boolean hasMoved(long nodeKey) {
-    return view.getRecord(MOVED_RECORD_TYPE, encodeKey(nodeKey)) != null;
-  }
-
   /** Returns whether no target needs a new record. Requires a committed view. */
   static boolean areCommitted(CallContext context, long[] nodeKeys) {
     StoredAddresses committed = nodeKey -> findAddress(context.getView(), nodeKey);
@@ -42,12 +34,8 @@ record NodeAddresses(NamespaceView view) implements StoredAddresses {
   static void storeAddresses(CallContext context, long[] nodeKeys, EditBuilder edit) {
     for (long nodeKey : nodeKeys) {
       byte[] address = context.blocks.findUnstoredAddress(nodeKey, StoredAddresses.NONE);
-      byte[] oldAddress = address == null ? null : findAddress(context.getView(), nodeKey);
-      if (address != null && !Arrays.equals(address, oldAddress)) {
+      if (address != null && !Arrays.equals(address, findAddress(context.getView(), nodeKey))) {
         edit.putRecord(RECORD_TYPE, encodeKey(nodeKey), address);
-        if (oldAddress != null && !StoredAddresses.haveSameEndpoint(address, oldAddress)) {
-          edit.putRecord(MOVED_RECORD_TYPE, encodeKey(nodeKey), new byte[0]);
-        }
       }
     }
   }
@@ -70,7 +58,6 @@ record NodeAddresses(NamespaceView view) implements StoredAddresses {
 
   static void removeAddress(long nodeKey, EditBuilder edit) {
     edit.removeRecord(RECORD_TYPE, encodeKey(nodeKey));
-    edit.removeRecord(MOVED_RECORD_TYPE, encodeKey(nodeKey));
   }
 
   static byte @Nullable [] readAddress(NamespaceReader reader, long nodeKey) {

@@ -247,11 +247,6 @@ public final class FakeBlockService implements BlockService {
   }
 
   @Override
-  public long[] getLiveNodeKeys() {
-    return new long[0];
-  }
-
-  @Override
   public boolean isNodeLive(long nodeKey) {
     return !unregisteredNodeKeys.contains(nodeKey);
   }

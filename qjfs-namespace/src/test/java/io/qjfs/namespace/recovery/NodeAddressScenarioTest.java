@@ -54,7 +54,7 @@ class NodeAddressScenarioTest extends ModelScenario {
     assertBlocked(file, "(absent) has not answered");
   }
 
-  @ExpectedFailure("length after the holder's return")
+  @Test
   void unknownNodeDoesNotReplaceAbsentHolder() throws Exception {
     ModelFile file = createSyncedFile(1);
     cluster.nodes.stream()

@@ -69,6 +69,7 @@ class RecoveryModelTest {
     private final Map<ModelFile, Long> recoveryStartMillis = new LinkedHashMap<>();
     private final Map<ModelFile, Long> finalLengths = new HashMap<>();
     private final Map<ModelDataNode, Long> lastFaultMillis = new HashMap<>();
+    private final Set<ModelDataNode> replacedNodes = new HashSet<>();
 
     /** Adds the writers of HBase and Go, and power failures that shorten finalized replicas. */
     private final boolean isExtended;
@@ -203,7 +204,10 @@ class RecoveryModelTest {
           node.stopProcess();
           node.replicas.keySet().removeIf(_ -> random.nextBoolean());
         }
-        case DISK_REPLACEMENT -> node.replaceDisk();
+        case DISK_REPLACEMENT -> {
+node.replaceDisk();
+replacedNodes.add(node);
+}
         case SLOW_COMMANDS -> node.commandDelayMillis = random.nextInt(60_000);
         case LOST_RESULTS -> node.losesRecoveryResults = true;
         case FAILOVER -> {
@@ -327,13 +331,19 @@ class RecoveryModelTest {
       }
     }
 
-    /** With every node running, only the loss of journaled bytes may need the operator. */
+    private static boolean isListedAsAbsent(ModelDataNode node, BlockedRecovery blocked) {
+      return blocked.obstacle().matches(".*" + node.hostName + "/\\S+ \\(absent\\).*");
+    }
+
+    /** With every node running, only a replaced disk or the loss of journaled bytes may need the operator. */
     private void forceRemainingRecoveries() throws Exception {
       for (ModelFile file : recoveryStartMillis.keySet()) {
         BlockedRecovery blocked = cluster.getActive().listBlockedRecoveries(file.path).getFirst();
-        assertThat(file.getSurvivingLength())
-            .as("%s", blocked)
-            .isLessThan(blocked.journaledLength());
+        if (replacedNodes.stream().noneMatch(node -> isListedAsAbsent(node, blocked))) {
+          assertThat(file.getSurvivingLength())
+              .as("%s", blocked)
+              .isLessThan(blocked.journaledLength());
+        }
         cluster.getActive().blocks.findRecoveries().forceRecovery(file.blockId);
       }
       cluster.advanceSeconds(recoveryStartMillis.isEmpty() ? 0 : 30);

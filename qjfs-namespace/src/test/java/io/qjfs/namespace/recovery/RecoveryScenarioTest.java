@@ -167,6 +167,10 @@ class RecoveryScenarioTest extends ModelScenario {
     assertBlocked(file, "(absent) has not answered");
 
     cluster.endNodeFaults();
+    if (isReplaced) {
+      assertBlocked(file, "(absent) has not answered");
+      forceRecovery(file);
+    }
 
     assertClosesWithin(7, file, 0);
     assertThat(file.getLocations().hasLastBlock()).isFalse();
@@ -247,8 +251,10 @@ class RecoveryScenarioTest extends ModelScenario {
     ModelFile file = createSyncedFile(1);
     file.pipeline.getFirst().replaceDisk();
     cluster.endNodeFaults();
-
     file.recoverLease();
+    assertBlocked(file, "(absent) has not answered");
+
+    forceRecovery(file);
 
     assertClosesWithin(7, file, JOURNALED_LENGTH);
     assertThat(cluster.getActive().blocks.isMissing(file.blockId)).isTrue();

@@ -146,6 +146,8 @@ class BlockRecoveryTest {
     cluster.startAllNodes();
 
     assertThat(fileSystem.recoverLease(new Path(name))).isFalse();
+    waitUntilBlocked(new Path(name));
+    runForceRecovery("--accept-data-loss", name).getOutputOrThrow();
 
     assertClosesWithLength(new Path(name), 0);
   }
