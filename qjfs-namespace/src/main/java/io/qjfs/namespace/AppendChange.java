@@ -5,6 +5,8 @@ import static io.qjfs.protocol.ProtoMessages.parseMessage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.qjfs.blocks.ReplicaExclusion;
+import io.qjfs.blocks.ReplicaExclusion.Reason;
 import io.qjfs.blocks.StoredAddresses;
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.ErrorType;
@@ -12,6 +14,7 @@ import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.BlockConstruction;
 import io.qjfs.store.EditBuilder;
 import io.qjfs.store.Inode;
+import java.util.Arrays;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AppendRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AppendResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CreateFlagProto;
@@ -121,6 +124,24 @@ final class AppendChange extends PathChange {
     return file.getBlockId(file.getBlockCount() - 1);
   }
 
+  /** A pending deletion would remove the appended bytes too, unless the client changes the stamp. */
+  private long[] selectPipeline(CallContext context, long blockId, long generationStamp)
+      throws RemoteError {
+    long[] nodeKeys =
+        Arrays.stream(getReplicaKeys(context, lookup.getPath(), blockId))
+            .mapToObj(key -> new ReplicaExclusion(Reason.DELETION, blockId, generationStamp, key))
+            .filter(deletion -> !ExclusionRecords.hasRecord(context.getView(), deletion))
+            .mapToLong(ReplicaExclusion::nodeKey)
+            .toArray();
+    if (nodeKeys.length == 0) {
+      throw new RemoteError(
+          ErrorType.IO,
+          "Every live replica of blockId=%d of %s has a pending deletion"
+              .formatted(blockId, lookup.getPath()));
+    }
+    return nodeKeys;
+  }
+
   private void reopenLastBlock(CallContext context, Inode file, EditBuilder edit, ByteBuf response)
       throws RemoteError {
     int index = file.getBlockCount() - 1;
@@ -129,7 +150,7 @@ final class AppendChange extends PathChange {
     long length = file.getBlockLength(index);
     // With a new block, the client only passes this one back to addBlock or complete.
     long[] nodeKeys =
-        reopensLastBlock(file) ? getReplicaKeys(context, lookup.getPath(), blockId) : new long[0];
+        reopensLastBlock(file) ? selectPipeline(context, blockId, generationStamp) : new long[0];
     long freeBytes = file.getAttributes().getBlockSize() - length;
     Quotas.checkGrowth(context, lookup, 0, freeBytes * file.getAttributes().getReplication());
     if (reopensLastBlock(file)) {

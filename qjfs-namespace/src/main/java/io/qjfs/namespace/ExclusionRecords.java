@@ -64,7 +64,7 @@ final class ExclusionRecords {
     }
   }
 
-  private static boolean hasRecord(NamespaceView view, ReplicaExclusion exclusion) {
+  static boolean hasRecord(NamespaceView view, ReplicaExclusion exclusion) {
     return view.getRecord(getRecordType(exclusion.reason()), encodeKey(exclusion)) != null;
   }
 

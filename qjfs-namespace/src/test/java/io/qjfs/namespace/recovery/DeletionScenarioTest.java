@@ -1,8 +1,10 @@
 package io.qjfs.namespace.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.qjfs.common.ExpectedFailure;
+import org.junit.jupiter.api.Test;
 
 /** Deletion commands that a DataNode executes late. */
 class DeletionScenarioTest extends ModelScenario {
@@ -21,6 +23,40 @@ class DeletionScenarioTest extends ModelScenario {
       cluster.advanceSeconds(1);
       assertThat(countReplicas(file)).as("replicas after the copy").isEqualTo(3);
     }
+  }
+
+  /** Returns a file with a replication of 1 whose two other holders have accepted a deletion. */
+  private ModelFile createFileWithPendingDeletions() throws Exception {
+    ModelFile file = createClosedFile(3);
+    cluster.advanceSeconds(40);
+    cluster.nodes.forEach(node -> node.commandDelayMillis = 2000L * OUTAGE_SECONDS);
+    file.setReplication(1);
+    cluster.advanceSeconds(40);
+    return file;
+  }
+
+  @Test
+  void appendOmitsReplicasWithPendingDeletion() throws Exception {
+    ModelFile file = createFileWithPendingDeletions();
+
+    file.reopenFile();
+    file.reopenReplicas();
+    file.syncBytes(SYNCED_LENGTH);
+    cluster.advanceSeconds(2 * OUTAGE_SECONDS);
+
+    assertThat(countReplicas(file)).isEqualTo(1);
+    assertThat(file.pipeline).isNotEmpty().allMatch(file::hasIntactReplica);
+  }
+
+  @Test
+  void refusesAppendIfEveryLiveReplicaHasPendingDeletion() throws Exception {
+    ModelFile file = createFileWithPendingDeletions();
+    cluster.nodes.stream()
+        .filter(node -> !node.hasQueuedDeletion())
+        .forEach(ModelDataNode::stopProcess);
+    cluster.advanceSeconds(OUTAGE_SECONDS);
+
+    assertThatThrownBy(file::reopenFile).hasMessageContaining("pending deletion");
   }
 
   private void advanceUntilReplicaCount(ModelFile file, long expectedCount) {

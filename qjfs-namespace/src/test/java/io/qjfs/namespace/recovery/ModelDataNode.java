@@ -101,6 +101,13 @@ final class ModelDataNode {
     replica.survivingLength = Math.min(replica.survivingLength, length);
   }
 
+  boolean hasQueuedDeletion() {
+    return commands.stream()
+        .anyMatch(
+            queued ->
+                queued.command().getBlkCmd().getAction() == BlockCommandProto.Action.INVALIDATE);
+  }
+
   void reportChange(long blockId, BlockStatus change) {
     sessions.values().forEach(session -> session.addChange(blockId, replicas.get(blockId), change));
   }
