@@ -55,7 +55,7 @@ final class CompleteChange extends BlockCommitChange {
             context.blocks.getBlockPoolId(),
             file.getBlockId(index),
             file.getBlockGenerationStamp(index),
-            file.getBlockLength(index));
+            LeasedFile.getStatedLength(file));
   }
 
   private static void waitForReport(CallContext context, ClientBlock block)
@@ -92,7 +92,7 @@ final class CompleteChange extends BlockCommitChange {
       }
       ClientBlock block = resolveLastBlock(context, file);
       if (!Objects.equals(block, closableBlock)) {
-        LeasedFile.raiseLastBlockLength(file, block.length(), edit);
+        LeasedFile.raiseStatedLength(file, block.length(), edit);
         return Outcomes.FALSE;
       }
       LeasedFile.commitLastBlock(file, block, edit);

@@ -93,7 +93,7 @@ final class LeaseRecovery {
         new BlockConstruction(
             isUnderRecovery(file) ? current.state() : BlockConstruction.State.UNDER_RECOVERY,
             LeasedFile.computeNextStamp(context, file),
-            current.excessBytes(),
+            current.getTruncatedBytes(),
             current.targetKeys());
     int index = file.getBlockCount() - 1;
     edit.updateLastBlock(

@@ -1,9 +1,12 @@
 package io.qjfs.namespace;
 
+import static java.util.Objects.requireNonNull;
+
 import io.qjfs.blocks.GenerationStamps;
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
+import io.qjfs.store.BlockConstruction;
 import io.qjfs.store.EditBuilder;
 import io.qjfs.store.Inode;
 import org.jspecify.annotations.Nullable;
@@ -138,10 +141,39 @@ final class LeasedFile {
   static void raiseLastBlockLength(Inode file, long length, EditBuilder edit) throws RemoteError {
     int index = file.getBlockCount() - 1;
     if (file.getConstruction() != null && length > file.getBlockLength(index)) {
-      checkLastBlockLength(length);
-      edit.updateLastBlock(
-          file.getId(), file.getBlockGenerationStamp(index), length, file.getConstruction());
+      updateLengths(file, length, Math.max(length, getStatedLength(file)), edit);
     }
+  }
+
+  /**
+   * Records the length for a {@code complete} that names no block. It is no synced length: after a
+   * failed {@code Close}, the Go client also counts the bytes that it could not send.
+   */
+  static void raiseStatedLength(Inode file, long length, EditBuilder edit) throws RemoteError {
+    if (length > getStatedLength(file)) {
+      updateLengths(file, file.getBlockLength(file.getBlockCount() - 1), length, edit);
+    }
+  }
+
+  /** Requires a last block that is under construction. */
+  static long getStatedLength(Inode file) {
+    return file.getBlockLength(file.getBlockCount() - 1)
+        + requireNonNull(file.getConstruction()).excessBytes();
+  }
+
+  private static void updateLengths(
+      Inode file, long syncedLength, long statedLength, EditBuilder edit) throws RemoteError {
+    checkLastBlockLength(statedLength);
+    BlockConstruction current = requireNonNull(file.getConstruction());
+    edit.updateLastBlock(
+        file.getId(),
+        file.getBlockGenerationStamp(file.getBlockCount() - 1),
+        syncedLength,
+        new BlockConstruction(
+            current.state(),
+            current.recoveryId(),
+            statedLength - syncedLength,
+            current.targetKeys()));
   }
 
   /**

@@ -177,7 +177,7 @@ final class PipelineMethods {
           throws RemoteError {
         checkWriter(file, caller, request.getClientNameBytes());
         // The Go client states its final length here, and in no repetition of complete.
-        LeasedFile.raiseLastBlockLength(file, block.length(), edit);
+        LeasedFile.raiseStatedLength(file, block.length(), edit);
         long generationStamp = LeasedFile.computeNextStamp(context, file);
         edit.raiseCounters(0, 0, generationStamp);
         ProcessRecords.replaceProcesses(

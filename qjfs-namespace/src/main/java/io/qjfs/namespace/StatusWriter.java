@@ -90,7 +90,7 @@ final class StatusWriter {
    */
   static long getReportedLength(Inode inode) {
     BlockConstruction construction = inode.getConstruction();
-    return inode.getLength() + (construction == null ? 0 : construction.excessBytes());
+    return inode.getLength() + (construction == null ? 0 : construction.getTruncatedBytes());
   }
 
   // These three write to the buffer's array, because each ByteBuf call checks bounds and the

@@ -51,7 +51,7 @@ final class TruncateChange extends PathChange {
     PathName path = lookup.getPath();
     Inode file = lookup.requireFile(lookup.getInode(context, Permissions.WRITE));
     BlockConstruction construction = file.getConstruction();
-    if (construction != null && construction.excessBytes() > 0) {
+    if (construction != null && construction.getTruncatedBytes() > 0) {
       if (newLength == file.getLength()) {
         return Outcomes.FALSE;
       }

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param state why the block is not complete
  * @param recoveryId generation stamp that a recovery will assign, or 0
- * @param excessBytes bytes beyond the recorded length that a truncation will remove, or 0
+ * @param excessBytes bytes beyond the recorded length that a truncation will remove, or that the
+ *     writer has stated and the replicas may lack, or 0
  * @param targetKeys keys of the storage nodes expected to hold replicas; never modified
  */
 public record BlockConstruction(State state, long recoveryId, long excessBytes, long[] targetKeys) {
@@ -28,6 +29,11 @@ public record BlockConstruction(State state, long recoveryId, long excessBytes, 
   /** Returns the state of a block that a client writes to {@code targetKeys}. */
   public static BlockConstruction ofTargets(long... targetKeys) {
     return new BlockConstruction(State.UNDER_CONSTRUCTION, 0, targetKeys);
+  }
+
+  /** Returns the number of bytes that a truncation will remove, or 0. */
+  public long getTruncatedBytes() {
+    return state == State.UNDER_TRUNCATION ? excessBytes : 0;
   }
 
   static void writeOptional(@Nullable BlockConstruction construction, ByteWriter output) {

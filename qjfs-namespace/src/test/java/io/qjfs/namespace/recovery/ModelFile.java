@@ -94,6 +94,11 @@ final class ModelFile {
     }
   }
 
+  /** Raises the writer's block length to {@code length} without sending a byte. */
+  void bufferBytes(long length) {
+    block.setNumBytes(length);
+  }
+
   /** Calls {@code fsync}, as a stock client does at the first sync of each pipeline. */
   void journalLength(long length) throws Exception {
     cluster

@@ -162,6 +162,26 @@ class WriterScenarioTest extends ModelScenario {
     assertThat(cluster.getActive().blocks.getReplicaNodeKeys(file.blockId)).hasSize(3);
   }
 
+  /** The Go client's second {@code Close} ignores the failure of the first. */
+  @Test
+  void recoveryIgnoresUnsentBytesOfRepeatedClose() throws Exception {
+    ModelFile file = createClosedFile(1);
+    file.reopenFile();
+    file.reopenReplicas();
+    file.syncBytes(SYNCED_LENGTH);
+    file.pipeline.getFirst().stopProcess();
+    file.bufferBytes(2 * SYNCED_LENGTH);
+
+    file.requestStamp();
+    assertThat(file.tryComplete(true)).isFalse();
+    assertThat(file.tryComplete(false)).isFalse();
+
+    assertThat(file.getLength()).isEqualTo(JOURNALED_LENGTH);
+    cluster.endNodeFaults();
+    file.recoverLease();
+    assertClosesWithin(10, file, SYNCED_LENGTH);
+  }
+
   @Test
   void keepsStampAfterSuccessfulAndEmptyAppends() throws Exception {
     ModelFile file = createClosedFile(3);
