@@ -10,7 +10,10 @@
 - **Second fix:** while a stream sets up its next pipeline, its threads state the full block size. A block that is really full is
   reported at once, so `FsyncChange` ignores that length if a holder's heartbeat arrives instead. The first draft also ignored it
   after a timeout; a model tester saw that this drops the real length of a silent holder.
-- **Cost:** such a late call waits for a holder's next heartbeat. A fixed timeout would drop the length of a full block whose report is slow.
+- **Third fix, from reading:** a DataNode that batches its reports sends them after a heartbeat, so one heartbeat dropped a real length.
+  It now takes two. They count from the call's first attempt, because an RPC timeout can be shorter.
+- **Cost:** such a late call waits for two heartbeats of a holder. With an interval above 5 s, the timeout of 10 s can come first and
+  journal the length.
 - **Open:** a call with a shorter length of the previous block has nothing that tells it from a sync of the new block, and
   DataNodes report no length of an open replica. Until the block is committed or recovered, the file's length is then too high.
 - **Wrong guess:** with a dead DataNode, writers with several syncing threads still fail with "All datanodes are bad". Hadoop 3.5.0's

@@ -357,7 +357,9 @@ public final class BlockManager implements BlockService, AutoCloseable {
     long sinceMillis = context.clock.getTimeMillis() - maxAgeMillis;
     return findRegisteredNodes(nodeKeys).stream()
         .anyMatch(
-            node -> !node.mayHaveUnreportedReplicas() && node.getLastContactMillis() > sinceMillis);
+            node ->
+                !node.mayHaveUnreportedReplicas()
+                    && node.getHeartbeats().hasIntervalSince(sinceMillis));
   }
 
   @Override

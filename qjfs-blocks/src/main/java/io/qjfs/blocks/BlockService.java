@@ -87,8 +87,8 @@ public interface BlockService {
   boolean hasFinalizedReplica(long blockId, long generationStamp, long length);
 
   /**
-   * Returns whether one of the nodes owes no full report, and has sent a heartbeat less than {@code
-   * maxAgeMillis} ago.
+   * Returns whether one of the nodes owes no full report, and has sent two heartbeats in the last
+   * {@code maxAgeMillis}. A node sends its pending incremental reports between two heartbeats.
    */
   boolean hasRecentHeartbeat(long[] nodeKeys, long maxAgeMillis);
 

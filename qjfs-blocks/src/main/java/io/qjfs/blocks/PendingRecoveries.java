@@ -69,10 +69,7 @@ final class PendingRecoveries implements BlockRecoveries {
         blockId,
         previous == null
             ? new RecoveryAttempt(
-                registry,
-                new RecoveryTimer(clock, heartbeatIntervalMillis),
-                recoveryId,
-                targetKeys)
+                registry, new RecoveryTimer(clock, heartbeatIntervalMillis), recoveryId, targetKeys)
             : previous.createSuccessor(recoveryId, targetKeys));
     if (previous == null && wasUnderRecovery) {
       resumedBlockIds.add(blockId);

@@ -34,11 +34,7 @@ final class RecoveryAttempt {
   private boolean usesCorruptReplicas;
   private boolean isForced;
 
-  RecoveryAttempt(
-      NodeRegistry registry,
-      RecoveryTimer timer,
-      long recoveryId,
-      long[] targetKeys) {
+  RecoveryAttempt(NodeRegistry registry, RecoveryTimer timer, long recoveryId, long[] targetKeys) {
     this.registry = registry;
     this.timer = timer;
     this.recoveryId = recoveryId;

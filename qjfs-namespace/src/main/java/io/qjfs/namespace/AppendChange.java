@@ -124,7 +124,9 @@ final class AppendChange extends PathChange {
     return file.getBlockId(file.getBlockCount() - 1);
   }
 
-  /** A pending deletion would remove the appended bytes too, unless the client changes the stamp. */
+  /**
+   * A pending deletion would remove the appended bytes too, unless the client changes the stamp.
+   */
   private long[] selectPipeline(CallContext context, long blockId, long generationStamp)
       throws RemoteError {
     long[] nodeKeys =

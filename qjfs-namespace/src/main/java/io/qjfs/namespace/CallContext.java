@@ -39,6 +39,7 @@ public final class CallContext {
   private @Nullable PathHint pathHint;
   private boolean waitingAllowed;
   private long waitedNanos;
+  private long callKey;
 
   CallContext(
       NamespaceOptions options,
@@ -72,6 +73,18 @@ public final class CallContext {
   /** Sets the time since the current attempt of the call arrived. */
   public void setWaitedNanos(long nanos) {
     waitedNanos = nanos;
+  }
+
+  /** Sets the identity that all attempts of the current call share. */
+  public void setCallIdentity(long clientIdHigh, long clientIdLow, int callId) {
+    callKey = (clientIdHigh * 31 + clientIdLow) * 0x9E37_79B9_7F4A_7C15L + callId;
+  }
+
+  /** Returns the waiting time of the current call, including earlier attempts that polled it. */
+  long pollTotalWaitedMillis() {
+    return Math.max(
+        waitedNanos / 1_000_000,
+        replicaWaits.pollElapsedMillis(callKey, leaseTimers.getTimeMillis()).orElse(0));
   }
 
   long getWaitedNanos() {

@@ -4,16 +4,15 @@ import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.BlockConstruction;
 import io.qjfs.store.EditBuilder;
 import io.qjfs.store.Inode;
-import java.util.concurrent.TimeUnit;
 
 /**
  * {@code fsync}. It names no block, and until a new pipeline is set up, the other threads of a
  * stream state the length of the full previous block. A block that is really full is finalized and
- * reported at once, so such a length is ignored if a holder's heartbeat arrives instead.
+ * reported before the holder's second heartbeat, so such a length is ignored after that one.
  */
 final class FsyncChange extends LeasedFileChange {
-  /** An earlier heartbeat may have been sent before the report. */
-  private static final long HEARTBEAT_TRANSIT_MILLIS = 250;
+  /** The time of earlier attempts is measured in ticks of the background tasks. */
+  private static final long CLOCK_TOLERANCE_MILLIS = 250;
 
   private final long length;
 
@@ -34,11 +33,10 @@ final class FsyncChange extends LeasedFileChange {
       return;
     }
     BlockConstruction construction = file.getConstruction();
-    long maxAgeMillis =
-        TimeUnit.NANOSECONDS.toMillis(context.getWaitedNanos()) - HEARTBEAT_TRANSIT_MILLIS;
     if (construction != null
         && mayConcernPreviousBlock(context, file)
-        && !context.blocks.hasRecentHeartbeat(construction.targetKeys(), maxAgeMillis)) {
+        && !context.blocks.hasRecentHeartbeat(
+            construction.targetKeys(), context.pollTotalWaitedMillis() - CLOCK_TOLERANCE_MILLIS)) {
       long blockId = file.getBlockId(file.getBlockCount() - 1);
       context.waitForReplica(blockId);
       timedOutBlockId = blockId;

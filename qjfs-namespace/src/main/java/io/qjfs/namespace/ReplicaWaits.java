@@ -1,6 +1,7 @@
 package io.qjfs.namespace;
 
 import java.util.LinkedHashMap;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 
 /**
@@ -20,18 +21,23 @@ final class ReplicaWaits {
 
   private record Wait(long startMillis, long lastPollMillis) {}
 
-  /** By block ID, least recently polled first. */
+  /** By block ID or call key, least recently polled first. */
   private final SequencedMap<Long, Wait> waits = new LinkedHashMap<>();
 
   /** Starts or continues the wait for {@code blockId}, and returns whether it has timed out. */
-  synchronized boolean pollTimeout(long blockId, long nowMillis) {
-    Wait wait = waits.get(blockId);
+  boolean pollTimeout(long blockId, long nowMillis) {
+    return pollElapsedMillis(blockId, nowMillis).orElse(TIMEOUT_MILLIS) >= TIMEOUT_MILLIS;
+  }
+
+  /** Starts or continues the wait for {@code key}. The result is empty if too many calls wait. */
+  synchronized OptionalLong pollElapsedMillis(long key, long nowMillis) {
+    Wait wait = waits.get(key);
     if (wait == null && waits.size() >= MAX_WAIT_COUNT) {
-      return true;
+      return OptionalLong.empty();
     }
     long startMillis = wait == null ? nowMillis : wait.startMillis();
-    waits.putLast(blockId, new Wait(startMillis, nowMillis));
-    return nowMillis - startMillis >= TIMEOUT_MILLIS;
+    waits.putLast(key, new Wait(startMillis, nowMillis));
+    return OptionalLong.of(nowMillis - startMillis);
   }
 
   synchronized void removeIdleWaits(long nowMillis) {

@@ -39,6 +39,7 @@ final class ModelDataNode {
   long commandDelayMillis;
   boolean losesRecoveryResults;
   boolean delaysFullReport;
+  boolean delaysIncrementalReports;
   int restartCount;
   String hostName;
 
@@ -117,7 +118,9 @@ final class ModelDataNode {
       return;
     }
     sessions.keySet().retainAll(servers);
-    sessions.values().forEach(ModelSession::sendChanges);
+    if (!delaysIncrementalReports) {
+      sessions.values().forEach(ModelSession::sendChanges);
+    }
     for (QueuedCommand queued : List.copyOf(commands)) {
       if (queued.dueMillis() <= nowMillis) {
         commands.remove(queued);

@@ -205,9 +205,9 @@ class RecoveryModelTest {
           node.replicas.keySet().removeIf(_ -> random.nextBoolean());
         }
         case DISK_REPLACEMENT -> {
-node.replaceDisk();
-replacedNodes.add(node);
-}
+          node.replaceDisk();
+          replacedNodes.add(node);
+        }
         case SLOW_COMMANDS -> node.commandDelayMillis = random.nextInt(60_000);
         case LOST_RESULTS -> node.losesRecoveryResults = true;
         case FAILOVER -> {
@@ -335,7 +335,10 @@ replacedNodes.add(node);
       return blocked.obstacle().matches(".*" + node.hostName + "/\\S+ \\(absent\\).*");
     }
 
-    /** With every node running, only a replaced disk or the loss of journaled bytes may need the operator. */
+    /**
+     * With every node running, only a replaced disk or the loss of journaled bytes may need the
+     * operator.
+     */
     private void forceRemainingRecoveries() throws Exception {
       for (ModelFile file : recoveryStartMillis.keySet()) {
         BlockedRecovery blocked = cluster.getActive().listBlockedRecoveries(file.path).getFirst();

@@ -68,10 +68,49 @@ class WriterScenarioTest extends ModelScenario {
     assertThatThrownBy(() -> file.journalLength(BLOCK_SIZE)).isInstanceOf(NotReadyException.class);
     cluster.endNodeFaults();
     cluster.runStep();
+    if (!isBlockFull) {
+      assertThatThrownBy(() -> file.journalLength(BLOCK_SIZE))
+          .isInstanceOf(NotReadyException.class);
+      cluster.advanceSeconds(3);
+    }
 
     file.journalLength(BLOCK_SIZE);
 
     assertThat(file.getLength()).isEqualTo(isBlockFull ? 2 * BLOCK_SIZE : BLOCK_SIZE);
+  }
+
+  /** A DataNode that batches its reports sends them after a heartbeat. */
+  @Test
+  void journalsFullBlockWhoseReportFollowsHeartbeat() throws Exception {
+    ModelFile file = createFileWithEmptySecondBlock();
+    file.createReplicas();
+    cluster.advanceSeconds(6);
+    file.syncBytes(BLOCK_SIZE);
+    file.finalizeReplica(0);
+    file.pipeline.getFirst().delaysIncrementalReports = true;
+    cluster.advanceSeconds(3);
+    cluster.getActive().allowWaiting(Duration.ofSeconds(3));
+    assertThatThrownBy(() -> file.journalLength(BLOCK_SIZE)).isInstanceOf(NotReadyException.class);
+    file.pipeline.getFirst().delaysIncrementalReports = false;
+    cluster.runStep();
+
+    file.journalLength(BLOCK_SIZE);
+
+    assertThat(file.getLength()).isEqualTo(2 * BLOCK_SIZE);
+  }
+
+  @Test
+  void countsHeartbeatsSinceFirstAttemptOfFsync() throws Exception {
+    ModelFile file = createFileWithEmptySecondBlock();
+    cluster.getActive().allowWaiting(Duration.ofSeconds(1));
+    assertThatThrownBy(() -> file.journalLength(BLOCK_SIZE)).isInstanceOf(NotReadyException.class);
+    cluster.advanceSeconds(3);
+    assertThatThrownBy(() -> file.journalLength(BLOCK_SIZE)).isInstanceOf(NotReadyException.class);
+    cluster.advanceSeconds(4);
+
+    file.journalLength(BLOCK_SIZE);
+
+    assertThat(file.getLength()).isEqualTo(BLOCK_SIZE);
   }
 
   @Test

@@ -122,6 +122,8 @@ final class CallExecutor {
   private void beginRead(ClientCall call, long nowNanos) {
     context.reset(reader.begin(), nowNanos - call.arrivalNanos() < REPORT_TIMEOUT_NANOS);
     context.setWaitedNanos(nowNanos - call.arrivalNanos());
+    context.setCallIdentity(
+        call.rpc().getClientIdHigh(), call.rpc().getClientIdLow(), call.rpc().getCallId());
   }
 
   private void sendAsyncResult(ClientCall call, byte[] reply, @Nullable Throwable failure) {
