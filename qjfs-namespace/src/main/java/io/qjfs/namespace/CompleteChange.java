@@ -92,7 +92,10 @@ final class CompleteChange extends BlockCommitChange {
       }
       ClientBlock block = resolveLastBlock(context, file);
       if (!Objects.equals(block, closableBlock)) {
-        LeasedFile.raiseStatedLength(file, block.length(), edit);
+        // The Go client repeats its stated length. Any other client counts acknowledged bytes.
+        if (block.length() > LeasedFile.getStatedLength(file)) {
+          LeasedFile.raiseLastBlockLength(file, block.length(), edit);
+        }
         return Outcomes.FALSE;
       }
       LeasedFile.commitLastBlock(file, block, edit);

@@ -251,6 +251,7 @@ class WriterScenarioTest extends ModelScenario {
       file.requestStamp();
     } else {
       assertThat(file.tryComplete(true)).isFalse();
+      assertThat(file.getLength()).isEqualTo(2 * SYNCED_LENGTH);
     }
     assertThat(file.tryComplete(false)).as("before the report").isFalse();
 
