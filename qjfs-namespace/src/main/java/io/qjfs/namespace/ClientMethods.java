@@ -22,7 +22,7 @@ public final class ClientMethods {
   private final MemoryAdmission admission;
   private final LeaseTimers leaseTimers = new LeaseTimers();
   private final LeaseMonitor leaseMonitor = new LeaseMonitor();
-  private final TrashEmptier trashEmptier = new TrashEmptier();
+  private final TrashEmptier trashEmptier = new TrashEmptier(leaseTimers);
   private final RollbackRepair rollbackRepair = new RollbackRepair();
   private final FreeRate freeRate = new FreeRate();
   private final ReplicaWaits replicaWaits = new ReplicaWaits();
@@ -180,6 +180,7 @@ public final class ClientMethods {
   public void becomeActive(NamespaceView latestView) {
     leaseTimers.restartTimers();
     leaseMonitor.becomeActive();
+    trashEmptier.becomeActive();
     replicaWaits.removeAllWaits();
     blocks.loadExclusions(ExclusionRecords.readExclusions(latestView));
     accessChanges.startLogging(latestView);

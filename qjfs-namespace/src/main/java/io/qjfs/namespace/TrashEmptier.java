@@ -41,8 +41,17 @@ final class TrashEmptier {
   private final ConcurrentSkipListMap<byte[], EmptyTrashChange> continuations =
       new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
 
+  private final TrashClock clock;
   private long lastScanMillis;
   private byte[] lastUserName = {};
+
+  TrashEmptier(LeaseTimers timers) {
+    clock = new TrashClock(timers);
+  }
+
+  void becomeActive() {
+    clock.becomeActive();
+  }
 
   /** Returns whether {@code path} is a trash directory or is below one. */
   static boolean isInTrash(PathName path) {
@@ -108,6 +117,9 @@ final class TrashEmptier {
       return List.of();
     }
     List<Change> changes = new ArrayList<>();
+    if (lastUserName.length == 0) {
+      changes.add(clock.createUpdateChange());
+    }
     int[] userCount = {0};
     int remainingCount =
         view.list(
@@ -186,6 +198,7 @@ final class TrashEmptier {
       NamespaceView view = context.getView();
       Instant now = Instant.ofEpochMilli(timeMillis);
       Instant cutoff = now.minus(context.options.trashInterval());
+      long deletionCutoffMillis = clock.computeCutoffMillis(context, timeMillis);
       boolean[] hasRecentTimestamp = {followsRecentTimestamp};
       byte[][] lastName = {startAfter};
       int[] entryCount = {0};
@@ -198,7 +211,7 @@ final class TrashEmptier {
                 lastName[0] = entry.getName();
                 ZonedDateTime timestamp = parseTimestamp(entry);
                 if (timestamp != null && isExpired(timestamp, cutoff)) {
-                  if (entry.getModificationTime() < cutoff.toEpochMilli()) {
+                  if (entry.getModificationTime() < deletionCutoffMillis) {
                     edit.remove(entry, timeMillis);
                     addAction("delete", lastName[0], null);
                   }
@@ -221,6 +234,8 @@ final class TrashEmptier {
         context.accessChanges.recordDirectory(view, trash);
         context.accessChanges.recordSubtree(view, context.inode);
         recordCheckpointTime(context.inode, timeMillis, edit);
+        // The wall clock may have moved backward since the start of the scan.
+        clock.updateRecord(context, timeMillis, edit);
         edit.move(context.inode, trash, newName, timeMillis);
         addAction("rename", CURRENT_NAME, formatPath(newName));
       }

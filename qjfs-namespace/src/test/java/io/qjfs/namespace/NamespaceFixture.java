@@ -253,6 +253,10 @@ final class NamespaceFixture implements AutoCloseable {
     return context.getAdmission().getStatistics();
   }
 
+  void shiftWallClock(Duration offset) {
+    timeMillis += offset.toMillis();
+  }
+
   /** Runs the periodic task once per simulated second. */
   void advanceSeconds(int seconds) throws RemoteError {
     for (int second = 0; second < seconds; second++) {

@@ -41,6 +41,74 @@ class TrashEmptierTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "5000, false", "5000, true"})
+  void forwardClockJumpDoesNotShortenRetention(int uptimeSeconds, boolean isTakeover)
+      throws Exception {
+    try (NamespaceFixture namespace = new NamespaceFixture()) {
+      namespace.makeDirectory(ALICE, "/user/a", 0755);
+      namespace.advanceSeconds(uptimeSeconds);
+      createCheckpoint(namespace);
+      namespace.advanceSeconds(100);
+
+      namespace.shiftWallClock(Duration.ofDays(400));
+      if (isTakeover) {
+        namespace.methods.becomeActive(namespace.getView());
+      }
+
+      assertDeletionBetween(namespace, 3500, 2 * 3600 + 360);
+      createCheckpoint(namespace);
+      assertDeletionBetween(namespace, 3600, 3600 + 360);
+    }
+  }
+
+  @Test
+  void correctionOfASlowClockDoesNotShortenRetention() throws Exception {
+    try (NamespaceFixture namespace = new NamespaceFixture()) {
+      namespace.makeDirectory(ALICE, "/user/a", 0755);
+      namespace.advanceSeconds(5000);
+      namespace.shiftWallClock(Duration.ofMinutes(-30));
+      createCheckpoint(namespace);
+      namespace.shiftWallClock(Duration.ofMinutes(30));
+
+      assertDeletionBetween(namespace, 3600, 3600 + 360);
+    }
+  }
+
+  @Test
+  void frequentTakeoversDoNotPreventDeletion() throws Exception {
+    try (NamespaceFixture namespace = new NamespaceFixture()) {
+      createCheckpoint(namespace);
+      for (int takeoverCount = 0; takeoverCount < 6; takeoverCount++) {
+        namespace.methods.becomeActive(namespace.getView());
+        namespace.advanceSeconds(1000);
+      }
+      assertThat(countFiles(namespace)).isZero();
+    }
+  }
+
+  /** Returns in the second in which the server renames {@code Current}. */
+  private static void createCheckpoint(NamespaceFixture namespace) throws Exception {
+    String path = "/user/a/.Trash/Current/file";
+    namespace.writeFile(ALICE, path);
+    for (int seconds = 0; namespace.getFileInfo(path).hasFs(); seconds++) {
+      assertThat(seconds).as("seconds until the checkpoint").isLessThan(360);
+      namespace.advanceSeconds(1);
+    }
+  }
+
+  private static void assertDeletionBetween(
+      NamespaceFixture namespace, int minSeconds, int maxSeconds) throws Exception {
+    namespace.advanceSeconds(minSeconds);
+    assertThat(countFiles(namespace)).as("files after %d s", minSeconds).isOne();
+    namespace.advanceSeconds(maxSeconds - minSeconds);
+    assertThat(countFiles(namespace)).as("files after %d s", maxSeconds).isZero();
+  }
+
+  private static long countFiles(NamespaceFixture namespace) {
+    return namespace.getView().getSummary(NamespaceView.ROOT_DIRECTORY).fileCount();
+  }
+
   @Test
   void emptiesTrashWithManyOtherEntries() throws Exception {
     try (NamespaceFixture namespace = new NamespaceFixture()) {

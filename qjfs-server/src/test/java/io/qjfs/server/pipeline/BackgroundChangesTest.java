@@ -98,7 +98,12 @@ class BackgroundChangesTest {
     long directoryCount = getDirectoryCount();
 
     startBackgroundChanges();
-    active.runTimers();
+    // The first deletion follows the first scan by one trash interval, which is 10 idle periods.
+    for (int runCount = 0; getDirectoryCount() == directoryCount; runCount++) {
+      assertThat(runCount).as("runs before the deletion").isLessThan(25);
+      active.commitAppendedBatches();
+      active.runTimers();
+    }
     assertThat(active.observedActions).as("actions before the commit").isEmpty();
     active.commitAppendedBatches();
 
