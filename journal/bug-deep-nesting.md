@@ -19,5 +19,14 @@ keeps every 16th offset, and a lookup keeps 32 directory numbers and follows par
 
 **Open.** The undo memory of a change is bounded, but still proportional to its depth (`ReplayHeapTest`, an expected failure).
 
-**Cost.** Up to 4 bytes per directory, which the memory limit does not count. Until the next load, the bound of a tree with more than
-16,000 directories also includes levels that it no longer has.
+**Cost.** Up to 4 bytes per directory, which the memory limit does not count.
+
+## Removed levels made legal renames fail
+
+**Found by** reading. Until the next load, the bound of a tree with more than 16,000 directories includes levels that it no longer has.
+
+**Fix.** Before it refuses, `NestingCheck` lists the directories whose bounds exceed the limit. It lowers no bound, because a rollback can
+undo the removal. Test: `NestingLimitTest.levelsThatALargeTreeNoLongerHasDoNotCount`.
+
+**Open.** The listing runs on the sequencer, so it ends after 65,536 entries, and the bound then decides
+(`levelsThatWideDirectoriesNoLongerHaveDoNotCount`, an expected failure).

@@ -80,9 +80,7 @@ abstract class RenameChange extends PathChange {
       Quotas.checkMove(context, lookup, inode, target, replaced);
     }
     if (inode.isDirectory() && target.getDepth() > lookup.getDepth()) {
-      long height = context.getView().getHeightBound(inode.getDirectory());
-      Limits.checkRange(
-          "Directory depth", target.getDepth() + height, 1, Limits.MAX_DIRECTORY_DEPTH);
+      NestingCheck.checkMove(context.getView(), inode.getDirectory(), target.getDepth());
     }
     InodeCreator.checkNotReserved(target, target.getDepth());
     if (replaced != null) {

@@ -2,8 +2,10 @@ package io.qjfs.namespace;
 
 import static io.qjfs.namespace.NamespaceFixture.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.qjfs.common.ExpectedFailure;
 import io.qjfs.protocol.ErrorType;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -13,12 +15,7 @@ class NestingLimitTest {
 
   @Test
   void renamesNestDirectoriesUpToTheLimit() throws Exception {
-    namespace.makeDirectory(ROOT, "/tree" + "/a".repeat(511), 0755);
-    for (int depth = 512; depth < 16_384; depth += 512) {
-      namespace.makeDirectory(ROOT, "/a".repeat(512), 0755);
-      renamePath("/tree", "/a".repeat(513));
-      renamePath("/a", "/tree");
-    }
+    createTreeOfMaxDepth();
     assertThat(namespace.getFileInfo("/tree" + "/a".repeat(16_383)).hasFs()).isTrue();
 
     namespace.makeDirectory(ROOT, "/parent", 0755);
@@ -38,6 +35,33 @@ class NestingLimitTest {
       renamePath("/a", "/tree");
     }
     assertThat(namespace.getFileInfo("/tree").hasFs()).isTrue();
+  }
+
+  @Test
+  void levelsThatALargeTreeNoLongerHasDoNotCount() throws Exception {
+    createTreeOfMaxDepth();
+    for (int index = 0; index < 40; index++) {
+      namespace.makeDirectory(ROOT, "/tree/" + index + "/a".repeat(512), 0755);
+    }
+    renamePath("/tree/a/a", "/tree/b");
+    namespace.makeDirectory(ROOT, "/parent/child", 0755);
+
+    namespace.assertError(ErrorType.IO, ROOT, "rename", "src: '/tree' dst: '/parent/child'");
+    renamePath("/tree", "/parent");
+    namespace.callMethod(ROOT, "delete", "src: '/parent/tree/b' recursive: true");
+    renamePath("/parent/tree", "/parent/child");
+  }
+
+  @ExpectedFailure("depth=16385")
+  void levelsThatWideDirectoriesNoLongerHaveDoNotCount() throws Exception {
+    createTreeOfMaxDepth();
+    for (int index = 0; index < NestingCheck.MAX_ENTRY_COUNT; index++) {
+      namespace.makeDirectory(ROOT, "/tree" + "/a".repeat(index % 4) + "/" + index, 0755);
+    }
+    namespace.callMethod(ROOT, "delete", "src: '/tree/a/a/a/a' recursive: true");
+    namespace.makeDirectory(ROOT, "/parent", 0755);
+
+    assertThatCode(() -> renamePath("/tree", "/parent")).doesNotThrowAnyException();
   }
 
   @Test
@@ -62,6 +86,15 @@ class NestingLimitTest {
     namespace.prepareChange(delete, false);
     renamePath("/a".repeat(100), "/b");
     assertThat(namespace.commitChange("delete", delete)).isEqualTo(Outcomes.FALSE);
+  }
+
+  private void createTreeOfMaxDepth() throws Exception {
+    namespace.makeDirectory(ROOT, "/tree" + "/a".repeat(511), 0755);
+    for (int depth = 512; depth < 16_384; depth += 512) {
+      namespace.makeDirectory(ROOT, "/a".repeat(512), 0755);
+      renamePath("/tree", "/a".repeat(513));
+      renamePath("/a", "/tree");
+    }
   }
 
   private void renamePath(String source, String destination) throws Exception {
