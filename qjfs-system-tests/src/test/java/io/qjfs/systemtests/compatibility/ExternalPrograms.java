@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Assumptions;
 
 /** Builds and runs Go programs, and Java programs whose libraries conflict with this build's. */
-final class ExternalPrograms {
+public final class ExternalPrograms {
   private ExternalPrograms() {}
 
   /** Downloads artifacts, given as {@code group:artifact:version[:classifier]}, through Maven. */
@@ -66,7 +66,7 @@ final class ExternalPrograms {
   }
 
   /** Compiles a test resource against Debian's Go library, and returns the executable. */
-  static Path buildGoProgram(Path workDirectory, String fileName) {
+  public static Path buildGoProgram(Path workDirectory, String fileName) {
     InstalledPrograms.assumeInstalled("go");
     String goPath = "/usr/share/gocode";
     Assumptions.assumeTrue(
