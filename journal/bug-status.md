@@ -88,7 +88,7 @@ L is lost data, W a wrong answer, H a hang or outage, X security, K another brok
 | W5 | "Outcome unknown" after an eviction | impossible | [reused-call-ids](bug-reused-call-ids.md): any bound can be filled. Limiting one user's share was not attempted. |
 | W6 | A repeated `addBlock` has other targets | not a bug | By reading, only unusable addresses differ: [reused-call-ids](bug-reused-call-ids.md) |
 | W7 | An unreported target is a location | not attempted | `OpenBlockScenarioTest.offersNoTargetThatNeverReportedItsReplica` |
-| W8 | An unverified checksum report is dropped | not attempted | `ReplicaVerifierTest.verifiesEveryReportOfOneUser`; the failover case has no test |
+| W8 | An unverified checksum report is dropped | not attempted | [unverified-checksum-report](bug-unverified-checksum-report.md); the failover case has no test |
 | W9 | Wrong exception for a renamed, recovered file | not attempted | [renamed-recovered-file](bug-renamed-recovered-file.md) |
 | H1 | An overload outlasts its cause | fixed | [overload-outage](bug-overload-outage.md); no rerun with 2,000 clients is recorded |
 | H2 | The heap bounds exceed the heap | partly fixed | [heap-bounds](bug-heap-bounds.md), [deep-nesting](bug-deep-nesting.md); the bounds per event loop ignore the heap's size |
@@ -104,7 +104,7 @@ L is lost data, W a wrong answer, H a hang or outage, X security, K another brok
 | H12 | A standby without reports takes over | partly fixed | A ready one goes first ([unready-standby-takeover](bug-unready-standby-takeover.md)). A sole standby still waits for reports; not measured again. |
 | H13 | Forwarding starts late or never | not attempted | The [limits](forwarding.md) are unchanged. |
 | H14 | The watchdog misses some hangs | partly fixed | It is unchanged, but default clients leave after 5 s: [default-client-timeout](bug-default-client-timeout.md) |
-| H15 | A watchdog reset fails a Go call | not attempted | That client does not resend it. Only planned stops are fixed: [go-planned-restart](bug-go-planned-restart.md) |
+| H15 | A watchdog reset fails a Go call | impossible | [go-connection-reset](bug-go-connection-reset.md). Only planned stops are fixed: [go-planned-restart](bug-go-planned-restart.md) |
 | H16 | A rebooted majority needs every server | not a bug | A rebooted server cannot prove that its disk is current ([rejoin](rejoin.md)), and TLS must check validity. |
 | H17 | A subtree check fails under changes | partly fixed | [delete-unfinished-check](bug-delete-unfinished-check.md); the limit of 16 traversals remains |
 | H18 | Calls take 4 s during a mass `setReplication` | not attempted | The cause is unknown. |
@@ -199,5 +199,5 @@ L is lost data, W a wrong answer, H a hang or outage, X security, K another brok
 | Mass lease expiry is slow | fixed | [slow-mass-lease-expiry](bug-slow-mass-lease-expiry.md) |
 | `haadmin -failover` demands a fencer | fixed | [haadmin-fencer](bug-haadmin-fencer.md) |
 | Hadoop cannot parse a principal rule with nested parentheses | not attempted | By reading, the server still accepts such a rule. |
-| Locations have empty storage IDs | not attempted | The index records no disks; a [documented difference](../docs/compatibility.md#differences-from-hdfs). |
+| Locations have empty storage IDs | not a bug | The index records no disks; a [documented difference](../docs/compatibility.md#differences-from-hdfs). |
 | The provider stops probing a moved server | fixed | [provider-monitor](bug-provider-monitor.md) |
