@@ -1,6 +1,7 @@
 package io.qjfs.blocks;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The block recoveries that this server has journaled in its current epoch. Thread-safe. */
@@ -24,6 +25,9 @@ public interface BlockRecoveries {
 
   /** Returns whether a block with a lost append has been seen since the previous call. */
   boolean pollLostAppends();
+
+  /** Replaces the blocks that {@link #pollLostAppends} ignores. */
+  void setUnrepairableBlocks(Set<Long> blockIds);
 
   /** Returns whether a complete block only has replicas that lost edits may have rewritten. */
   boolean hasOnlyUnverifiedReplicas(long blockId);

@@ -5,12 +5,14 @@ import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.agrona.collections.LongHashSet;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.CommitBlockSynchronizationRequestProto;
@@ -49,6 +51,7 @@ final class PendingRecoveries implements BlockRecoveries {
 
   private final BlockRecord block = new BlockRecord();
   private final AtomicBoolean hasLostAppends = new AtomicBoolean();
+  private volatile Set<Long> unrepairableBlockIds = Set.of();
   private long nextLogMillis;
 
   PendingRecoveries(
@@ -63,7 +66,8 @@ final class PendingRecoveries implements BlockRecoveries {
   /** Starts the attempt that a committed edit of this epoch describes. */
   synchronized void addAttempt(
       long blockId, long recoveryId, long[] targetKeys, boolean wasUnderRecovery) {
-    RecoveryAttempt previous = findAttempt(blockId);
+    // The attempt of a finished recovery remains until its next evaluation.
+    RecoveryAttempt previous = wasUnderRecovery ? findAttempt(blockId) : null;
     removeAttempt(blockId);
     scheduleAtOnce(
         blockId,
@@ -71,7 +75,9 @@ final class PendingRecoveries implements BlockRecoveries {
             ? new RecoveryAttempt(
                 registry, new RecoveryTimer(clock, heartbeatIntervalMillis), recoveryId, targetKeys)
             : previous.createSuccessor(recoveryId, targetKeys));
-    if (previous == null && wasUnderRecovery) {
+    if (!wasUnderRecovery) {
+      resumedBlockIds.remove(blockId);
+    } else if (previous == null) {
       resumedBlockIds.add(blockId);
     }
     if (forcedBlockIds.remove(blockId) && wasUnderRecovery) {
@@ -219,6 +225,15 @@ final class PendingRecoveries implements BlockRecoveries {
 
   void recordLostAppend() {
     hasLostAppends.set(true);
+  }
+
+  boolean isUnrepairable(long blockId) {
+    return unrepairableBlockIds.contains(blockId);
+  }
+
+  @Override
+  public void setUnrepairableBlocks(Set<Long> blockIds) {
+    unrepairableBlockIds = new HashSet<>(blockIds);
   }
 
   @Override

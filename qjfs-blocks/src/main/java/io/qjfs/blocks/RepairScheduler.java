@@ -142,7 +142,7 @@ final class RepairScheduler {
             ReplicaExclusion.forReplica(Reason.CORRUPT, block, replica.node));
       }
     }
-    if (block.hasLostAppend()) {
+    if (block.hasLostAppend() && !recoveries.isUnrepairable(block.blockId)) {
       recoveries.recordLostAppend();
     }
     List<StorageNode> holders = block.selectCopySources();

@@ -50,7 +50,30 @@ final class AppendChange extends PathChange {
             context.getWaitedNanos() >= LATE_REPORT_TIMEOUT_NANOS
                 || !context.blocks.hasShorterReplica(blockId));
       }
+      waitForNewStamp(context, file);
     }
+  }
+
+  /**
+   * An absent node may have the bytes of a lost append under the block's stamp. If this append kept
+   * that stamp too, as the Go client's does, that replica would pass for one with the new bytes.
+   */
+  private boolean needsNewStamp(CallContext context, Inode file) {
+    return RollbackRepair.hasOldStamp(context, file) && !holder.requestsNewStamps();
+  }
+
+  private void waitForNewStamp(CallContext context, Inode file) throws NotReadyException {
+    if (!needsNewStamp(context, file)
+        || !lookup.hasAccess(file, Permissions.WRITE)
+        || SafeMode.isEnabled(context.getView())) {
+      return;
+    }
+    boolean canStartRecovery =
+        !file.isOpen() && context.blocks.getSourceNodeKeys(getLastBlockId(file)).length > 0;
+    if (canStartRecovery) {
+      context.rollbackRepair.requestNewStamp(lookup.getPath());
+    }
+    context.waitUntil(!canStartRecovery && !(file.isOpen() && RollbackRepair.isRepairing(file)));
   }
 
   /** Only then does the outcome depend on block reports, which a new active may still lack. */
@@ -96,7 +119,8 @@ final class AppendChange extends PathChange {
       return LeaseRecovery.encodeRecoveryStarted(path);
     }
     if (reopensLastBlock(file)
-        && context.blocks.getReplicaNodeKeys(getLastBlockId(file)).length == 0) {
+        && (needsNewStamp(context, file)
+            || context.blocks.getReplicaNodeKeys(getLastBlockId(file)).length == 0)) {
       RollbackRepair.startTruncation(context, path, file, edit);
       return LeaseRecovery.encodeRecoveryStarted(path);
     }

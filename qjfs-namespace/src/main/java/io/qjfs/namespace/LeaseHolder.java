@@ -33,6 +33,11 @@ record LeaseHolder(byte[] name, byte[] host) {
     return new LeaseHolder(file.getHolder(), file.getClientMachine());
   }
 
+  /** Returns whether this is Hadoop's Java client, whose every append requests a new stamp. */
+  boolean requestsNewStamps() {
+    return new String(name, UTF_8).startsWith("DFSClient_");
+  }
+
   /** Returns the user and the name, without the address, which a client may change. */
   ByteString getTimerKey() {
     int userLength = host.length - 1;

@@ -310,7 +310,7 @@ final class PathLookup {
   }
 
   void checkAccess(Inode inode, int access) throws RemoteError {
-    if (!hasAccess(inode.getAttributes(), inode.getExtension(), access)) {
+    if (!hasAccess(inode, access)) {
       throw Permissions.createAccessError(
           caller, access, path.toString(), inode.getAttributes(), inode.isDirectory());
     }
@@ -343,6 +343,10 @@ final class PathLookup {
       throw Permissions.createStickyBitError(caller, path.toString());
     }
     checkInsertion();
+  }
+
+  boolean hasAccess(Inode inode, int access) {
+    return hasAccess(inode.getAttributes(), inode.getExtension(), access);
   }
 
   private boolean hasAccess(InodeAttributes attributes, byte[] extension, int access) {

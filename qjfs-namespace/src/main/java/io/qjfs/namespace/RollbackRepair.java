@@ -12,6 +12,7 @@ import io.qjfs.store.Inode;
 import io.qjfs.store.NamespaceView;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Truncates replicas to their journaled length after a rollback has lost an append. The same
- * truncation finalizes the replicas that a failed append has left open.
+ * truncation finalizes the replicas that a failed append has left open, and gives a block its first
+ * stamp after a rollback.
  *
  * <p>No table maps a block to its file, so this scans the namespace in slices whenever the block
  * manager has seen such replicas. A file that a client reads does not wait for the scan.
@@ -39,13 +41,36 @@ final class RollbackRepair implements BackgroundTask {
   /** Bounds the requested paths, and the running recoveries with which the scan continues. */
   private static final int MAX_PENDING_FILES = 2000;
 
-  private final Set<String> requestedPaths = ConcurrentHashMap.newKeySet();
+  /** With {@code renewsStamp}, intact replicas are also recovered if their stamp is old. */
+  private record RepairRequest(String path, boolean renewsStamp) {}
+
+  private final Set<RepairRequest> pendingRequests = ConcurrentHashMap.newKeySet();
+
+  /** The blocks with a lost append that the running scan has found before a file's last block. */
+  private final Set<Long> unrepairableBlockIds = new HashSet<>();
+
   private @Nullable FileScan scan;
 
   /** Any thread may call this. */
   void requestIfNeeded(CallContext context, PathName path, Inode file) {
-    if (needsRepair(context, file) && requestedPaths.size() < MAX_PENDING_FILES) {
-      requestedPaths.add(path.toString());
+    if (needsRepair(context, file)) {
+      requestRepair(path);
+    }
+  }
+
+  /** Any thread may call this. */
+  void requestRepair(PathName path) {
+    addRequest(new RepairRequest(path.toString(), false));
+  }
+
+  /** Requests a new stamp for a last block that {@link #predatesRollback}, from any thread. */
+  void requestNewStamp(PathName path) {
+    addRequest(new RepairRequest(path.toString(), true));
+  }
+
+  private void addRequest(RepairRequest request) {
+    if (pendingRequests.size() < MAX_PENDING_FILES) {
+      pendingRequests.add(request);
     }
   }
 
@@ -55,37 +80,57 @@ final class RollbackRepair implements BackgroundTask {
     if (recoveries == null || !context.blocks.isWarm() || SafeMode.isEnabled(context.getView())) {
       return List.of();
     }
-    List<String> paths = new ArrayList<>(requestedPaths);
-    paths.forEach(requestedPaths::remove);
+    List<RepairRequest> requests = new ArrayList<>(pendingRequests);
+    requests.forEach(pendingRequests::remove);
     if (scan == null && recoveries.pollLostAppends()) {
-      scan = new FileScan("", RollbackRepair::needsRepair);
+      scan = new FileScan("", this::visitFile);
     }
     int sliceCount =
         recoveries.getAttemptCount() < MAX_PENDING_FILES
             ? Math.clamp(elapsedMillis, 0, MAX_SLICES_PER_CALL)
             : 0;
-    for (; sliceCount > 0 && scan != null && paths.isEmpty(); sliceCount--) {
+    for (; sliceCount > 0 && scan != null && requests.isEmpty(); sliceCount--) {
       boolean isFinished = scan.scanEntries(context, ROOT, SLICE_WORK_LIMIT);
-      paths.addAll(scan.paths);
+      scan.paths.forEach(path -> requests.add(new RepairRequest(path, false)));
       scan.paths.clear();
       if (isFinished) {
         scan = null;
+        recoveries.setUnrepairableBlocks(unrepairableBlockIds);
+        unrepairableBlockIds.clear();
       }
     }
-    return paths.stream().map(RepairChange::new).toList();
+    return requests.stream().map(RepairChange::new).toList();
+  }
+
+  /** Returns whether {@code file} needs a repair, which only its last block can get. */
+  private boolean visitFile(CallContext context, Inode file) {
+    for (int index = 0; index < file.getBlockCount() - 1; index++) {
+      if (hasLostAppend(context, file, index)) {
+        unrepairableBlockIds.add(file.getBlockId(index));
+      }
+    }
+    return needsRepair(context, file);
   }
 
   private static boolean needsRepair(CallContext context, Inode file) {
     return file.getBlockCount() > 0
         && file.getConstruction() == null
-        && ((predatesRollback(context, file)
-                && context.blocks.hasLostAppend(file.getBlockId(file.getBlockCount() - 1)))
+        && (hasLostAppend(context, file, file.getBlockCount() - 1)
             || (!file.isOpen()
                 && context.blocks.hasFailedAppend(file.getBlockId(file.getBlockCount() - 1))));
   }
 
-  private static boolean predatesRollback(CallContext context, Inode file) {
-    int index = file.getBlockCount() - 1;
+  static boolean hasLostAppend(CallContext context, Inode file, int index) {
+    return predatesRollback(context, file, index)
+        && context.blocks.hasLostAppend(file.getBlockId(index));
+  }
+
+  /** Returns whether {@code file} has a last block that {@link #predatesRollback}. */
+  static boolean hasOldStamp(CallContext context, Inode file) {
+    return file.getBlockCount() > 0 && predatesRollback(context, file, file.getBlockCount() - 1);
+  }
+
+  private static boolean predatesRollback(CallContext context, Inode file, int index) {
     return context
         .blocks
         .getGenerationStamps()
@@ -97,7 +142,7 @@ final class RollbackRepair implements BackgroundTask {
     int index = file.getBlockCount() - 1;
     if (index < 0
         || file.getBlockLength(index) >= file.getAttributes().getBlockSize()
-        || !predatesRollback(context, file)
+        || !predatesRollback(context, file, index)
         || !context.blocks.isMissing(file.getBlockId(index))) {
       return;
     }
@@ -132,9 +177,11 @@ final class RollbackRepair implements BackgroundTask {
   /** Repairs a file unless it has changed since the scan. */
   private static final class RepairChange extends GuardedChange {
     private final String path;
+    private final boolean renewsStamp;
 
-    RepairChange(String path) {
-      this.path = path;
+    RepairChange(RepairRequest request) {
+      path = request.path();
+      renewsStamp = request.renewsStamp();
     }
 
     @Override
@@ -143,7 +190,9 @@ final class RollbackRepair implements BackgroundTask {
           new PathLookup(
               Caller.createLocal(context.options.superuser()), ByteString.copyFromUtf8(path));
       Inode file = lookup.resolvePath(context, context.inode);
-      if (file != null && needsRepair(context, file)) {
+      if (file != null
+          && (needsRepair(context, file)
+              || (renewsStamp && !file.isOpen() && hasOldStamp(context, file)))) {
         startTruncation(context, lookup.getPath(), file, edit);
       }
       return Outcomes.EMPTY;

@@ -79,11 +79,14 @@ final class TruncateChange extends PathChange {
     RetainedBlocks retained = findRetainedBlocks(file);
     edit.openFile(file, holder.name(), holder.host());
     edit.truncateBlocks(file.getId(), retained.count());
+    int index = retained.count() - 1;
     if (retained.excessBytes() == 0) {
+      if (index >= 0 && RollbackRepair.hasLostAppend(context, file, index)) {
+        context.rollbackRepair.requestRepair(lookup.getPath());
+      }
       edit.closeFile(file.getId(), timeMillis);
       return Outcomes.TRUE;
     }
-    int index = retained.count() - 1;
     long blockLength = file.getBlockLength(index) - retained.excessBytes();
     // Until the recovery ends, the last block counts as full.
     InodeAttributes attributes = file.getAttributes();

@@ -6,6 +6,7 @@ import io.qjfs.blocks.StoredAddresses;
 import io.qjfs.blocks.StoredProcesses;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** Recoveries that stay pending until the test adds a decision. */
 final class FakeRecoveries implements BlockRecoveries {
@@ -42,6 +43,11 @@ final class FakeRecoveries implements BlockRecoveries {
   @Override
   public int getAttemptCount() {
     return 0;
+  }
+
+  @Override
+  public void setUnrepairableBlocks(Set<Long> blockIds) {
+    throw new UnsupportedOperationException();
   }
 
   @Override

@@ -1,8 +1,10 @@
 package io.qjfs.namespace.recovery;
 
 import io.qjfs.common.Epochs;
+import io.qjfs.namespace.NotReadyException;
 import io.qjfs.namespace.recovery.ModelDataNode.Status;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -14,7 +16,12 @@ import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
 final class ModelCluster implements AutoCloseable {
   static final int STEP_MILLIS = 100;
 
+  interface ClientCall {
+    void run() throws Exception;
+  }
+
   final List<ModelDataNode> nodes = new ArrayList<>();
+  boolean runsBackgroundChanges = true;
   private final List<ByteBuffer> journal = new ArrayList<>();
 
   /** The active is first. */
@@ -104,7 +111,9 @@ final class ModelCluster implements AutoCloseable {
       servers.getLast().replayJournal();
     }
     servers.forEach(server -> server.blocks.runMaintenance());
-    getActive().runBackgroundChanges(STEP_MILLIS);
+    if (runsBackgroundChanges) {
+      getActive().runBackgroundChanges(STEP_MILLIS);
+    }
     nodes.forEach(node -> node.runStep(servers, timeMillis));
   }
 
@@ -112,6 +121,22 @@ final class ModelCluster implements AutoCloseable {
     for (int step = 0; step < seconds * 1000 / STEP_MILLIS; step++) {
       runStep();
     }
+  }
+
+  /** Repeats {@code call} while the active defers it, for up to 10 s, as a real server does. */
+  void runDeferrableCall(ClientCall call) throws Exception {
+    for (int waitedMillis = 0; waitedMillis < 10_000; waitedMillis += STEP_MILLIS) {
+      getActive().allowWaiting(Duration.ofMillis(waitedMillis));
+      try {
+        call.run();
+        return;
+      } catch (NotReadyException _) {
+        runStep();
+      } finally {
+        getActive().forbidWaiting();
+      }
+    }
+    call.run();
   }
 
   void endNodeFaults() {

@@ -34,6 +34,7 @@ final class ModelFile {
   static final long BLOCK_SIZE = 1 << 20;
 
   final String path;
+  String clientName = "writer";
   long blockId;
   List<ModelDataNode> pipeline;
   long syncedLength;
@@ -66,7 +67,7 @@ final class ModelFile {
   private <T> T callAsWriter(Parser<T> parser, String method, String fields) throws Exception {
     return cluster
         .getActive()
-        .callMethod(parser, method, "src: '%s' clientName: 'writer' %s", path, fields);
+        .callMethod(parser, method, "src: '%s' clientName: '%s' %s", path, clientName, fields);
   }
 
   List<ModelDataNode> getNodes(LocatedBlockProto located) {
@@ -106,8 +107,9 @@ final class ModelFile {
         .callMethod(
             FsyncResponseProto.parser(),
             "fsync",
-            "src: '%s' client: 'writer' lastBlockLength: %d",
+            "src: '%s' client: '%s' lastBlockLength: %d",
             path,
+            clientName,
             length);
     journaledLength = length;
   }
@@ -118,7 +120,8 @@ final class ModelFile {
         .callMethod(
             UpdateBlockForPipelineResponseProto.parser(),
             "updateBlockForPipeline",
-            "clientName: 'writer' block {%s}",
+            "clientName: '%s' block {%s}",
+            clientName,
             block)
         .getBlock()
         .getB()
@@ -151,7 +154,7 @@ final class ModelFile {
 
   void updatePipeline() throws Exception {
     var request =
-        UpdatePipelineRequestProto.newBuilder().setClientName("writer").setOldBlock(block);
+        UpdatePipelineRequestProto.newBuilder().setClientName(clientName).setOldBlock(block);
     request.setNewBlock(block.setGenerationStamp(getReplica(0).generationStamp));
     pipeline.forEach(node -> request.addNewNodes(node.getId()));
     cluster
@@ -195,14 +198,34 @@ final class ModelFile {
     pipeline = getNodes(located);
   }
 
+  /** Extends the block to {@code length} and closes the file, as the Java client does. */
+  void appendWithStamp(long length) throws Exception {
+    clientName = "DFSClient_NONMAPREDUCE_1_1";
+    reopenFile();
+    setUpPipeline(pipeline);
+    updatePipeline();
+    syncBytes(length);
+    closeFile();
+  }
+
+  /** Extends the block to {@code length} and closes the file, as the Go client does. */
+  void appendWithoutStamp(long length) throws Exception {
+    clientName = "go-hdfs-1";
+    cluster.runDeferrableCall(this::reopenFile);
+    reopenReplicas();
+    syncBytes(length);
+    closeFile();
+  }
+
   void abandonBlock() throws Exception {
     cluster
         .getActive()
         .callMethod(
             AbandonBlockResponseProto.parser(),
             "abandonBlock",
-            "src: '%s' holder: 'writer' b {%s}",
+            "src: '%s' holder: '%s' b {%s}",
             path,
+            clientName,
             block);
   }
 

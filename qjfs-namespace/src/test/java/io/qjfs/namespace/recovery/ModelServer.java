@@ -149,6 +149,11 @@ final class ModelServer implements AutoCloseable {
     context.setWaitedNanos(duration.toNanos());
   }
 
+  void forbidWaiting() {
+    isWaitingAllowed = false;
+    context.setWaitedNanos(0);
+  }
+
   /** Calls a client method with a request in protobuf text format. */
   <T> T callMethod(Parser<T> parser, String name, String format, Object... arguments)
       throws Exception {

@@ -13,9 +13,11 @@ import io.qjfs.store.BlockConstruction;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.ReportBadBlocksResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ReceivedDeletedBlockInfoProto.BlockStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads and recoveries of blocks whose stamp, state or journaled length misstates their bytes. */
@@ -371,6 +373,98 @@ class OpenBlockScenarioTest extends ModelScenario {
     assertThatThrownBy(file::getLocations).isInstanceOf(NotReadyException.class);
     cluster.advanceSeconds(11);
     assertReadLength(file, 50);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void defersReadDuringTruncationThatFollowsAnotherAtOnce(boolean isFirstResumed) throws Exception {
+    ModelFile file = createClosedFile(3);
+    cluster.nodes.forEach(node -> node.commandDelayMillis = isFirstResumed ? 0 : 11_000);
+    file.truncateFile(60);
+    if (isFirstResumed) {
+      cluster.failOver();
+    }
+    runUntilClosed(file);
+
+    file.truncateFile(50);
+
+    cluster.getActive().allowWaiting(Duration.ZERO);
+    assertThatThrownBy(file::getLocations).isInstanceOf(NotReadyException.class);
+  }
+
+  @Test
+  void recoveryThatFollowsForcedOneAtOnceIsNotForced() throws Exception {
+    ModelFile file = createSyncedFile(1);
+    file.recoverLease();
+    cluster.runStep();
+    forceRecovery(file);
+    runUntilClosed(file);
+    file.reopenFile();
+    file.reopenReplicas();
+    file.syncBytes(SYNCED_LENGTH + 1);
+    file.pipeline.getFirst().stopProcess();
+
+    file.recoverLease();
+
+    assertBlocked(file, "(absent)");
+    cluster.endNodeFaults();
+    assertClosesWithin(30, file, SYNCED_LENGTH + 1);
+  }
+
+  /** Returns in the step that closes {@code file}. */
+  private void runUntilClosed(ModelFile file) throws Exception {
+    for (int step = 0; step < 1000 && !file.isClosed(); step++) {
+      cluster.runStep();
+    }
+    assertThat(file.isClosed()).isTrue();
+  }
+
+  /** A read that overlaps a truncation can fail its checksum, and then reports the old stamp. */
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void keepsReplicaWhoseTruncationFailedAChecksum(boolean isReportedBeforeClose, boolean restarts)
+      throws Exception {
+    ModelFile file = createClosedFile(2);
+    var badBlock = file.getLocations().getLastBlock().toBuilder().removeLocs(1);
+    List<ModelReplica> replicas = List.of(file.getReplica(0), file.getReplica(1));
+    ModelReplica reported = cluster.getNode(badBlock.getLocs(0)).replicas.get(file.blockId);
+    file.truncateFile(50);
+    for (int step = 0; step < 100 && reported.length > 50; step++) {
+      cluster.runStep();
+    }
+    if (!isReportedBeforeClose) {
+      runUntilClosed(file);
+    }
+
+    cluster
+        .getActive()
+        .callMethod(
+            ReportBadBlocksResponseProto.parser(), "reportBadBlocks", "blocks {%s}", badBlock);
+    if (restarts) {
+      restartServers();
+    }
+    cluster.advanceSeconds(120);
+
+    assertThat(file.isClosed()).isTrue();
+    assertThat(file.getLocations().getLastBlock().getCorrupt()).isFalse();
+    assertThat(file.getNodes(file.getLocations().getLastBlock()))
+        .map(node -> node.replicas.get(file.blockId))
+        .containsExactlyInAnyOrderElementsOf(replicas);
+  }
+
+  /** A DataNode can send data from after the truncation with a checksum from before it. */
+  @ExpectedFailure("length of the replica under a running read")
+  void truncationChangesNoReplicaUnderRunningRead() throws Exception {
+    ModelFile file = createClosedFile(1);
+    ModelDataNode location = file.getNodes(file.getLocations().getLastBlock()).getFirst();
+    ModelReplica openedReplica = location.replicas.get(file.blockId);
+
+    file.truncateFile(50);
+    runUntilClosed(file);
+
+    assertThat(openedReplica.length)
+        .as("length of the replica under a running read")
+        .isEqualTo(JOURNALED_LENGTH);
   }
 
   @ExpectedFailure("locations of the closed file")

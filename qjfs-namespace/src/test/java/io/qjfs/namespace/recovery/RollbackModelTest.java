@@ -17,7 +17,7 @@ class RollbackModelTest extends ModelScenario {
   private static final int SEED_COUNT = 100;
   private static final int STEP_COUNT = 30;
 
-  private record Backup(List<ByteBuffer> edits, String content, long generationStamp) {}
+  private record Backup(List<ByteBuffer> edits, String content) {}
 
   private final List<Backup> backups = new ArrayList<>();
 
@@ -26,8 +26,6 @@ class RollbackModelTest extends ModelScenario {
 
   /** The bytes of every replica. Each append writes its own character. */
   private final StringBuilder content = new StringBuilder("-".repeat((int) JOURNALED_LENGTH));
-
-  private long restoredStamp;
 
   static IntStream listSeeds() {
     return IntStream.range(0, SEED_COUNT);
@@ -55,28 +53,17 @@ class RollbackModelTest extends ModelScenario {
   }
 
   private void addBackup() {
-    backups.add(
-        new Backup(
-            cluster.createBackup(),
-            content.toString(),
-            cluster.getActive().getLastBlockStamp("/file")));
+    backups.add(new Backup(cluster.createBackup(), content.toString()));
     readableBackups.add(backups.getLast());
   }
 
   private void appendBytes(ModelFile file, int character, boolean hasNewStamp) throws Exception {
-    file.reopenFile();
+    int length = content.repeat(character, 50).length();
     if (hasNewStamp) {
-      if (file.getReplica(0).generationStamp == restoredStamp) {
-        // The first stamp after a rollback is valid for one length.
-        readableBackups.removeIf(backup -> backup.content().length() != content.length());
-      }
-      file.setUpPipeline(file.pipeline);
-      file.updatePipeline();
+      file.appendWithStamp(length);
     } else {
-      file.reopenReplicas();
+      file.appendWithoutStamp(length);
     }
-    file.syncBytes(content.repeat(character, 50).length());
-    file.closeFile();
   }
 
   private void truncateFile(ModelFile file, Random random) throws Exception {
@@ -105,7 +92,6 @@ class RollbackModelTest extends ModelScenario {
     assertThat(content.toString()).isEqualTo(backup.content());
     readableBackups.clear();
     readableBackups.add(backup);
-    restoredStamp = backup.generationStamp();
     return true;
   }
 }

@@ -19,11 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Files whose replicas have changed after the state to which the namespace returns. */
 class RollbackScenarioTest extends ModelScenario {
   private static void appendAndClose(ModelFile file) throws Exception {
-    file.reopenFile();
-    file.setUpPipeline(file.pipeline);
-    file.updatePipeline();
-    file.syncBytes(SYNCED_LENGTH);
-    file.closeFile();
+    file.appendWithStamp(SYNCED_LENGTH);
   }
 
   private void truncateAndWait(ModelFile file, long length) throws Exception {
@@ -230,6 +226,35 @@ class RollbackScenarioTest extends ModelScenario {
     assertThat(cluster.getActive().readFile(file.path).getModificationTime()).isEqualTo(7);
   }
 
+  /** The first holder has missed the lost append, so the block needs no repair. */
+  @ParameterizedTest
+  @ValueSource(longs = {SYNCED_LENGTH, SYNCED_LENGTH - 1})
+  void offersNoLateReplicaOfLostAppendWithoutStamp(long newLength) throws Exception {
+    ModelFile file = createClosedFile(2);
+    ModelDataNode firstHolder = file.pipeline.getFirst();
+    ModelDataNode lateHolder = file.pipeline.getLast();
+    int editCount = cluster.getEditCount();
+    stopOtherNodes(lateHolder);
+    file.appendWithoutStamp(SYNCED_LENGTH);
+    cluster.beginRollback(editCount);
+    stopOtherNodes(firstHolder);
+    file.appendWithoutStamp(newLength);
+    assertThat(file.readLength()).isEqualTo(newLength);
+
+    stopOtherNodes(lateHolder);
+    lateHolder.status = ModelDataNode.Status.RUNNING;
+    cluster.advanceSeconds(60);
+
+    assertUnreadable(file);
+  }
+
+  private void stopOtherNodes(ModelDataNode runningNode) {
+    cluster.nodes.stream()
+        .filter(node -> !node.equals(runningNode))
+        .forEach(ModelDataNode::stopProcess);
+    cluster.advanceSeconds(OUTAGE_SECONDS);
+  }
+
   @Test
   void readerStartsTheTruncationAndGetsNoExtendedReplica() throws Exception {
     ModelFile file = createClosedFile(2);
@@ -271,6 +296,34 @@ class RollbackScenarioTest extends ModelScenario {
     cluster.advanceSeconds(40);
     server.callMethod(ConcatResponseProto.parser(), "concat", concat);
     assertThat(file.getLength()).isEqualTo(JOURNALED_LENGTH + 1);
+  }
+
+  @Test
+  void stopsScanningForExtendedBlockUntilItIsTheLastOne() throws Exception {
+    ModelFile file = createClosedFile(2);
+    var source = new ModelFile(cluster, "/source", 2);
+    source.createReplicas();
+    source.syncBytes(1);
+    source.closeFile();
+    cluster
+        .getActive()
+        .callMethod(ConcatResponseProto.parser(), "concat", "trg: '/file' srcs: '/source'");
+    int editCount = cluster.getEditCount();
+    truncateAndWait(file, JOURNALED_LENGTH);
+    appendAndClose(file);
+    cluster.rollBack(editCount);
+
+    // Without background changes, a request for a scan stays pending.
+    cluster.runsBackgroundChanges = false;
+    cluster.advanceSeconds(OUTAGE_SECONDS);
+    assertThat(cluster.getActive().blocks.findRecoveries().pollLostAppends())
+        .as("another scan is requested")
+        .isFalse();
+
+    cluster.runsBackgroundChanges = true;
+    file.truncateFile(JOURNALED_LENGTH);
+    cluster.advanceSeconds(10);
+    assertRepaired(file, JOURNALED_LENGTH);
   }
 
   @Test
