@@ -10,64 +10,101 @@ import java.util.SequencedMap;
  * <p>The Go client appends without a new stamp, and closes the file even if its pipeline setup has
  * failed. A DataNode copies no open replica, and serves none after its restart. Only an append that
  * adds bytes finalizes them, so the append has failed if the block keeps its stamp and length.
+ *
+ * <p>A RECEIVING entry of the original write looks the same if it is resent, or if a full report
+ * has overtaken it. Its RECEIVED entry then follows before the node's second heartbeat.
  */
 final class FailedAppends {
-  private static final int MAX_BLOCK_COUNT = 1 << 15;
+  private static final int MAX_REPLICA_COUNT = 1 << 15;
+  private static final int CONFIRMING_HEARTBEAT_COUNT = 2;
 
-  private record BlockVersion(long blockId, long generationStamp, long length) {
-    static BlockVersion fromBlock(BlockRecord block) {
-      return new BlockVersion(block.blockId, block.generationStamp, block.length);
+  private record OpenReplica(StorageNode node, long blockId, long generationStamp, long length) {
+    static OpenReplica fromBlock(StorageNode node, BlockRecord block) {
+      return new OpenReplica(node, block.blockId, block.generationStamp, block.length);
+    }
+  }
+
+  /** The node's heartbeat count at the report, and the last epoch that has polled the replica. */
+  private record Observation(long heartbeatCount, long epoch) {}
+
+  /** Oldest first. */
+  private final SequencedMap<OpenReplica, Observation> observations = new LinkedHashMap<>();
+
+  /** Lets incremental reports skip the lock. */
+  private volatile boolean isEmpty = true;
+
+  /** Records that {@code replica}, with its last reported length, is open. */
+  synchronized void addReplica(BlockRecord block, Replica replica) {
+    observations.putIfAbsent(
+        new OpenReplica(replica.node, block.blockId, replica.generationStamp, replica.length),
+        new Observation(replica.node.getReports().getHeartbeatCount(), StorageNode.NO_EPOCH));
+    isEmpty = false;
+    if (observations.size() > MAX_REPLICA_COUNT) {
+      observations.pollFirstEntry();
     }
   }
 
   /**
-   * The versions with a reopened replica, oldest first, and the last epoch that has polled each.
+   * Drops the finalized replicas of {@code batch} from {@code startIndex} until {@code endIndex}.
    */
-  private final SequencedMap<BlockVersion, Long> epochsByVersion = new LinkedHashMap<>();
-
-  /** Records that {@code replica}, with its last reported length, is open. */
-  synchronized void addReplica(BlockRecord block, Replica replica) {
-    epochsByVersion.putIfAbsent(
-        new BlockVersion(block.blockId, replica.generationStamp, replica.length),
-        StorageNode.NO_EPOCH);
-    if (epochsByVersion.size() > MAX_BLOCK_COUNT) {
-      epochsByVersion.pollFirstEntry();
+  void removeFinalizedReplicas(StorageNode node, ReplicaBatch batch, int startIndex, int endIndex) {
+    for (int i = startIndex; i < endIndex && !isEmpty; i++) {
+      if (batch.getState(i) == ReplicaState.FINALIZED) {
+        removeReplica(
+            new OpenReplica(node, batch.blockIds[i], batch.generationStamps[i], batch.lengths[i]));
+      }
     }
   }
 
-  synchronized boolean containsBlock(BlockRecord block) {
-    return block.isComplete() && epochsByVersion.containsKey(BlockVersion.fromBlock(block));
+  boolean containsBlock(BlockRecord block) {
+    return !isEmpty
+        && block.isComplete()
+        && block.countReplicas(replica -> isConfirmed(OpenReplica.fromBlock(replica.node, block)))
+            > 0;
   }
 
-  /** Drops outdated versions. Returns whether a failed append is new to {@code epoch}. */
+  /** Drops outdated replicas. Returns whether a failed append is new to {@code epoch}. */
   boolean pollFailures(BlockIndex index, long epoch) {
     BlockRecord block = new BlockRecord();
     boolean hasNewFailure = false;
-    for (BlockVersion version : getVersions()) {
-      if (!index.snapshotBlock(version.blockId(), block)
+    for (OpenReplica replica : getReplicas()) {
+      if (!index.snapshotBlock(replica.blockId(), block)
           || block.isUnderRecovery()
-          || (block.isComplete() && !version.equals(BlockVersion.fromBlock(block)))) {
-        removeVersion(version);
-      } else if (block.isComplete() && block.hasRepairSource()) {
-        hasNewFailure |= tryChangeEpoch(version, epoch);
+          || (block.isComplete()
+              && !replica.equals(OpenReplica.fromBlock(replica.node(), block)))) {
+        removeReplica(replica);
+      } else if (containsBlock(block) && block.hasRepairSource()) {
+        hasNewFailure |= tryChangeEpoch(replica, epoch);
       } else {
         // No repair can start until the append has ended and a holder is present.
-        tryChangeEpoch(version, StorageNode.NO_EPOCH);
+        tryChangeEpoch(replica, StorageNode.NO_EPOCH);
       }
     }
     return hasNewFailure;
   }
 
-  private synchronized List<BlockVersion> getVersions() {
-    return List.copyOf(epochsByVersion.keySet());
+  private synchronized boolean isConfirmed(OpenReplica replica) {
+    Observation observation = observations.get(replica);
+    return observation != null
+        && replica.node().getReports().getHeartbeatCount() - observation.heartbeatCount()
+            >= CONFIRMING_HEARTBEAT_COUNT;
   }
 
-  private synchronized void removeVersion(BlockVersion version) {
-    epochsByVersion.remove(version);
+  private synchronized List<OpenReplica> getReplicas() {
+    return List.copyOf(observations.keySet());
   }
 
-  private synchronized boolean tryChangeEpoch(BlockVersion version, long epoch) {
-    Long oldEpoch = epochsByVersion.replace(version, epoch);
-    return oldEpoch != null && oldEpoch != epoch;
+  private synchronized void removeReplica(OpenReplica replica) {
+    observations.remove(replica);
+    isEmpty = observations.isEmpty();
+  }
+
+  private synchronized boolean tryChangeEpoch(OpenReplica replica, long epoch) {
+    Observation observation = observations.get(replica);
+    if (observation == null || observation.epoch() == epoch) {
+      return false;
+    }
+    observations.put(replica, new Observation(observation.heartbeatCount(), epoch));
+    return true;
   }
 }

@@ -45,7 +45,12 @@ final class ReplicaUpdater {
     // The shared counter changes once per batch, so each thread may exceed the limit by one batch.
     int newDeferredCount = 0;
     for (int i = 0; i < batch.count; i++) {
+      int startIndex = i;
       i = standardRows.markFinalizedReplicas(node, batch, i, lastBlockId);
+      if (!isFullReport) {
+        context.failedAppends.removeFinalizedReplicas(
+            node, batch, startIndex, Math.min(i + 1, batch.count));
+      }
       if (i == batch.count) {
         break;
       }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.qjfs.common.ExpectedFailure;
 import io.qjfs.namespace.NotReadyException;
 import java.time.Duration;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ReceivedDeletedBlockInfoProto.BlockStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -219,6 +220,27 @@ class WriterScenarioTest extends ModelScenario {
     cluster.endNodeFaults();
     file.recoverLease();
     assertClosesWithin(10, file, SYNCED_LENGTH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsStampAfterResentReportsOfWrite(boolean hasAppend) throws Exception {
+    ModelFile file = createClosedFile(3);
+    if (hasAppend) {
+      file.reopenFile();
+      file.reopenReplicas();
+      file.syncBytes(SYNCED_LENGTH);
+      file.closeFile();
+    }
+    cluster.advanceSeconds(4);
+    long stamp = cluster.getActive().getLastBlockStamp(file.path);
+
+    file.pipeline.forEach(node -> node.reportChange(file.blockId, BlockStatus.RECEIVING));
+    cluster.advanceSeconds(2);
+    file.pipeline.forEach(node -> node.reportChange(file.blockId, BlockStatus.RECEIVED));
+    cluster.advanceSeconds(30);
+
+    assertThat(cluster.getActive().getLastBlockStamp(file.path)).isEqualTo(stamp);
   }
 
   @Test
