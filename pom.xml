@@ -15,19 +15,22 @@
     <module>qjfs-journal</module>
     <module>qjfs-checkpoint</module>
     <module>qjfs-store</module>
-    <module>qjfs-hdfs-protocol</module>
+    <module>qjfs-rpc</module>
     <module>qjfs-blocks</module>
     <module>qjfs-namespace</module>
     <module>qjfs-server</module>
-    <module>qjfs-simulation</module>
-    <module>qjfs-client</module>
-    <module>qjfs-storage-sim</module>
-    <module>qjfs-harness</module>
-    <module>qjfs-bench</module>
-    <module>qjfs-fault-tests</module>
     <module>qjfs-cli</module>
-    <module>qjfs-system-tests</module>
-    <module>qjfs-contract-tests</module>
+    <module>qjfs-import</module>
+    <module>qjfs-client</module>
+    <module>testing/qjfs-simulation</module>
+    <module>testing/qjfs-storage-sim</module>
+    <module>testing/qjfs-harness</module>
+    <module>testing/qjfs-bench</module>
+    <module>testing/qjfs-fault-tests</module>
+    <module>testing/qjfs-local-cluster</module>
+    <module>distribution</module>
+    <module>testing/qjfs-system-tests</module>
+    <module>testing/qjfs-contract-tests</module>
   </modules>
 
   <properties>
@@ -163,7 +166,15 @@
   <build>
     <pluginManagement>
       <plugins>
-        <plugin><artifactId>maven-compiler-plugin</artifactId><version>3.16.0</version></plugin>
+        <plugin>
+          <artifactId>maven-compiler-plugin</artifactId>
+          <version>3.16.0</version>
+          <configuration>
+            <!-- Each javac process is too short to repay the optimizing compiler. -->
+            <compilerArgs><arg>-J-XX:TieredStopAtLevel=1</arg><arg>-J-XX:+UseSerialGC</arg><arg>-J-Xms256m</arg></compilerArgs>
+            <fork>true</fork>
+          </configuration>
+        </plugin>
         <plugin><artifactId>maven-resources-plugin</artifactId><version>3.5.0</version></plugin>
         <plugin><artifactId>maven-jar-plugin</artifactId><version>3.5.1</version></plugin>
         <plugin>
@@ -209,8 +220,7 @@
               <execution>
                 <id>default-compile</id>
                 <configuration>
-                  <fork>true</fork>
-                  <compilerArgs>
+                  <compilerArgs combine.children="append">
                     <!-- Hadoop's classes refer to annotations that servers exclude: -classfile. -->
                     <arg>-Xlint:all,-processing,-classfile,-serial,-options,-path</arg>
                     <arg>-Werror</arg>

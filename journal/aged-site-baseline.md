@@ -1,5 +1,7 @@
 # The aged site at full size, before tuning
 
+> **Superseded in part** by [full-size-tuning.md](full-size-tuning.md). These runs preceded all tuning for the aged site.
+
 **Problem.** The [aged site](aged-site.md) had never run at full size, and CPU placement had not been compared with its absence there.
 
 ## Method

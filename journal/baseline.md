@@ -1,8 +1,8 @@
 # The baseline
 
-The tag `baseline` is commit 9518543, an early commit on which `bin/qjfs demo` and
+The baseline is commit 9518543, an early commit on which `bin/qjfs demo` and
 `bin/qjfs bench failover-kill --scale 0.01` pass. The first figures were taken just before it, on
-274f898 with 32 cores: stalls of 1,188, 1,188 and 1,217 ms, and 51 s for the demo. The tag moved
+274f898 with 32 cores: stalls of 1,188, 1,188 and 1,217 ms, and 51 s for the demo. The baseline moved
 because 9518543 bounds the length of written files, which changes the workload.
 
 ## Against a411177

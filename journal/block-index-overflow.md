@@ -19,8 +19,17 @@ Calculated; only the chosen ones were built.
 | One arena per page of slots | Payload, less 2 | Every growth copies an arena under 512 row locks |
 | **A handle in the row, records in size classes** | Payload | No header, no resize, one dependent cache miss |
 
-Ten replica codes, a 63-bit stamp, a length and a lap are 265 bits, so no layout keeps every combination within 32 bytes.
-Ours passes 32 when a block has both its own stamp and a replication of about 7 or more, and reaches 41 at worst for the two.
+**No layout keeps every block within 32 bytes.** A set of `r` holders among `n` nodes needs log2 C(n, r) bits, besides the stamp, the length
+and the wrap count (formerly "lap") of the ID. The lower bounds in bytes are:
+
+| Replication | 7 | 10 | 20 | 512, the limit |
+|---|---|---|---|---|
+| What the formats allow: 16,383 nodes, and 63 + 48 + 29 bits | 28.2 | 32.3 | 44.9 | 428 |
+| The aged site: 4,000 nodes, and 36 + 28 + 17 bits | 19.1 | 22.4 | 32.4 | 285 |
+
+Ours passes 32 when a block has both its own stamp and a replication of about 7 or more, and reaches 41 at worst up to replication 10.
+The gap to the bound buys aligned 16-bit codes, which a report replaces with one store while readers take no lock. On the aged site, fewer than
+3 blocks in 10,000 have both properties, so closing it would save less than 3 MB of 14.7 GB (calculated). It was not built.
 
 | Blocks without a slot | Bytes per block | Verdict |
 |---|---|---|
@@ -96,3 +105,6 @@ two shorter runs had the same start with replication 2, which allocates nothing 
   | Scattered runs of four | 2.2; 2.6; 2.3 | 5.7; 5.9; 5.1 | 3.7; 3.6; 3.3 |
 
   The remaining factor of about 1.5 was not profiled.
+
+Rehashing a sparse segment waited for one cache miss per layer. With a loop of loads before it, 40 million imported blocks load in 10.7, 9.3 and
+10.2 s instead of 15.7, 13.9 and 15.3 (four threads, alternating runs).

@@ -1,5 +1,7 @@
 # Block index and full reports
 
+> **Superseded in part** by [block-index-overflow.md](block-index-overflow.md). The side table on the heap was replaced.
+
 ## Problem
 
 1.1 billion blocks with 3.3 billion locations must fit in about 11 GiB, and all reports should be

@@ -93,3 +93,70 @@ always journals a length.
 - **Counting holders without a replica proves nothing after a power failure.** One of them must now have run since the
   allocation, as seen by the active that allocated the block. The cost: an unwritten block with an absent target stays open if a
   takeover lies between its allocation and its recovery.
+
+## A finalized replica without a witness
+
+A shortened finalized replica still won if no other holder answered. Five cases of `RecoveryScenarioTest` failed first. One of them
+was new: a replica that an earlier attempt had finalized, and a power failure had then shortened.
+
+The server must know whether the reporting process finalized the replica itself.
+
+| Option | Verdict |
+|---|---|
+| Compare the block ID with the server's last one at the node's registration | Unsafe on a standby, whose replay lags. It also says nothing about an append. |
+| A replica state "first seen in a full report" | Exact, but the 16-bit code has no free bit, and a copied index would have to carry it. |
+| Journal each DataNode's RPC client ID | Survives a restart of the servers, but needs an edit per registration. |
+| **Keep the highest block ID and stamp in the node's first report after each registration** | Chosen. A replica above either did not exist then. It needs two numbers per node, and no order between reports and edits. |
+
+After the servers restart, this distrusts every finalized replica of an open block. For an `append` that has not written yet, which
+can last for hours, one dead holder would then block the recovery. The journal now marks such a block until `updatePipeline` or `fsync`.
+The other finalized replicas of open blocks exist for the milliseconds before `complete` or `addBlock`, so they may wait.
+
+A first version let any finalized replica confirm a length. A client that appends without a new stamp leaves index entries with the
+old length, so a confirming replica must now have the journaled length. The model test now shortens finalized replicas too. It showed that
+readers take the length from such a replica. Omitting it would make a stock client read the block as empty if the other holders
+have lost theirs, so at first it was only listed last. The independent check then read less than the journaled length from Apache DataNodes.
+It is now omitted if another is longer, and the block gets no location while another holder's length is unknown. Listing only the other holders
+then was wrong: the model read 0 bytes when the absent one returned without its replica. Seeds 10 and 314 failed because of the test's own oracle.
+
+## Takeovers
+
+A new active gave every recovery a new ID, so each holder that had finished needed another heartbeat. It now keeps the ID if a holder has
+reported a replica with that stamp, and counts the report as its result. Keeping every ID was rejected: a DataNode refuses an ID that
+it has seen, so an empty replica would cost a timeout.
+
+Three Apache DataNodes on 8 cores, with heartbeats 1 s apart; 10 truncations and 10 lease recoveries. The active was killed 0.2 s after the
+first holder had finished.
+
+| Three runs | Until all are closed, s | A concurrent `close()`, ms |
+|---|---|---|
+| No takeover | 3.01, 3.09, 3.08 | 21, 18, 14 |
+| New ID | 4.07, 4.04, 4.08 | 85, 64, 46 |
+| Same ID | 3.01, 3.03, 3.07 | 71, 58, 67 |
+
+When all three heartbeats and the kill coincided, both variants took up to 6.1 s. Commands travel only in heartbeat replies, so a holder whose
+heartbeat falls into the takeover waits for its next one. Closing without it would leave one valid replica.
+
+## Memory
+
+A blocked recovery with four holders keeps 1,046 bytes on the heap, and 177 more per further holder. Lease expiry cannot be refused, and
+a fixed number of attempts would let one user's blocked recoveries starve all others. Every open file therefore reserves this memory,
+which halves the number of open files that fit.
+
+## Reads of open blocks
+
+An independent check with real DataNodes found two defects that the model had accepted.
+
+| Finding | Why the model missed it | Change |
+|---|---|---|
+| After a restart of both servers, 420 of 420 waiting reads of a synced open file failed. For 2 s its holders had registered but not reported, so the block had no location. | It allowed any read to fail. We had assumed that a stock client asks again. | Every read without a location waits. Waiting only for unreported holders had missed running recoveries. |
+| A reader got its locations while a holder was down, and then took the length of its shortened, finalized replica. | It got locations and read in one step. | No server can see this. DataNodes now get `dfs.datanode.synconclose`, and a block that an append has only reopened has its journaled length. |
+
+The same check lost a block because a finished transfer was remembered for two minutes, and suppressed the next one when its target no longer had the
+replica. `PendingTransfers` now drops a target once it has reported.
+
+It then lost a second block. A new active closed a file with the one holder that had already executed the recovery, while the other two, whose locations it
+had copied, were still being asked for a report. Its one copy went to a node that was restarting, and suppressed all others. We had treated further results
+as a mere saving. A recovery now waits for responsive holders, and a transfer counts only its own target, until either end registers again.
+
+With `synconclose`, 300 new files survived a simulated power failure of all DataNodes. A file of 1 MiB took 86 to 96 ms instead of 58 to 77, on loop devices.

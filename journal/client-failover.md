@@ -1,5 +1,7 @@
 # How clients leave a frozen server
 
+> **Superseded in part** by [pause-detection.md](pause-detection.md). A watchdog now resets the connections of a paused server.
+
 ## The stock client's timeout
 
 The obvious setting is `ipc.client.rpc-timeout.ms=1000` with a ping every 500 ms. Hadoop reuses that
@@ -27,6 +29,16 @@ for 2 s, and it left DataNodes and YARN clients with neither pings nor a timeout
 | Hadoop's timeouts with nine more attempts (chosen) | With a base of 1 ms, attempts 10 to 24 have Hadoop's default sleeps, so no cluster loses time to recover. 24 timeouts of 2 minutes stay below the hour. |
 
 A killed server is left at once with any of these. For a silent one, users choose `--fast-failover` or the provider.
+
+## From 1 s to 400 ms
+
+A stock client leaves a lost machine only by its timeout, and at full size 10,000 of them needed 130 to 220 ms more. A stall of 600 ms
+therefore needs 400. The servers' keep-alive intervals shrank to match. Local clusters keep 1 s, because `dfsadmin` does not retry and
+their cold servers share few cores. The provider's own timeout fell from 2 s to 1 s, because forwarding starts after two timeouts.
+
+A DataNode's timeout fell from 60 s to 15 s. TCP doubles its retransmission interval during a partition, so nodes returned late.
+After `gray-failure-storage --seconds 35` with 400 simulated nodes, the server was ready again in 21.0, 20.9 and 21.2 s with the old
+value, and in 1.1, 1.1 and 5.5 s with the new one.
 
 ## Long calls
 
@@ -64,3 +76,9 @@ of client, on an otherwise idle local cluster with default settings on 8 cores.
 
 Thousands of simultaneous Kerberos handshakes have not been measured. Hadoop's client sleeps for up
 to five seconds if a server fails in the middle of a Kerberos handshake.
+
+## Threads that share a connection
+
+Hadoop opens a connection under its lock. After a failure, each thread that waited for the lock opens another to the same server. With Kerberos, 22 threads
+of a stock client therefore needed 5 to 9 s to leave a frozen container, whose kernel still accepts. No setting changes that. The provider now refuses
+a server for 200 ms after it has left it. Before, the 24 threads of `SilentHandshakeTest` opened 22 connections, and the test took 4.4 s instead of 1.7.

@@ -50,6 +50,9 @@ and the local launcher showed it as `up`.
   instead, so two tests that tailed a single journal server now start with a known ID.
 - **The only ID among a majority of answers is the right one.** In 2 of 20,000 seeds, a standby tailed a disk of another format,
   because the other answer had no ID. The only ID now counts once every server has answered, and "no ID" only on an open connection.
+- **An open connection keeps "no ID" current.** In seed 84607, a standby was isolated during the first claim and never saw its
+  connections close. It combined two old "no ID" answers with a foreign disk's ID. "No ID" now counts only once the server has answered
+  a probe that was sent after the ID was heard, and a server tells every remaining client when it gets an ID. The checkpoint loader asks twice.
 - **A stalled first writer is harmless.** In seed 101882 it reconnected and stored its superseded nonce on two formatted disks, which
   were then refused. A writer without a final ID now gives up its epoch when a connection closes.
 - **One state file suffices.** If the newer copy is damaged, the older one would present a full log without an ID. Both are written.
@@ -62,3 +65,5 @@ only: a random restore loses acknowledged changes, which every invariant forbids
 ## Remaining limits
 
 - Two formats by releases 0.1.0 or 0.2.0 have the same identity.
+- If the first start is interrupted and the only disks with its ID are then replaced, the next writer draws another. A returning old
+  disk is refused like that of another format, until it is emptied (2 of 60,000 seeds). The simulation now does that.

@@ -102,7 +102,8 @@ It then read each later change as it landed. It found no defect in the parallel 
 
 ## Not fixed
 
-These come from reading the code; none was reproduced.
+These come from reading release 0.2.0; none was reproduced then. [Replica exclusions](replica-exclusions.md) and the
+[caveat review](caveat-review.md) have since fixed the second item, and CPU placement is now an [experiment](../experiments/cpu-placement/README.md).
 
 - An edit, or a read of a block with an unreadable replica, can wait for a low-priority report thread that holds its row.
 - As in HDFS, `reportBadBlocks` needs no permission, and `getBlockLocations` reveals whether a file exists below a directory

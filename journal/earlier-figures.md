@@ -1,5 +1,7 @@
 # Earlier figures
 
+> **Superseded in part** by [figures-0.2.0.md](figures-0.2.0.md). These runs preceded release 0.2.0.
+
 These preceded [placement pauses](placement-pauses.md) and [parallel replay](parallel-replay.md).
 [docs/performance.md](../docs/performance.md) has the current ones.
 
@@ -61,9 +63,9 @@ These were measured at full size **only for release 0.1.0** (commit dea8df8), on
 ### By scale, and against the baseline
 
 These are the stalls of `bin/qjfs bench steady handover failover-kill --scale 0.01 --seconds 5`,
-which ran alternately with the tag `baseline`. Each commit ran its own driver.
+which ran alternately with the baseline, commit 9518543. Each commit ran its own driver.
 
-| In run order | `baseline` | 2b94bf3 |
+| In run order | 9518543 | 2b94bf3 |
 |---|---|---|
 | Stall after a kill, ms (target 150: missed) | 1,188; 1,239; 1,225 | 467; 162; 255 |
 | Stall in a handover, ms | 1,003; 760; 851 | 160; 142; 375 |
@@ -74,7 +76,7 @@ which ran alternately with the tag `baseline`. Each commit ran its own driver.
 ### With and without CPU placement
 
 The full-size runs alternated with runs in which no process used
-[CPU placement](../docs/architecture.md#cpu-placement). It shortens ordinary calls, and lengthens the stalls.
+[CPU placement](../experiments/cpu-placement/README.md). It shortens ordinary calls, and lengthens the stalls.
 
 | Without placement | Runs |
 |---|---|

@@ -34,7 +34,14 @@ Only a call that a server reads in the standby role is forwarded. Calls can also
 attempts of one call, which would look like a return. A standby therefore records no rejection until it has seen one lease holder in
 ten status updates. Updates, unlike a clock, do not advance during a pause.
 
+## 5,000 clients at once
+
+With half of 10,000 clients cut off, some calls took 4.4 s. Two rejected calls with one cache index evicted each other at every return.
+With sets of eight entries, the slowest calls took 1.6, 1.5 and 1.7 s, and 2.3, 2.2 and 2.4 s with the provider. No call failed.
+
+`normalServiceMs` is still the whole fault, because each new client that is cut off needs two timeouts. Clients with Hadoop's default timeouts
+waited until the fault ended.
+
 ## Not done
 
-The throughput of the forwarded path was not measured. Neither was a planned failover in which the former active forwards while its
-clients move gradually; the preconnecting handover is unchanged.
+The throughput of the forwarded path was not measured. It [lost as a way to hand over](planned-handover.md).

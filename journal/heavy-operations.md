@@ -56,3 +56,10 @@ compare the digests before the subtree is freed.
 The slowest call was again `complete`. 11% of the samples in the simulator's loops were the collector committing heap
 memory: each node allocated a dense bitmap of removed replicas, up to 100 KB. The bitmaps are now sparse.
 A gain was not shown: the later run had 4,000 nodes and a slower host, and its slowest call took 293 ms.
+
+## The aged site
+
+`heavy-operations --scale 0.1 --load 0.1 --storage-nodes 400` on 8 cores, three runs, the last with a profiler. With the
+[summary shortcut](subtree-permissions.md#group-readable-trees), a non-superuser's summary of 40 million inodes took 31, 40 and 37 ms.
+The slowest other call took 94, 125 and 99 ms, and read p99 was 25, 18 and 28 ms, against 8, 5 and 6 ms in `steady`. One run without the
+checkpoint had 17 against 11 ms. The rest of the increase was not isolated.

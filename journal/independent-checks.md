@@ -1,6 +1,6 @@
 # Independent checks of the fixes since 0.2.0
 
-Three models that had written none of the code followed the defects' steps on real processes and read the changes.
+Five models that had written none of the code followed the defects' steps on real processes and read the changes, in three rounds.
 
 ## Found and fixed
 
@@ -11,7 +11,7 @@ Three models that had written none of the code followed the defects' steps on re
 | `qjfs data-node` exited when its registration was refused. The fix has no test. | A DataNode with a new UUID |
 | A standby tailed a disk of another format; a stalled first writer stored a superseded ID | 20,000 simulation seeds ([cluster-identity.md](cluster-identity.md)) |
 
-## Not fixed
+## Left open by the first round, and fixed before the third
 
 1. **A forgotten incarnation.** Force a claim with some servers excluded, then force another on servers that never saw the first.
    Return the first group without renaming its directories. If its random incarnation is the higher one, it outranks the current
@@ -34,7 +34,7 @@ Three models that had written none of the code followed the defects' steps on re
 
 ## Changed tests
 
-The checker judged these weaker than before, and they need replacements:
+The checker judged these weaker than before, and the second round accepted their replacements:
 
 | Test | What it no longer checks |
 |---|---|
@@ -43,10 +43,20 @@ The checker judged these weaker than before, and they need replacements:
 | `MemoryLimitTest` | That the first create after the failover is refused; it allows 32 |
 | `RateSearchTest` | Its time bound doubled. |
 
-It accepted the other changes that it read. It did not review `NodeIdentityTest`, or that the simulation now ignores flipped bits in
-rollback copies.
+## Second and third rounds
 
-## Not checked independently on real processes
+They used the installed package, Apache DataNodes, stock clients and an MIT KDC, and included a rolling upgrade with Kerberos.
 
-The member list, the permission and group fixes, unknown block counts, replica exclusions, storage types, Kerberos with DataNodes,
-the descriptor limit and `saveNamespace` have only their authors' tests.
+| Finding | Origin |
+|---|---|
+| Two disks voted as one journal server after a replacement at another address, and an acknowledged change was lost. | Only member IDs were compared. |
+| `force-claim` advised continuing from a forgotten incarnation, which lost current changes. | The first fix ordered only logs, not namespace states. |
+| Reads of an open file ended early without an error: with shortened replicas, and between a holder's registration and its report. | We had called the window unavoidable; most of it was not. |
+| A server with an empty disk was ready before it had a checkpoint. Replacing the second disk then lost the whole namespace. | Introduced by the peer copy |
+| Renames nested directories 300,000 deep, and one listing then exhausted the heap of both servers. | Paths were built without a bound. |
+| A local account escaped a group's denial after a restart during a name service outage. | A documented caveat |
+| The under-replicated count was 0 during deletions; a corrupt replica was offered again after a failover; idle connections blocked `/ready`. | |
+| A failing seed was answered by weakening an assertion. Restoring it showed a real defect. | Review of the changed tests |
+
+Limits that remain, each in the docs: a power loss takes the last audit entries, and a reader that already has its locations can
+get a short length from a DataNode that lost bytes in a power failure.

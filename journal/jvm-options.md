@@ -30,7 +30,7 @@ argued, not measured, and it was wrong: G1 paused for 3 to 18 ms at a tenth of t
 ## The four JIT options
 
 [standby-warm-up.md](standby-warm-up.md) introduced them. An attempt to measure each alone ended after one pair
-of runs, because a run takes 140 s. **There is no verdict, and all four remain.**
+of runs, because a run takes 140 s. It gave no verdict.
 
 The machine had 8 cores: 0 to 4 for the namespace and journal servers, 5 to 7 for the driver and the simulator.
 Only the servers' options varied, through `QJFS_NAMESPACE_SERVER_OPTS` and `QJFS_JOURNAL_SERVER_OPTS`.
@@ -47,4 +47,24 @@ qjfs bench steady failover-kill handover --scenario-seconds steady=8,failover-ki
 
 The takeover and handover stalls favor the trap limits, as the earlier single runs did, and the rejoin stall does not.
 CPU use includes polling, which can hide a difference. `-XX:-UseTypeSpeculation` and `-XX:NmethodSweepActivity=0`
-have never been measured alone. The second needs a standby that has been idle for many collections.
+were not measured. The second needs a standby that has been idle for many collections.
+
+### Each option alone
+
+[compare.py](../experiments/jit-options/README.md) needs 13 to 35 s per kill, with the same division of cores. The table has the slowest
+call from a kill until the next, in ms, on the aged site with 400,000 inodes. Only the new active's options varied.
+
+| Variant | Fast host, load 0.1 | Slow host, load 0.08 | Decision |
+|---|---|---|---|
+| All four | 17; 18; 26 | 66; 218; 329 | |
+| Without `PerBytecodeTrapLimit=0` | 16; 22 | 114; 158; 161 | Removed |
+| Without `-UseTypeSpeculation` | 14; 25 | 177; 225; 279 | Removed |
+| Without `PerMethodTrapLimit=0` | 15; 33 | 126; 436; 529 | Kept |
+| Without either trap limit | 16; 36 | | |
+
+**The gain of `PerMethodTrapLimit=0` is within the spread here too.** We kept it because both medians and all four earlier comparisons
+of takeover stalls favor it, the earlier ones by 1.5 to 2.2 times. The deciding measurement is at the site's load on 32 cores, and was
+not made. A run at load 0.35 overloaded 8 cores in every variant. [Separate machines](special-mechanisms.md#permethodtraplimit0) later gave the verdict.
+
+`NmethodSweepActivity=0` stays. By default the JVM computed a timeout of about an hour for unused code, which no benchmark reaches. With
+that timeout 500 times shorter (`=2000`), 30 collections left 489 of a warm standby's 2,420 optimized methods. With `=0` they left all.

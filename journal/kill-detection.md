@@ -44,7 +44,17 @@ last thread has exited. They need several calls now, still without native code o
 `poll`, `shutdown` of the listeners and journal connections, `close_range` and `_exit`. Nothing is paid per
 connection. If the holders are killed too, as by the OOM killer, the sockets close serially as before.
 
-We did not measure this change by itself; [reconnection](reconnection.md) has the combined figures.
+`experiments/close-time` measured the holders alone. An idle cluster with servers of 2.2 GiB had six cores, and a client with 10,000
+connections the other two. Settings alternated on each of three virtual machines. Times are ms after the signal.
+
+| Holders | First connection | Last connection |
+|---|---|---|
+| None | 144, 149, 202, 157 | 275, 288, 423, 326 |
+| One, as a quarter of the cores gave | 1 to 3 | 126, 125, 166, 178, 165 |
+| One for each core (chosen, at most eight) | 2 | 33, 59, 50, 56, 49 |
+
+On one busy machine with eight cores, at load 0.1, a kill stalled calls for 255, 220 and 167 ms with eight holders, and for 198, 306 and
+366 with two.
 
 The first holder blocked every signal on its parent thread, `SIGSEGV` included. That was harmless only
 because the thread never ran compiled code, whose safepoint polls raise it.

@@ -53,10 +53,54 @@ The first form of the last rule refused everybody. A replay keeps the old and th
 once, so `ClientLimitsTest` restarted into a server with more freed memory than the active had ever had, where even a
 user with one file could not create another. Users below 1/64 of the limit are now exempt.
 
+## The sum of the heap bounds
+
+Each module chose its own fraction of the heap or a constant. The fractions alone came to more than 140%. Other bounds were per
+event loop or ignored the heap: each loop could hold one frame of the maximum size, and 40 MiB of parsed objects.
+
+| Option | Assessment |
+|---|---|
+| One pool from which all structures borrow | A shared counter on every call, and a full table of open files would stop block reports. |
+| One fraction per structure | An idle server is 1% of the default heap but a fifth of the smallest, and a request must fit in either. |
+| Each share is given at 256 MiB and at the default, and is linear | Chosen (`HeapShare`). The sum is linear too, so it fits at every size. |
+
+With three copies of the open files, 6 GiB allowed 510,000 of them, and 250,000 once recoveries were charged. That was too few. Timers
+and recoveries exist only once, so the share is now twice the charge, the large fields are charged 1.5 times, and the default
+maximum is 9 GiB, for a million. The default memory limit falls by only 1 GiB, because it no longer deducts the open files twice. The event
+loops of a port now share one budget for large frames, under a lock that small frames never take.
+
+`FullHeapTest` fills the open files, the dictionaries and the four request budgets of a 256 MiB heap, and then writes a checkpoint.
+
+## Replies
+
+The locations of 10,000 blocks with 512 replicas are about 1 GB (calculated), and any user may set that replication. The buffer had no limit.
+
+| Option | Assessment |
+|---|---|
+| Divide a share among the event loops | With 21 loops, the locations of an ordinary file of 10,000 blocks would not fit. |
+| Encode off the heap | It still needs a bound, and the status writer stores into the array. |
+| One budget beyond 1 MiB, returned by the loop's next task (`ReplyBuffer`) | Chosen. An abandoned reply needs no release call. |
+
+## Deep nesting
+
+Renames can nest directories without limit. A path of 76 MB ended both servers when it was listed, so traversals were made to fail at
+16,000 characters. One user could then make `fsck /` fail.
+
+| Option | Assessment |
+|---|---|
+| Refuse the rename | It needs each subtree's height, for which the row has no room. An upper bound would only grow, and refuse valid renames. |
+| Skip the subtree, and say so | `listCorruptFileBlocks` can only list paths, and operators delete them. |
+| Replace the middle of the path by a directory number, and ascend through the parent links | Chosen. If that directory has left the deep subtree between two slices, the subtree is scanned again. |
+
+Permission walks still fail there. Whoever can nest the directories can also make such a walk fail with `chmod`.
+
 ## Not solved
 
-- Each heap bound holds alone, but their sum exceeds the heap: three copies of the open files, four request budgets
-  and the dictionaries, all full at once.
+- The factors between counted and used bytes are estimates from the code, except for open files. Deferred replicas are counted
+  at 32 bytes, and can take four times that if all have unusual stamps and await recovery.
+- Each storage node may report 6 KiB of storages, which for thousands of nodes exceeds the share of a heap below 2 GiB.
+- A change to an open file updates the summary of every ancestor, so its time grows with the depth to which renames have moved it.
+- A resumed `fsck` does not check the permissions of the omitted middle of a deep path again.
 - A queued change is counted by the size of its request. Unknown fields retained 44 times that size and the sources of a
   `concat` 57 times, so they are now discarded and kept encoded (`QueuedChangeMemoryTest`). A very deep path still takes
   several times its length.

@@ -1,5 +1,7 @@
 # Parallel replay and the lagging standby
 
+> **Superseded in part** by [replay-fallback.md](replay-fallback.md). Only large groups are now compacted.
+
 ## Problem
 
 `lagging-standby` must stall for at most 2 s and replay 2 million edits/s. [replay-speed.md](replay-speed.md) ended

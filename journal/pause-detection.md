@@ -65,8 +65,41 @@ and 314 ms. So we guessed wrong that the missing warm-up explains the slow first
 A pass took 32 to 37 ms for 407 sockets and 56 ms for 1,232. 10,000 connections were not measured. Scale 0.001 at load 0.03
 overloaded the machine: a freeze of 40 s stalled default clients for 1,211 ms, while the driver itself was up to 684 ms late.
 
+## 10,000 connections
+
+In the setup of the [holders' measurement](kill-detection.md#closing-in-parallel), the last of 10,000 connections was reset 161, 128, 134,
+203 and 149 ms after SIGSTOP. The monitor now grows its descriptor table at its start, which gave 122, 132, 115, 148 and 116 ms.
+Three quarters of a pass's CPU time is the kernel's `tcp_disconnect`.
+
+With the site's load at 0.1 on the same eight cores, freezes stalled calls for 330, 346 and 288 ms, and those with default timeouts for
+273, 286 and 151. There the pass competes with the reconnections that it causes.
+
 ## The Go client
 
-We expected it to fail over at the reset. It repeats a call only after a failed write or a `StandbyException`, so a call in flight
-returned "connection reset by peer" after 68 to 103 ms. Later calls pass the paused server. The monitor cannot send
-`StandbyException` instead: it knows neither the state of the stream nor the SASL keys.
+We expected it to fail over at the reset. It repeats a call only after a failed write or a `StandbyException` with the call's ID, so a call in flight
+failed. It also excludes a server for 5 s after a refusal, and a standby did not hold its retries, which carry no retry count. A client that arrived
+just before the takeover therefore had no server left.
+
+| Its call | Decision |
+|---|---|
+| Unread, in a socket or an accept queue | The monitor removes it and answers. The client has one outstanding call, so no other reply is half sent. |
+| A read that the server has taken | The server stores the call ID in a socket option, where the monitor finds it. Shared memory would need its own lifetime for each descriptor. |
+| A change that the server has taken | **It still fails.** Its edit may commit, and `StandbyException` promises that it cannot. |
+| Under SASL integrity or privacy | It still fails, because the monitor has no keys. |
+| At a killed server | It still fails, because the holders cannot parse. |
+
+Answering a taken change would be safe for this client, which keeps its call ID. But the server recognizes it only by the letters and digits of its client ID.
+A similar client that numbers its retries anew, as two others do, would have the change applied twice. We chose not to rest exactly-once on that guess.
+
+`experiments/client-stall/go_clients.go` ran 20 clients of each kind with version 2.3.0, on an otherwise idle cluster on 8 cores. The table has the failed calls of three
+pauses. The slowest call took 50 to 139 ms.
+
+| Clients | Before | After |
+|---|---|---|
+| Reads without a break | 948,540; 20; 20 | 0; 0; 0 |
+| A read every 50 ms | 11; 16; 18 | 0; 0; 0 |
+| Changes without a break | 870,509; 20; 20 | 20; 19; 19 |
+| A change every 50 ms | 57; 16; 18 | 2; 1; 1 |
+| One loop of `hdfs ls` | 1; 1; 1 | 1; 0; 1 |
+
+The large counts are clients without a server. The command still fails if it tries the standby first, and is refused just before the monitor acts.

@@ -1,8 +1,10 @@
 # CPU placement and bursts
 
+> **Superseded in part** by [request-path.md](request-path.md). CPU placement was removed.
+
 [CPU placement](tail-latency.md#at-full-size) doubled the stall of a kill and of a handover. By our reading of the
 code, the new active and the driver competed for 24 reservations, the losers shared 8 CPUs with the compilers, and
-other processes noticed a change up to 250 ms later. Any process can now [pause](../docs/architecture.md#cpu-placement)
+other processes noticed a change up to 250 ms later. Any process can now [pause](../experiments/cpu-placement/README.md)
 placement for the whole machine.
 
 Unless noted, figures are in ms, from `bin/qjfs bench` at scale 0.01 and site load on one 32-core virtual machine,

@@ -1,5 +1,7 @@
 # Queues that were bounded by count only
 
+> **Superseded in part** by [memory-admission.md](memory-admission.md). The limits are now shares of the heap.
+
 The audit queue held 262,144 entries, and each kept its request of up to 128 MiB alive. Reading every queue
 of the servers found four more of that kind. None had been seen to overflow.
 

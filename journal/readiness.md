@@ -42,6 +42,22 @@ built: it saves 3 s there, and `close()` retries for 33 s.
 The same phases make a standby unready for a moment when a node starts or stops, so a planned failover waits up to 5 s for
 readiness before it refuses.
 
+## Load as a cause
+
+With 16 busy loops on eight cores, a report storm made the active hand over: it reached 23 nodes, and the standby 37. A node sends no
+heartbeat while it waits for the reply to its report, and the report workers have a low priority. Such a node now counts as reachable.
+
+## Delays
+
+A storage cut took 4.1 s after an unrelated handover a minute earlier, because every handover doubled the delay for 10 minutes. The
+backoff exists for causes that follow the role, so it now ends after 10 s as a healthy active. With 100 nodes, the first handover still
+took 3.0 s; with a delay of 0.4 s instead of 1 s and 400 nodes, the slowest calls took 2.3, 2.6 and 2.6 s. The last call above 100 ms
+ended after 3.1, 2.9 and 3.2 s, on a saturated machine, and after 2.2 to 2.5 s in six runs at load 0.02.
+
+A standby with a slow network is not ready. The first version excepted it while its peers lacked storage nodes, so that they could hand
+over, and one paused node of four then made it ready. Now it stays unready, and automatic handovers accept it. They fail if two of
+its round trips exceed the lease timeout.
+
 ## What is not compared
 
 Latency and queue lengths follow the role, so they are no reason. Neither are clients that reach only the standby while

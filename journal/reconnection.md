@@ -1,5 +1,7 @@
 # Moving 10,000 connections after a kill
 
+> **Superseded in part** by [planned-handover.md](planned-handover.md). Clients no longer connect before a planned handover.
+
 With a few clients a kill stalls calls for about 50 ms; with 10,000 connections it was 900 ms. All
 figures are from shared 8-core virtual machines with everything on loopback.
 
@@ -64,6 +66,8 @@ compilers are busy on one machine. The driver started calls up to 72 ms late, wh
 21 to 40 ms.
 
 ## Connecting before a planned handover
+
+This was [removed](planned-handover.md) after release 0.2.0.
 
 A stock client keeps an idle connection for 10 s. If the active answers one call with `StandbyException`
 and the standby rejects the retry at once, the client returns after 1 to 3 ms with both connections open.

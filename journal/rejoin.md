@@ -42,3 +42,18 @@ We guessed that admission at the commit txid would be harmless in the implementa
 an acknowledgement when its connection closes. The simulation refuted that within 34 seeds.
 
 **Cost.** After a majority has rebooted, service resumes only when every journal server runs, if need be as an empty replacement.
+
+## Two machines with one ID
+
+A journal server was replaced at another address while the old machine kept running, and one namespace server kept the old address.
+The new disk and a second server acknowledged an edit; the old disk and the third server then won a claim without it.
+
+| Option | Result |
+|---|---|
+| A random ID per disk | A copied directory has the same one, and random IDs have no order. |
+| Store the admission's log position, and distrust a server behind it | The old disk passes it by catching up, and then both vote. |
+| Number every admission, and store the number on a majority first (chosen) | Two syncs of the state file per admission, on every server. |
+
+The round that stores the number also confirms the epoch, so it replaced the admission's confirm round. Members of a claim quorum
+need it too: otherwise the new disk and one other server commit while the third has never heard of the new disk. The bounded model
+has no second machine; the simulation has (`SWITCHED_MACHINE`).

@@ -1,5 +1,7 @@
 # Replay and the sequencer
 
+> **Superseded in part** by [parallel-replay.md](parallel-replay.md). Replay now uses several threads.
+
 ## Problem
 
 A lagging standby replayed 423,000 edits/s against a target of 2 million, and the active's sequencer took

@@ -1,5 +1,7 @@
 # Deleting replicas safely
 
+> **Superseded in part** by [replica-exclusions.md](replica-exclusions.md). Deletions are now journaled too.
+
 ## Problem
 
 Two actives of different epochs may each delete a different copy of a block. Our first rules were
@@ -123,3 +125,16 @@ replication so far, and also runs with replication 2 to 4 and 3 to 5 on one to t
 
 What remains follows from the protocol. A deletion that was right for replication 1 cannot be cancelled when the
 replication rises, and reports do not show it.
+
+## Commands that are never acknowledged
+
+A DataNode only logs a deletion of a replica that it does not have, and a transfer to a node that has an unreported replica.
+The server repeated both forever, and the wrong entry blocked re-replication to that node.
+
+| Option | Verdict |
+|---|---|
+| Drop the entry after some attempts | A slow disk looks the same, and would later delete the new copy. |
+| **Ask the nodes involved for a full report** | The node itself corrects the index, and the rank rule still covers delayed commands. |
+
+The interval between such reports doubles from 40 to 1,200 heartbeats, because a deletion backlog has the same symptom. No deletion is
+repeated between the registration and its report. Five of the six cases of `OverdueCommandTest` failed before.

@@ -1,5 +1,7 @@
 # Report checksums and the cost of reports
 
+> **Superseded in part** by [sorted-reports.md](sorted-reports.md). Reports are now grouped by range before they are compared.
+
 ## Problem
 
 The storm took 73 s. One machine encodes and applies 3.3 billion replicas twice, so 30 s on 12 free cores

@@ -1,5 +1,7 @@
 # Cold start and rebuild
 
+> **Superseded in part** by [state-copy.md](state-copy.md). A server now loads a checkpoint only if it cannot copy a peer.
+
 ## Problem
 
 At scale 1 a cold start took 77 s and a rebuild 130 s; the targets are 60 and 90 s. A restart has four phases: JVM

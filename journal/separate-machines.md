@@ -27,3 +27,19 @@ No call failed, no answer was wrong, and the digests agreed.
   server then counted as a ready standby, although its takeover would have been slow.
 - A mistake froze both servers once: the command "freeze if active" reached the second machine 170 ms after the first, when
   that server had already taken over. Clients stalled for 13 s, until both resumed.
+
+## With 10,000 connections
+
+One run at commit c42e859 on four 8-core virtual machines: one for each namespace server, one for the driver, and one for the simulator
+and all journal servers. It had scale 0.01, 100 storage nodes and load 0.1, and a median read of 5 ms. Times are in ms.
+
+| Event | `stallMs` | Stock clients | Provider | Default timeouts |
+|---|---|---|---|---|
+| Planned failover | 50, 38, 42 | 47, 33, 38 | 50, 35, 40 | 50, 40, 49 |
+| SIGKILL of the JVM | 139, 142, 103 | 99, 70, 54 | 98, 76, 60 | 140, 127, 51 |
+| SIGSTOP for 4 s | 222, 224, 208 | 222, 176, 201 | 187, 196, 179 | 207, 206, 188 |
+| Silent for 4 s, and restarted | 483, 433, 432 | 429, 411, 412 | 291, 203, 200 | 7,279; 7,009; 6,902 |
+| SIGKILL of all its processes | 384, 415 | 373, 376 | 248, 306 | 380, 375 |
+
+No call failed and no answer was wrong, but there was [one false failover](lease-timeout.md#a-silent-machine-and-a-silent-process), with a
+stall of 362 ms.

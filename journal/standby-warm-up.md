@@ -84,3 +84,40 @@ A new connection accepted an entry for ten minutes after its expiry, and forever
 accepts no expired entry. So that a takeover still needs no lookup, entries are due for a refresh at 50 to 75% of their
 lifetime, and the standby prefetches every minute instead of every five. Refusing connections while the name service
 fails was rejected: storage nodes and the superuser use the same handshake.
+
+## Third version
+
+The scratch cluster began after the load, took 11 s and 65 CPU-seconds, and [starved the real server](process-start.md) on 2 cores.
+`TakeoverWarmup` was a second mechanism for the journal client. We first measured whether either is needed, with the servers on five
+cores and the load on three: `bench failover-kill --site fresh --scale 0.001 --load 0.15`, three kills in one run each.
+
+| Variant | Stall of the takeover, ms | Claim, ms | Until ready again, s |
+|---|---|---|---|
+| Neither | 775; 566; 840 | 15; 16; 12 | 16 to 18 |
+| Only `TakeoverWarmup` | 669; 454; 853 | 12; 17; 11 | 16 to 18 |
+| Both, 300 jobs | 337; 623; 274 | 12; 8; 13 | 25 to 26 |
+| Both, 5,000 jobs | 107; 379; 222 | 3; 11; 10 | 41 to 43 |
+
+`TakeoverWarmup` is [gone](../experiments/warm-up/README.md). The scratch servers, their journal server and their clients now share
+one event loop, so no call wakes another thread. Connections are socket pairs and the journal is on the heap, which also removed the
+secret realm and the rule that a server trusts its own certificate as a journal server's. The warm-up starts once the configuration is read.
+It took 6.4 to 7.0 s beside a loaded cluster on a quiet host, and 20 to 31 s on the slowest host. Beside an idle cluster it took about 10 s.
+
+**The full warm-up cannot end within 5 s.** The optimizing compiler needs 19 to 26 CPU-seconds for about 2,100 methods, and has three threads on
+8 cores. `-XX:MaxInlineLevel=9 -XX:InlineSmallCode=1000` lowered that to 12 in one run; we did not adopt them without measuring the
+throughput. Readiness is therefore relative to the load that a takeover would inherit, which the active publishes. Below 10,000 calls/s,
+3,000 warm-up calls suffice; above, all 180,000 are required. At about 9,000 calls/s (aged site, load 0.1, a quiet host,
+[compare.py](../experiments/jit-options/README.md)):
+
+| Warm-up calls | Slowest call from a kill until the next, ms |
+|---|---|
+| None | 93; 96 |
+| 3,000 | 22; 36 |
+| 180,000 | 17; 18; 26 |
+
+What went wrong:
+
+- A handover every 80 ms let no job finish on 2 busy cores. Handovers now follow the number of calls.
+- Requiring 3,000 calls on every server made the standby of an empty cluster unready for up to 20 s on 2 cores. Below 100,000 inodes the
+  warm-up stops with the load, and runs when the namespace has grown.
+- The scratch load had no ACL, so a takeover on the aged site deoptimized the permission check.

@@ -1,5 +1,7 @@
 # Speed of apply, replay and path lookup
 
+> **Superseded in part** by [replay-speed.md](replay-speed.md). The replay figures are out of date.
+
 ## Problem
 
 The budget was 1 µs per edit on the active and 0.5 µs in replay. Estimates from cycle counts said that the first

@@ -67,3 +67,25 @@ into it, a new listing of its entries. One such call per slice kept a check runn
 One user gets 4 of the 32 walks. A walk stays in the table during its slice; otherwise each event loop could admit one more.
 
 `SubtreeAccessModelTest` compares checks that run in tiny slices between random changes with uninterrupted ones.
+
+## Group-readable trees
+
+Half of the aged site's projects have mode 750, and each directory has another owner, so neither shortcut applied.
+
+| Option | Result |
+|---|---|
+| Cache finished checks, and keep them current from the log | The first call stays slow, and the log wraps within a minute. Not built. |
+| A set of access classes in each summary | Unbounded, and not additive. Not built. |
+| Leave the flag clear for a child with its parent's mode, group and extension | No memory. Access to the top directory as a non-owner then proves access below it. Chosen. |
+
+That took 40 clients from 8 to 139 department summaries per second, not to thousands: below an ACL, the site's groups differ too. A row
+with an extension stores no ID, so it has room for a second flag, "the groups differ", under which only a named entry proves access.
+The rate was then 22,600 (`flood`; 8 million inodes in the first run and 4 million in the others; the active on 2 cores).
+
+Changing a restricted directory that has entries sets its flag, so `chmod -R` used to leave a tree to the walk until a checkpoint was loaded.
+A change of access now recomputes the flags of the directory and its ancestors from their subdirectories, for as long as one is cleared. It reads
+at most 2,048 entries, so a larger directory and its ancestors keep their flags, and a summary lists those directories. Clearing flags after a
+successful walk was not built: a walk proves one user's access, and runs outside the sequencer.
+
+Forty long summaries used to fill the table of walks, and a delete of 500 directories waited for them. A walk now counts only the
+walks of subtrees up to 8 times its own size.

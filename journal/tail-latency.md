@@ -1,5 +1,7 @@
 # Where the slowest calls wait
 
+> **Superseded in part** by [request-path.md](request-path.md). CPU placement and polling were removed.
+
 At site load, read p50 was 0.27 ms but p99 4-7.5 ms, against a target of 1 ms. Unless noted, figures come from
 32-core virtual machines on shared hosts that ran everything, with `bin/qjfs bench steady --storage-nodes 4000` at
 scale 0.002 to 0.02, for 4 to 15 s. They are single runs, and steal time changes them tenfold. The tools are in

@@ -30,3 +30,17 @@ gain was not measured alone.
 
 At commit b891292, `.ci/run` takes 1,334 s on 8 cores, which exceeds the aim of 20 minutes. Eight parts, each on 2 cores, took 77
 minutes together; seven of them wrote their own archive.
+
+## After the changes to the process start
+
+At commit 988b1ed, `.ci/run` took 1,122 s on 8 cores, which were fully busy for 14 of its minutes. Of about 8,000 CPU-seconds,
+namespace servers used 2,540, journal servers 1,640, javac 640, the system tests' own JVMs 490 and the simulation 430.
+So we [shortened the servers' start](process-start.md), and javac runs without the optimizing compiler. Neither was measured alone in CI.
+
+On 2 cores, the system tests took 61 minutes in three parts, each with its own build and archive.
+
+Two tests once failed to bind any port. The 4,000 simulated nodes of `LongFailureTest` reconnect to a frozen standby, and the machine
+had 16,384 ephemeral ports. Those nodes now connect from their own loopback addresses; a probe then bound a port every second throughout.
+
+No complete run on 8 cores was timed after these changes. On the host of the 1,122 s, the system tests alone took 7.8 minutes, with two
+failures. On a host where unchanged unit tests took about twice as long, about half of the system tests had run after 17 minutes.

@@ -1,5 +1,7 @@
 # Thread wake-ups and garbage collection
 
+> **Superseded in part** by [request-path.md](request-path.md). Event loops no longer poll.
+
 ## Problem
 
 At site load the first version had a read p50 of 1.1-2.4 ms, although a read takes a few microseconds of

@@ -17,12 +17,12 @@
     </dependency>
     <dependency>
       <groupId>io.qjfs</groupId>
-      <artifactId>qjfs-hdfs-protocol</artifactId>
+      <artifactId>qjfs-rpc</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.qjfs</groupId>
-      <artifactId>qjfs-hdfs-protocol</artifactId>
+      <artifactId>qjfs-rpc</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

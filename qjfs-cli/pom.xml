@@ -7,7 +7,7 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>qjfs-cli</artifactId>
-  <description>The qjfs command, local cluster launcher and distribution.</description>
+  <description>The commands that run and administer servers.</description>
 
   <dependencies>
     <!-- First on the class path, so that short commands do not open every jar. -->
@@ -21,86 +21,20 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>io.qjfs</groupId>
-      <artifactId>qjfs-bench</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.qjfs</groupId>
-      <artifactId>qjfs-fault-tests</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.hadoop</groupId>
-      <artifactId>hadoop-common</artifactId>
-      <exclusions>
-        <exclusion><groupId>org.slf4j</groupId><artifactId>slf4j-reload4j</artifactId></exclusion>
-      </exclusions>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.hadoop</groupId>
-      <artifactId>hadoop-hdfs-client</artifactId>
-    </dependency>
-    <!-- The Apache DataNode's HTTP server. -->
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-codec-http</artifactId>
-      <scope>runtime</scope>
-    </dependency>
-    <dependency>
       <groupId>ch.qos.logback</groupId>
       <artifactId>logback-classic</artifactId>
     </dependency>
-    <dependency>
-      <groupId>com.tngtech.archunit</groupId>
-      <artifactId>archunit</artifactId>
-      <version>1.5.1</version>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 
-  <!-- The package phase fills target/lib, from which bin/qjfs runs in a checkout. -->
   <build>
-    <finalName>qjfs-cli</finalName>
     <plugins>
-      <plugin>
-        <artifactId>maven-dependency-plugin</artifactId>
-        <version>3.9.0</version>
-        <executions>
-          <execution>
-            <phase>prepare-package</phase>
-            <goals><goal>copy-dependencies</goal></goals>
-            <configuration>
-              <outputDirectory>${project.build.directory}/lib</outputDirectory>
-              <includeScope>runtime</includeScope>
-            </configuration>
-          </execution>
-          <!-- Netty would otherwise run them from the temporary directory, which may be noexec. -->
-          <execution>
-            <id>native-libraries</id>
-            <phase>prepare-package</phase>
-            <goals><goal>unpack-dependencies</goal></goals>
-            <configuration>
-              <outputDirectory>${project.build.directory}/lib/native</outputDirectory>
-              <includeScope>runtime</includeScope>
-              <includeClassifiers>linux-x86_64,linux-aarch_64</includeClassifiers>
-              <includes>META-INF/native/*.so</includes>
-              <fileMappers>
-                <org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/>
-              </fileMappers>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
+      <!-- The manifest lists the class path of the servers. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
-          <outputDirectory>${project.build.directory}/lib</outputDirectory>
-          <!-- bin/qjfs compares the sources with the modification time of this jar. -->
-          <forceCreation>true</forceCreation>
           <archive>
             <manifest>
-              <mainClass>io.qjfs.cli.QjfsCommand</mainClass>
+              <mainClass>io.qjfs.cli.ServerCommands</mainClass>
               <addClasspath>true</addClasspath>
               <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
             </manifest>
@@ -109,37 +43,4 @@
       </plugin>
     </plugins>
   </build>
-
-  <profiles>
-    <!-- Makes target/qjfs-VERSION.tar.gz. -Dquick skips it. -->
-    <profile>
-      <id>tarball</id>
-      <activation><property><name>!quick</name></property></activation>
-      <build>
-        <plugins>
-          <plugin>
-            <artifactId>maven-assembly-plugin</artifactId>
-            <version>3.7.1</version>
-            <executions>
-              <execution>
-                <phase>package</phase>
-                <goals><goal>single</goal></goals>
-                <configuration>
-                  <descriptors><descriptor>src/assembly/distribution.xml</descriptor></descriptors>
-                  <finalName>qjfs-${project.version}</finalName>
-                  <appendAssemblyId>false</appendAssemblyId>
-                  <attach>false</attach>
-                  <tarLongFileMode>posix</tarLongFileMode>
-                  <overrideUid>0</overrideUid>
-                  <overrideUserName>root</overrideUserName>
-                  <overrideGid>0</overrideGid>
-                  <overrideGroupName>root</overrideGroupName>
-                </configuration>
-              </execution>
-            </executions>
-          </plugin>
-        </plugins>
-      </build>
-    </profile>
-  </profiles>
 </project>

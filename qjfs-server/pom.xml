@@ -41,10 +41,26 @@
     </dependency>
     <dependency>
       <groupId>io.qjfs</groupId>
-      <artifactId>qjfs-hdfs-protocol</artifactId>
+      <artifactId>qjfs-rpc</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <archive>
+            <manifest>
+              <!-- Only servers of one release copy each other's memory. -->
+              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
+            </manifest>
+          </archive>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -1,5 +1,5 @@
 # A qjfs cluster on five machines. Use the same file on all of them, as /etc/qjfs/qjfs.yaml.
-# Relative paths start at this file's directory. docs/configuration.md lists every key.
+# Relative paths start at this file's directory. docs/manual/configuration.md lists every key.
 
 # Stored in data directories and certificates. Make it unique; it cannot change later.
 cluster-id: genomics

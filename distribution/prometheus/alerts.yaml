@@ -1,4 +1,4 @@
-# Alert rules for a scrape job named qjfs. docs/runbook.md has the response to each alert.
+# Alert rules for a scrape job named qjfs. docs/manual/runbook.md has the response to each alert.
 groups:
   - name: qjfs
     rules:

@@ -1,4 +1,4 @@
-// Bounded model of the rules in docs/journal-protocol.md. README.md lists options and abstractions.
+// Bounded model of the rules in docs/internals/journal-protocol.md. README.md lists options and abstractions.
 #include <algorithm>
 #include <cstdint>
 #include <cstdio>
@@ -29,7 +29,9 @@ constexpr int MAX_WRITERS = 4, MAX_LOG_LENGTH = 7;
   X(mark_without_vector, 0) X(mark_while_recovering, 0) X(delayed_truncate, 0) \
   X(tail_without_match, 0) X(reply_from_overlay, 0) X(no_claim_confirm, 0) \
   X(no_admission_confirm, 0) X(admit_at_commit_txid, 0) X(promise_omits_pending_append, 0) \
-  X(claim_from_voters_only, 0) X(claim_from_all_but_one, 0) X(keep_other_connections, 0)
+  X(claim_from_voters_only, 0) X(claim_from_all_but_one, 0) X(keep_other_connections, 0) \
+  X(standby_reads, 0) X(standby_commit_txids, 0) X(standby_minority, 0) X(standby_counts_recovering, 0) \
+  X(standby_lowest_position, 0) X(standby_joins_round, 0) X(active_reads_unpublished, 0)
 #define DECLARE_OPTION(name, value) int name = value;
 struct Options { OPTIONS(DECLARE_OPTION) } options;
 
@@ -41,7 +43,8 @@ const char* INVARIANT_NAMES[] = {"P1", "P2_UNIQUE_EPOCH", "P2_FENCING", "P3", "S
   X(DELAYED_TRUNCATE) X(FINALIZE) X(APPEND) X(ACKNOWLEDGE) X(ANNOUNCE_COMMIT) X(START_READ) \
   X(CONFIRM_READ) X(COPY_DISK) X(RESTART_INTACT) X(RESTART_OLD) X(REBOOT_INTACT) X(REBOOT_OLD) \
   X(REBOOT_EMPTY) X(QUERY_PEER) X(RAISE_INCARNATION) X(COPY_PEER_LOG) X(BECOME_VOTER) \
-  X(START_ADMISSION) X(CONFIRM_ADMISSION) X(POWER_LOSS) X(START_SYNC) X(FINISH_SYNC)
+  X(START_ADMISSION) X(CONFIRM_ADMISSION) X(POWER_LOSS) X(START_SYNC) X(FINISH_SYNC) \
+  X(PUBLISH) X(START_STANDBY_READ) X(REPORT_POSITION)
 #define DECLARE_ACTION(name) name,
 #define NAME_ACTION(name) #name,
 enum ActionType { ACTIONS(DECLARE_ACTION) ACTION_COUNT };
@@ -58,16 +61,18 @@ enum Phase : u8 { IDLE, CLAIMING, CONFIRMING_CLAIM, WRITING };
 struct Link { u8 promise, same_connection, confirmed, read_confirmed, acknowledged, incarnation, admission, admission_txid; Log log; };
 struct Server {
   Disk disk, old_disk, peer_best;
-  u8 voter, stale, has_old_disk, copying, commit_txid, finalized_txid, pending_txid;
+  u8 voter, stale, has_old_disk, copying, commit_txid, finalized_txid, pending_txid, position_reported;
   Link links[MAX_WRITERS];
 };
 // pairs[j][p] is server j's state about server p.
 struct Pair { u8 incarnation, old_incarnation, reported_incarnation, reply; };
-struct Writer { u8 phase, epoch, start_txid, commit_txid, serving, first_fenced_txid, reading, read_min_txid; Log log; };
+struct Writer { u8 phase, epoch, start_txid, commit_txid, serving, first_fenced_txid, reading, read_min_txid; Log log; u8 published_txid, read_wait_txid; };
 struct Global {
   Writer writers[MAX_WRITERS];
   Log committed, observed;
   u8 edit_count, restart_count, copy_count, read_count, power_loss_count;
+  // visible_txid is the last edit that an active has published or a standby may have received.
+  u8 visible_txid, standby_read_count, standby_reading, standby_min_txid, target_epoch, target_txid;
 };
 struct State { Global global; Server servers[N]; Pair pairs[N][N]; u8 violations; };
 
@@ -162,9 +167,34 @@ void advance_commit(State& s, int w) {
 void finish_read(State& s, int w) {
   Writer& writer = s.global.writers[w];
   if (writer.commit_txid < writer.read_min_txid || !has_prefix(s.global.committed, writer.log, writer.commit_txid)) flag_violation(s, P3);
+  if (options.standby_reads && std::max({writer.start_txid, writer.published_txid, writer.read_wait_txid}) < writer.read_min_txid) flag_violation(s, P3);
   if (options.reply_from_overlay) s.global.observed = writer.log;
-  writer.reading = writer.read_min_txid = 0;
+  writer.reading = writer.read_min_txid = writer.read_wait_txid = 0;
   for (Server& server : s.servers) server.links[w].read_confirmed = 0;
+}
+
+void make_visible(State& s, Log log, int txid) {
+  truncate_log(log, txid);
+  if (options.standby_reads) s.global.visible_txid = std::max<int>(s.global.visible_txid, get_last_edit_txid(log));
+}
+
+// The standby may answer from any committed prefix at or above the target, so the shortest is checked.
+void report_position(State& s, int j) {
+  Global& global = s.global;
+  Log log = s.servers[j].disk.log;
+  if (options.standby_commit_txids) truncate_log(log, s.servers[j].commit_txid);
+  s.servers[j].position_reported = 1;
+  int count = count_servers([&](int p) { return s.servers[p].position_reported; });
+  int rank = get_rank(s, log), target = global.target_epoch * 16 + global.target_txid;
+  target = options.standby_lowest_position && count > 1 ? std::min(target, rank) : std::max(target, rank);
+  global.target_epoch = target / 16;
+  global.target_txid = target % 16;
+  if (count < MAJORITY - options.standby_minority) return;
+  Log prefix = global.committed;
+  truncate_log(prefix, std::max(0, (options.standby_joins_round ? global.visible_txid : global.standby_min_txid) - 1));
+  if (prefix.length && get_rank(s, prefix) >= target) flag_violation(s, P3);
+  global.standby_reading = global.standby_min_txid = global.target_epoch = global.target_txid = 0;
+  for (Server& server : s.servers) server.position_reported = 0;
 }
 
 void clear_peer_replies(State& s, int j) {
@@ -318,7 +348,7 @@ template <class Visitor> void visit_link_actions(const State& s, int w, int j, V
   });
   int push_txid = options.tail_without_match ? writer.commit_txid : std::min<int>(writer.commit_txid, match);
   if (options.tail && push_txid > std::max<int>(1, server.commit_txid))
-    visit({ANNOUNCE_COMMIT, w, j}, [&](State& t) { t.servers[j].commit_txid = push_txid; });
+    visit({ANNOUNCE_COMMIT, w, j}, [&](State& t) { t.servers[j].commit_txid = push_txid; make_visible(t, writer.log, push_txid); });
 }
 
 // Mutation: W1's append is accepted before a promise, but is synced and acknowledged after it.
@@ -361,6 +391,8 @@ template <class Visitor> void visit_server_actions(const State& s, int j, Visito
       });
     }
   }
+  if (s.global.standby_reading && !server.position_reported && (server.voter || options.standby_counts_recovering))
+    visit({REPORT_POSITION, -1, j}, [&](State& t) { report_position(t, j); });
   if (server.voter || options.writer_admission) return;
   if (server.copying) {
     const Log& source = server.peer_best.log;
@@ -401,12 +433,22 @@ template <class Visitor> void visit_actions(const State& s, Visitor visit) {
     });
     if (writer.serving && !writer.reading && s.global.read_count < options.reads) visit({START_READ, w}, [&](State& t) {
       t.global.writers[w].reading = 1;
-      t.global.writers[w].read_min_txid = get_last_edit_txid(s.global.committed);
+      t.global.writers[w].read_min_txid = options.standby_reads ? s.global.visible_txid : get_last_edit_txid(s.global.committed);
+      if (options.standby_reads && !options.active_reads_unpublished) t.global.writers[w].read_wait_txid = writer.commit_txid;
       t.global.read_count++;
       if (options.no_confirm) finish_read(t, w);
     });
+    if (options.standby_reads && writer.commit_txid > std::max(writer.start_txid, writer.published_txid)) visit({PUBLISH, w}, [&](State& t) {
+      t.global.writers[w].published_txid = writer.commit_txid;
+      make_visible(t, writer.log, writer.commit_txid);
+    });
     for (int j = 0; j < N; j++) visit_link_actions(s, w, j, visit);
   }
+  if (!s.global.standby_reading && s.global.standby_read_count < options.standby_reads) visit({START_STANDBY_READ}, [&](State& t) {
+    t.global.standby_reading = 1;
+    t.global.standby_min_txid = s.global.visible_txid;
+    t.global.standby_read_count++;
+  });
   for (int j = 0; j < N; j++) visit_server_actions(s, j, visit);
   for (int j = 0; j < N && options.promise_omits_pending_append; j++) visit_pending_append_actions(s, j, visit);
   if (s.global.power_loss_count < options.power_losses) visit({POWER_LOSS}, reboot_all_servers);
@@ -575,7 +617,7 @@ int run_random_walks() {
   for (int walk = 0; walk < options.walks; walk++) {
     u64 type_weights[ACTION_COUNT], connection_weights[MAX_WRITERS + N + 1][N + 1];
     for (u64& weight : type_weights) weight = 8ULL << generator() % 5;
-    for (int type : {START_CLAIM, PROMISE_REPLY_LOST, RESTART_INTACT, RESTART_OLD, REBOOT_INTACT, REBOOT_OLD, REBOOT_EMPTY, COPY_DISK, START_READ, POWER_LOSS})
+    for (int type : {START_CLAIM, PROMISE_REPLY_LOST, RESTART_INTACT, RESTART_OLD, REBOOT_INTACT, REBOOT_OLD, REBOOT_EMPTY, COPY_DISK, START_READ, START_STANDBY_READ, POWER_LOSS})
       type_weights[type] = generator() % 4 ? 1ULL << generator() % 5 : 0;
     State s = create_initial_state();
     trace.clear();

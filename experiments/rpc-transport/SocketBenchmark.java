@@ -14,6 +14,8 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.UnixChannelOption;
+import io.qjfs.protocol.socket.AcceptPacer;
+import io.qjfs.protocol.socket.ListeningPort;
 import io.qjfs.protocol.socket.SocketHandler;
 import io.qjfs.protocol.socket.SocketLoop;
 import io.qjfs.protocol.socket.TcpListener;
@@ -38,12 +40,18 @@ void main(String[] arguments) throws Exception {
   ThreadFactory threads = Thread.ofPlatform().name("echo").daemon().factory();
   EventLoop loop = new MultiThreadIoEventLoopGroup(1, threads, EpollIoHandler.newFactory()).next();
   SocketLoop sockets = new SocketLoop(loop);
+  ListeningPort port = arguments[0].equals("custom") ? new ListeningPort(address, 1) : null;
   for (int index = 0; index < LISTENER_COUNT; index++) {
-    if (arguments[0].equals("custom")) {
+    int socketIndex = index;
+    if (port != null) {
       loop.submit(
               () ->
                   new TcpListener(
-                      loop, address, (_, descriptor) -> new SocketEcho(sockets, descriptor)))
+                      loop,
+                      port,
+                      socketIndex,
+                      new AcceptPacer(loop),
+                      (_, descriptor) -> new SocketEcho(sockets, descriptor)))
           .sync();
     } else {
       new ServerBootstrap()

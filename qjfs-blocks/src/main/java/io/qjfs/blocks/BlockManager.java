@@ -1,17 +1,77 @@
 package io.qjfs.blocks;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.netty.buffer.ByteBuf;
+import io.qjfs.blocks.config.BlockOptions;
+import io.qjfs.blocks.config.BlockPool;
+import io.qjfs.blocks.config.ServiceClock;
+import io.qjfs.blocks.copy.BlockUndoLog;
+import io.qjfs.blocks.copy.CopyVerifier;
+import io.qjfs.blocks.copy.IndexExport;
+import io.qjfs.blocks.copy.IndexImport;
+import io.qjfs.blocks.datanode.DatanodeService;
+import io.qjfs.blocks.datanode.HeartbeatHandler;
+import io.qjfs.blocks.event.BlockEventApplier;
+import io.qjfs.blocks.event.CurrentIndex;
+import io.qjfs.blocks.event.IndexUpdateQueue;
+import io.qjfs.blocks.format.BlockRecord;
+import io.qjfs.blocks.health.BlockHealth;
+import io.qjfs.blocks.health.BlockStatistics;
+import io.qjfs.blocks.health.LocationCoverage;
+import io.qjfs.blocks.health.ScanRequests;
+import io.qjfs.blocks.health.StorageReach;
+import io.qjfs.blocks.health.UnhealthyBlockCounts;
+import io.qjfs.blocks.index.BlockIdAllocator;
+import io.qjfs.blocks.index.BlockIndex;
+import io.qjfs.blocks.index.IndexLifecycle;
+import io.qjfs.blocks.node.NodeAdministration;
+import io.qjfs.blocks.node.NodeRegistry;
+import io.qjfs.blocks.node.StorageNode;
+import io.qjfs.blocks.node.StoredAddresses;
+import io.qjfs.blocks.policy.DeletionPolicy;
+import io.qjfs.blocks.policy.ExclusionTable;
+import io.qjfs.blocks.policy.OrphanedReplicas;
+import io.qjfs.blocks.policy.ReplicaExclusion;
+import io.qjfs.blocks.policy.ReplicaPlacement;
+import io.qjfs.blocks.policy.RetainedBlocks;
+import io.qjfs.blocks.query.BlockLocator;
+import io.qjfs.blocks.query.NodeReport;
+import io.qjfs.blocks.query.OpenBlockLocator;
+import io.qjfs.blocks.query.StorageSummary;
+import io.qjfs.blocks.query.StorageTotals;
+import io.qjfs.blocks.recovery.BlockRecoveries;
+import io.qjfs.blocks.recovery.PendingRecoveries;
+import io.qjfs.blocks.repair.ActiveEpoch;
+import io.qjfs.blocks.repair.CorruptReplicas;
+import io.qjfs.blocks.repair.DrainMonitor;
+import io.qjfs.blocks.repair.EpochConfirmer;
+import io.qjfs.blocks.repair.ExclusionScanner;
+import io.qjfs.blocks.repair.IndexScanner;
+import io.qjfs.blocks.repair.RepairScheduler;
+import io.qjfs.blocks.repair.ReplicaVerifier;
+import io.qjfs.blocks.repair.SuspectedReplicas;
+import io.qjfs.blocks.report.FullReportApplier;
+import io.qjfs.blocks.report.ReplicaUpdater;
+import io.qjfs.blocks.report.ReportApplier;
+import io.qjfs.blocks.report.ReportLeases;
+import io.qjfs.blocks.report.ReportScheduler;
+import io.qjfs.blocks.report.ReportWaiters;
+import io.qjfs.blocks.report.ReportedIds;
+import io.qjfs.blocks.report.SortedReportPool;
 import io.qjfs.blocks.token.BlockTokens;
 import io.qjfs.blocks.transfer.ReplicaReader;
 import io.qjfs.common.StorageIdentity;
 import io.qjfs.common.ThreadScheduling;
-import io.qjfs.protocol.ErrorType;
-import io.qjfs.protocol.RemoteError;
 import io.qjfs.protocol.RpcCall;
-import io.qjfs.store.BlockListener;
+import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.store.inode.BlockConstruction;
+import io.qjfs.store.inode.BlockListener;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -25,9 +85,6 @@ import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DatanodeStorageReportProto;
-import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
-import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageReportProto;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,16 +97,44 @@ public final class BlockManager implements BlockService, AutoCloseable {
   private static final long MAINTENANCE_INTERVAL_MILLIS = 20;
   private static final long EDIT_INTERVAL_MILLIS = 10;
   private static final long VERIFICATION_INTERVAL_MILLIS = 100;
+  private static final long CPU_LOAD_INTERVAL_MILLIS = 200;
 
-  private final BlockContext context;
+  final NodeRegistry registry;
+  final BlockIndex index;
+  final DeletionPolicy deletionPolicy;
+  final ScanRequests scans;
+  final BlockEventApplier eventApplier;
+  final IndexUpdateQueue updates;
+  final LocationCoverage coverage;
+  final ReportLeases leases;
+  public final ReplicaUpdater updater;
+
+  private final BlockOptions options;
+  private final Supplier<RandomGenerator> randomSource;
+  private final ServiceClock clock;
+  private final BlockPool pool = new BlockPool();
+  private final IndexLifecycle lifecycle = new IndexLifecycle();
   private final BlockIdAllocator allocator;
-
-  private final ReplicaUpdater updater;
-  private final ReportProcessor reportProcessor;
+  private final ReplicaPlacement placement;
+  private final ExclusionTable exclusions = new ExclusionTable();
+  private final RetainedBlocks retainedBlocks;
+  private final OrphanedReplicas orphans;
+  private final UnhealthyBlockCounts counts;
+  private final CurrentIndex currentIndex;
+  private final ReportedIds reportedIds = new ReportedIds();
+  private final ReportWaiters reportWaiters = new ReportWaiters();
+  private final FullReportApplier fullReports;
+  private final ReportScheduler reportScheduler;
+  private final SuspectedReplicas suspects = new SuspectedReplicas();
+  private final CorruptReplicas corruptReplicas;
+  private final IndexScanner scanner;
+  private final NodeAdministration nodeAdministration;
   private final DatanodeService datanodeService;
   private final BlockMaintenance maintenance;
   private final BlockLocator locator;
+  private final StorageSummary summary;
   private final List<ExecutorService> ownedExecutors = new ArrayList<>();
+  private volatile @Nullable ActiveEpoch activeEpoch;
 
   /**
    * Creates a manager without threads. The caller invokes {@link #runMaintenance}.
@@ -62,14 +147,159 @@ public final class BlockManager implements BlockService, AutoCloseable {
       LongSupplier nanoClock,
       Executor workers,
       Supplier<RandomGenerator> randomSource) {
-    context = new BlockContext(options, nanoClock, randomSource);
-    allocator = new BlockIdAllocator(context.index, options.minReusableSlots());
+    this.options = options;
+    this.randomSource = randomSource;
+    long heartbeatMillis = options.heartbeatIntervalMillis();
+    clock = new ServiceClock(nanoClock);
+    registry = new NodeRegistry(options, clock);
+    index = new BlockIndex(registry);
+    allocator = new BlockIdAllocator(index, options.minReusableSlots());
 
-    updater = new ReplicaUpdater(context);
-    reportProcessor = new ReportProcessor(context, updater, workers);
-    datanodeService = new DatanodeService(context, reportProcessor, updater);
-    maintenance = new BlockMaintenance(context, reportProcessor);
-    locator = new BlockLocator(context, maintenance);
+    placement = new ReplicaPlacement(registry, randomSource);
+    retainedBlocks = new RetainedBlocks(registry);
+    orphans = new OrphanedReplicas(retainedBlocks, options.maxQueuedDeletions());
+    deletionPolicy =
+        new DeletionPolicy(clock, heartbeatMillis, placement, exclusions, retainedBlocks);
+    counts =
+        new UnhealthyBlockCounts(
+            registry, block -> isActive() && deletionPolicy.dependsOnDeletedReplica(block));
+    scans = new ScanRequests(index, counts, this::isActive);
+
+    eventApplier =
+        new BlockEventApplier(registry, index, orphans, counts, scans, this::startRecovery);
+    updates = new IndexUpdateQueue(index, lifecycle, eventApplier);
+    currentIndex = new CurrentIndex(index, updates);
+    coverage =
+        new LocationCoverage(
+            options, clock, registry, scans, eventApplier::getRequiredReplicaCount, this::getEpoch);
+
+    leases = new ReportLeases(options, clock, randomSource);
+    updater =
+        new ReplicaUpdater(
+            options,
+            index,
+            retainedBlocks,
+            orphans,
+            deletionPolicy,
+            scans,
+            reportedIds,
+            this::isActive);
+    var sortedReports = new SortedReportPool(clock, options.maxSortedReportBytes());
+    fullReports =
+        new FullReportApplier(
+            updater, index.getChecksums(), sortedReports, options.minChecksumReplicas());
+    reportScheduler = createReportScheduler(workers);
+
+    corruptReplicas = new CorruptReplicas(currentIndex, registry, exclusions, scans);
+    var drainMonitor = new DrainMonitor(registry, deletionPolicy);
+    scanner =
+        new IndexScanner(
+            options,
+            clock,
+            registry,
+            index,
+            placement,
+            exclusions,
+            counts,
+            scans,
+            drainMonitor,
+            this::findActiveEpoch);
+    nodeAdministration =
+        new NodeAdministration(
+            registry,
+            () -> drainMonitor.getCompletedRuleIds(getEpoch()),
+            coverage::isAwaitingRegistrations);
+
+    datanodeService = createDatanodeService();
+    maintenance = createBlockMaintenance();
+    locator = createBlockLocator();
+    summary =
+        new StorageSummary(
+            clock,
+            registry,
+            nodeAdministration,
+            index,
+            updates,
+            orphans,
+            counts,
+            coverage,
+            updater);
+  }
+
+  private DatanodeService createDatanodeService() {
+    var heartbeats =
+        new HeartbeatHandler(
+            options,
+            clock,
+            pool,
+            registry,
+            currentIndex,
+            lifecycle,
+            orphans,
+            leases,
+            updater,
+            this::findActiveEpoch);
+    return new DatanodeService(
+        options.allowedHosts(),
+        pool,
+        registry,
+        lifecycle,
+        heartbeats,
+        reportScheduler,
+        corruptReplicas,
+        suspects,
+        this::findActiveEpoch);
+  }
+
+  private BlockMaintenance createBlockMaintenance() {
+    return new BlockMaintenance(
+        clock,
+        registry,
+        index,
+        lifecycle,
+        updates,
+        scans,
+        coverage,
+        reportScheduler,
+        new CopyVerifier(registry, options.heartbeatIntervalMillis()),
+        scanner,
+        this::findActiveEpoch);
+  }
+
+  private BlockLocator createBlockLocator() {
+    var openBlocks = new OpenBlockLocator(clock, options.heartbeatIntervalMillis(), leases);
+    return new BlockLocator(
+        randomSource,
+        pool,
+        registry,
+        currentIndex,
+        placement,
+        exclusions,
+        coverage,
+        openBlocks,
+        this::isActive);
+  }
+
+  private ReportScheduler createReportScheduler(Executor workers) {
+    var reportApplier =
+        new ReportApplier(
+            registry,
+            currentIndex,
+            lifecycle,
+            coverage,
+            leases,
+            reportWaiters,
+            updater,
+            fullReports);
+    return new ReportScheduler(
+        options.maxQueuedReportBytes(),
+        clock,
+        pool,
+        registry,
+        currentIndex,
+        lifecycle,
+        reportApplier,
+        workers);
   }
 
   /**
@@ -83,17 +313,24 @@ public final class BlockManager implements BlockService, AutoCloseable {
     BlockManager manager =
         new BlockManager(options, System::nanoTime, workers, ThreadLocalRandom::current);
     manager.ownedExecutors.add(workers);
-    manager.context.edits.pretouchQueues();
+    manager.updates.pretouchQueues();
     manager.startTimer(
         "block-maintenance",
         MAINTENANCE_INTERVAL_MILLIS,
-        () -> manager.runGuarded(manager.maintenance::runStep));
+        () -> manager.lifecycle.runGuarded(manager.maintenance::runStep));
     manager.startTimer(
         "block-edits",
         EDIT_INTERVAL_MILLIS,
-        () -> manager.runGuarded(manager.context.edits::applyChanges));
+        () -> manager.lifecycle.runGuarded(manager.currentIndex::applyQueuedChanges));
     manager.startTimer(
         "replica-verifier", VERIFICATION_INTERVAL_MILLIS, manager::verifyNextReplica);
+    OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    manager.startTimer(
+        "cpu-load",
+        CPU_LOAD_INTERVAL_MILLIS,
+        () ->
+            manager.leases.setIdleCores(
+                system.getAvailableProcessors() * (1 - Math.max(0, system.getCpuLoad()))));
     return manager;
   }
 
@@ -102,14 +339,14 @@ public final class BlockManager implements BlockService, AutoCloseable {
     BiPredicate<Long, BlockRecord> blockReader =
         (blockId, block) -> {
           AtomicBoolean isFound = new AtomicBoolean();
-          runGuarded(() -> isFound.set(context.index.snapshotBlock(blockId, block)));
+          lifecycle.runGuarded(() -> isFound.set(index.snapshotBlock(blockId, block)));
           return isFound.get();
         };
     new ReplicaVerifier(
-            context.suspects,
-            context.registry,
+            suspects,
+            registry,
             blockReader,
-            new ReplicaReader(context.blockPoolId, context.tokens),
+            new ReplicaReader(pool.getId(), pool.findTokens()),
             this::markCorrupt)
         .verifyNextReplica();
   }
@@ -122,83 +359,116 @@ public final class BlockManager implements BlockService, AutoCloseable {
     timer.scheduleWithFixedDelay(task, 0, intervalMillis, TimeUnit.MILLISECONDS);
   }
 
-  /**
-   * Like {@link BlockContext#runIfOpen}, but a failure also goes to the uncaught exception handler.
-   * It may leave the index inconsistent, and a timer or an event loop would continue after it.
-   */
-  private boolean runGuarded(Runnable task) {
-    try {
-      return context.runIfOpen(task);
-    } catch (RuntimeException | Error e) {
-      Thread thread = Thread.currentThread();
-      thread.getUncaughtExceptionHandler().uncaughtException(thread, e);
-      throw e;
-    }
-  }
-
   /** Runs one bounded step of background work. Call every 20 to 500 ms, from one thread. */
   public void runMaintenance() {
-    context.runIfOpen(maintenance::runStep);
+    lifecycle.runIfOpen(maintenance::runStep);
   }
 
   public BlockListener getBlockListener() {
-    return context.edits;
+    return updates;
+  }
+
+  public NodeAdministration getNodeAdministration() {
+    return nodeAdministration;
   }
 
   public ReportedIds getReportedIds() {
-    return context.reportedIds;
+    return reportedIds;
   }
 
   /** Returns the off-heap memory that the index needs for all published edits, in constant time. */
   public long getIndexBytes() {
-    // In this order, a change that is being applied counts at least once.
-    return context.edits.getPendingBytes() + context.index.getUsedBytes();
+    return summary.getIndexBytes();
   }
 
-  /** Returns the reported replicas and the estimated time left, while {@link #isWarm} is false. */
+  /**
+   * Returns the reported replicas and the estimated time left, while {@link #hasInitialReports} is
+   * false.
+   */
   public String describeReportProgress() {
-    return maintenance.describeReportProgress();
+    return coverage.describeReportProgress();
   }
 
   /** Returns a value that is at most 100 ms old. */
   public StorageReach getStorageReach() {
-    return maintenance.getReach();
-  }
-
-  BlockContext getContext() {
-    return context;
-  }
-
-  /** Returns the number of full reports for which checksums sufficed. */
-  long getComparedReportCount() {
-    return reportProcessor.getComparedReportCount();
+    return coverage.getReach();
   }
 
   /** Ends the checkpoint load. {@code lastBlockId} is the store's counter, or 0 if it is new. */
   public void finishLoad(long lastBlockId) {
-    if (context.isLoaded) {
+    if (lifecycle.isLoaded()) {
       throw new IllegalStateException("finishLoad was already called: lastBlockId=" + lastBlockId);
     }
-    context.index.finishLoad(lastBlockId);
-    maintenance.finishLoad();
-    context.isLoaded = true;
+    index.finishLoad(lastBlockId);
+    coverage.finishLoad();
+    lifecycle.finishLoad();
+  }
+
+  public IndexExport newExport() {
+    return newExport(BlockUndoLog.MAX_SIZE_BYTES);
+  }
+
+  public IndexExport newExport(long maxUndoBytes) {
+    return new IndexExport(clock, registry, index, lifecycle, updates, coverage, maxUndoBytes);
+  }
+
+  /** Starts to fill the index from another server, instead of through the listener. */
+  public IndexImport beginImport(ByteBuffer header) throws IOException {
+    return new IndexImport(
+        options.allowedHosts(), registry, index, eventApplier, updates, coverage, header);
   }
 
   /** Makes storage nodes demand block access tokens. Call it before {@link #handleCall}. */
   public void enableBlockTokens(BlockTokens tokens) {
-    context.tokens = tokens;
+    pool.setTokens(tokens);
   }
 
   /** Starts issuing commands. Every edit of earlier epochs must have reached the listener. */
   public void becomeActive(long epoch, EpochConfirmer confirmer) {
     // Another active may have removed address records.
-    context.registry.getNodes().forEach(StorageNode::clearStoredAddress);
-    context.scheduler = new RepairScheduler(context, epoch, confirmer);
-    context.requestScan();
+    registry.getNodes().forEach(StorageNode::clearStoredAddress);
+    var recoveries =
+        new PendingRecoveries(
+            currentIndex.getIndex(), registry, clock, options.heartbeatIntervalMillis());
+    var exclusionScanner = new ExclusionScanner(exclusions, index, registry, deletionPolicy, epoch);
+    var repairs =
+        new RepairScheduler(
+            epoch,
+            options,
+            clock,
+            randomSource,
+            index,
+            placement,
+            exclusions,
+            orphans,
+            deletionPolicy,
+            exclusionScanner);
+    activeEpoch = new ActiveEpoch(epoch, clock.getTimeMillis(), confirmer, recoveries, repairs);
+    scans.requestScan();
   }
 
   public void becomeStandby() {
-    context.scheduler = null;
+    activeEpoch = null;
+  }
+
+  /** Returns null on a standby. */
+  public @Nullable ActiveEpoch findActiveEpoch() {
+    return activeEpoch;
+  }
+
+  private boolean isActive() {
+    return activeEpoch != null;
+  }
+
+  private long getEpoch() {
+    return ActiveEpoch.getEpoch(activeEpoch);
+  }
+
+  private void startRecovery(long blockId, BlockConstruction recovery) {
+    ActiveEpoch active = activeEpoch;
+    if (active != null) {
+      active.recoveries().addAttempt(blockId, recovery);
+    }
   }
 
   /**
@@ -207,19 +477,19 @@ public final class BlockManager implements BlockService, AutoCloseable {
    * @param eventLoop the calling thread, on which the call completes
    */
   public void handleCall(RpcCall call, Executor eventLoop) {
-    if (!runGuarded(() -> datanodeService.handleCall(call, eventLoop))) {
+    if (!lifecycle.runGuarded(() -> datanodeService.handleCall(call, eventLoop))) {
       call.closeConnection();
     }
   }
 
   /** Lets the storage nodes of {@code identity} register. Must precede the first promotion. */
   public void setStorageIdentity(StorageIdentity identity) {
-    context.setStorageIdentity(identity);
+    pool.setIdentity(identity);
   }
 
   @Override
   public String getBlockPoolId() {
-    return context.blockPoolId;
+    return pool.getId();
   }
 
   @Override
@@ -235,42 +505,8 @@ public final class BlockManager implements BlockService, AutoCloseable {
       long[] excludedKeys,
       long[] chosenKeys)
       throws RemoteError {
-    List<StorageNode> targets = findRegisteredNodes(chosenKeys);
-    long[] sortedExcludedKeys = excludedKeys.clone();
-    Arrays.sort(sortedExcludedKeys);
-    context.placement.addTargets(
-        targets,
-        additionalCount,
-        blockSize,
-        clientAddress,
-        node -> Arrays.binarySearch(sortedExcludedKeys, node.getKey()) >= 0);
-    if (targets.isEmpty()) {
-      throw new RemoteError(
-          ErrorType.IO,
-          ("No storage node can take the block on DISK storage: blockSize=%d,"
-                  + " liveNodeCount=%d, excludedNodeCount=%d")
-              .formatted(blockSize, context.placement.getLiveNodeCount(), excludedKeys.length));
-    }
-    return collectKeys(targets);
-  }
-
-  private List<StorageNode> findRegisteredNodes(long[] keys) {
-    List<StorageNode> nodes = new ArrayList<>(BlockRecord.INLINE_REPLICA_COUNT);
-    for (long key : keys) {
-      StorageNode node = context.registry.findNode(key);
-      if (node != null && node.hasLocation() && !nodes.contains(node)) {
-        nodes.add(node);
-      }
-    }
-    return nodes;
-  }
-
-  private static long[] collectKeys(List<StorageNode> nodes) {
-    long[] keys = new long[nodes.size()];
-    for (int i = 0; i < keys.length; i++) {
-      keys[i] = nodes.get(i).getKey();
-    }
-    return keys;
+    return placement.chooseTargets(
+        additionalCount, blockSize, clientAddress, excludedKeys, chosenKeys);
   }
 
   @Override
@@ -296,79 +532,43 @@ public final class BlockManager implements BlockService, AutoCloseable {
       long offset,
       long[] nodeKeys,
       StoredAddresses storedAddresses) {
-    LocatedBlockEncoder encoder = ThreadBuffers.getBuffers().encoder();
-    List<byte[]> locations = encoder.resetLocations();
-    for (long nodeKey : nodeKeys) {
-      StorageNode node = context.registry.findNode(nodeKey);
-      byte[] address =
-          node != null && (node.isLive() || node.isDead())
-              ? node.getLocation().encodedInfo()
-              : storedAddresses.findAddress(nodeKey);
-      if (address != null) {
-        locations.add(address);
-      }
-    }
-    encoder.encodeBlock(
-        context.encodedBlockPoolId, blockId, generationStamp, length, offset, false);
-    encoder.writeField(output, fieldNumber);
-    return locations.size() == nodeKeys.length || !maintenance.isAwaitingRegistrations();
+    return locator.writeLocatedBlock(
+        output, fieldNumber, blockId, generationStamp, length, offset, nodeKeys, storedAddresses);
   }
 
   @Override
   public boolean isNodeLive(long nodeKey) {
-    StorageNode node = context.registry.findNode(nodeKey);
+    StorageNode node = registry.findNode(nodeKey);
     return node != null && node.isLive();
   }
 
   @Override
   public byte @Nullable [] findUnstoredAddress(long nodeKey, StoredAddresses committedAddresses) {
-    StorageNode node = context.registry.findNode(nodeKey);
+    StorageNode node = registry.findNode(nodeKey);
     return node == null ? null : node.findUnstoredAddress(committedAddresses);
   }
 
   @Override
   public boolean hasFinalizedReplica(long blockId, long generationStamp, long length) {
-    BlockRecord block = ThreadBuffers.getBuffers().block();
-    // No lock, which a report thread may hold. A row's length is stored before the word that marks
-    // a replica as finalized.
-    return context.index.readBlock(blockId, block)
-        && block.countReplicas(
-                replica ->
-                    replica.state == ReplicaState.FINALIZED
-                        && replica.generationStamp == generationStamp
-                        && replica.length == length
-                        && replica.isPresent())
-            > 0;
+    return locator.hasFinalizedReplica(blockId, generationStamp, length);
   }
 
   @Override
   public void notifyOnReport(long blockId, Runnable callback) {
-    context.reportWaiters.setCallback(blockId, callback);
+    reportWaiters.setCallback(blockId, callback);
   }
 
   @Override
   public void prioritizeReports(long blockId) {
-    for (StorageNode node : findRegisteredNodes(getReplicaNodeKeys(blockId))) {
-      context.leases.prioritizeNode(node);
-      reportProcessor.processBacklog(node, context.index.getLastBlockId());
+    for (StorageNode node : registry.findRegisteredNodes(getReplicaNodeKeys(blockId))) {
+      leases.prioritizeNode(node);
+      reportScheduler.processBacklog(node);
     }
   }
 
   @Override
   public long[] getReplicaNodeKeys(long blockId) {
-    context.edits.applyChanges();
-    BlockRecord block = ThreadBuffers.getBuffers().block();
-    if (!context.index.lockBlock(blockId, block)) {
-      return new long[0];
-    }
-    try {
-      return collectKeys(
-          block.isComplete()
-              ? block.selectNodes(block::isReadable)
-              : block.selectPossibleHolders());
-    } finally {
-      context.index.unlockBlock(block);
-    }
+    return locator.getReplicaNodeKeys(blockId);
   }
 
   @Override
@@ -378,120 +578,106 @@ public final class BlockManager implements BlockService, AutoCloseable {
   }
 
   private void markCorrupt(ReplicaExclusion replica) {
-    runGuarded(() -> context.corruptReplicas.markCorrupt(replica));
+    lifecycle.runGuarded(() -> corruptReplicas.markCorrupt(replica));
   }
 
   @Override
   public void reportSuspectedReplica(String reporter, ReplicaExclusion replica) {
-    context.suspects.addReplica(reporter, replica);
+    suspects.addReplica(reporter, replica);
   }
 
   @Override
   public ExclusionTable getExclusions() {
-    return context.exclusions;
+    return exclusions;
   }
 
   @Override
   public void loadExclusions(Collection<ReplicaExclusion> committed) {
-    context.corruptReplicas.loadExclusions(committed);
+    corruptReplicas.loadExclusions(committed);
+    if (committed.stream().anyMatch(each -> each.reason() == ReplicaExclusion.Reason.DELETION)) {
+      counts.invalidateCounts();
+    }
   }
 
   @Override
   public boolean refreshBlockCounts() {
-    context.edits.applyChanges();
-    return maintenance.refreshCounts();
+    currentIndex.applyQueuedChanges();
+    boolean isExact = summary.getCounts().isExact();
+    if (!isExact) {
+      scanner.requestImmediatePass();
+    }
+    return isExact;
   }
 
   @Override
-  public long @Nullable [] findHoldersIncludingAbsent(long blockId) {
-    List<StorageNode> holders = locator.findPossibleHolders(blockId);
-    return holders.stream().allMatch(StorageNode::isLive) ? null : collectKeys(holders);
+  public long @Nullable [] findOpenBlockLocations(long blockId, long minLength, long maxLength) {
+    return locator.findOpenBlockLocations(blockId, minLength, maxLength);
   }
 
   @Override
   public @Nullable BlockRecoveries findRecoveries() {
-    RepairScheduler scheduler = context.scheduler;
-    return scheduler == null ? null : scheduler.getRecoveries();
+    ActiveEpoch active = activeEpoch;
+    return active == null ? null : active.recoveries();
+  }
+
+  @Override
+  public BitSet findHealthyBlocks(long[] blockIds) {
+    return locator.findHealthyBlocks(blockIds);
   }
 
   @Override
   public boolean isMissing(long blockId) {
-    context.edits.applyChanges();
-    BlockRecord block = ThreadBuffers.getBuffers().block();
-    return context.index.readBlock(blockId, block)
-        && block.isComplete()
-        && block.countReplicas(block::isReadable) == 0;
+    return locator.isMissing(blockId);
   }
 
   @Override
-  public boolean isWarm() {
-    return maintenance.isWarm();
+  public @Nullable BlockHealth findBlockHealth(long blockId) {
+    return locator.findBlockHealth(blockId);
+  }
+
+  @Override
+  public boolean hasInitialReports() {
+    return coverage.hasInitialReports();
   }
 
   @Override
   public boolean isAwaitingReports() {
-    return maintenance.isAwaitingReports();
+    return coverage.isAwaitingReports();
+  }
+
+  @Override
+  public StorageTotals getTotals() {
+    return summary.getTotals();
   }
 
   @Override
   public BlockStatistics getStatistics() {
-    List<StorageNode> nodes = context.registry.getNodes();
-    List<StorageNode> liveNodes = nodes.stream().filter(StorageNode::isLive).toList();
-    UnhealthyBlockCounts.Snapshot scan = maintenance.getCounts();
-    return new BlockStatistics(
-        context.index.getBlockCount(),
-        liveNodes.stream().mapToLong(StorageNode::getReplicaCount).sum(),
-        scan.missingCount(),
-        scan.underReplicatedCount(),
-        scan.corruptCount(),
-        context.orphans.getReplicaCount(),
-        updater.getDeferredCount(),
-        liveNodes.size(),
-        (int) liveNodes.stream().filter(node -> !node.isResponsive()).count(),
-        (int) nodes.stream().filter(StorageNode::isDead).count(),
-        context.registry.getDeclaredDeadCount(),
-        (int) liveNodes.stream().filter(node -> !node.getReports().hasReported()).count(),
-        reportProcessor.getFullReportCount(),
-        liveNodes.stream().mapToLong(node -> node.getUsage().capacityBytes()).sum(),
-        liveNodes.stream().mapToLong(node -> node.getUsage().usedBytes()).sum(),
-        liveNodes.stream().mapToLong(node -> node.getUsage().remainingBytes()).sum(),
-        getIndexBytes());
+    return summary.getStatistics();
   }
 
   @Override
-  public List<DatanodeStorageReportProto> getNodeReports(boolean isLive) {
-    return context.registry.getNodes().stream()
-        .filter(node -> isLive ? node.isLive() : node.isDead())
-        .map(this::buildNodeReport)
-        .toList();
-  }
-
-  private DatanodeStorageReportProto buildNodeReport(StorageNode node) {
-    NodeUsage usage = node.getUsage();
-    long silenceMillis = context.clock.getTimeMillis() - node.getLastContactMillis();
-    DatanodeInfoProto.Builder info =
-        node.getLocation().info().toBuilder()
-            .setCapacity(usage.capacityBytes())
-            .setDfsUsed(usage.usedBytes())
-            .setRemaining(usage.remainingBytes())
-            .setBlockPoolUsed(
-                usage.storages().stream().mapToLong(StorageReportProto::getBlockPoolUsed).sum())
-            .setNonDfsUsed(
-                usage.storages().stream().mapToLong(StorageReportProto::getNonDfsUsed).sum())
-            .setXceiverCount(usage.streamCount())
-            .setNumBlocks(Math.clamp(node.getReplicaCount(), 0, Integer.MAX_VALUE))
-            // For display only: no decision depends on the wall clock.
-            .setLastUpdate(System.currentTimeMillis() - silenceMillis);
-    return DatanodeStorageReportProto.newBuilder()
-        .setDatanodeInfo(info)
-        .addAllStorageReports(usage.storages())
-        .build();
+  public List<NodeReport> getNodeReports(boolean isLive) {
+    return summary.getNodeReports(isLive);
   }
 
   /** Frees the index. No thread may use the listener or the {@link BlockService} afterwards. */
   @Override
   public void close() {
-    context.closeIndex();
+    lifecycle.closeIndex(
+        () -> {
+          index.close();
+          updates.close();
+        });
+    fullReports.close();
     ownedExecutors.forEach(ExecutorService::shutdown);
+  }
+
+  /**
+   * Declares the imported block IDs. While {@code isPending}, none of their replicas is deleted.
+   */
+  public void setImport(long lastBlockId, boolean isPending) {
+    if (retainedBlocks.setImport(lastBlockId, isPending)) {
+      scans.requestScan();
+    }
   }
 }

@@ -1,16 +1,24 @@
 package io.qjfs.blocks;
 
 import io.netty.buffer.ByteBuf;
-import io.qjfs.protocol.RemoteError;
+import io.qjfs.blocks.health.BlockHealth;
+import io.qjfs.blocks.health.BlockStatistics;
+import io.qjfs.blocks.node.StoredAddresses;
+import io.qjfs.blocks.policy.ExclusionTable;
+import io.qjfs.blocks.policy.ReplicaExclusion;
+import io.qjfs.blocks.query.NodeReport;
+import io.qjfs.blocks.query.StorageTotals;
+import io.qjfs.blocks.recovery.BlockRecoveries;
+import io.qjfs.protocol.wire.RemoteError;
 import java.net.InetAddress;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
-import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DatanodeStorageReportProto;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Block operations that client methods use. Thread-safe unless noted. Storage nodes are identified
- * by {@link NodeKeys}. The index reflects committed edits only.
+ * by {@code NodeKeys}. The index reflects committed edits only.
  */
 public interface BlockService {
   String getBlockPoolId();
@@ -93,16 +101,19 @@ public interface BlockService {
   void prioritizeReports(long blockId);
 
   /**
-   * Returns the live holders of a complete block. For a block under construction, returns every
-   * node that may hold it, including dead nodes.
+   * Returns the live holders of a complete block, without drained nodes unless there is no other.
+   * For a block under construction, returns every node that may hold it, including dead nodes.
    */
   long[] getReplicaNodeKeys(long blockId);
 
   /**
-   * Returns every node that may hold a block under construction, responsive ones first, or null if
-   * all of them are live.
+   * Returns the nodes that a reader may ask for the length of a block under construction, or null
+   * if those are its ordinary locations.
+   *
+   * @param minLength the journaled length
+   * @param maxLength an upper bound on the synced bytes
    */
-  long @Nullable [] findHoldersIncludingAbsent(long blockId);
+  long @Nullable [] findOpenBlockLocations(long blockId, long minLength, long maxLength);
 
   /** Returns the recoveries of the current epoch, or null on a standby. */
   @Nullable BlockRecoveries findRecoveries();
@@ -125,15 +136,26 @@ public interface BlockService {
   /** Returns whether a complete block has no valid replica on a live node. */
   boolean isMissing(long blockId);
 
+  /**
+   * Returns the indexes of blocks that are complete and have exactly their replication, in service
+   * and well placed. It takes no lock, and may omit some.
+   */
+  BitSet findHealthyBlocks(long[] blockIds);
+
+  /** Returns null if the block is not in the index. May wait for a lock. */
+  @Nullable BlockHealth findBlockHealth(long blockId);
+
   /** Returns whether the initial full reports have been applied, or have stopped arriving. */
-  boolean isWarm();
+  boolean hasInitialReports();
 
   /** Returns whether a block without a location is more likely unreported than lost. */
   boolean isAwaitingReports();
 
-  /** Takes time proportional to the number of storage nodes. */
+  StorageTotals getTotals();
+
+  /** Takes about a microsecond for each storage node. */
   BlockStatistics getStatistics();
 
   /** Returns the node information and storage reports of the live or of the dead nodes. */
-  List<DatanodeStorageReportProto> getNodeReports(boolean isLive);
+  List<NodeReport> getNodeReports(boolean isLive);
 }

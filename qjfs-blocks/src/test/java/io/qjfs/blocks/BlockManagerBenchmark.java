@@ -1,14 +1,16 @@
 package io.qjfs.blocks;
 
 import static io.qjfs.blocks.BlockPopulation.computeHash;
-import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
+import static io.qjfs.store.inode.NamespaceView.INITIAL_GENERATION_STAMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.qjfs.blocks.TestNode.StoredReplica;
-import io.qjfs.protocol.RemoteError;
-import io.qjfs.store.BlockConstruction;
+import io.qjfs.blocks.format.BlockIds;
+import io.qjfs.blocks.node.StorageNode;
+import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.store.inode.BlockConstruction;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,12 +31,17 @@ import org.agrona.collections.LongArrayList;
 
 /**
  * Measures the block manager without sockets. Arguments: block count, node count, thread count,
- * {@link BlockPopulation}. Reports are in random order, like those of a DataNode. Report figures
- * exclude the time to generate the requests.
+ * {@link BlockPopulation}, and optionally a number of nodes whose reports alone are measured.
+ * Reports are in random order, like those of a DataNode. Report figures exclude the time to
+ * generate the requests.
  */
 final class BlockManagerBenchmark {
   private static final int CALL_COUNT = 200_000;
   private static final int ROUND_SIZE = 1000;
+  private static final int STORAGE_COUNT = 12;
+
+  /** Replicas of deleted blocks in each report: those of one heartbeat interval at site load. */
+  private static final int DELETED_REPLICA_COUNT = 30;
 
   private final TestServer server = new TestServer(options -> options.setMinChecksumReplicas(0));
   private final List<TestNode> nodes;
@@ -60,9 +67,11 @@ final class BlockManagerBenchmark {
             Integer.parseInt(arguments[2]),
             BlockPopulation.valueOf(arguments[3]));
     benchmark.measureLoad();
-    benchmark.measureFullReports("initial reports");
-    benchmark.measureFullReports("repeated reports");
-    benchmark.measureFullReports("repeated reports");
+    int reportCount = Integer.parseInt(arguments[arguments.length > 4 ? 4 : 1]);
+    benchmark.measureFullReports(reportCount);
+    if (arguments.length > 4) {
+      return;
+    }
     benchmark.measureScan();
     for (int run = 0; run < 3; run++) {
       benchmark.measureCalls();
@@ -122,7 +131,7 @@ final class BlockManagerBenchmark {
   /**
    * In every range of nodeCount blocks, each node holds one first replica, one second and so on.
    */
-  private Iterable<StoredReplica> generateReplicas(int nodeIndex) {
+  private List<StoredReplica> generateReplicas(int nodeIndex) {
     LongArrayList numbers = new LongArrayList();
     int nodeCount = nodes.size();
     int maxReplication = population.getMaxReplication();
@@ -139,8 +148,13 @@ final class BlockManagerBenchmark {
     for (int i = 1; i < numbers.size(); i++) {
       numbers.setLong(i, numbers.setLong(random.nextInt(i + 1), numbers.getLong(i)));
     }
-    return () ->
-        Arrays.stream(numbers.toLongArray()).mapToObj(population::createReplica).iterator();
+    List<StoredReplica> replicas = new ArrayList<>();
+    numbers.forEachOrderedLong(number -> replicas.add(population.createReplica(number)));
+    for (int i = 0; i < DELETED_REPLICA_COUNT; i++) {
+      long blockId = population.getBlockId(random.nextLong(blockCount)) + BlockIds.SLOT_COUNT;
+      replicas.add(StoredReplica.createFinalized(blockId));
+    }
+    return replicas;
   }
 
   private void measureSingleEdits() {
@@ -177,7 +191,7 @@ final class BlockManagerBenchmark {
     long maxNanos = 0;
     for (long number = firstNumber; number < firstNumber + editCount; number++) {
       edit.accept(number);
-      server.manager.getContext().edits.applyChanges();
+      server.applyChanges();
       long nowNanos = System.nanoTime();
       maxNanos = Math.max(maxNanos, nowNanos - previousNanos);
       previousNanos = nowNanos;
@@ -187,32 +201,52 @@ final class BlockManagerBenchmark {
         label, (previousNanos - startNanos) / editCount, maxNanos / 1e6);
   }
 
-  private void measureFullReports(String label) {
-    LongAdder elapsedNanos = new LongAdder();
+  private void measureFullReports(int reportCount) {
+    List<String> labels = List.of("initial", "repeated", "repeated, one call per storage");
+    List<LongAdder> elapsedNanos = labels.stream().map(_ -> new LongAdder()).toList();
+    LongAdder replicaCount = new LongAdder();
     // Nodes with adjacent indexes share cache lines, so they must not report together.
     List<Integer> order = new ArrayList<>(IntStream.range(0, nodes.size()).boxed().toList());
     Collections.shuffle(order, new Random(1));
     runInParallel(
-        nodes.size(),
+        reportCount,
         position -> {
           int nodeIndex = order.get((int) position);
-          TestNode node = nodes.get(nodeIndex);
-          server.registerNode(node);
-          var storage = TestNode.encodeStorage(generateReplicas(nodeIndex), 65_536);
-          byte[] request =
-              node.buildFullReport(server.requestLease(node), 1, 0, 1, storage).toByteArray();
-          long startNanos = System.nanoTime();
-          server.sendCall("blockReport", request);
+          List<StoredReplica> replicas = generateReplicas(nodeIndex);
           // The first half includes the JIT compilation.
-          if (position >= nodes.size() / 2) {
-            elapsedNanos.add(2 * (System.nanoTime() - startNanos));
+          int weight = position >= reportCount / 2 ? 1 : 0;
+          for (int i = 0; i < labels.size(); i++) {
+            long nanos = measureReport(nodes.get(nodeIndex), replicas, i < 2 ? 1 : STORAGE_COUNT);
+            elapsedNanos.get(i).add(weight * nanos);
           }
+          replicaCount.add((long) weight * replicas.size());
+          StorageNode node = server.registry.findNode(nodes.get(nodeIndex).key);
+          assertThat(node.getReplicaCount())
+              .isGreaterThanOrEqualTo(replicas.size() - DELETED_REPLICA_COUNT);
         });
-    long replicaCount = server.manager.getContext().editApplier.getRequiredReplicaCount();
-    assertThat(server.manager.getStatistics().replicaCount()).isEqualTo(replicaCount);
-    System.out.printf(
-        "%s: %.1f thread-seconds, %.1f ns per replica%n",
-        label, elapsedNanos.sum() / 1e9, elapsedNanos.sum() / (double) replicaCount);
+    for (int i = 0; i < labels.size(); i++) {
+      System.out.printf(
+          "%s: %.1f ns per replica%n",
+          labels.get(i), elapsedNanos.get(i).sum() / (double) replicaCount.sum());
+    }
+  }
+
+  private long measureReport(TestNode node, List<StoredReplica> replicas, int rpcCount) {
+    server.registerNode(node);
+    long leaseId = server.requestLease(node);
+    long elapsedNanos = 0;
+    for (int i = 0; i < rpcCount; i++) {
+      var storage =
+          TestNode.encodeStorage(
+              replicas.subList(
+                  i * replicas.size() / rpcCount, (i + 1) * replicas.size() / rpcCount),
+              65_536);
+      byte[] request = node.buildFullReport(leaseId, leaseId, i, rpcCount, storage).toByteArray();
+      long startNanos = System.nanoTime();
+      server.sendCall("blockReport", request);
+      elapsedNanos += System.nanoTime() - startNanos;
+    }
+    return elapsedNanos;
   }
 
   private void measureScan() throws RemoteError {

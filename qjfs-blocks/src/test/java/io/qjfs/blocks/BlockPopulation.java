@@ -1,16 +1,18 @@
 package io.qjfs.blocks;
 
-import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
+import static io.qjfs.store.inode.NamespaceView.INITIAL_GENERATION_STAMP;
 
 import io.qjfs.blocks.TestNode.StoredReplica;
-import io.qjfs.store.BlockListener;
+import io.qjfs.blocks.format.BlockIds;
+import io.qjfs.blocks.wire.ReplicaState;
+import io.qjfs.store.inode.BlockListener;
 import java.util.SplittableRandom;
 import java.util.function.LongUnaryOperator;
 
 /** Synthetic complete blocks, as functions of a block number. */
-enum BlockPopulation {
+public enum BlockPopulation {
   FRESH,
-  /** 72,000 laps; 3% with another stamp, 2% with replication 2, and 1% with 4 to 10. */
+  /** 72,000 wraps; 3% with another stamp, 2% with replication 2, and 1% with 4 to 10. */
   AGED,
   /** Every block has its own stamp, below 2^37. */
   APPENDED,
@@ -30,7 +32,7 @@ enum BlockPopulation {
     return new SplittableRandom(value).nextLong() >>> 1;
   }
 
-  long getBlockId(long number) {
+  public long getBlockId(long number) {
     long run = number * 4 / 11;
     return switch (this) {
       case AGED -> BlockIds.composeId(1 + computeHash(~run) % 72_000, number);
@@ -42,7 +44,7 @@ enum BlockPopulation {
   }
 
   /** Returns a counter that is at least the IDs of the first {@code blockCount} blocks. */
-  long getLastBlockId(long blockCount) {
+  public long getLastBlockId(long blockCount) {
     return switch (this) {
       case AGED -> BlockIds.composeId(72_001, blockCount);
       case RANDOM_IDS -> Long.MAX_VALUE / 1024 * 1023;
@@ -50,7 +52,7 @@ enum BlockPopulation {
     };
   }
 
-  long getGenerationStamp(long number) {
+  public long getGenerationStamp(long number) {
     long hash = computeHash(number + (1L << 40));
     long increment = this == APPENDED || hash % 100 < 3 ? 1 + (hash >>> 26) : 0;
     return INITIAL_GENERATION_STAMP
@@ -62,7 +64,7 @@ enum BlockPopulation {
         };
   }
 
-  long getLength(long number) {
+  public long getLength(long number) {
     long hash = computeHash(number);
     if (this == LONG) {
       return hash >>> 23;
@@ -70,7 +72,7 @@ enum BlockPopulation {
     return hash % 3 == 0 ? hash >>> (36 + (hash & 15)) : 1 << 27;
   }
 
-  int getReplication(long number) {
+  public int getReplication(long number) {
     int share = (int) (computeHash(number + (2L << 40)) % 700);
     return switch (this) {
       case AGED, IMPORTED -> share < 7 ? 4 + share : share < 21 ? 2 : 3;
@@ -86,13 +88,13 @@ enum BlockPopulation {
     };
   }
 
-  StoredReplica createReplica(long number) {
+  public StoredReplica createReplica(long number) {
     return new StoredReplica(
         getBlockId(number), getGenerationStamp(number), getLength(number), ReplicaState.FINALIZED);
   }
 
   /** Loads the blocks whose numbers {@code order} gives for a range of positions. */
-  void loadBlocks(
+  public void loadBlocks(
       BlockListener listener, long startPosition, long endPosition, LongUnaryOperator order) {
     long[] blockIds = new long[BlockListener.MAX_LOADED_BLOCK_COUNT];
     long[] stamps = new long[blockIds.length];

@@ -1,9 +1,14 @@
 package io.qjfs.blocks;
 
-import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
+import static io.qjfs.store.inode.NamespaceView.INITIAL_GENERATION_STAMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.blocks.TestNode.StoredReplica;
+import io.qjfs.blocks.format.BlockIds;
+import io.qjfs.blocks.node.NodeRoster;
+import io.qjfs.blocks.node.NodeRoster.KnownNode;
+import io.qjfs.blocks.node.NodeRoster.Rule;
+import io.qjfs.blocks.wire.ReplicaState;
 import io.qjfs.protocol.FakeCall;
 import java.io.IOException;
 import java.time.Duration;
@@ -24,11 +29,14 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockCommandProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeCommandProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.NNHAStatusHeartbeatProto;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs three block managers through random failovers, replay lag, restarts, and delayed or lost
@@ -63,6 +71,115 @@ class ReplicaSafetyTest {
                 throw new AssertionError("Failed with seed=" + seed + ": " + e.getMessage(), e);
               }
             });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void operatorMayStopEveryDrainedNode(int minReplication) {
+    int stopCount = getSeeds().map(seed -> runWithOperator(seed, minReplication)).sum();
+    assertThat(stopCount).isGreaterThan(2 * (int) getSeeds().count());
+  }
+
+  private static int runWithOperator(int seed, int minReplication) {
+    try (Scenario scenario = new Scenario(seed, 0, minReplication)) {
+      var operator = new Operator(scenario);
+      for (int round = 0; round < 600; round++) {
+        scenario.runFaults(50);
+        operator.stopDrainedNodes();
+        if (scenario.random.nextInt(40) == 0) {
+          operator.changeRandomRule();
+        }
+      }
+      operator.checkDecommissioningEnds();
+      return operator.stopCount;
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError("Failed with seed=" + seed + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Stops a node as soon as its rule is completed, and erases it if it is decommissioned. */
+  private static final class Operator {
+    final Scenario scenario;
+    NodeRoster roster = NodeRoster.EMPTY;
+    int stopCount;
+
+    Operator(Scenario scenario) {
+      this.scenario = scenario;
+    }
+
+    void changeRandomRule() {
+      List<Node> excluded = scenario.nodes.stream().filter(node -> node.rule != null).toList();
+      if (excluded.size() > scenario.random.nextInt(2)) {
+        setRule(scenario.chooseElement(excluded), null);
+      } else {
+        long endMillis = scenario.random.nextBoolean() ? NodeRoster.NO_END : Long.MAX_VALUE;
+        setRule(scenario.chooseElement(scenario.nodes), new Rule(roster.version() + 1, endMillis));
+      }
+    }
+
+    void setRule(Node node, Rule rule) {
+      node.rule = rule;
+      Map<String, Rule> rules = new HashMap<>(roster.rules());
+      DatanodeIDProto id =
+          ((HeartbeatRequestProto) node.storage.buildHeartbeat(false))
+              .getRegistration()
+              .getDatanodeID();
+      rules.compute(NodeRoster.formatAddress(id.getHostName(), id.getXferPort()), (_, _) -> rule);
+      commitRoster(rules, roster.knownNodes());
+    }
+
+    void commitRoster(Map<String, Rule> rules, Map<Long, KnownNode> knownNodes) {
+      var next = new NodeRoster(roster.version() + 1, rules, knownNodes);
+      roster = next;
+      scenario.committedEdits.add(server -> server.manager.getNodeAdministration().setRoster(next));
+      scenario.applyEdits(scenario.active, scenario.committedEdits.size());
+    }
+
+    void stopDrainedNodes() {
+      var update = scenario.active.process.manager.getNodeAdministration().collectUpdate(100);
+      if (update.isEmpty()) {
+        return;
+      }
+      Map<Long, KnownNode> knownNodes = new HashMap<>(roster.knownNodes());
+      knownNodes.putAll(update.storedNodes());
+      update.removedKeys().forEach(knownNodes::remove);
+      commitRoster(roster.rules(), knownNodes);
+      for (Node node : scenario.nodes) {
+        KnownNode known = update.storedNodes().get(node.storage.key);
+        if (known != null && node.rule != null && known.completedRuleId() == node.rule.id()) {
+          stopCount += node.isStopped ? 0 : 1;
+          node.isStopped = true;
+          if (!node.rule.isMaintenance()) {
+            node.storage.replicas.clear();
+          }
+          scenario.replicationByBlock.keySet().forEach(scenario::checkReplicasRemain);
+        }
+      }
+    }
+
+    void checkDecommissioningEnds() {
+      for (Node node : scenario.nodes) {
+        setRule(node, null);
+        scenario.restartNode(node);
+      }
+      Node node = scenario.chooseElement(scenario.nodes);
+      setRule(node, new Rule(roster.version() + 1, NodeRoster.NO_END));
+      for (int second = 0; second < 6000 && !node.isStopped; second++) {
+        scenario.runWithoutFaults(1, false);
+        stopDrainedNodes();
+      }
+      boolean lacksTarget =
+          scenario.replicationByBlock.keySet().stream().anyMatch(this::lacksTarget);
+      assertThat(node.isStopped || lacksTarget).as("the node is decommissioned").isTrue();
+    }
+
+    /**
+     * Returns whether every other node may still delete its replica, so that no copy would count.
+     */
+    boolean lacksTarget(long blockId) {
+      return scenario.journal.records.stream().filter(record -> record.blockId() == blockId).count()
+          == scenario.nodes.size() - 1;
+    }
   }
 
   private static IntStream getSeeds() {
@@ -133,11 +250,17 @@ class ReplicaSafetyTest {
     final Set<Long> recreatedBlockIds = new HashSet<>();
 
     boolean isDiskStalled;
+    boolean isStopped;
+    Rule rule;
     Session activeSession;
     long activeTxid;
 
     Node(TestNode storage) {
       this.storage = storage;
+    }
+
+    boolean isWritable() {
+      return rule == null && !isStopped;
     }
 
     void recordChange(StoredReplica replica) {
@@ -307,6 +430,10 @@ class ReplicaSafetyTest {
           session.server.process.advanceSeconds(1);
         } else if (choice < 10) {
           applyEdits(session.server, random.nextInt(8));
+        } else if (session.node.isStopped) {
+          if (session.node.rule == null && choice == 10) {
+            restartNode(session.node);
+          }
         } else if (choice < 16 && !session.node.isDiskStalled) {
           finishDeletion(session.node);
         } else if (choice < 30 && !session.isExecutionStalled) {
@@ -323,16 +450,7 @@ class ReplicaSafetyTest {
       switch (random.nextInt(40)) {
         case 0, 1 -> promoteServer(session.server);
         case 2 -> restartServer(session.server);
-        case 3 -> {
-          session.node.activeSession = null;
-          session.node.activeTxid = 0;
-          session.node.acceptedDeletions.clear();
-          for (Session each : session.node.sessions) {
-            each.dropMessages();
-            each.unreportedChanges.clear();
-            each.registerNode();
-          }
-        }
+        case 3 -> restartNode(session.node);
         case 4, 5 -> {
           if (session.server != active) {
             session.server.process.manager.becomeStandby();
@@ -347,6 +465,18 @@ class ReplicaSafetyTest {
           // Free space decides which excess replica a server prefers to delete.
           session.node.storage.remainingBytes = random.nextLong(1 << 20, 1 << 30);
         }
+      }
+    }
+
+    void restartNode(Node node) {
+      node.isStopped = false;
+      node.activeSession = null;
+      node.activeTxid = 0;
+      node.acceptedDeletions.clear();
+      for (Session session : node.sessions) {
+        session.dropMessages();
+        session.unreportedChanges.clear();
+        session.registerNode();
       }
     }
 
@@ -383,14 +513,18 @@ class ReplicaSafetyTest {
 
     void changeNamespace() {
       int replication = minReplication + random.nextInt(3);
+      if (nodes.stream().filter(Node::isWritable).count() < replication) {
+        return;
+      }
       if (replicationByBlock.size() < BLOCK_COUNT) {
         long blockId = nextBlockId++;
         List<Node> targets =
             random
                 .ints(0, nodes.size())
                 .distinct()
-                .limit(replication)
                 .mapToObj(nodes::get)
+                .filter(Node::isWritable)
+                .limit(replication)
                 .toList();
         committedEdits.add(
             server ->
@@ -453,7 +587,8 @@ class ReplicaSafetyTest {
                     node.storage.replicas.containsKey(blockId)
                         && !node.corruptBlockIds.contains(blockId)
                         && !node.acceptedDeletions.contains(blockId))
-            .hasSizeGreaterThanOrEqualTo(lowestReplicationByBlock.get(blockId));
+            .hasSizeGreaterThanOrEqualTo(lowestReplicationByBlock.get(blockId))
+            .anyMatch(node -> !node.isStopped);
       }
     }
 
@@ -548,7 +683,7 @@ class ReplicaSafetyTest {
           (blockId, replication) -> {
             List<String> holders = findHolders(blockId);
             assertThat(holders).as("holders of blockId=%d", blockId).hasSize(replication);
-            // A former active may keep a corrupt mark until its next takeover.
+            // A former active may keep a corrupt state until its next takeover.
             (hasCorruption ? List.of(active) : servers)
                 .forEach(
                     server ->

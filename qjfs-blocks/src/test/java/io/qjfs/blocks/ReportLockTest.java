@@ -2,6 +2,9 @@ package io.qjfs.blocks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.qjfs.blocks.format.BlockIds;
+import io.qjfs.blocks.format.BlockRecord;
+import io.qjfs.blocks.wire.ReplicaState;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -14,7 +17,6 @@ class ReportLockTest {
   private static final long BLOCK = BlockIds.FIRST_ID;
 
   @AutoClose private final TestServer server = new TestServer().finishEmptyLoad();
-  private final BlockContext context = server.manager.getContext();
   private final TestNode node = new TestNode(0, 0);
 
   @BeforeEach
@@ -28,10 +30,10 @@ class ReportLockTest {
   void reportsDoNotUseTheGlobalMonitorsOfHeartbeats() throws Exception {
     long leaseId = server.requestLease(node);
     var deleted = node.storeReplica(BLOCK).withState(ReplicaState.DELETED);
-    synchronized (context.deletionPolicy) {
+    synchronized (server.manager.deletionPolicy) {
       runOnOtherThread(() -> server.sendIncrementalReport(node, deleted));
     }
-    synchronized (context.leases) {
+    synchronized (server.leases) {
       runOnOtherThread(() -> server.sendCall("blockReport", node.buildFullReport(leaseId)));
     }
   }
@@ -39,14 +41,14 @@ class ReportLockTest {
   @Test
   void closingAFileNeedsNoRowLock() throws Exception {
     BlockRecord block = new BlockRecord();
-    assertThat(context.index.lockBlock(BLOCK, block)).isTrue();
+    assertThat(server.index.lockBlock(BLOCK, block)).isTrue();
     try {
       runOnOtherThread(
           () ->
               assertThat(server.manager.hasFinalizedReplica(BLOCK, 1001, TestNode.BLOCK_LENGTH))
                   .isTrue());
     } finally {
-      context.index.unlockBlock(block);
+      server.index.unlockBlock(block);
     }
   }
 

@@ -1,12 +1,14 @@
 package io.qjfs.blocks;
 
+import io.qjfs.blocks.policy.ExclusionTable;
+import io.qjfs.blocks.policy.ReplicaExclusion;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
 /** The committed exclusions that the servers of one test share. */
-final class TestJournal {
-  final Set<ReplicaExclusion> records = new LinkedHashSet<>();
-  boolean isStalled;
+public final class TestJournal {
+  public final Set<ReplicaExclusion> records = new LinkedHashSet<>();
+  public boolean isStalled;
   private BlockManager writer;
 
   void changeWriter(BlockManager newWriter) {

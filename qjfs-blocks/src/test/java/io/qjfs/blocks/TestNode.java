@@ -1,12 +1,14 @@
 package io.qjfs.blocks;
 
-import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
+import static io.qjfs.store.inode.NamespaceView.INITIAL_GENERATION_STAMP;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.qjfs.blocks.node.NodeKeys;
+import io.qjfs.blocks.wire.ReplicaState;
 import io.qjfs.common.StorageIdentity;
-import io.qjfs.protocol.ProtoWriter;
 import io.qjfs.protocol.client.DatanodeRegistrations;
+import io.qjfs.protocol.wire.ProtoWriter;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -26,36 +28,36 @@ import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.apache.hadoop.thirdparty.protobuf.MessageLite;
 
 /** The replicas of one storage node, and its requests as Hadoop's generated classes encode them. */
-final class TestNode {
+public final class TestNode {
   static final String CLUSTER_ID = "test";
   static final String POOL_ID = StorageIdentity.deriveFrom(CLUSTER_ID).blockPoolId();
-  static final long BLOCK_LENGTH = 1000;
+  public static final long BLOCK_LENGTH = 1000;
 
-  record StoredReplica(long blockId, long generationStamp, long length, ReplicaState state) {
-    static StoredReplica createFinalized(long blockId) {
+  public record StoredReplica(long blockId, long generationStamp, long length, ReplicaState state) {
+    public static StoredReplica createFinalized(long blockId) {
       return new StoredReplica(
           blockId, INITIAL_GENERATION_STAMP, BLOCK_LENGTH, ReplicaState.FINALIZED);
     }
 
-    StoredReplica withState(ReplicaState newState) {
+    public StoredReplica withState(ReplicaState newState) {
       return new StoredReplica(blockId, generationStamp, length, newState);
     }
   }
 
-  final String uuid;
-  final long key;
-  final TreeMap<Long, StoredReplica> replicas = new TreeMap<>();
-  int storageCount = 1;
-  StorageTypeProto storageType = StorageTypeProto.DISK;
-  long remainingBytes = 1L << 40;
+  public final String uuid;
+  public final long key;
+  public final TreeMap<Long, StoredReplica> replicas = new TreeMap<>();
+  public int storageCount = 1;
+  public StorageTypeProto storageType = StorageTypeProto.DISK;
+  public long remainingBytes = 1L << 40;
   private final DatanodeRegistrationProto registration;
   private long lastReportId;
 
-  TestNode(int number, int rackNumber) {
+  public TestNode(int number, int rackNumber) {
     this("node-" + number, "node-" + number + ".rack-" + rackNumber);
   }
 
-  TestNode(String uuid, String hostName) {
+  public TestNode(String uuid, String hostName) {
     this.uuid = uuid;
     key = NodeKeys.computeKey(uuid);
     registration =
@@ -77,24 +79,24 @@ final class TestNode {
             "3.5.0");
   }
 
-  static List<TestNode> createNodes(int nodeCount, int rackCount) {
+  public static List<TestNode> createNodes(int nodeCount, int rackCount) {
     return IntStream.range(0, nodeCount).mapToObj(i -> new TestNode(i, i % rackCount)).toList();
   }
 
-  StoredReplica storeReplica(long blockId) {
+  public StoredReplica storeReplica(long blockId) {
     return storeReplica(StoredReplica.createFinalized(blockId));
   }
 
-  StoredReplica storeReplica(StoredReplica replica) {
+  public StoredReplica storeReplica(StoredReplica replica) {
     replicas.put(replica.blockId(), replica);
     return replica;
   }
 
-  MessageLite buildRegistration() {
+  public MessageLite buildRegistration() {
     return RegisterDatanodeRequestProto.newBuilder().setRegistration(registration).build();
   }
 
-  MessageLite buildHeartbeat(boolean requestsLease) {
+  public MessageLite buildHeartbeat(boolean requestsLease) {
     var request =
         HeartbeatRequestProto.newBuilder()
             .setRegistration(registration)
@@ -111,11 +113,11 @@ final class TestNode {
     return request.build();
   }
 
-  MessageLite buildFullReport(long leaseId) {
+  public MessageLite buildFullReport(long leaseId) {
     return buildFullReport(leaseId, ++lastReportId, 0, 1, encodeStorage(replicas.values(), 65_536));
   }
 
-  MessageLite buildFullReport(
+  public MessageLite buildFullReport(
       long leaseId, long reportId, int rpcIndex, int rpcCount, StorageBlockReportProto storage) {
     return BlockReportRequestProto.newBuilder()
         .setRegistration(registration)
@@ -130,7 +132,8 @@ final class TestNode {
         .build();
   }
 
-  static StorageBlockReportProto encodeStorage(Iterable<StoredReplica> replicas, int chunkBytes) {
+  public static StorageBlockReportProto encodeStorage(
+      Iterable<StoredReplica> replicas, int chunkBytes) {
     ByteBuf bytes = Unpooled.buffer();
     long count = 0;
     for (StoredReplica replica : replicas) {
@@ -156,7 +159,7 @@ final class TestNode {
     return storage.build();
   }
 
-  MessageLite buildIncrementalReport(Iterable<StoredReplica> entries) {
+  public MessageLite buildIncrementalReport(Iterable<StoredReplica> entries) {
     var storage = StorageReceivedDeletedBlocksProto.newBuilder().setStorageUuid("storage");
     for (StoredReplica entry : entries) {
       storage

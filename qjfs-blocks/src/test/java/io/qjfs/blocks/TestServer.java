@@ -1,16 +1,25 @@
 package io.qjfs.blocks;
 
-import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
+import static io.qjfs.store.inode.NamespaceView.INITIAL_GENERATION_STAMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.qjfs.blocks.TestNode.StoredReplica;
+import io.qjfs.blocks.config.BlockOptions;
+import io.qjfs.blocks.event.BlockEventApplier;
+import io.qjfs.blocks.event.IndexUpdateQueue;
+import io.qjfs.blocks.format.BlockIds;
+import io.qjfs.blocks.health.ScanRequests;
+import io.qjfs.blocks.index.BlockIndex;
+import io.qjfs.blocks.node.NodeRegistry;
+import io.qjfs.blocks.report.ReportLeases;
+import io.qjfs.common.StorageIdentity;
 import io.qjfs.protocol.FakeCall;
-import io.qjfs.store.BlockConstruction;
-import io.qjfs.store.BlockListener;
+import io.qjfs.store.inode.BlockConstruction;
 import java.net.InetAddress;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -25,46 +34,62 @@ import org.apache.hadoop.thirdparty.protobuf.InvalidProtocolBufferException;
 import org.apache.hadoop.thirdparty.protobuf.MessageLite;
 
 /** A block manager on a manual clock, with the calls that a namespace server would make. */
-final class TestServer implements AutoCloseable {
-  static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+public final class TestServer implements AutoCloseable {
+  public static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
-  final BlockManager manager;
-  final BlockListener listener;
-  Executor workers = Runnable::run;
-  TestJournal journal = new TestJournal();
-  long timeNanos;
+  public final BlockManager manager;
+  public final IndexUpdateQueue listener;
+  public final NodeRegistry registry;
+  public final BlockIndex index;
+  public final BlockEventApplier eventApplier;
+  public final ScanRequests scans;
+  public final ReportLeases leases;
+  public Executor workers = Runnable::run;
+  public TestJournal journal = new TestJournal();
+  public long timeNanos;
 
-  TestServer() {
+  /** The full reports that did not flip the parity of their node, because checksums sufficed. */
+  public int comparedReportCount;
+
+  private BitSet paritiesAfterLastReport = new BitSet();
+
+  public TestServer() {
     this(UnaryOperator.identity());
   }
 
-  TestServer(UnaryOperator<BlockOptions.Builder> customizer) {
+  public TestServer(UnaryOperator<BlockOptions.Builder> customizer) {
     Random random = new Random(1);
     manager =
         new BlockManager(
-            customizer.apply(BlockOptions.newBuilder(TestNode.CLUSTER_ID)).build(),
+            customizer.apply(BlockOptions.newBuilder()).build(),
             () -> timeNanos,
             task -> workers.execute(task),
             () -> random);
-    listener = manager.getBlockListener();
+    manager.setStorageIdentity(StorageIdentity.deriveFrom(TestNode.CLUSTER_ID));
+    listener = manager.updates;
+    registry = manager.registry;
+    index = manager.index;
+    eventApplier = manager.eventApplier;
+    scans = manager.scans;
+    leases = manager.leases;
   }
 
-  TestServer finishEmptyLoad() {
+  public TestServer finishEmptyLoad() {
     manager.finishLoad(0);
     return this;
   }
 
-  void becomeActive(long epoch) {
+  public void becomeActive(long epoch) {
     journal.changeWriter(manager);
     manager.becomeActive(epoch, () -> CompletableFuture.completedFuture(null));
   }
 
   /** Applies the queued block changes through a lookup that needs a current index. */
-  void applyChanges() {
+  public void applyChanges() {
     manager.isMissing(BlockIds.FIRST_ID);
   }
 
-  void advanceSeconds(int seconds) {
+  public void advanceSeconds(int seconds) {
     for (int i = 0; i < 2 * seconds; i++) {
       timeNanos += TimeUnit.MILLISECONDS.toNanos(500);
       manager.runMaintenance();
@@ -72,12 +97,12 @@ final class TestServer implements AutoCloseable {
     }
   }
 
-  void addCompleteBlock(long blockId, int replication) {
+  public void addCompleteBlock(long blockId, int replication) {
     listener.onBlockAdded(
         blockId, INITIAL_GENERATION_STAMP, TestNode.BLOCK_LENGTH, replication, null);
   }
 
-  void addOpenBlock(long blockId, List<TestNode> targets) {
+  public void addOpenBlock(long blockId, List<TestNode> targets) {
     listener.onBlockAdded(
         blockId,
         INITIAL_GENERATION_STAMP,
@@ -86,59 +111,70 @@ final class TestServer implements AutoCloseable {
         BlockConstruction.ofTargets(getKeys(targets)));
   }
 
-  void completeBlock(long blockId, int replication) {
+  public void completeBlock(long blockId, int replication) {
     listener.onBlockChanged(
         blockId, INITIAL_GENERATION_STAMP, TestNode.BLOCK_LENGTH, replication, null);
   }
 
-  static long[] getKeys(List<TestNode> nodes) {
+  public static long[] getKeys(List<TestNode> nodes) {
     return nodes.stream().mapToLong(node -> node.key).toArray();
   }
 
-  FakeCall sendCall(String method, MessageLite request) {
+  public FakeCall sendCall(String method, MessageLite request) {
     return sendCall(method, request.toByteArray());
   }
 
-  FakeCall sendCall(String method, byte[] request) {
+  public FakeCall sendCall(String method, byte[] request) {
     FakeCall call = new FakeCall(method, request);
+    long reportCount = manager.coverage.getFullReportCount();
     manager.handleCall(call, Runnable::run);
+    if (method.equals("blockReport") && manager.coverage.getFullReportCount() > reportCount) {
+      recordFullReport();
+    }
     return call;
   }
 
-  void registerNode(TestNode node) {
+  private synchronized void recordFullReport() {
+    var parities = new BitSet();
+    registry.getNodes().forEach(node -> parities.set(node.getIndex(), node.getReportParity() == 1));
+    comparedReportCount += parities.equals(paritiesAfterLastReport) ? 1 : 0;
+    paritiesAfterLastReport = parities;
+  }
+
+  public void registerNode(TestNode node) {
     sendCall("registerDatanode", node.buildRegistration())
         .parseReply(RegisterDatanodeResponseProto.parser());
   }
 
-  HeartbeatResponseProto sendHeartbeat(TestNode node, boolean requestsLease) {
+  public HeartbeatResponseProto sendHeartbeat(TestNode node, boolean requestsLease) {
     return sendCall("sendHeartbeat", node.buildHeartbeat(requestsLease))
         .parseReply(HeartbeatResponseProto.parser());
   }
 
-  long requestLease(TestNode node) {
+  public long requestLease(TestNode node) {
     return sendHeartbeat(node, true).getFullBlockReportLeaseId();
   }
 
-  void sendFullReport(TestNode node) {
+  public void sendFullReport(TestNode node) {
     long leaseId = requestLease(node);
     assertThat(leaseId).isNotZero();
     assertThat(sendCall("blockReport", node.buildFullReport(leaseId)).error).isNull();
   }
 
-  void joinNodes(List<TestNode> nodes) {
+  public void joinNodes(List<TestNode> nodes) {
     nodes.forEach(this::registerNode);
     nodes.forEach(this::sendFullReport);
   }
 
-  FakeCall sendIncrementalReport(TestNode node, StoredReplica... entries) {
+  public FakeCall sendIncrementalReport(TestNode node, StoredReplica... entries) {
     return sendCall("blockReceivedAndDeleted", node.buildIncrementalReport(List.of(entries)));
   }
 
-  LocatedBlockProto locateBlock(long blockId) {
+  public LocatedBlockProto locateBlock(long blockId) {
     return locateBlock(blockId, INITIAL_GENERATION_STAMP);
   }
 
-  LocatedBlockProto locateBlock(long blockId, long generationStamp) {
+  public LocatedBlockProto locateBlock(long blockId, long generationStamp) {
     ByteBuf output = Unpooled.buffer();
     manager.writeLocatedBlock(
         output, 1, blockId, generationStamp, TestNode.BLOCK_LENGTH, 7, LOOPBACK);
@@ -149,12 +185,12 @@ final class TestServer implements AutoCloseable {
     }
   }
 
-  boolean isReadyToLocate(long blockId) {
+  public boolean isReadyToLocate(long blockId) {
     return manager.writeLocatedBlock(
         Unpooled.buffer(), 1, blockId, INITIAL_GENERATION_STAMP, 0, 0, LOOPBACK);
   }
 
-  List<String> getLocations(long blockId) {
+  public List<String> getLocations(long blockId) {
     return locateBlock(blockId).getLocsList().stream()
         .map(info -> info.getId().getDatanodeUuid())
         .toList();

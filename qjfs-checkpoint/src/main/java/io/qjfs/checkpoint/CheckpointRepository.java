@@ -3,6 +3,7 @@ package io.qjfs.checkpoint;
 import static java.util.Objects.requireNonNull;
 
 import io.qjfs.common.ClusterIdentity;
+import io.qjfs.common.DataDirectory;
 import io.qjfs.common.Epochs;
 import io.qjfs.common.JournalId;
 import io.qjfs.common.PrivateFiles;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +40,6 @@ public final class CheckpointRepository {
   private static final String PREFIX = "checkpoint-";
   private static final Pattern FILE_NAME = Pattern.compile(PREFIX + "(0|[1-9][0-9]{0,17})");
   private static final String DAMAGED_FILE_NAME = "damaged-checkpoint";
-  private static final String ROLLBACK_PREFIX = "before-rollback-";
 
   private final Path directory;
   private final String clusterId;
@@ -177,23 +178,26 @@ public final class CheckpointRepository {
   }
 
   /**
-   * Renames the checkpoints whose last edit was rolled back, given that {@code txid} is committed
-   * in {@code epoch}. They may be the only copy of the lost changes.
+   * Renames the checkpoints that the log of {@code epoch} has rolled back. They may be the only
+   * copy of the lost changes.
    */
-  public synchronized void archiveRolledBack(long epoch, long txid) throws IOException {
+  public synchronized void archiveCheckpoints(long epoch, Predicate<CheckpointInfo> isRolledBack)
+      throws IOException {
     for (CheckpointInfo checkpoint : listCheckpoints()) {
-      if (precedesIncarnation(checkpoint, epoch) && checkpoint.txid() >= txid) {
+      if (isRolledBack.test(checkpoint)) {
         archiveCheckpoint(checkpoint, epoch);
       }
     }
   }
 
-  private static boolean precedesIncarnation(CheckpointInfo checkpoint, long epoch) {
+  static boolean precedesIncarnation(CheckpointInfo checkpoint, long epoch) {
     return Epochs.getIncarnation(checkpoint.epoch()) < Epochs.getIncarnation(epoch);
   }
 
   private void archiveCheckpoint(CheckpointInfo checkpoint, long epoch) throws IOException {
-    Path copy = directory.resolve(ROLLBACK_PREFIX + epoch + "-" + PREFIX + checkpoint.txid());
+    Path copy =
+        directory.resolve(
+            DataDirectory.ROLLBACK_COPY_PREFIX + epoch + "-" + PREFIX + checkpoint.txid());
     LOG.warn("Keeping a checkpoint from before a rollback as {}", copy);
     Files.move(getPath(checkpoint.txid()), copy, StandardCopyOption.ATOMIC_MOVE);
   }

@@ -1,6 +1,7 @@
 package io.qjfs.checkpoint;
 
 import io.qjfs.common.ChunkSink;
+import io.qjfs.common.Epochs;
 import io.qjfs.common.JournalId;
 import io.qjfs.common.admin.AdminClient;
 import io.qjfs.common.admin.AdminException;
@@ -74,6 +75,12 @@ public final class CheckpointTransfer {
 
   /** Returns the peer's checkpoints, newest first. */
   public List<CheckpointInfo> listCheckpoints(InetSocketAddress peer) throws IOException {
+    return listCheckpoints(client, peer);
+  }
+
+  /** The same for a caller without a repository. */
+  public static List<CheckpointInfo> listCheckpoints(AdminClient client, InetSocketAddress peer)
+      throws IOException {
     return client.call(peer, LIST_PATH, ListReply.class, LIST_TIMEOUT).checkpoints();
   }
 
@@ -169,7 +176,11 @@ public final class CheckpointTransfer {
       throws IOException {
     checkJournalId(Objects.requireNonNullElse(request.journalId(), JournalId.LEGACY));
     // Such a file must neither conflict with the requested one nor count as a newer one.
-    repository.archiveRolledBack(request.epoch(), request.txid());
+    repository.archiveCheckpoints(
+        request.epoch(),
+        local ->
+            CheckpointRepository.precedesIncarnation(local, request.epoch())
+                && local.txid() >= request.txid());
     CheckpointInfo info;
     try {
       info = repository.verifyCheckpoint(request.txid());
@@ -183,7 +194,7 @@ public final class CheckpointTransfer {
         CheckpointInfo newer =
             repository
                 .findLatest()
-                .filter(latest -> latest.txid() > request.txid())
+                .filter(latest -> continuesCheckpoint(latest, request))
                 .orElseThrow(() -> downloadFailure);
         return repository.verifyCheckpoint(newer.txid());
       }
@@ -198,6 +209,12 @@ public final class CheckpointTransfer {
     int newerCount = repository.listCheckpoints().indexOf(info);
     repository.retainLatest(Math.max(retainedCount, newerCount + 1));
     return info;
+  }
+
+  /** A checkpoint of a higher incarnation may be one that a forced claim has abandoned. */
+  private static boolean continuesCheckpoint(CheckpointInfo local, FetchRequest request) {
+    return local.txid() > request.txid()
+        && Epochs.getIncarnation(local.epoch()) == Epochs.getIncarnation(request.epoch());
   }
 
   /** A checkpoint of another journal would displace this server's own. */

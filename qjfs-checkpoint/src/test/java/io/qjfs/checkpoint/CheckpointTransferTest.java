@@ -131,6 +131,14 @@ class CheckpointTransferTest {
   }
 
   @Test
+  void checkpointOfAHigherIncarnationDoesNotCountAsACopy() throws IOException {
+    writeCheckpoint(target, Epochs.getFirstEpoch(2 * Epochs.MIN_STRIDE), 9);
+    CheckpointInfo info = writeCheckpoint(source, Epochs.getFirstEpoch(Epochs.MIN_STRIDE), 5);
+    source.repository.discardCheckpoint(5, "replaced");
+    assertThatThrownBy(() -> replicateCheckpoint(info)).hasMessageContaining("txid=5");
+  }
+
+  @Test
   void damagedSourceIsNeverConfirmedOrStored() throws IOException {
     CheckpointInfo info = CHUNKS.writeCheckpoint(source.repository, 5);
     TestChunks.invertByte(source.repository.getPath(5), 5000);

@@ -6,8 +6,12 @@ import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
 import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import ch.qos.logback.core.spi.FilterReply;
+import io.qjfs.server.warmup.WarmUp;
+import org.slf4j.Marker;
 
 /**
  * Logs to standard error at the level in the property {@code qjfs.log.level}, without the start-up
@@ -21,6 +25,7 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
 
   @Override
   public ExecutionStatus configure(LoggerContext loggerContext) {
+    loggerContext.addTurboFilter(new WarmUpFilter());
     if (System.getProperty("logback.configurationFile") != null) {
       return ExecutionStatus.INVOKE_NEXT_IF_ANY;
     }
@@ -44,5 +49,22 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
         .getLogger("org.apache.hadoop.io.retry.RetryInvocationHandler")
         .setLevel(Level.ERROR);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
+  }
+
+  private static final class WarmUpFilter extends TurboFilter {
+    @Override
+    public FilterReply decide(
+        Marker marker,
+        Logger logger,
+        Level level,
+        String format,
+        Object[] arguments,
+        Throwable failure) {
+      boolean isWarmUp =
+          Thread.currentThread().getThreadGroup().getName().equals(WarmUp.THREAD_GROUP_NAME);
+      return isWarmUp && !level.isGreaterOrEqual(Level.ERROR)
+          ? FilterReply.DENY
+          : FilterReply.NEUTRAL;
+    }
   }
 }

@@ -1,27 +1,15 @@
 package io.qjfs.cli;
 
-import io.qjfs.bench.BenchCommand;
-import io.qjfs.bench.DemoCommand;
-import io.qjfs.cli.admin.AdminCommand;
-import io.qjfs.cli.admin.BackupCommand;
-import io.qjfs.cli.admin.InspectCommand;
-import io.qjfs.cli.cluster.ClusterCommand;
-import io.qjfs.cli.cluster.DataNodeCommand;
-import io.qjfs.cli.server.FormatCommand;
-import io.qjfs.cli.server.GenerateNamespaceCommand;
-import io.qjfs.cli.server.RestoreCommand;
-import io.qjfs.cli.server.ServerCommand;
+import io.qjfs.cli.support.ExitCodes;
 import io.qjfs.common.Failures;
 import io.qjfs.common.config.ConfigException;
-import io.qjfs.faulttests.FaultTestCommand;
-import io.qjfs.storagesim.StorageSimCommand;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 
-/** The entry point: selects a subcommand and converts its failure to a message and an exit code. */
+/** Selects a subcommand and converts its failure to a message and an exit code. */
 @Command(
     name = "qjfs",
     scope = ScopeType.INHERIT,
@@ -32,33 +20,10 @@ import picocli.CommandLine.ScopeType;
     sortSynopsis = false,
     description = "A highly available, HDFS-compatible metadata server.")
 public final class QjfsCommand {
-  private static final List<Class<?>> SUBCOMMANDS =
-      List.of(
-          DemoCommand.class,
-          ClusterCommand.class,
-          DataNodeCommand.class,
-          HadoopToolCommand.Dfs.class,
-          AdminCommand.class,
-          CertificatesCommand.class,
-          FormatCommand.class,
-          ServerCommand.Journal.class,
-          ServerCommand.Namespace.class,
-          HadoopConfigCommand.ForClients.class,
-          HadoopConfigCommand.ForDataNodes.class,
-          BackupCommand.class,
-          RestoreCommand.class,
-          InspectCommand.class,
-          GenerateNamespaceCommand.class,
-          StorageSimCommand.class,
-          HadoopToolCommand.DfsAdmin.class,
-          HadoopToolCommand.HaAdmin.class,
-          BenchCommand.class,
-          FaultTestCommand.class,
-          CommandLine.HelpCommand.class);
-
   private QjfsCommand() {}
 
-  public static void main(String[] arguments) {
+  /** Executes the one of {@code commands} that {@code arguments} name, and exits the process. */
+  public static void runCommand(String[] arguments, List<Class<?>> commands) {
     // After an Error in this thread, other threads must not keep a half-started server alive.
     Thread.currentThread()
         .setUncaughtExceptionHandler(
@@ -68,18 +33,17 @@ public final class QjfsCommand {
             });
     // Otherwise picocli searches every jar for Groovy.
     System.setProperty("picocli.disable.closures", "true");
-    System.exit(createCommandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments));
+    String name = arguments.length == 0 ? "" : arguments[0];
+    if (List.of("admin", "backup", "namespace-server").contains(name)) {
+      AdminPreloader.startThreads();
+    }
+    System.exit(createCommandLine(name, commands).execute(arguments));
   }
 
   /** Builds only the subcommand {@code name} if there is one, which shortens the start-up. */
-  static CommandLine createCommandLine(String name) {
-    List<Class<?>> matches =
-        SUBCOMMANDS.stream()
-            .filter(type -> type.getAnnotation(Command.class).name().equals(name))
-            .toList();
+  public static CommandLine createCommandLine(String name, List<Class<?>> commands) {
     CommandLine commandLine = new CommandLine(new QjfsCommand());
-    (matches.isEmpty() || name.equals("help") ? SUBCOMMANDS : matches)
-        .forEach(commandLine::addSubcommand);
+    selectSubcommands(name, commands).forEach(commandLine::addSubcommand);
     commandLine
         .getCommandSpec()
         .usageMessage()
@@ -92,6 +56,14 @@ public final class QjfsCommand {
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command));
+  }
+
+  private static List<Class<?>> selectSubcommands(String name, List<Class<?>> commands) {
+    List<Class<?>> matches =
+        commands.stream()
+            .filter(type -> type.getAnnotation(Command.class).name().equals(name))
+            .toList();
+    return matches.isEmpty() || name.equals("help") ? commands : matches;
   }
 
   private static int reportFailure(Exception failure, CommandLine command) {

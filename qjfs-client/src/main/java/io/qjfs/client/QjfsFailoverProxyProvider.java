@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.ClientGSIContext;
 import org.apache.hadoop.hdfs.client.HdfsClientConfigKeys.Failover;
 import org.apache.hadoop.hdfs.client.HdfsClientConfigKeys.Retry;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
@@ -19,14 +21,19 @@ import org.apache.hadoop.net.StandardSocketFactory;
  * Leaves a silent server as soon as another one has confirmed a higher epoch. Enable it by setting
  * {@code dfs.client.failover.proxy.provider.NAMESERVICE} to this class.
  *
- * <p>It does not intercept calls. {@link ServerMonitor} closes the silent server's sockets, and
- * Hadoop's own retry handler resends the pending calls with their client and call IDs.
+ * <p>{@link ServerMonitor} closes the silent server's sockets, and Hadoop's own retry handler
+ * resends the pending calls with their client and call IDs.
  */
 public final class QjfsFailoverProxyProvider<T> extends ConfiguredFailoverProxyProvider<T> {
   /** How long calls wait for a silent server while no other server is active. */
   public static final String RPC_TIMEOUT_KEY = "qjfs.client.rpc-timeout.ms";
 
+  /** Whether reads go to the standbys. */
+  public static final String STANDBY_READS_KEY = "qjfs.client.standby-reads";
+
   private static final int NO_INDEX = -1;
+
+  private final UnaryOperator<T> proxyDecorator;
 
   private int currentIndex;
   private int confirmedIndex = NO_INDEX;
@@ -37,6 +44,14 @@ public final class QjfsFailoverProxyProvider<T> extends ConfiguredFailoverProxyP
       Configuration configuration, URI uri, Class<T> protocol, HAProxyFactory<T> factory) {
     super(createRpcConfiguration(configuration), uri, protocol, factory);
     replaceDefaultBackoff(configuration);
+    if (protocol == ClientProtocol.class && configuration.getBoolean(STANDBY_READS_KEY, false)) {
+      // Any state ID in a request permits a standby to answer it.
+      factory.setAlignmentContext(new ClientGSIContext());
+      StandbyReadRouter router = new StandbyReadRouter(proxies.size(), this::getServer);
+      proxyDecorator = proxy -> protocol.cast(router.createProxy((ClientProtocol) proxy));
+    } else {
+      proxyDecorator = UnaryOperator.identity();
+    }
     if (ClientProtocol.class.isAssignableFrom(protocol)) {
       ServerMonitor.INSTANCE.addProvider(this);
     }
@@ -56,8 +71,8 @@ public final class QjfsFailoverProxyProvider<T> extends ConfiguredFailoverProxyP
     Configuration copy = new Configuration(configuration);
     copy.set(HADOOP_RPC_SOCKET_FACTORY_CLASS_DEFAULT_KEY, MonitoredSocketFactory.class.getName());
     copy.setBoolean("ipc.client.ping", true);
-    copy.setInt("ipc.ping.interval", 1000);
-    copy.setInt("ipc.client.rpc-timeout.ms", configuration.getInt(RPC_TIMEOUT_KEY, 2000));
+    copy.setInt("ipc.ping.interval", 500);
+    copy.setInt("ipc.client.rpc-timeout.ms", configuration.getInt(RPC_TIMEOUT_KEY, 1000));
     copy.setInt("ipc.client.connect.timeout", 1000);
     return copy;
   }
@@ -84,7 +99,12 @@ public final class QjfsFailoverProxyProvider<T> extends ConfiguredFailoverProxyP
 
   @Override
   public synchronized ProxyInfo<T> getProxy() {
-    return createProxyIfNeeded(proxies.get(currentIndex));
+    ProxyInfo<T> current = createProxyIfNeeded(proxies.get(currentIndex));
+    return new ProxyInfo<>(proxyDecorator.apply(current.proxy), current.proxyInfo);
+  }
+
+  private synchronized ClientProtocol getServer(int index) {
+    return (ClientProtocol) createProxyIfNeeded(proxies.get(index)).proxy;
   }
 
   @Override
@@ -115,8 +135,7 @@ public final class QjfsFailoverProxyProvider<T> extends ConfiguredFailoverProxyP
       if (closed) {
         throw new IOException("The proxy provider is closed");
       }
-      server =
-          (ClientProtocol) createProxyIfNeeded(proxies.get(getAddresses().indexOf(address))).proxy;
+      server = getServer(getAddresses().indexOf(address));
     }
     server.msync();
   }

@@ -1,6 +1,7 @@
 package io.qjfs.client;
 
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.Collections;
 import java.util.HashMap;
@@ -28,15 +29,19 @@ final class ServerMonitor {
   static final ServerMonitor INSTANCE = new ServerMonitor();
 
   private static final Logger LOG = LoggerFactory.getLogger(ServerMonitor.class);
-  private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** Below the lease timeout, so that a probe is waiting when the takeover completes. */
-  private static final long SILENCE_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+  /** Below the journal's timeouts, so that a probe is waiting when the takeover completes. */
+  private static final long SILENCE_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Time for the threads that waited behind a closed socket to fail over too. */
+  private static final long REFUSAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final Set<QjfsFailoverProxyProvider<?>> providers =
       Collections.newSetFromMap(new WeakHashMap<>());
   private final Map<MonitoredSocket, InetSocketAddress> sockets = new HashMap<>();
   private final Set<InetSocketAddress> probedServers = new HashSet<>();
+  private final Map<InetSocketAddress, Long> closeNanosByServer = new HashMap<>();
   private final Executor threads =
       Executors.newCachedThreadPool(
           task -> {
@@ -51,7 +56,13 @@ final class ServerMonitor {
     providers.add(provider);
   }
 
-  synchronized void addSocket(MonitoredSocket socket, InetSocketAddress address) {
+  /** Refuses a server just left, for which each waiting thread would otherwise wait in turn. */
+  synchronized void addSocket(MonitoredSocket socket, InetSocketAddress address)
+      throws ConnectException {
+    closeNanosByServer.values().removeIf(nanos -> System.nanoTime() - nanos >= REFUSAL_NANOS);
+    if (closeNanosByServer.containsKey(address)) {
+      throw new ConnectException("Another server has replaced the silent server " + address);
+    }
     if (sockets.isEmpty()) {
       threads.execute(this::runChecks);
     }
@@ -69,12 +80,15 @@ final class ServerMonitor {
   /** Returns whether any socket is still open. */
   private synchronized boolean checkSockets() {
     sockets.keySet().removeIf(MonitoredSocket::isClosed);
-    sockets.entrySet().stream()
+    findSilentServers().forEach(this::probeOtherServers);
+    return !sockets.isEmpty();
+  }
+
+  private Set<InetSocketAddress> findSilentServers() {
+    return sockets.entrySet().stream()
         .filter(entry -> entry.getKey().getWaitNanos() >= SILENCE_THRESHOLD_NANOS)
         .map(Map.Entry::getValue)
-        .distinct()
-        .forEach(this::probeOtherServers);
-    return !sockets.isEmpty();
+        .collect(Collectors.toSet());
   }
 
   private List<QjfsFailoverProxyProvider<?>> findProviders(InetSocketAddress address) {
@@ -114,11 +128,15 @@ final class ServerMonitor {
   private synchronized void redirectCalls(
       List<InetSocketAddress> servers, InetSocketAddress activeServer) {
     findProviders(activeServer).forEach(provider -> provider.preferServer(activeServer));
+    // Other standbys may be answering reads.
+    Set<InetSocketAddress> silentServers = findSilentServers();
     sockets.forEach(
         (socket, address) -> {
           if (socket.getWaitNanos() >= 0
+              && silentServers.contains(address)
               && servers.contains(address)
               && !address.equals(activeServer)) {
+            closeNanosByServer.put(address, System.nanoTime());
             IOUtils.closeSocket(socket);
           }
         });

@@ -21,6 +21,9 @@ import org.slf4j.LoggerFactory;
  * file records the format version, the cluster ID, the server ID and their checksum.
  */
 public final class DataDirectory implements Closeable {
+  /** Starts the name of a file that keeps what a forced claim has removed. */
+  public static final String ROLLBACK_COPY_PREFIX = "before-rollback-";
+
   private static final int FORMAT_VERSION = 1;
   private static final String VERSION_FILE = "VERSION";
   private static final String LOCK_FILE = "lock";
@@ -74,6 +77,15 @@ public final class DataDirectory implements Closeable {
     } catch (IOException | RuntimeException e) {
       lockChannel.close();
       throw e;
+    }
+  }
+
+  /** Undoes {@link #format}. Fails if a file has been stored in a subdirectory since. */
+  public void revertFormat() throws IOException {
+    try (Stream<Path> entries = Files.list(path)) {
+      for (Path entry : entries.filter(entry -> !entry.endsWith("lost+found")).toList()) {
+        Files.delete(entry);
+      }
     }
   }
 

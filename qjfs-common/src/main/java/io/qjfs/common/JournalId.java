@@ -59,7 +59,7 @@ public record JournalId(long nonce, long originTxid, long originDigest) {
    * only assigned one. An old disk therefore cannot decide by answering before the current ones.
    */
   public static Optional<JournalId> findAgreedId(List<JournalId> answers, int serverCount) {
-    int majority = serverCount / 2 + 1;
+    int majority = Majority.computeSize(serverCount);
     List<JournalId> assignedIds = answers.stream().filter(JournalId::hasNonce).distinct().toList();
     boolean isUncontested = assignedIds.size() == 1 && answers.size() == serverCount;
     return assignedIds.stream()

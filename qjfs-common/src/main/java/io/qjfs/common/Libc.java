@@ -18,10 +18,11 @@ public final class Libc {
   private static final MethodHandle FCNTL =
       linkFunction(
           "fcntl", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT), VARIADIC);
-  private static final MethodHandle FLOCK =
-      linkFunction("flock", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
   private static final MethodHandle CLOSE =
       linkFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+  private static final MethodHandle FALLOCATE =
+      linkFunction(
+          "fallocate", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG));
 
   private Libc() {}
 
@@ -35,17 +36,12 @@ public final class Libc {
     return invokeFunction(FCNTL, descriptor, command, argument);
   }
 
-  public static int flock(int descriptor, int operation) {
-    // CPU placement calls this thousands of times per second.
-    try {
-      return (int) FLOCK.invokeExact(descriptor, operation);
-    } catch (Throwable e) {
-      throw new IllegalStateException("flock failed: descriptor=" + descriptor, e);
-    }
-  }
-
   public static int close(int descriptor) {
     return invokeFunction(CLOSE, descriptor);
+  }
+
+  public static int fallocate(int descriptor, int mode, long offset, long length) {
+    return invokeFunction(FALLOCATE, descriptor, mode, offset, length);
   }
 
   /** Returns free malloc memory to the operating system. Does nothing without glibc. */

@@ -3,15 +3,11 @@ package io.qjfs.common;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-import java.util.BitSet;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
 
 /**
@@ -22,9 +18,6 @@ public final class ThreadScheduling {
   private static final boolean IS_AMD64 = "amd64".equals(System.getProperty("os.arch"));
   private static final long SYS_SCHED_SETATTR = IS_AMD64 ? 314 : 274;
   private static final long SYS_SCHED_GETATTR = SYS_SCHED_SETATTR + 1;
-  private static final long SYS_SCHED_SETAFFINITY = IS_AMD64 ? 203 : 122;
-  private static final long SYS_SCHED_GETAFFINITY = SYS_SCHED_SETAFFINITY + 1;
-  private static final long SYS_GETTID = IS_AMD64 ? 186 : 178;
   private static final boolean IS_SUPPORTED =
       "Linux".equals(System.getProperty("os.name"))
           && (IS_AMD64 || "aarch64".equals(System.getProperty("os.arch")));
@@ -37,14 +30,15 @@ public final class ThreadScheduling {
 
   private static final int SCHED_BATCH = 3;
   private static final int MAX_NICE = 19;
-  private static final int CPU_SET_BYTES = 1024;
   private static final long LOW_LATENCY_SLICE_NANOS = 300_000;
 
   /**
    * A tenth of the normal weight. A safepoint waits for every running thread, so a lower weight,
-   * such as that of SCHED_IDLE, could stop a server on a busy machine for longer than its lease.
+   * such as that of SCHED_IDLE, could stop a server on a busy machine for longer than its lease. A
+   * few cores have longer run queues, so there it is a third.
    */
-  private static final int BACKGROUND_NICE_INCREMENT = 10;
+  private static final int BACKGROUND_NICE_INCREMENT =
+      Runtime.getRuntime().availableProcessors() > 8 ? 10 : 5;
 
   private static final MethodHandle SYSCALL =
       Libc.linkFunction(
@@ -52,27 +46,11 @@ public final class ThreadScheduling {
           FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
           Linker.Option.firstVariadicArg(1));
 
-  private static final Set<Integer> AUXILIARY_THREAD_IDS = ConcurrentHashMap.newKeySet();
-
   private ThreadScheduling() {}
 
-  /**
-   * Returns a factory of daemon threads that CPU placement keeps off reserved CPUs. They must not
-   * start a process or call availableProcessors, which both depend on the thread's affinity.
-   */
+  /** Returns a factory of daemon threads with the default priority and time slice. */
   public static ThreadFactory newAuxiliaryFactory(String name) {
-    ThreadFactory factory = Thread.ofPlatform().name(name).daemon().factory();
-    return task -> factory.newThread(() -> runAuxiliaryThread(task));
-  }
-
-  private static void runAuxiliaryThread(Runnable task) {
-    int threadId = getCurrentThreadId();
-    AUXILIARY_THREAD_IDS.add(threadId);
-    try {
-      task.run();
-    } finally {
-      AUXILIARY_THREAD_IDS.remove(threadId);
-    }
+    return Thread.ofPlatform().name(name).daemon().factory();
   }
 
   /**
@@ -117,42 +95,6 @@ public final class ThreadScheduling {
         attributes.set(JAVA_LONG, SLICE_OFFSET, LOW_LATENCY_SLICE_NANOS);
         invokeSystemCall(SYS_SCHED_SETATTR, 0, attributes.address(), 0);
       }
-    }
-  }
-
-  /** Returns whether the thread is from {@link #newAuxiliaryFactory} or runs in the background. */
-  public static boolean isAuxiliaryThread(int threadId) {
-    if (AUXILIARY_THREAD_IDS.contains(threadId)) {
-      return true;
-    }
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
-      return readAttributes(threadId, attributes)
-          && attributes.get(JAVA_INT, POLICY_OFFSET) == SCHED_BATCH;
-    }
-  }
-
-  /** Returns the kernel's ID of the current thread. */
-  public static int getCurrentThreadId() {
-    return (int) invokeSystemCall(SYS_GETTID, 0, 0, 0);
-  }
-
-  /** Returns the CPUs on which the thread may run. */
-  public static BitSet getAffinity(int threadId) throws IOException {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment mask = arena.allocate(CPU_SET_BYTES, Long.BYTES);
-      if (invokeSystemCall(SYS_SCHED_GETAFFINITY, threadId, CPU_SET_BYTES, mask.address()) < 0) {
-        throw new IOException("sched_getaffinity failed: threadId=" + threadId);
-      }
-      return BitSet.valueOf(mask.toArray(JAVA_LONG));
-    }
-  }
-
-  /** Restricts the thread to {@code cpus}. Threads and processes that it starts inherit that. */
-  public static void setAffinity(int threadId, BitSet cpus) {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment mask = arena.allocateFrom(JAVA_LONG, cpus.toLongArray());
-      invokeSystemCall(SYS_SCHED_SETAFFINITY, threadId, mask.byteSize(), mask.address());
     }
   }
 

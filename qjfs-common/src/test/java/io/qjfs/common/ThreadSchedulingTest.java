@@ -15,10 +15,11 @@ class ThreadSchedulingTest {
 
   @Test
   void lowersPriorityOfBackgroundThreadOnly() throws Exception {
+    int increment = Runtime.getRuntime().availableProcessors() > 8 ? 10 : 5;
     int initialNice = readNiceValue();
 
     assertThat(callInBackground(ThreadSchedulingTest::readNiceValue))
-        .isEqualTo(Math.min(19, initialNice + 10));
+        .isEqualTo(Math.min(19, initialNice + increment));
     assertThat(readNiceValue()).isEqualTo(initialNice);
   }
 

@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * <p>A batch is atomic: commit, truncation and tailing never split it.
  */
 public interface JournalClient {
-  /** Largest payload of one batch. */
-  int MAX_PAYLOAD_BYTES = 16 << 20;
-
   /**
    * Starts tailing after {@code applied}, which must be the end of a batch or the position at which
    * the journal was formatted. May be called again after a checkpoint load; an active steps down
@@ -34,15 +31,22 @@ public interface JournalClient {
    *
    * @param firstTxid the previous batch's last txid plus 1
    * @param editCount number of txids that the batch occupies, at least 1
-   * @param payload 1 to {@link #MAX_PAYLOAD_BYTES} remaining bytes, copied before the call returns
+   * @param payload 1 to {@code Batch.MAX_PAYLOAD_BYTES} remaining bytes, copied before the call
+   *     returns
    */
   void append(long epoch, long firstTxid, int editCount, ByteBuffer payload);
 
   /**
-   * Requests a confirm round that is sent after this call. Tickets increase; one round serves all
-   * waiting tickets. Ignored unless this client is active in {@code epoch}.
+   * Requests a confirm round that is sent after this call. Request sequences increase; one round
+   * serves all waiting request sequences. Ignored unless this client is active in {@code epoch}.
    */
-  void confirm(long epoch, long ticket);
+  void confirm(long epoch, long requestSequence);
+
+  /**
+   * Asks, on a standby, when the applied edits include every commit that precedes this call.
+   * Request sequences increase, and {@link JournalListener#onStandbyConfirm} answers each one.
+   */
+  void confirmStandby(long requestSequence);
 
   /** Reports that tailed edits are applied through {@code txid}. Tailing pauses without it. */
   void reportApplied(long txid);
@@ -65,7 +69,7 @@ public interface JournalClient {
    */
   boolean handOver(@Nullable String successorId);
 
-  /** Sends this server's {@link PeerReport}. Call it several times per second in every role. */
+  /** Sends this server's {@code PeerReport}. Call it several times per second in every role. */
   void publishReport(boolean isPreferred, List<Long> values);
 
   /** Returns the current view. Its lag is as precise as the interval between calls. */

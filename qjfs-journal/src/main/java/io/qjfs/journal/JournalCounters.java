@@ -2,11 +2,13 @@ package io.qjfs.journal;
 
 import java.util.EnumMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Counts {@link JournalEvent}s. Confined to the thread of the state machine that owns it. */
 public final class JournalCounters {
   private final long[] counts = new long[JournalEvent.values().length];
-  private long maxLeaseSilenceNanos;
+  private LeaseSilences leaseSilences = LeaseSilences.NONE;
+  private volatile @Nullable LeaseEnd lastLeaseEnd;
 
   /** Adds one occurrence of {@code event}. */
   public void countEvent(JournalEvent event) {
@@ -14,12 +16,21 @@ public final class JournalCounters {
   }
 
   /** Records the time between two messages of a lease holder that kept its lease. */
-  public void recordLeaseSilence(long silenceNanos) {
-    maxLeaseSilenceNanos = Math.max(maxLeaseSilenceNanos, silenceNanos);
+  public void recordLeaseSilence(long holderMillis, long machineMillis) {
+    leaseSilences = leaseSilences.addSilence(holderMillis, machineMillis);
   }
 
-  public long getMaxLeaseSilenceNanos() {
-    return maxLeaseSilenceNanos;
+  public LeaseSilences getLeaseSilences() {
+    return leaseSilences;
+  }
+
+  public void recordLeaseEnd(LeaseEnd leaseEnd) {
+    lastLeaseEnd = leaseEnd;
+  }
+
+  /** Any thread. */
+  public @Nullable LeaseEnd getLastLeaseEnd() {
+    return lastLeaseEnd;
   }
 
   /** Returns a copy of all counts, zeros included. */

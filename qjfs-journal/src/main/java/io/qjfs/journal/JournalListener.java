@@ -1,7 +1,7 @@
 package io.qjfs.journal;
 
 import io.qjfs.journal.protocol.Batch;
-import io.qjfs.journal.protocol.LogPosition;
+import io.qjfs.journal.protocol.Rollback;
 import java.util.List;
 
 /** Events of a {@link JournalClient}, delivered in order on its executor. Must not block. */
@@ -22,8 +22,19 @@ public interface JournalListener {
   /** Batches through {@code txid} are synced on a majority. */
   void onCommit(long epoch, long txid);
 
-  /** A majority has confirmed {@code epoch} for every ticket through {@code ticket}. */
-  void onConfirm(long epoch, long ticket);
+  /**
+   * A majority has confirmed {@code epoch} for every request sequence through {@code
+   * requestSequence}.
+   */
+  void onConfirm(long epoch, long requestSequence);
+
+  /**
+   * Answers the open {@link JournalClient#confirmStandby} request sequences through {@code
+   * requestSequence}.
+   *
+   * @param isCurrent false if this server lags, reaches no majority of voters, or does not tail
+   */
+  default void onStandbyConfirm(long requestSequence, boolean isCurrent) {}
 
   /**
    * This server is a standby again, and tailing resumes after {@code commitTxid}, which {@link
@@ -47,8 +58,7 @@ public interface JournalListener {
 
   /**
    * The applied edits include some that a forced claim has dropped. The client is suspended until
-   * {@link JournalClient#start} is called with a position that is not rolled back by {@code
-   * rollback}.
+   * {@link JournalClient#start} is called with a position that {@code rollback} does not drop.
    */
-  void onRolledBack(LogPosition rollback);
+  void onRolledBack(Rollback rollback);
 }

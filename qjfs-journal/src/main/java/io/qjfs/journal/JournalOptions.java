@@ -1,6 +1,7 @@
 package io.qjfs.journal;
 
 import io.qjfs.common.config.JournalConfig;
+import io.qjfs.common.memory.HeapShare;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -34,12 +35,12 @@ public record JournalOptions(
     int readBytes) {
 
   private static final int MIN_LEASE_MILLIS = 20;
-  private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  private static final long DEFAULT_RESPONSE_TIMEOUT_NANOS = 400_000_000;
 
   /** The production defaults. */
   public static final JournalOptions DEFAULTS =
       new JournalOptions(
-          Duration.ofMillis(400),
+          Duration.ofSeconds(1),
           Duration.ofSeconds(2),
           Duration.ofSeconds(10),
           Duration.ofSeconds(5),
@@ -77,19 +78,28 @@ public record JournalOptions(
 
   /**
    * Returns the unapplied bytes at which a standby stops requesting edits: 64 MiB by default, and
-   * less with a small heap, because their compacted form can be several times larger.
+   * less with a small heap.
    */
   public long getMaxUnappliedBytes() {
-    return Math.min(4L * windowBytes, MAX_HEAP_BYTES / 32);
+    return Math.min(4L * windowBytes, HeapShare.REPLAY.getLimitBytes());
+  }
+
+  /**
+   * Returns the wait for a peer before another is used: 400 ms by default. It is shorter than the
+   * lease timeout, because its expiry deposes nobody.
+   */
+  public long getResponseTimeoutNanos() {
+    long leaseNanos = leaseTimeout.toNanos();
+    return Math.clamp(DEFAULT_RESPONSE_TIMEOUT_NANOS, leaseNanos / 5 * 2, leaseNanos);
   }
 
   /** Returns the period at which timeouts are checked: 10 ms by default. */
   public long getTickNanos() {
-    return leaseTimeout.toNanos() / 40;
+    return getResponseTimeoutNanos() / 40;
   }
 
   /** Returns the period of heartbeats on every journal connection: 50 ms by default. */
   public long getHeartbeatNanos() {
-    return leaseTimeout.toNanos() / 8;
+    return getResponseTimeoutNanos() / 8;
   }
 }

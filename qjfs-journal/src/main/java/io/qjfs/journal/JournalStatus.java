@@ -1,7 +1,10 @@
 package io.qjfs.journal;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.qjfs.common.Epochs;
 import io.qjfs.common.JournalId;
+import io.qjfs.common.Majority;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.LogPosition;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +48,22 @@ public record JournalStatus(
   @JsonIgnore
   public LogPosition getAppliedPosition() {
     return new LogPosition(appliedEpoch, appliedTxid);
+  }
+
+  /** Returns whether a majority of voters has promised the incarnation of the applied edits. */
+  @JsonIgnore
+  public boolean isIncarnationCurrent() {
+    long incarnation = Epochs.getIncarnation(appliedEpoch);
+    long voterCount =
+        servers.stream()
+            .map(Server::status)
+            .filter(
+                status ->
+                    status != null
+                        && status.voter()
+                        && Epochs.getIncarnation(status.promisedEpoch()) == incarnation)
+            .count();
+    return voterCount >= Majority.computeSize(servers.size());
   }
 
   /** Roles in the order of a takeover. */

@@ -1,5 +1,6 @@
 package io.qjfs.journal;
 
+import io.qjfs.journal.protocol.PeerReport;
 import java.util.List;
 
 /**

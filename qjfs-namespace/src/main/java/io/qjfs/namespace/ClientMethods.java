@@ -1,36 +1,61 @@
 package io.qjfs.namespace;
 
 import io.qjfs.blocks.BlockService;
-import io.qjfs.protocol.Protocols;
-import io.qjfs.store.EditBuilder;
-import io.qjfs.store.NamespaceView;
+import io.qjfs.namespace.call.AccessChangeLog;
+import io.qjfs.namespace.call.BackgroundTask;
+import io.qjfs.namespace.call.CallContext;
+import io.qjfs.namespace.call.Change;
+import io.qjfs.namespace.call.ClientMethod;
+import io.qjfs.namespace.call.MethodTable;
+import io.qjfs.namespace.call.ReadMethod;
+import io.qjfs.namespace.directory.DirectoryMethods;
+import io.qjfs.namespace.directory.FreeRate;
+import io.qjfs.namespace.directory.InodeCreator;
+import io.qjfs.namespace.directory.TrashEmptier;
+import io.qjfs.namespace.file.FileMethods;
+import io.qjfs.namespace.file.WritePipelineMethods;
+import io.qjfs.namespace.lease.LeaseMethods;
+import io.qjfs.namespace.lease.LeaseMonitor;
+import io.qjfs.namespace.lease.LeaseRecovery;
+import io.qjfs.namespace.lease.LeaseTimers;
+import io.qjfs.namespace.memory.MemoryAdmission;
+import io.qjfs.namespace.metadata.AclMethods;
+import io.qjfs.namespace.metadata.AttributeMethods;
+import io.qjfs.namespace.metadata.FeatureQueries;
+import io.qjfs.namespace.metadata.QuotaMethods;
+import io.qjfs.namespace.metadata.XattrMethods;
+import io.qjfs.namespace.request.ChangeDescription;
+import io.qjfs.namespace.request.NamespaceOptions;
+import io.qjfs.namespace.request.Outcomes;
+import io.qjfs.namespace.status.ClusterMethods;
+import io.qjfs.namespace.status.CorruptFileListing;
+import io.qjfs.namespace.status.OpenFileListing;
+import io.qjfs.namespace.status.SafeModeMethods;
+import io.qjfs.namespace.status.StatusMethods;
+import io.qjfs.namespace.status.StatusWriter;
+import io.qjfs.namespace.storage.ExclusionRecords;
+import io.qjfs.namespace.storage.NodeAddressExpiry;
+import io.qjfs.namespace.storage.ReplicaWaits;
+import io.qjfs.namespace.subtree.SubtreeChecker;
+import io.qjfs.protocol.wire.Protocols;
+import io.qjfs.store.edit.EditBuilder;
+import io.qjfs.store.inode.NamespaceView;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.hadoop.ha.proto.HAServiceProtocolProtos.HAServiceStateProto;
-import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.ListCorruptFileBlocksRequestProto;
 import org.jspecify.annotations.Nullable;
 
-/** The method table of a namespace server, and the soft state that the methods share. */
-public final class ClientMethods {
+/** Creates all client methods of a namespace server, and the soft state that they share. */
+public final class ClientMethods extends MethodTable {
   private final NamespaceOptions options;
   private final BlockService blocks;
   private final MemoryAdmission admission;
   private final LeaseTimers leaseTimers = new LeaseTimers();
-  private final LeaseMonitor leaseMonitor = new LeaseMonitor();
-  private final TrashEmptier trashEmptier = new TrashEmptier();
-  private final FreeRate freeRate = new FreeRate();
-  private final ReplicaWaits replicaWaits = new ReplicaWaits();
   private final AccessChangeLog accessChanges = new AccessChangeLog();
-  private final SuspendedWalks<SubtreeAccessCheck.Subject, SubtreeAccessCheck> suspendedChecks =
-      new SuspendedWalks<>();
-  private final SuspendedWalks<ListCorruptFileBlocksRequestProto, CorruptFileListing>
-      suspendedListings = new SuspendedWalks<>();
-  private final Map<String, Map<String, ClientMethod>> methodsByProtocol = new HashMap<>();
-  private final List<BackgroundTask> backgroundTasks = new ArrayList<>();
+  private final FreeRate freeRate = new FreeRate();
 
   /**
    * Creates the table.
@@ -45,68 +70,34 @@ public final class ClientMethods {
     this.options = options;
     this.blocks = blocks;
     this.admission = admission;
-    registerDirectoryMethods();
-    registerWriteMethods();
-    StatusMethods.registerMethods(this);
-    AttributeMethods.registerMethods(this);
-    QuotaMethods.registerMethods(this);
-    AclMethods.registerMethods(this);
+    LongSupplier clockMillis = leaseTimers::getTimeMillis;
+    var replicaWaits = new ReplicaWaits(blocks, clockMillis);
+    var subtreeChecker = new SubtreeChecker(accessChanges, clockMillis);
+    var inodeCreator = new InodeCreator(options.maxDirectoryEntries(), accessChanges);
+    var leaseRecovery = new LeaseRecovery(leaseTimers, options.leaseSoftLimit());
+
+    new DirectoryMethods(inodeCreator, subtreeChecker).registerMethods(this);
+    new FileMethods(options, blocks, inodeCreator, leaseRecovery, replicaWaits)
+        .registerMethods(this);
+    new WritePipelineMethods(blocks).registerMethods(this);
+    new LeaseMethods(leaseTimers).registerMethods(this);
+    new StatusMethods(new StatusWriter(blocks), replicaWaits).registerMethods(this);
+    new AttributeMethods(accessChanges).registerMethods(this);
+    new AclMethods(accessChanges).registerMethods(this);
+    new QuotaMethods(subtreeChecker).registerMethods(this);
+    new ClusterMethods(options, blocks).registerMethods(this);
+    new CorruptFileListing(blocks, replicaWaits, clockMillis).registerMethods(this);
+    registerRead("listOpenFiles", new OpenFileListing(blocks));
     XattrMethods.registerMethods(this);
-    ClusterMethods.registerMethods(this);
     FeatureQueries.registerMethods(this);
-    SafeMode.registerMethods(this, saveCheckpoint);
-    addBackgroundTask(new NodeAddressExpiry());
-  }
+    SafeModeMethods.registerMethods(this, saveCheckpoint);
 
-  private void registerDirectoryMethods() {
-    registerChange("mkdirs", MkdirsChange::parse);
-    registerChange("delete", DeleteChange::parse);
-    registerChange("rename", RenameChange::parseRename);
-    registerChange("rename2", RenameChange::parseRename2);
-  }
-
-  private void registerWriteMethods() {
-    register(
-        Protocols.CLIENT,
-        "create",
-        new ChangeMethod(
-            CreateChange::parse, (outcome, _, reply) -> CreateChange.writeReply(outcome, reply)));
-    register(
-        Protocols.CLIENT,
-        "addBlock",
-        new ChangeMethod(
-            AddBlockChange::parse,
-            (outcome, reader, reply) -> AddBlockChange.writeReply(blocks, outcome, reader, reply)));
-    registerChange("complete", CompleteChange::parse);
-    registerChange("append", AppendChange::parse);
-    registerChange("truncate", TruncateChange::parse);
-    registerChange("concat", ConcatChange::parse);
-    PipelineMethods.registerMethods(this);
-    LeaseMethods.registerMethods(this);
-  }
-
-  /** Adds or replaces a method. Call it before other threads use this table. */
-  public void register(String protocol, String name, ClientMethod method) {
-    methodsByProtocol.computeIfAbsent(protocol, _ -> new HashMap<>()).put(name, method);
-  }
-
-  /** Call it before other threads use this table. */
-  public void addBackgroundTask(BackgroundTask task) {
-    backgroundTasks.add(task);
-  }
-
-  void registerRead(String name, ReadMethod method) {
-    register(Protocols.CLIENT, name, method);
-  }
-
-  void registerChange(String name, ChangeMethod.RequestParser parser) {
-    register(Protocols.CLIENT, name, new ChangeMethod(parser));
-  }
-
-  /** Returns the method, or null if it is not supported. */
-  public @Nullable ClientMethod find(String protocol, String name) {
-    Map<String, ClientMethod> methods = methodsByProtocol.get(protocol);
-    return methods == null ? null : methods.get(name);
+    addBackgroundTask(replicaWaits);
+    addBackgroundTask(subtreeChecker.getExpiryTask());
+    addBackgroundTask(new LeaseMonitor(options, blocks, leaseTimers));
+    addBackgroundTask(new TrashEmptier(options.trashInterval(), accessChanges, clockMillis));
+    addBackgroundTask(new ExclusionRecords(blocks));
+    addBackgroundTask(new NodeAddressExpiry(blocks));
   }
 
   /**
@@ -115,13 +106,15 @@ public final class ClientMethods {
   public @Nullable ClientMethod findForRequest(String protocol, String name, byte[] request) {
     ClientMethod method = find(protocol, name);
     ClientMethod query =
-        method != null && name.equals("setSafeMode") ? SafeMode.findQueryMethod(request) : null;
+        method != null && name.equals("setSafeMode")
+            ? SafeModeMethods.findQueryMethod(request)
+            : null;
     return query == null ? method : query;
   }
 
   /**
    * Returns the method with which a standby answers the request from its own view, or null if only
-   * the active may. It is never a {@link ChangeMethod}. {@code dfsadmin} sends these calls to every
+   * the active may. It is never a {@code ChangeMethod}. {@code dfsadmin} sends these calls to every
    * namespace server and fails if one rejects them.
    */
   public @Nullable ClientMethod findOnStandby(String protocol, String name, byte[] request) {
@@ -130,7 +123,7 @@ public final class ClientMethods {
     }
     return switch (name) {
       case "saveNamespace" -> find(protocol, name);
-      case "setSafeMode" -> SafeMode.findStandbyMethod(request);
+      case "setSafeMode" -> SafeModeMethods.findStandbyMethod(request);
       case "getHAServiceState" -> ClusterMethods.createStateQuery(HAServiceStateProto.STANDBY);
       default -> null;
     };
@@ -138,25 +131,23 @@ public final class ClientMethods {
 
   /** Returns a context for the calls of one thread. */
   public CallContext newContext() {
-    return new CallContext(
-        options,
-        blocks,
-        leaseTimers,
-        replicaWaits,
-        accessChanges,
-        suspendedChecks,
-        suspendedListings,
-        admission);
+    return new CallContext(options);
   }
 
-  /** Restarts the lease timers. Call it at takeover, before the first client call. */
+  /** Sequencer only. */
+  public MemoryAdmission getAdmission() {
+    return admission;
+  }
+
+  public AccessChangeLog getAccessChanges() {
+    return accessChanges;
+  }
+
+  /** Call it at takeover, before the first client call. */
   public void becomeActive(NamespaceView latestView) {
-    leaseTimers.restartTimers();
-    leaseMonitor.becomeActive();
-    replicaWaits.removeAllWaits();
     blocks.loadExclusions(ExclusionRecords.readExclusions(latestView));
     accessChanges.startLogging(latestView);
-    backgroundTasks.forEach(BackgroundTask::becomeActive);
+    getBackgroundTasks().forEach(BackgroundTask::becomeActive);
   }
 
   /** Call it when the active steps down, before it replays an edit. */
@@ -175,18 +166,13 @@ public final class ClientMethods {
   public List<Change> collectBackgroundChanges(
       CallContext context, long elapsedMillis, long editCount) {
     leaseTimers.advanceTime(elapsedMillis);
-    replicaWaits.removeIdleWaits(leaseTimers.getTimeMillis());
-    suspendedListings.removeIdleWalks(leaseTimers.getTimeMillis());
-    suspendedChecks.removeIdleWalks(leaseTimers.getTimeMillis());
-    List<Change> changes = new ArrayList<>(leaseMonitor.collectRecoveries(context));
-    changes.addAll(trashEmptier.collectChanges(context));
-    changes.addAll(ExclusionRecords.collectChanges(context));
+    List<Change> changes = new ArrayList<>();
+    for (BackgroundTask task : getBackgroundTasks()) {
+      changes.addAll(task.collectChanges(context, elapsedMillis));
+    }
     int freeWorkLimit = freeRate.computeWorkLimit(elapsedMillis, editCount);
     if (context.getView().hasDetachedDirectories()) {
       changes.add(new FreeDetachedChange(freeWorkLimit));
-    }
-    for (BackgroundTask task : backgroundTasks) {
-      changes.addAll(task.collectChanges(context, elapsedMillis));
     }
     return changes;
   }

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class CompatibilityDocumentTest {
   @Test
   void documentListsEveryMethodAsSupportedOrRefused() throws IOException {
-    String document = Files.readString(Path.of("../docs/compatibility.md"));
+    String document = Files.readString(Path.of("../docs/manual/compatibility.md"));
     try (NamespaceFixture namespace = new NamespaceFixture()) {
       Map<Boolean, List<String>> namesBySupport =
           NamespaceFixture.getClientMethodNames().stream()

@@ -1,21 +1,27 @@
 package io.qjfs.namespace;
 
-import static io.qjfs.protocol.ProtoWriter.writeBytesField;
+import static io.qjfs.protocol.wire.ProtoWriter.writeBytesField;
 
 import io.netty.buffer.ByteBuf;
-import io.qjfs.blocks.BlockRecoveries;
 import io.qjfs.blocks.BlockService;
-import io.qjfs.blocks.BlockStatistics;
-import io.qjfs.blocks.ExclusionTable;
-import io.qjfs.blocks.ReplicaExclusion;
-import io.qjfs.blocks.StoredAddresses;
+import io.qjfs.blocks.health.BlockHealth;
+import io.qjfs.blocks.health.BlockStatistics;
+import io.qjfs.blocks.health.UnhealthyBlockCounts;
+import io.qjfs.blocks.node.StoredAddresses;
+import io.qjfs.blocks.policy.ExclusionTable;
+import io.qjfs.blocks.policy.ReplicaExclusion;
+import io.qjfs.blocks.query.NodeReport;
+import io.qjfs.blocks.query.StorageTotals;
+import io.qjfs.blocks.recovery.BlockRecoveries;
 import java.net.InetAddress;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DatanodeStorageReportProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto.AdminState;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
 import org.apache.hadoop.security.proto.SecurityProtos.TokenProto;
@@ -23,17 +29,19 @@ import org.apache.hadoop.thirdparty.protobuf.ByteString;
 
 /** A block service with one storage node, which holds every block except the unreported ones. */
 public final class FakeBlockService implements BlockService {
-  static final String POOL_ID = "BP-test";
+  public static final String POOL_ID = "BP-test";
   private static final long[] NODE_KEYS = {-7};
 
-  final Set<Long> unreportedBlockIds = new HashSet<>();
-  final Set<Long> badBlockIds = new HashSet<>();
-  final FakeRecoveries recoveries = new FakeRecoveries();
-  Runnable reportCallback = () -> {};
-  boolean isAwaitingReports;
-  final Set<Long> unregisteredNodeKeys = new HashSet<>();
-  boolean areCountsKnown = true;
-  final List<ReplicaExclusion> suspects = new ArrayList<>();
+  public final Set<Long> unreportedBlockIds = new HashSet<>();
+  public final Set<Long> badBlockIds = new HashSet<>();
+  public final Set<Long> drainingBlockIds = new HashSet<>();
+  public final FakeRecoveries recoveries = new FakeRecoveries();
+  public Runnable reportCallback = () -> {};
+  public boolean isAwaitingReports;
+  public final Set<Long> unregisteredNodeKeys = new HashSet<>();
+  public final Set<Long> healthyBlockIds = new HashSet<>();
+  public boolean areCountsKnown = true;
+  public final List<ReplicaExclusion> suspects = new ArrayList<>();
 
   @Override
   public void reportSuspectedReplica(String reporter, ReplicaExclusion replica) {
@@ -164,7 +172,7 @@ public final class FakeBlockService implements BlockService {
   }
 
   @Override
-  public long[] findHoldersIncludingAbsent(long blockId) {
+  public long[] findOpenBlockLocations(long blockId, long minLength, long maxLength) {
     return null;
   }
 
@@ -174,8 +182,34 @@ public final class FakeBlockService implements BlockService {
   }
 
   @Override
+  public BitSet findHealthyBlocks(long[] blockIds) {
+    var indexes = new BitSet();
+    for (int index = 0; index < blockIds.length; index++) {
+      indexes.set(index, healthyBlockIds.contains(blockIds[index]));
+    }
+    return indexes;
+  }
+
+  @Override
   public boolean isMissing(long blockId) {
     return unreportedBlockIds.contains(blockId) || badBlockIds.contains(blockId);
+  }
+
+  @Override
+  public BlockHealth findBlockHealth(long blockId) {
+    var node =
+        DatanodeInfoProto.newBuilder()
+            .setLocation("/rack")
+            .setAdminState(
+                drainingBlockIds.contains(blockId)
+                    ? AdminState.DECOMMISSION_INPROGRESS
+                    : AdminState.NORMAL);
+    node.getIdBuilder().setIpAddr("10.0.0.1").setXferPort(9866);
+    return new BlockHealth(
+        true,
+        isMissing(blockId) ? List.of() : List.of(node.buildPartial()),
+        badBlockIds.contains(blockId) ? 1 : 0,
+        false);
   }
 
   @Override
@@ -189,34 +223,25 @@ public final class FakeBlockService implements BlockService {
   }
 
   @Override
-  public boolean isWarm() {
+  public boolean hasInitialReports() {
     return true;
+  }
+
+  @Override
+  public StorageTotals getTotals() {
+    long missingCount = areCountsKnown ? badBlockIds.size() : BlockStatistics.UNKNOWN_COUNT;
+    return new StorageTotals(
+        0, 0, 0, new UnhealthyBlockCounts.Snapshot(missingCount, 0, 0, areCountsKnown), 0);
   }
 
   @Override
   public BlockStatistics getStatistics() {
     return new BlockStatistics(
-        0,
-        0,
-        areCountsKnown ? badBlockIds.size() : BlockStatistics.UNKNOWN_COUNT,
-        0,
-        0,
-        0,
-        0,
-        0,
-        0,
-        0,
-        0,
-        0,
-        0,
-        0,
-        0,
-        0,
-        0);
+        0, 0, getTotals().blockCounts().missingCount(), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
   }
 
   @Override
-  public List<DatanodeStorageReportProto> getNodeReports(boolean isLive) {
+  public List<NodeReport> getNodeReports(boolean isLive) {
     return List.of();
   }
 }

@@ -1,18 +1,19 @@
 package io.qjfs.namespace;
 
-import io.qjfs.blocks.BlockRecoveries;
-import io.qjfs.blocks.RecoveryDecision;
-import io.qjfs.blocks.StoredAddresses;
+import io.qjfs.blocks.node.StoredAddresses;
+import io.qjfs.blocks.recovery.BlockRecoveries;
+import io.qjfs.blocks.recovery.RecoveryDecision;
+import io.qjfs.store.inode.BlockConstruction;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Recoveries that stay pending until the test adds a decision. */
-final class FakeRecoveries implements BlockRecoveries {
-  final List<RecoveryDecision> decisions = new ArrayList<>();
+public final class FakeRecoveries implements BlockRecoveries {
+  public final List<RecoveryDecision> decisions = new ArrayList<>();
 
   @Override
-  public boolean needsNewId(long blockId, long recoveryId) {
-    return false;
+  public boolean tryContinueRecovery(long blockId, BlockConstruction recovery) {
+    return true;
   }
 
   @Override
@@ -23,7 +24,7 @@ final class FakeRecoveries implements BlockRecoveries {
   }
 
   @Override
-  public String findObstacle(long blockId) {
+  public String findOverdueReason(long blockId) {
     return null;
   }
 

@@ -4,14 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.Protocols;
-import io.qjfs.store.BlockListener;
-import io.qjfs.store.EditBuilder;
-import io.qjfs.store.InodeAttributes;
-import io.qjfs.store.NamespaceReader;
+import io.qjfs.namespace.call.CallContext;
+import io.qjfs.namespace.call.Change;
+import io.qjfs.namespace.call.ChangeMethod;
+import io.qjfs.namespace.call.ReadMethod;
+import io.qjfs.namespace.memory.MemoryAdmission;
+import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.wire.Protocols;
 import io.qjfs.store.NamespaceStore;
-import io.qjfs.store.NamespaceView;
+import io.qjfs.store.edit.EditBuilder;
+import io.qjfs.store.inode.BlockListener;
+import io.qjfs.store.inode.InodeAttributes;
+import io.qjfs.store.inode.NamespaceView;
+import io.qjfs.store.version.NamespaceReader;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -64,10 +69,11 @@ class MethodBenchmark {
   private final NamespaceStore store =
       NamespaceStore.createEmpty(
           1L << 31, BlockListener.NONE, new InodeAttributes("root", "staff", 0777, 0, 0));
+  private final FakeBlockService blocks = new FakeBlockService();
   private final ClientMethods methods =
       new ClientMethods(
           NamespaceFixture.OPTIONS,
-          new FakeBlockService(),
+          blocks,
           MemoryAdmission.createUnlimited(store),
           CompletableFuture::new);
   private final NamespaceReader reader = store.newReader();
@@ -156,7 +162,7 @@ class MethodBenchmark {
                 .setCreateParent(true)
                 .build());
     long firstId = store.getLatestView().getLastInodeId() + 1;
-    long firstBlockId = context.blocks.allocateBlockId(store.getLatestView().getLastBlockId());
+    long firstBlockId = blocks.allocateBlockId(store.getLatestView().getLastBlockId());
     String holder = "DFSClient_NONMAPREDUCE_123456789_1";
     runChanges(
         "create",
@@ -233,7 +239,7 @@ class MethodBenchmark {
               context.reset(latest, false),
               NamespaceFixture.TIME_MILLIS + txid,
               edit.reset(latest));
-          context.getAdmission().admitEdit(edit.getCost(), () -> false);
+          methods.getAdmission().admitEdit(edit.getCost(), () -> false);
           store.apply(edit.getPrimitives());
         });
     store.sealVersion(++txid);

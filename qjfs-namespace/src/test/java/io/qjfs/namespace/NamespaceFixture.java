@@ -6,18 +6,31 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.ErrorType;
-import io.qjfs.protocol.Protocols;
-import io.qjfs.protocol.RemoteError;
-import io.qjfs.store.BlockListener;
-import io.qjfs.store.EditBuilder;
-import io.qjfs.store.InodeAttributes;
-import io.qjfs.store.MemoryUsage;
-import io.qjfs.store.NamespaceReader;
+import io.qjfs.namespace.call.AsyncMethod;
+import io.qjfs.namespace.call.CallContext;
+import io.qjfs.namespace.call.Change;
+import io.qjfs.namespace.call.ChangeMethod;
+import io.qjfs.namespace.call.ClientMethod;
+import io.qjfs.namespace.call.ReadMethod;
+import io.qjfs.namespace.fsck.FileSystemCheck;
+import io.qjfs.namespace.memory.MemoryAdmission;
+import io.qjfs.namespace.memory.MemoryLimits;
+import io.qjfs.namespace.memory.MemoryStatistics;
+import io.qjfs.namespace.request.NamespaceOptions;
+import io.qjfs.namespace.request.NotReadyException;
+import io.qjfs.namespace.request.Outcomes;
+import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.wire.ErrorType;
+import io.qjfs.protocol.wire.Protocols;
+import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.NamespaceStore;
-import io.qjfs.store.NamespaceView;
-import io.qjfs.store.PathHint;
+import io.qjfs.store.edit.EditBuilder;
+import io.qjfs.store.inode.BlockListener;
+import io.qjfs.store.inode.InodeAttributes;
+import io.qjfs.store.inode.MemoryUsage;
+import io.qjfs.store.inode.NamespaceView;
+import io.qjfs.store.inode.PathHint;
+import io.qjfs.store.version.NamespaceReader;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -36,21 +49,21 @@ import org.apache.hadoop.thirdparty.protobuf.DynamicMessage;
 import org.apache.hadoop.thirdparty.protobuf.TextFormat;
 
 /** Runs client methods on a real store in one thread. Requests are in protobuf text format. */
-final class NamespaceFixture implements AutoCloseable {
-  static final Caller ROOT = Caller.createLocal("root");
-  static final Caller ALICE = Caller.createLocal("alice", "staff");
-  static final Caller BOB = Caller.createLocal("bob", "staff");
+public final class NamespaceFixture implements AutoCloseable {
+  public static final Caller ROOT = Caller.createLocal("root");
+  public static final Caller ALICE = Caller.createLocal("alice", "staff");
+  public static final Caller BOB = Caller.createLocal("bob", "staff");
 
-  static final long BLOCK_SIZE = 100;
-  static final long TIME_MILLIS = 1_800_000_000_000L;
-  static final NamespaceOptions OPTIONS = createOptions(true);
+  public static final long BLOCK_SIZE = 100;
+  public static final long TIME_MILLIS = 1_800_000_000_000L;
+  public static final NamespaceOptions OPTIONS = createOptions(true);
 
-  final FakeBlockService blocks = new FakeBlockService();
+  public final FakeBlockService blocks = new FakeBlockService();
 
   /** Counts against the memory limit, and belongs to no user. */
-  long blockIndexBytes;
+  public long blockIndexBytes;
 
-  final ClientMethods methods;
+  public final ClientMethods methods;
 
   private final NamespaceStore store = createStore();
   private final ReplayChecker replayChecker = new ReplayChecker(store, createStore());
@@ -60,15 +73,15 @@ final class NamespaceFixture implements AutoCloseable {
   private long txid;
   private long timeMillis = TIME_MILLIS;
 
-  NamespaceFixture() {
+  public NamespaceFixture() {
     this(OPTIONS);
   }
 
-  NamespaceFixture(NamespaceOptions options) {
+  public NamespaceFixture(NamespaceOptions options) {
     this(options, MemoryLimits.UNLIMITED);
   }
 
-  NamespaceFixture(NamespaceOptions options, MemoryLimits limits) {
+  public NamespaceFixture(NamespaceOptions options, MemoryLimits limits) {
     methods =
         new ClientMethods(
             options,
@@ -90,7 +103,7 @@ final class NamespaceFixture implements AutoCloseable {
         1L << 30, blockIndex, new InodeAttributes("root", "supergroup", 0777, 0, 0));
   }
 
-  static NamespaceOptions createOptions(boolean closeWaitsForReport) {
+  public static NamespaceOptions createOptions(boolean closeWaitsForReport) {
     return new NamespaceOptions(
         "root",
         "supergroup",
@@ -110,11 +123,11 @@ final class NamespaceFixture implements AutoCloseable {
         .toList();
   }
 
-  static MethodDescriptor getDescriptor(String method) {
+  public static MethodDescriptor getDescriptor(String method) {
     return ClientNamenodeProtocol.getDescriptor().findMethodByName(method);
   }
 
-  static byte[] encodeRequest(String method, String format, Object... arguments) {
+  public static byte[] encodeRequest(String method, String format, Object... arguments) {
     var request = DynamicMessage.newBuilder(getDescriptor(method).getInputType());
     try {
       TextFormat.merge(format.formatted(arguments), request);
@@ -124,15 +137,15 @@ final class NamespaceFixture implements AutoCloseable {
     return request.build().toByteArray();
   }
 
-  ClientMethod findMethod(String method) {
+  public ClientMethod findMethod(String method) {
     return methods.find(Protocols.CLIENT, method);
   }
 
-  void setWaitedNanos(long nanos) {
+  public void setWaitedNanos(long nanos) {
     context.setWaitedNanos(nanos);
   }
 
-  NamespaceView getView() {
+  public NamespaceView getView() {
     return store.getLatestView();
   }
 
@@ -140,12 +153,12 @@ final class NamespaceFixture implements AutoCloseable {
     return store.getPublishedDigest();
   }
 
-  byte[] callMethod(Caller caller, String method, String format, Object... arguments)
+  public byte[] callMethod(Caller caller, String method, String format, Object... arguments)
       throws Exception {
     return callMethod(caller, method, encodeRequest(method, format, arguments), false);
   }
 
-  byte[] callMethod(Caller caller, String method, byte[] request, boolean waitingAllowed)
+  public byte[] callMethod(Caller caller, String method, byte[] request, boolean waitingAllowed)
       throws RemoteError, NotReadyException {
     if (findMethod(method) instanceof ChangeMethod changeMethod) {
       Change change = changeMethod.parse(caller, request);
@@ -182,12 +195,12 @@ final class NamespaceFixture implements AutoCloseable {
     }
   }
 
-  void assertError(
+  public void assertError(
       ErrorType expected, Caller caller, String method, String format, Object... arguments) {
     assertError(expected, () -> callMethod(caller, method, format, arguments));
   }
 
-  static void assertError(ErrorType expected, Callable<?> call) {
+  public static void assertError(ErrorType expected, Callable<?> call) {
     assertThatThrownBy(call::call)
         .isInstanceOfSatisfying(
             RemoteError.class,
@@ -197,13 +210,13 @@ final class NamespaceFixture implements AutoCloseable {
                     .isEqualTo(expected.getClassName()));
   }
 
-  Change parseChange(Caller caller, String method, String format, Object... arguments)
+  public Change parseChange(Caller caller, String method, String format, Object... arguments)
       throws RemoteError {
     return ((ChangeMethod) findMethod(method))
         .parse(caller, encodeRequest(method, format, arguments));
   }
 
-  void prepareChange(Change change, boolean waitingAllowed) throws NotReadyException {
+  public void prepareChange(Change change, boolean waitingAllowed) throws NotReadyException {
     try {
       change.prepare(context.reset(reader.begin(), waitingAllowed));
       return;
@@ -215,14 +228,14 @@ final class NamespaceFixture implements AutoCloseable {
     prepareChange(change, false);
   }
 
-  byte[] commitChange(String method, Change change) throws RemoteError {
+  public byte[] commitChange(String method, Change change) throws RemoteError {
     return commitChange(method, change, false);
   }
 
   private byte[] commitChange(String method, Change change, boolean isSuperuser)
       throws RemoteError {
     byte[] outcome = planChange(change);
-    context.getAdmission().admitEdit(edit.getCost(), () -> isSuperuser);
+    methods.getAdmission().admitEdit(edit.getCost(), () -> isSuperuser);
     applyEdit();
     ByteBuf reply = Unpooled.buffer();
     ((ChangeMethod) findMethod(method)).writeReply(outcome, reader, reply);
@@ -249,18 +262,26 @@ final class NamespaceFixture implements AutoCloseable {
     assertThat(usage.getBlockIndexBytes()).isLessThanOrEqualTo(maxIndexBytes);
   }
 
-  MemoryStatistics getMemoryStatistics() {
-    return context.getAdmission().getStatistics();
+  public String runCheckSlice(FileSystemCheck check) throws RemoteError {
+    try {
+      return check.runSlice(context.reset(reader.begin(), false), blocks);
+    } finally {
+      reader.end();
+    }
+  }
+
+  public MemoryStatistics getMemoryStatistics() {
+    return methods.getAdmission().getStatistics();
   }
 
   /** Runs the periodic task once per simulated second. */
-  void advanceSeconds(int seconds) throws RemoteError {
+  public void advanceSeconds(int seconds) throws RemoteError {
     for (int second = 0; second < seconds; second++) {
       runBackgroundChanges(1000, 0);
     }
   }
 
-  void runBackgroundChanges(long elapsedMillis, long editCount) throws RemoteError {
+  public void runBackgroundChanges(long elapsedMillis, long editCount) throws RemoteError {
     timeMillis += elapsedMillis;
     List<Change> changes =
         methods.collectBackgroundChanges(
@@ -272,12 +293,12 @@ final class NamespaceFixture implements AutoCloseable {
     }
   }
 
-  void makeDirectory(Caller caller, String path, int mode) throws Exception {
+  public void makeDirectory(Caller caller, String path, int mode) throws Exception {
     callMethod(caller, "mkdirs", "src: '%s' masked { perm: %d } createParent: true", path, mode);
   }
 
   /** Creates an open file whose lease holder is the caller's user name. */
-  HdfsFileStatusProto createFile(Caller caller, String path) throws Exception {
+  public HdfsFileStatusProto createFile(Caller caller, String path) throws Exception {
     return CreateResponseProto.parseFrom(
             callMethod(
                 caller,
@@ -291,8 +312,8 @@ final class NamespaceFixture implements AutoCloseable {
   }
 
   /** Adds a block, and returns it with the length that the client is assumed to write. */
-  ExtendedBlockProto addBlock(Caller caller, String path, ExtendedBlockProto previous, long length)
-      throws Exception {
+  public ExtendedBlockProto addBlock(
+      Caller caller, String path, ExtendedBlockProto previous, long length) throws Exception {
     byte[] reply =
         callMethod(
             caller,
@@ -307,7 +328,8 @@ final class NamespaceFixture implements AutoCloseable {
   }
 
   /** Writes and closes a file. Returns its last block. */
-  ExtendedBlockProto writeFile(Caller caller, String path, long... blockLengths) throws Exception {
+  public ExtendedBlockProto writeFile(Caller caller, String path, long... blockLengths)
+      throws Exception {
     createFile(caller, path);
     ExtendedBlockProto last = null;
     for (long length : blockLengths) {
@@ -325,18 +347,18 @@ final class NamespaceFixture implements AutoCloseable {
     return last;
   }
 
-  GetFileInfoResponseProto getFileInfo(String path) throws Exception {
+  public GetFileInfoResponseProto getFileInfo(String path) throws Exception {
     return GetFileInfoResponseProto.parseFrom(callMethod(ROOT, "getFileInfo", "src: '%s'", path));
   }
 
-  LocatedBlocksProto getLocations(String path, long offset, long length) throws Exception {
+  public LocatedBlocksProto getLocations(String path, long offset, long length) throws Exception {
     return GetBlockLocationsResponseProto.parseFrom(
             callMethod(
                 ROOT, "getBlockLocations", "src: '%s' offset: %d length: %d", path, offset, length))
         .getLocations();
   }
 
-  boolean isClosed(String path) throws Exception {
+  public boolean isClosed(String path) throws Exception {
     return IsFileClosedResponseProto.parseFrom(callMethod(ROOT, "isFileClosed", "src: '%s'", path))
         .getResult();
   }

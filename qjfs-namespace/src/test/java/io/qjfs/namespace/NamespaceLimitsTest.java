@@ -6,10 +6,14 @@ import static io.qjfs.namespace.NamespaceFixture.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.qjfs.protocol.ErrorType;
-import io.qjfs.protocol.Protocols;
-import io.qjfs.store.Inode;
-import io.qjfs.store.NamespaceView;
+import io.qjfs.namespace.call.ChangeMethod;
+import io.qjfs.namespace.call.ReadMethod;
+import io.qjfs.namespace.memory.MemoryLimits;
+import io.qjfs.namespace.request.Outcomes;
+import io.qjfs.protocol.wire.ErrorType;
+import io.qjfs.protocol.wire.Protocols;
+import io.qjfs.store.inode.Inode;
+import io.qjfs.store.inode.NamespaceView;
 import java.util.List;
 import org.apache.hadoop.hdfs.protocol.proto.XAttrProtos.GetXAttrsResponseProto;
 import org.junit.jupiter.api.AutoClose;

@@ -3,7 +3,9 @@ package io.qjfs.namespace;
 import static io.qjfs.namespace.NamespaceFixture.ALICE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.qjfs.protocol.RemoteError;
+import io.qjfs.namespace.call.Change;
+import io.qjfs.namespace.call.ChangeMethod;
+import io.qjfs.protocol.wire.RemoteError;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
 import java.util.ArrayList;

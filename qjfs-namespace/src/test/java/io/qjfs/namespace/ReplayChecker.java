@@ -3,7 +3,7 @@ package io.qjfs.namespace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.store.NamespaceStore;
-import io.qjfs.store.NamespaceView;
+import io.qjfs.store.inode.NamespaceView;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Random;

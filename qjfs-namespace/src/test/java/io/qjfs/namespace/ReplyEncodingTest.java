@@ -4,7 +4,8 @@ import static io.qjfs.namespace.NamespaceFixture.ALICE;
 import static io.qjfs.namespace.NamespaceFixture.BOB;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.qjfs.store.NamespaceView;
+import io.qjfs.namespace.request.Outcomes;
+import io.qjfs.store.inode.NamespaceView;
 import java.util.stream.Collectors;
 import org.apache.hadoop.hdfs.protocol.proto.AclProtos.FsPermissionProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AddBlockResponseProto;

@@ -5,8 +5,11 @@ import static io.qjfs.namespace.NamespaceFixture.BOB;
 import static io.qjfs.namespace.NamespaceFixture.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.RemoteError;
+import io.qjfs.namespace.call.Change;
+import io.qjfs.namespace.call.ChangeMethod;
+import io.qjfs.namespace.lease.RequestGenerator;
+import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.wire.RemoteError;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HexFormat;
@@ -79,10 +82,13 @@ class RequestFuzzTest {
         // attribute.
         request = lastSetXattr;
       }
-      if (random.nextInt(5) == 0) {
-        request = generator.corruptRequest(request);
-      }
       try {
+        if (method.equals("concat") && random.nextInt(50) == 0) {
+          request = prepareValidConcat(namespace, "/concat" + step);
+        }
+        if (random.nextInt(5) == 0) {
+          request = generator.corruptRequest(request);
+        }
         byte[] reply = namespace.callMethod(generator.chooseValue(CALLERS), method, request, false);
         DynamicMessage.parseFrom(NamespaceFixture.getDescriptor(method).getOutputType(), reply);
         succeeded.add(method);
@@ -101,6 +107,15 @@ class RequestFuzzTest {
         namespace.blocks.badBlockIds.clear();
       }
     }
+  }
+
+  /** A random request rarely names two closed, non-empty files of one directory. */
+  private static byte[] prepareValidConcat(NamespaceFixture namespace, String directory)
+      throws Exception {
+    namespace.writeFile(ROOT, directory + "/target", 1);
+    namespace.writeFile(ROOT, directory + "/source", 1);
+    return NamespaceFixture.encodeRequest(
+        "concat", "trg: '%s/target' srcs: '%s/source'", directory, directory);
   }
 
   /** Compares changes prepared several edits early with the same changes left unprepared. */

@@ -3,13 +3,13 @@ package io.qjfs.namespace;
 import static io.qjfs.namespace.NamespaceFixture.ALICE;
 import static io.qjfs.namespace.NamespaceFixture.BOB;
 import static io.qjfs.namespace.NamespaceFixture.ROOT;
-import static io.qjfs.protocol.ErrorType.ACCESS_CONTROL;
-import static io.qjfs.protocol.ErrorType.FILE_NOT_FOUND;
-import static io.qjfs.protocol.ErrorType.IO;
-import static io.qjfs.protocol.ErrorType.LEASE_EXPIRED;
+import static io.qjfs.protocol.wire.ErrorType.ACCESS_CONTROL;
+import static io.qjfs.protocol.wire.ErrorType.FILE_NOT_FOUND;
+import static io.qjfs.protocol.wire.ErrorType.IO;
+import static io.qjfs.protocol.wire.ErrorType.LEASE_EXPIRED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.qjfs.protocol.Caller;
+import io.qjfs.protocol.auth.Caller;
 import java.util.List;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.junit.jupiter.api.AutoClose;

@@ -10,10 +10,10 @@ import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.journal.runtime.JournalFormatter;
 import io.qjfs.journal.runtime.JournalServerRuntime;
 import io.qjfs.journal.storage.PersistentState;
+import io.qjfs.server.runtime.FatalErrors;
 import io.qjfs.server.status.AdminApi;
 import io.qjfs.server.status.JournalProcessStatus;
 import java.io.IOException;
-import java.util.concurrent.TimeUnit;
 
 /** A journal server with its admin port and its repository of checkpoint copies. */
 public final class JournalServerProcess implements AutoCloseable {
@@ -85,7 +85,8 @@ public final class JournalServerProcess implements AutoCloseable {
         runtime.getIdentity(),
         runtime.getDiskError(),
         runtime.getEventCounts(),
-        TimeUnit.NANOSECONDS.toMicros(runtime.getMaxLeaseSilenceNanos()),
+        runtime.getLeaseSilences(),
+        runtime.getLastLeaseEnd(),
         resources.getProcessStatus());
   }
 

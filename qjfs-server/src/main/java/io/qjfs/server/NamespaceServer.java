@@ -1,103 +1,118 @@
 package io.qjfs.server;
 
-import io.qjfs.blocks.BlockManager;
-import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.checkpoint.CheckpointWriter;
 import io.qjfs.common.DataDirectory;
 import io.qjfs.common.Failures;
-import io.qjfs.common.JournalId;
 import io.qjfs.common.admin.AdminException;
 import io.qjfs.common.admin.AdminServer;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
-import io.qjfs.journal.protocol.JournalIdentity;
-import io.qjfs.server.checkpoint.CheckpointLoader;
-import io.qjfs.server.checkpoint.CheckpointRequirement;
+import io.qjfs.common.memory.HeapShare;
 import io.qjfs.server.checkpoint.Checkpointer;
 import io.qjfs.server.checkpoint.JournalIdFile;
 import io.qjfs.server.checkpoint.JournalPurger;
+import io.qjfs.server.checkpoint.JournalServerCopies;
+import io.qjfs.server.copy.StateCopySource;
 import io.qjfs.server.failover.Readiness;
 import io.qjfs.server.forwarding.AdminPortAcceptor;
-import io.qjfs.server.monitor.ClusterReporter;
-import io.qjfs.server.monitor.ServerReport;
-import io.qjfs.server.state.StateLoader;
+import io.qjfs.server.monitor.FsckHandler;
+import io.qjfs.server.report.ClusterReporter;
+import io.qjfs.server.report.FailoverHistory;
+import io.qjfs.server.runtime.FatalErrors;
+import io.qjfs.server.runtime.ServerSettings;
+import io.qjfs.server.service.ForcedClaims;
+import io.qjfs.server.service.NamespaceService;
+import io.qjfs.server.service.ServerContext;
 import io.qjfs.server.status.AdminApi;
-import io.qjfs.server.status.JournalProcessStatus;
 import io.qjfs.server.status.NamespaceServerStatus;
 import io.qjfs.server.status.NamespaceServerStatus.State;
+import io.qjfs.server.warmup.TakeoverPreparation;
+import io.qjfs.server.warmup.WarmUp;
 import io.qjfs.server.watchdog.Watchdog.HeartbeatListener;
-import io.qjfs.store.BlockListener;
-import io.qjfs.store.NamespaceSnapshot;
 import io.qjfs.store.NamespaceStore;
+import io.qjfs.store.inode.BlockListener;
+import io.qjfs.store.snapshot.NamespaceSnapshot;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * A namespace server process. It loads a checkpoint into a {@link NamespaceService}, replaces that
- * service when a rebuild is requested, and serves the administration endpoints throughout.
- */
+/** A namespace server process: its parts, its periodic tasks and its administration endpoints. */
 public final class NamespaceServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NamespaceServer.class);
-  private static final Duration LOAD_RETRY_DELAY = Duration.ofSeconds(1);
 
   private static final long STOP_TIMEOUT_SECONDS = 5;
 
   private final ServerResources resources;
   private final ServerContext context;
-  private final CheckpointLoader loader;
+  private final ServiceSupervisor supervisor;
   private final Checkpointer checkpointer;
-  private final JournalPurger purger;
-  private final JournalIdFile journalIdFile;
-  private final CompactionFallback compactionPolicy;
-  private final TakeoverPreparation preparation;
+  private final WarmUp warmUp;
+  private final FailoverHistory failoverHistory;
   private final ScheduledExecutorService backgroundThreads =
       Executors.newScheduledThreadPool(
-          5, Thread.ofPlatform().name("background-", 0).daemon().factory());
-  private final HeartbeatListener watchdog;
+          6, Thread.ofPlatform().name("background-", 0).daemon().factory());
   private final Thread supervisorThread;
-  private volatile @Nullable NamespaceService service;
-  private volatile String loadObstacle = "it is loading a checkpoint";
 
   private NamespaceServer(
-      ClusterConfig config, NamespaceServerConfig server, HeartbeatListener watchdog)
+      ClusterConfig config, NamespaceServerConfig server, WarmUp warmUp, HeartbeatListener watchdog)
       throws IOException {
-    this.watchdog = watchdog;
+    this.warmUp = warmUp;
     resources = ServerResources.open(config, server);
     context = ServerContext.open(config, server, resources.identity());
-    loader =
-        new CheckpointLoader(
-            resources.checkpoints(), this::requestJournalIds, ServerSettings.LOAD_THREAD_COUNT);
     checkpointer =
         new Checkpointer(resources.checkpoints(), ServerSettings.CHECKPOINT_THREAD_COUNT);
-    purger =
-        new JournalPurger(
-            resources.checkpoints(), config.checkpoint().retainedEdits(), System::nanoTime);
-    compactionPolicy =
-        new CompactionFallback(resources.dataDirectory().getPath(), context.rebuildRequests());
-    journalIdFile = new JournalIdFile(resources.dataDirectory().getPath());
-    preparation = new TakeoverPreparation(context);
+    var journalIdFile = new JournalIdFile(resources.dataDirectory().getPath());
+    var preparation =
+        new TakeoverPreparation(
+            context.security().getClientAuthentication().getGroupResolver(),
+            context.recorders()::getCallsPerSecond,
+            warmUp);
+    supervisor =
+        new ServiceSupervisor(
+            context,
+            resources,
+            checkpointer,
+            journalIdFile,
+            preparation,
+            watchdog,
+            backgroundThreads);
+    var checkpointMaintenance =
+        new CheckpointMaintenance(
+            checkpointer,
+            resources.checkpoints(),
+            journalIdFile,
+            new JournalPurger(
+                resources.checkpoints(), config.checkpoint().retainedEdits(), System::nanoTime),
+            new JournalServerCopies(config, resources.adminClient()));
+    warmUp.setTarget(() -> preparation.getWarmUpTarget(supervisor.findService()));
+    failoverHistory =
+        new FailoverHistory(
+            resources.dataDirectory().getPath(),
+            new ClusterReporter(config, resources.adminClient())::collectReport);
     addAdminHandlers(resources.adminServer());
     backgroundThreads.scheduleAtFixedRate(
         () -> FatalErrors.runOrTerminate(context.recorders()::closeInterval),
         1,
         1,
         TimeUnit.SECONDS);
-    scheduleServiceTask(this::maintainCheckpoints, Duration.ofMillis(500));
-    scheduleServiceTask(preparation::warmUpIfNeeded, Duration.ofMillis(100));
+    backgroundThreads.scheduleWithFixedDelay(
+        () ->
+            FatalErrors.runOrTerminate(
+                () -> failoverHistory.observeStatus(getStatus(), System.currentTimeMillis())),
+        0,
+        FailoverHistory.PERIOD.toMillis(),
+        TimeUnit.MILLISECONDS);
+    scheduleServiceTask(checkpointMaintenance::maintainCheckpoints, Duration.ofMillis(500));
+    scheduleServiceTask(checkpointMaintenance::restoreCheckpointCopy, Duration.ofSeconds(2));
     scheduleServiceTask(preparation::prefetchGroupsIfDue, Duration.ofSeconds(1));
-    supervisorThread = Thread.ofPlatform().name("supervisor").start(this::superviseService);
+    supervisorThread = Thread.ofPlatform().name("supervisor").start(supervisor::superviseService);
   }
 
   /** Creates the data directory with an empty namespace at txid 0. Refuses to overwrite data. */
@@ -114,14 +129,20 @@ public final class NamespaceServer implements AutoCloseable {
   }
 
   /** Returns once the admin port is open. The namespace loads in the background. */
-  public static NamespaceServer start(ClusterConfig config, String id, HeartbeatListener watchdog)
+  public static NamespaceServer start(
+      ClusterConfig config, String id, WarmUp warmUp, HeartbeatListener watchdog)
       throws IOException {
-    return new NamespaceServer(config, config.getNamespaceServer(id), watchdog);
+    if (HeapShare.MAX_HEAP_BYTES < HeapShare.MIN_HEAP_BYTES) {
+      throw new IOException(
+          "A namespace server needs at least -Xmx%dm: maxHeapBytes=%d"
+              .formatted(HeapShare.MIN_HEAP_BYTES >> 20, HeapShare.MAX_HEAP_BYTES));
+    }
+    return new NamespaceServer(config, config.getNamespaceServer(id), warmUp, watchdog);
   }
 
   /** Does not block. */
   public NamespaceServerStatus getStatus() {
-    NamespaceService current = service;
+    NamespaceService current = supervisor.findService();
     Readiness readiness = current == null ? null : current.getReadiness();
     State state =
         switch (readiness) {
@@ -131,11 +152,23 @@ public final class NamespaceServer implements AutoCloseable {
           case Readiness.Diverged _ -> State.DIVERGED;
           default -> State.CATCHING_UP;
         };
+    String notReadyReason =
+        readiness == null ? supervisor.getLoadingReason() : readiness.getNotReadyReason();
+    // It can take over, but an operator must not yet replace the disk of another server.
+    if (notReadyReason == null
+        && current != null
+        && checkpointer.lacksCheckpoint(current.getJournalStatus())) {
+      if (state == State.STANDBY && checkpointer.isCopyUnsaved(current.getJournalStatus())) {
+        state = State.CATCHING_UP;
+      }
+      notReadyReason =
+          "it is writing a checkpoint, because its disk has none that the journal continues";
+    }
     return new NamespaceServerStatus(
         context.server().id(),
         state,
-        readiness == null ? loadObstacle : readiness.getNotReadyReason(),
-        loader.getProgress(),
+        notReadyReason,
+        supervisor.getLoader().getProgress(),
         current == null ? null : current.getStatus(),
         context.rebuildRequests().getDigestMismatchCount(),
         context.recorders().auditLog().getDroppedCount(),
@@ -143,22 +176,37 @@ public final class NamespaceServer implements AutoCloseable {
         context.recorders().reads().getCalls(),
         context.recorders().changes().getCalls(),
         context.takeovers().getTakeovers(),
+        failoverHistory.getFailovers(),
+        context.takeovers().getLastStepDown(),
         resources.getProcessStatus());
+  }
+
+  public FsckHandler createFsckHandler() {
+    return new FsckHandler(
+        context.security().getHttpAuthenticator(),
+        context.recorders().auditLog(),
+        check -> {
+          try {
+            return supervisor.getService().runCheckSlice(check);
+          } catch (AdminException e) {
+            return CompletableFuture.failedFuture(e);
+          }
+        });
   }
 
   /** Stops the server. An active first hands over to a standby, if one is ready. */
   @Override
   public void close() throws IOException {
-    NamespaceService current = service;
+    NamespaceService current = supervisor.findService();
     if (current != null && current.isActive()) {
       try {
         LOG.info(
-            "Handed over before stopping: {}",
-            context.failoverControl().handOverBeforeStop(current));
+            "Handed over before stopping: {}", current.getFailoverControl().handOverBeforeStop());
       } catch (IOException e) {
         LOG.warn("Stopping without a handover: {}", Failures.describeFailure(e));
       }
     }
+    warmUp.close();
     backgroundThreads.shutdownNow();
     supervisorThread.interrupt();
     try (resources;
@@ -176,7 +224,9 @@ public final class NamespaceServer implements AutoCloseable {
   /** Repeats {@code task} while a namespace is loaded. */
   private void scheduleServiceTask(Consumer<NamespaceService> task, Duration interval) {
     backgroundThreads.scheduleWithFixedDelay(
-        () -> FatalErrors.runOrTerminate(() -> Optional.ofNullable(service).ifPresent(task)),
+        () ->
+            FatalErrors.runOrTerminate(
+                () -> Optional.ofNullable(supervisor.findService()).ifPresent(task)),
         0,
         interval.toMillis(),
         TimeUnit.MILLISECONDS);
@@ -184,130 +234,46 @@ public final class NamespaceServer implements AutoCloseable {
 
   private void addAdminHandlers(AdminServer admin) {
     admin.addHandler(AdminApi.STATUS_PATH, this::getStatus);
-    AdminPortAcceptor.addHandlers(admin, () -> getService().getForwarding());
+    StateCopySource.addHandler(
+        admin, context.config(), () -> supervisor.getService().getCopySource());
+    AdminPortAcceptor.addHandlers(admin, () -> supervisor.getService().getForwarding());
     admin.addHandler(
-        AdminApi.PRECONNECT_PATH,
+        AdminApi.HANDOVER_NOTICE_PATH,
         () -> {
-          getService().rejectRetriesFor(FailoverControl.REJECTION_DURATION);
+          supervisor.getService().getFailoverControl().expectHandover();
           return getStatus();
         });
     admin.addHandler(
         AdminApi.FAILOVER_PATH,
         AdminApi.FailoverRequest.class,
-        request -> context.failoverControl().handOver(getService(), request.target()));
+        request -> supervisor.getService().getFailoverControl().handOver(request.target()));
     admin.addHandler(
-        AdminApi.CHECKPOINT_PATH, () -> checkpointer.writeCheckpoint(getService().getSnapshots()));
+        AdminApi.CHECKPOINT_PATH,
+        () -> checkpointer.writeCheckpoint(supervisor.getService().getSnapshots()));
     admin.addHandler(
         AdminApi.FORCE_RECOVERY_PATH,
         AdminApi.RecoveryRequest.class,
-        request -> getService().forceRecoveries(request));
+        request -> supervisor.getService().getStorageAdministration().forceRecoveries(request));
     admin.addHandler(
-        AdminApi.VERIFY_PATH, () -> checkpointer.verifyState(getService().getSnapshots()));
+        AdminApi.VERIFY_PATH,
+        () -> checkpointer.verifyState(supervisor.getService().getSnapshots()));
+    admin.addHandler(
+        AdminApi.FINALIZE_IMPORT_PATH,
+        () -> supervisor.getService().getImportControl().finalizeImport());
+    admin.addHandler(
+        AdminApi.TOP_PATH, AdminApi.TopRequest.class, context.recorders().sampler()::sampleCalls);
     var forcedClaims =
-        new ForcedClaims(loader, checkpointer, resources.checkpoints(), context.rebuildRequests());
+        new ForcedClaims(
+            supervisor.getLoader(),
+            checkpointer,
+            resources.checkpoints(),
+            context.rebuildRequests());
     admin.addHandler(
         AdminApi.FORCE_CLAIM_PATH,
         AdminApi.OverrideRequest.class,
         request ->
             new AdminApi.OverrideReply(
-                getService().ignoreDigestMismatch(),
-                forcedClaims.forceClaim(getService(), request.excludedIds())));
-  }
-
-  private NamespaceService getService() throws AdminException {
-    NamespaceService current = service;
-    if (current == null) {
-      throw new AdminException(
-          AdminException.UNAVAILABLE,
-          "%s is unavailable: %s".formatted(context.server().id(), loadObstacle));
-    }
-    return current;
-  }
-
-  private void superviseService() {
-    try {
-      CheckpointRequirement requirement = CheckpointRequirement.NONE;
-      while (true) {
-        try (NamespaceService current = loadService(requirement)) {
-          current.setWatchdog(watchdog);
-          service = current;
-          try {
-            requirement = context.rebuildRequests().awaitRequest();
-          } finally {
-            service = null;
-          }
-        }
-      }
-    } catch (InterruptedException e) {
-      LOG.info("Stopped");
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  /** Repeats until a checkpoint that meets the requirement is loaded. */
-  private NamespaceService loadService(CheckpointRequirement requirement)
-      throws IOException, InterruptedException {
-    ClusterConfig config = context.config();
-    while (!backgroundThreads.isShutdown()) {
-      loadObstacle = "it is loading a checkpoint";
-      BlockManager blocks = BlockManager.start(ServerSettings.getBlockOptions(config));
-      CheckpointLoader.Loaded loaded;
-      try (StateLoader stateLoader =
-          new StateLoader(
-              NamespaceStore.newLoader(
-                  ServerSettings.getMemoryLimitBytes(config), blocks.getBlockListener()))) {
-        loaded = loader.loadState(stateLoader, requirement, ServerSettings.getRetryLimits(config));
-      } catch (IOException e) {
-        blocks.close();
-        loadObstacle = Failures.describeFailure(e);
-        LOG.warn("Cannot load a checkpoint yet: {}", loadObstacle);
-        Thread.sleep(LOAD_RETRY_DELAY);
-        continue;
-      }
-      loaded.state().setCompactionPolicy(compactionPolicy);
-      blocks.finishLoad(loaded.state().getStore().getLatestView().getLastBlockId());
-      return new NamespaceService(
-          context,
-          journalIdFile.completeIdentity(loaded.identity()),
-          loaded.state(),
-          blocks,
-          preparation::needsWarmUp,
-          this::startCheckpoint);
-    }
-    throw new InterruptedException();
-  }
-
-  private List<JournalId> requestJournalIds() {
-    var reporter = new ClusterReporter(context.config(), resources.adminClient());
-    return ServerReport.getStatuses(reporter.collectReport().journalServers()).stream()
-        .map(JournalProcessStatus::identity)
-        .filter(Objects::nonNull)
-        .map(JournalIdentity::journalId)
-        .toList();
-  }
-
-  private CompletableFuture<CheckpointInfo> startCheckpoint(NamespaceService current) {
-    return checkpointer.requestCheckpoint(current.getSnapshots(), backgroundThreads);
-  }
-
-  private void maintainCheckpoints(NamespaceService current) {
-    journalIdFile.storeId(current.getSnapshots().getIdentity().journalId());
-    if (current.hasDigestMismatch()) {
-      return;
-    }
-    try {
-      checkpointer.runPeriodicWork(
-          current.getJournalStatus().getAppliedPosition(),
-          current.isActive(),
-          current.getSnapshots());
-      CheckpointInfo checkpoint = checkpointer.getLatestCheckpoint();
-      if (checkpoint != null && current.isActive()) {
-        purger.purgeJournal(checkpoint, current.getJournalStatus(), current::purgeJournal);
-      }
-    } catch (IOException | RuntimeException e) {
-      LOG.warn(
-          "Checkpoint maintenance failed and will be repeated: {}", Failures.describeFailure(e));
-    }
+                supervisor.getService().ignoreDigestMismatch(),
+                forcedClaims.forceClaim(supervisor.getService(), request.excludedIds())));
   }
 }

@@ -8,7 +8,6 @@ import io.qjfs.common.admin.AdminClient;
 import io.qjfs.common.admin.AdminServer;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.ServerConfig;
-import io.qjfs.common.placement.CpuPlacement;
 import io.qjfs.common.tls.MemberRole;
 import io.qjfs.common.tls.TlsIdentity;
 import io.qjfs.server.checkpoint.CheckpointPeers;
@@ -47,9 +46,6 @@ public record ServerResources(
 
   private static ServerResources tryOpen(ClusterConfig config, ServerConfig server)
       throws IOException {
-    if (!config.resources().cpuPlacement()) {
-      CpuPlacement.disablePolicy();
-    }
     TlsIdentity identity = TlsIdentity.load(config, server.id());
     DataDirectory directory =
         DataDirectory.open(server.dataDirectory(), config.clusterId(), server.id());
@@ -62,7 +58,7 @@ public record ServerResources(
       adminServer.grantAccess(
           AdminApi.STATUS_PATH, MemberRole.NAMESPACE_SERVER, MemberRole.JOURNAL_SERVER);
       adminServer.grantAccess(AdminApi.FAILOVER_PATH, MemberRole.NAMESPACE_SERVER);
-      adminServer.grantAccess(AdminApi.PRECONNECT_PATH, MemberRole.NAMESPACE_SERVER);
+      adminServer.grantAccess(AdminApi.HANDOVER_NOTICE_PATH, MemberRole.NAMESPACE_SERVER);
       transfer.addHandlers(adminServer, CheckpointPeers.RETAINED_CHECKPOINT_COUNT);
       return new ServerResources(
           directory,

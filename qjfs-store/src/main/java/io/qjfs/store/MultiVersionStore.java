@@ -1,5 +1,22 @@
 package io.qjfs.store;
 
+import io.qjfs.store.edit.EditApplier;
+import io.qjfs.store.inode.MemoryUsage;
+import io.qjfs.store.inode.NamespaceView;
+import io.qjfs.store.replay.CompactedEdits;
+import io.qjfs.store.replay.EditCompactor;
+import io.qjfs.store.replay.EditReplayer;
+import io.qjfs.store.replay.FileStager;
+import io.qjfs.store.snapshot.PinnedSnapshot;
+import io.qjfs.store.snapshot.SnapshotRetention;
+import io.qjfs.store.table.Tables;
+import io.qjfs.store.tree.NamespacePrefetcher;
+import io.qjfs.store.version.LatestMemoryUsage;
+import io.qjfs.store.version.LatestVersion;
+import io.qjfs.store.version.NamespaceReader;
+import io.qjfs.store.version.PublishedReader;
+import io.qjfs.store.version.ReaderRegistry;
+import io.qjfs.store.version.Version;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Set;
@@ -118,7 +135,11 @@ final class MultiVersionStore implements NamespaceStore {
   @Override
   public PinnedSnapshot pinSnapshot() {
     var snapshot =
-        new PinnedSnapshot(tables, registry, latest.directoryNumbers.getDirectoryLimit());
+        new PinnedSnapshot(
+            tables,
+            registry,
+            latest.directoryNumbers.getDirectoryLimit(),
+            latest.accounts.copyCommitted());
     retention.addSnapshot(snapshot);
     retention.drainReleasedSnapshots();
     return snapshot;

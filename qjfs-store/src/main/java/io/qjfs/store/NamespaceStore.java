@@ -1,5 +1,14 @@
 package io.qjfs.store;
 
+import io.qjfs.store.inode.BlockListener;
+import io.qjfs.store.inode.InodeAttributes;
+import io.qjfs.store.inode.MemoryUsage;
+import io.qjfs.store.inode.NamespaceView;
+import io.qjfs.store.replay.CompactedEdits;
+import io.qjfs.store.snapshot.NamespaceSnapshot;
+import io.qjfs.store.table.Tables;
+import io.qjfs.store.tree.NamespacePrefetcher;
+import io.qjfs.store.version.NamespaceReader;
 import java.nio.ByteBuffer;
 import java.util.Set;
 
@@ -19,13 +28,18 @@ public interface NamespaceStore extends AutoCloseable {
    */
   static NamespaceStore createEmpty(
       long memoryLimitBytes, BlockListener listener, InodeAttributes rootAttributes) {
-    return CheckpointLoader.loadEmptyNamespace(
-        newLoader(memoryLimitBytes, listener), rootAttributes);
+    return StoreLoader.loadEmptyNamespace(newLoader(memoryLimitBytes, listener), rootAttributes);
   }
 
   /** Starts loading a checkpoint. The parameters are those of {@link #createEmpty}. */
   static NamespaceLoader newLoader(long memoryLimitBytes, BlockListener listener) {
-    return new CheckpointLoader(new Tables(memoryLimitBytes, Tables.MAX_DICTIONARY_SIZE), listener);
+    return StoreLoader.forCheckpoint(
+        new Tables(memoryLimitBytes, Tables.MAX_DICTIONARY_SIZE), listener);
+  }
+
+  /** Starts loading {@link NamespaceSnapshot#writeImage}. The listener gets only later changes. */
+  static NamespaceLoader newImageLoader(long memoryLimitBytes, BlockListener listener) {
+    return StoreLoader.forImage(new Tables(memoryLimitBytes, Tables.MAX_DICTIONARY_SIZE), listener);
   }
 
   /** Returns the view that includes every applied edit. It is always the same object. */

@@ -1,9 +1,11 @@
 package io.qjfs.store;
 
-import static io.qjfs.store.NamespaceView.ROOT_DIRECTORY;
+import static io.qjfs.store.inode.NamespaceView.ROOT_DIRECTORY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.store.StoreFixtures.Chunk;
+import io.qjfs.store.inode.BlockListener;
+import io.qjfs.store.snapshot.NamespaceSnapshot;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,15 +1,20 @@
 package io.qjfs.store;
 
-import static io.qjfs.store.NamespaceView.ROOT_DIRECTORY;
 import static io.qjfs.store.StoreFixtures.addClosedFile;
 import static io.qjfs.store.StoreFixtures.addDirectory;
 import static io.qjfs.store.StoreFixtures.applyEdit;
 import static io.qjfs.store.StoreFixtures.createStore;
 import static io.qjfs.store.StoreFixtures.findInode;
 import static io.qjfs.store.StoreFixtures.toBytes;
+import static io.qjfs.store.inode.NamespaceView.ROOT_DIRECTORY;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.qjfs.store.encoding.Bytes;
+import io.qjfs.store.inode.Inode;
+import io.qjfs.store.inode.NamespaceView;
+import io.qjfs.store.snapshot.NamespaceSnapshot;
+import io.qjfs.store.version.NamespaceReader;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;

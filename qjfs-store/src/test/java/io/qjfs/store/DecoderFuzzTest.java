@@ -5,6 +5,9 @@ import static io.qjfs.store.StoreFixtures.createStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.store.StoreFixtures.Chunk;
+import io.qjfs.store.encoding.StoreFormatException;
+import io.qjfs.store.inode.BlockListener;
+import io.qjfs.store.snapshot.NamespaceSnapshot;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -1,8 +1,13 @@
 package io.qjfs.store;
 
-import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
-import static io.qjfs.store.NamespaceView.ROOT_DIRECTORY;
+import static io.qjfs.store.inode.NamespaceView.INITIAL_GENERATION_STAMP;
+import static io.qjfs.store.inode.NamespaceView.ROOT_DIRECTORY;
 
+import io.qjfs.store.edit.EditBuilder;
+import io.qjfs.store.encoding.Bytes;
+import io.qjfs.store.heap.LeafNode;
+import io.qjfs.store.inode.Inode;
+import io.qjfs.store.inode.NamespaceView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -11,7 +16,7 @@ import java.util.Random;
  * Generates valid edits on few names. Names and directory numbers are therefore often reused, and a
  * file is often moved, changed and removed within one group of edits.
  */
-final class DenseEditGenerator {
+public final class DenseEditGenerator {
   private static final int DIRECTORY_NAME_COUNT = 4;
   private static final int MAX_DEPTH = 3;
   private static final byte[] NONE = Bytes.EMPTY;
@@ -24,13 +29,13 @@ final class DenseEditGenerator {
   private final int fileNameCount;
   private long time;
 
-  DenseEditGenerator(Random random, NamespaceView view, int fileNameCount) {
+  public DenseEditGenerator(Random random, NamespaceView view, int fileNameCount) {
     this.random = random;
     this.view = view;
     this.fileNameCount = fileNameCount;
   }
 
-  void generateEdit(EditBuilder edit) {
+  public void generateEdit(EditBuilder edit) {
     time++;
     if (random.nextInt(5 + fileNameCount / 2) == 0) {
       changeDirectory(edit, selectName(true), selectName(true));

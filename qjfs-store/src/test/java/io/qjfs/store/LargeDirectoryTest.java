@@ -1,6 +1,5 @@
 package io.qjfs.store;
 
-import static io.qjfs.store.NamespaceView.ROOT_DIRECTORY;
 import static io.qjfs.store.StoreFixtures.DIRECTORY_ATTRIBUTES;
 import static io.qjfs.store.StoreFixtures.FILE_ATTRIBUTES;
 import static io.qjfs.store.StoreFixtures.addClosedFile;
@@ -9,10 +8,18 @@ import static io.qjfs.store.StoreFixtures.findInode;
 import static io.qjfs.store.StoreFixtures.removeInode;
 import static io.qjfs.store.StoreFixtures.toBytes;
 import static io.qjfs.store.StoreFixtures.toText;
+import static io.qjfs.store.inode.NamespaceView.ROOT_DIRECTORY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.qjfs.store.chunk.NamespaceChunkWriter;
+import io.qjfs.store.encoding.Bytes;
+import io.qjfs.store.inode.BlockListener;
+import io.qjfs.store.inode.Inode;
+import io.qjfs.store.inode.NamespaceView;
+import io.qjfs.store.inode.Summary;
+import io.qjfs.store.table.Tables;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -116,7 +123,7 @@ class LargeDirectoryTest {
     for (int i = 0; i < unusedGibibytes; i++) {
       tables.heap.allocateBytes(1 << 30);
     }
-    return CheckpointLoader.loadEmptyNamespace(
-        new CheckpointLoader(tables, BlockListener.NONE), DIRECTORY_ATTRIBUTES);
+    return StoreLoader.loadEmptyNamespace(
+        StoreLoader.forCheckpoint(tables, BlockListener.NONE), DIRECTORY_ATTRIBUTES);
   }
 }

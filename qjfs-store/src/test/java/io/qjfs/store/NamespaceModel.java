@@ -6,6 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.qjfs.store.inode.BlockConstruction;
+import io.qjfs.store.inode.Inode;
+import io.qjfs.store.inode.InodeAttributes;
+import io.qjfs.store.inode.NamespaceView;
+import io.qjfs.store.inode.Summary;
+import io.qjfs.store.version.LatestVersion;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -15,7 +21,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** A namespace as plain objects, which shares no logic with the store. */
-final class NamespaceModel {
+public final class NamespaceModel {
   record Block(long id, long generationStamp, long length) {}
 
   static final class Node implements Cloneable {
@@ -71,7 +77,7 @@ final class NamespaceModel {
   long lastBlockId;
   long lastGenerationStamp = NamespaceView.INITIAL_GENERATION_STAMP;
 
-  NamespaceModel() {
+  public NamespaceModel() {
     root.id = NamespaceView.ROOT_INODE_ID;
     root.attributes = StoreFixtures.DIRECTORY_ATTRIBUTES;
     root.children = new TreeMap<>(Arrays::compare);
@@ -113,7 +119,7 @@ final class NamespaceModel {
     return blocks;
   }
 
-  void assertMatches(NamespaceView view) {
+  public void assertMatches(NamespaceView view) {
     Inode inode = new Inode();
     view.readDirectory(NamespaceView.ROOT_DIRECTORY, inode);
     assertFields(root, inode);
@@ -210,9 +216,15 @@ final class NamespaceModel {
     List<Node> nodes = root.listSubtree();
     for (Node node : nodes) {
       if (node.children != null) {
-        if (node != root && view.areDescendantsWorldReadable(directory)) {
-          assertEquals(0555, node.attributes.getPermission() & 01555);
-          assertEquals(0, node.extension.length);
+        if (node != root
+            && view.isReadAccessInherited(directory)
+            && ((node.attributes.getPermission() & 01555) != 0555 || node.extension.length > 0)) {
+          assertEquals(0500, node.attributes.getPermission() & 01500);
+          assertEquals(root.attributes.getPermission(), node.attributes.getPermission());
+          if (view.isGroupInherited(directory)) {
+            assertEquals(root.attributes.getGroup(), node.attributes.getGroup());
+          }
+          assertArrayEquals(root.extension, node.extension);
         }
         isOwned &=
             node.attributes.getOwner().equals(root.attributes.getOwner())

@@ -4,6 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.qjfs.store.edit.EditBuilder;
+import io.qjfs.store.inode.BlockListener;
+import io.qjfs.store.inode.Inode;
+import io.qjfs.store.inode.NamespaceView;
+import io.qjfs.store.snapshot.NamespaceSnapshot;
+import io.qjfs.store.table.Tables;
+import io.qjfs.store.version.NamespaceReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -40,6 +47,7 @@ class NamespaceStoreModelTest {
           new RecordingBlockListener(),
           StoreFixtures.DIRECTORY_ATTRIBUTES);
   private NamespaceStore store;
+  private NamespaceStore imageCopy;
   private Random random;
 
   static LongStream generateSeeds() {
@@ -51,6 +59,9 @@ class NamespaceStoreModelTest {
     pins.forEach(pin -> pin.snapshot.close());
     store.close();
     replica.close();
+    if (imageCopy != null) {
+      imageCopy.close();
+    }
   }
 
   @ParameterizedTest(name = "seed={0}")
@@ -58,8 +69,7 @@ class NamespaceStoreModelTest {
   void matchesModelUnderRandomOperations(long seed) throws IOException {
     random = new Random(seed * 0x9e3779b97f4a7c15L);
     store =
-        CheckpointLoader.loadEmptyNamespace(
-            createLoader(listener), StoreFixtures.DIRECTORY_ATTRIBUTES);
+        StoreLoader.loadEmptyNamespace(createLoader(listener), StoreFixtures.DIRECTORY_ATTRIBUTES);
     committed.add(new SealedVersion(0, store.getPublishedDigest(), model.copyModel(), List.of()));
     long emptyBytes = store.getUsedBytes();
     List<Long> emptyCharges = StoreFixtures.listCharges(store);
@@ -97,7 +107,13 @@ class NamespaceStoreModelTest {
     committed.getLast().model.assertMatches(replica.getLatestView());
     rollBack();
     assertThat(StoreFixtures.listCharges(replica)).isEqualTo(StoreFixtures.listCharges(store));
-    removeEverything();
+    if (imageCopy != null) {
+      assertThat(StoreFixtures.listCharges(imageCopy)).isEqualTo(StoreFixtures.listCharges(store));
+      committed.getLast().model.assertMatches(imageCopy.getLatestView());
+      removeEverything(imageCopy);
+      assertThat(imageCopy.getUsedBytes()).isEqualTo(emptyBytes);
+    }
+    removeEverything(store);
     assertThat(StoreFixtures.listCharges(store)).isEqualTo(emptyCharges);
     assertThat(listener.blocks).isEmpty();
     assertThat(store.getUsedBytes()).isEqualTo(emptyBytes);
@@ -136,6 +152,38 @@ class NamespaceStoreModelTest {
   }
 
   private void replayOnReplica() {
+    replayEdits(replica);
+    if (imageCopy != null) {
+      replayEdits(imageCopy);
+    }
+  }
+
+  private void copyImage(Pin pin) throws IOException {
+    var chunks = StoreFixtures.saveImage(pin.snapshot, 2, 64 << random.nextInt(12));
+    Collections.shuffle(chunks, random);
+    if (imageCopy != null) {
+      imageCopy.close();
+    }
+    var indexSizes =
+        new BlockListener() {
+          @Override
+          public int getIndexBytesPerBlock(int replication) {
+            return listener.getIndexBytesPerBlock(replication);
+          }
+        };
+    imageCopy =
+        StoreFixtures.loadChunks(
+            StoreFixtures.createImageLoader(Tables.MAX_ATTRIBUTES_INDEX, indexSizes),
+            chunks,
+            pin.version.txid);
+    try (NamespaceReader reader = imageCopy.newReader()) {
+      NamespaceView copiedView = reader.begin();
+      replayEdits(imageCopy);
+      pin.version.model.assertMatches(copiedView);
+    }
+  }
+
+  private void replayEdits(NamespaceStore replica) {
     var edits = new ByteArrayOutputStream();
     for (int txid = (int) replica.getPublishedTxid() + 1; txid < committed.size(); txid++) {
       for (byte[] edit : committed.get(txid).edits) {
@@ -150,6 +198,7 @@ class NamespaceStoreModelTest {
   private void rebuildReplica(Pin pin) throws IOException {
     assertThat(pin.snapshot.getDigest()).isEqualTo(pin.version.digest);
     var chunks = StoreFixtures.saveChunks(pin.snapshot, 2 << random.nextInt(16));
+    copyImage(pin);
     pin.snapshot.close();
     Collections.shuffle(chunks, random);
     replica.close();
@@ -168,7 +217,7 @@ class NamespaceStoreModelTest {
     }
   }
 
-  private void removeEverything() {
+  private void removeEverything(NamespaceStore store) {
     rollBack();
     pins.forEach(pin -> pin.snapshot.close());
     for (byte[] name : model.root.children.keySet()) {

@@ -5,13 +5,18 @@ import static io.qjfs.store.StoreFixtures.toBytes;
 
 import io.qjfs.store.NamespaceModel.Block;
 import io.qjfs.store.NamespaceModel.Node;
+import io.qjfs.store.edit.EditBuilder;
+import io.qjfs.store.inode.BlockConstruction;
+import io.qjfs.store.inode.Inode;
+import io.qjfs.store.inode.InodeAttributes;
+import io.qjfs.store.inode.NamespaceView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.TreeMap;
 
 /** Generates valid random edits, and makes the same changes to a model. */
-final class RandomEditGenerator {
+public final class RandomEditGenerator {
   private static final byte[] HOST = toBytes("host");
 
   /** An inode in both the model and the store. The root has no parent. */
@@ -23,7 +28,7 @@ final class RandomEditGenerator {
   private NamespaceView view;
   private long time = 1_800_000_000_000L;
 
-  RandomEditGenerator(Random random) {
+  public RandomEditGenerator(Random random) {
     this.random = random;
   }
 
@@ -34,6 +39,7 @@ final class RandomEditGenerator {
       case 2 -> toBytes("x".repeat(random.nextInt(240)) + Integer.toHexString(random.nextInt()));
       case 3 -> toBytes("a" + "\0".repeat(random.nextInt(20)));
       case 4 -> toBytes(Integer.toString(random.nextInt(1000)));
+      case 5 -> toBytes("id-%X".formatted(random.nextInt()));
       default ->
           toBytes(
               "part-" + random.nextInt(20) + "-" + Integer.toHexString(random.nextInt()) + ".gz");
@@ -47,7 +53,7 @@ final class RandomEditGenerator {
   }
 
   /** Returns an edit, possibly empty, that applies to {@code latestView}. */
-  byte[] generateEdit(NamespaceModel currentModel, NamespaceView latestView) {
+  public byte[] generateEdit(NamespaceModel currentModel, NamespaceView latestView) {
     model = currentModel;
     view = latestView;
     edit.reset(view);
@@ -273,6 +279,8 @@ final class RandomEditGenerator {
   }
 
   private byte[] generateExtension() {
-    return generateBytes(random, random.nextInt(1 << random.nextInt(17)));
+    return random.nextBoolean()
+        ? toBytes("shared".repeat(random.nextInt(5)))
+        : generateBytes(random, random.nextInt(1 << random.nextInt(17)));
   }
 }

@@ -4,17 +4,19 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
+import io.qjfs.store.inode.BlockConstruction;
+import io.qjfs.store.inode.BlockListener;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Builds a block map from events, and fails on an event that contradicts the map. */
-final class RecordingBlockListener implements BlockListener {
+public final class RecordingBlockListener implements BlockListener {
   record State(long generationStamp, long length, int replication, String construction) {}
 
-  final Map<Long, State> blocks = new ConcurrentHashMap<>();
-  final Queue<String> events = new ConcurrentLinkedQueue<>();
+  public final Map<Long, State> blocks = new ConcurrentHashMap<>();
+  public final Queue<String> events = new ConcurrentLinkedQueue<>();
 
   @Override
   public void onBlockAdded(

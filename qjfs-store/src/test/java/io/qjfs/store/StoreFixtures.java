@@ -2,6 +2,16 @@ package io.qjfs.store;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.qjfs.store.edit.EditBuilder;
+import io.qjfs.store.encoding.Bytes;
+import io.qjfs.store.inode.BlockListener;
+import io.qjfs.store.inode.Inode;
+import io.qjfs.store.inode.InodeAttributes;
+import io.qjfs.store.inode.MemoryUsage;
+import io.qjfs.store.inode.NamespaceView;
+import io.qjfs.store.snapshot.NamespaceSnapshot;
+import io.qjfs.store.snapshot.PinnedSnapshot;
+import io.qjfs.store.table.Tables;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -10,43 +20,47 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Helpers that the store's tests share. */
-final class StoreFixtures {
-  static final long MEMORY_LIMIT_BYTES = 1L << 30;
-  static final long BLOCK_SIZE = 1 << 20;
-  static final InodeAttributes DIRECTORY_ATTRIBUTES =
+public final class StoreFixtures {
+  public static final long MEMORY_LIMIT_BYTES = 1L << 30;
+  public static final long BLOCK_SIZE = 1 << 20;
+  public static final InodeAttributes DIRECTORY_ATTRIBUTES =
       new InodeAttributes("user0", "group", 0755, 0, 0);
-  static final InodeAttributes FILE_ATTRIBUTES =
+  public static final InodeAttributes FILE_ATTRIBUTES =
       new InodeAttributes("user0", "group", 0644, 3, BLOCK_SIZE);
 
-  record Chunk(int type, byte[] bytes) {}
+  public record Chunk(int type, byte[] bytes) {}
 
   private StoreFixtures() {}
 
   /** Maps each character to one byte, so that a string can stand for any name. */
-  static byte[] toBytes(String text) {
+  public static byte[] toBytes(String text) {
     return text.getBytes(ISO_8859_1);
   }
 
-  static String toText(byte[] bytes) {
+  public static String toText(byte[] bytes) {
     return new String(bytes, ISO_8859_1);
   }
 
-  static byte[] copyBytes(ByteBuffer buffer) {
+  public static byte[] copyBytes(ByteBuffer buffer) {
     byte[] bytes = new byte[buffer.remaining()];
     buffer.get(buffer.position(), bytes);
     return bytes;
   }
 
-  static NamespaceStore createStore() {
+  public static NamespaceStore createStore() {
     return NamespaceStore.createEmpty(MEMORY_LIMIT_BYTES, BlockListener.NONE, DIRECTORY_ATTRIBUTES);
   }
 
-  static NamespaceLoader createLoader(int maxAttributesCount, BlockListener listener) {
-    return new CheckpointLoader(new Tables(MEMORY_LIMIT_BYTES, maxAttributesCount), listener);
+  public static NamespaceLoader createLoader(int maxAttributesCount, BlockListener listener) {
+    return StoreLoader.forCheckpoint(new Tables(MEMORY_LIMIT_BYTES, maxAttributesCount), listener);
+  }
+
+  public static NamespaceLoader createImageLoader(int maxAttributesCount, BlockListener listener) {
+    return StoreLoader.forImage(new Tables(MEMORY_LIMIT_BYTES, maxAttributesCount), listener);
   }
 
   /** Returns every sum of the latest version's charges, for the owners that the tests use. */
-  static List<Long> listCharges(NamespaceStore store) {
+  public static List<Long> listCharges(NamespaceStore store) {
     MemoryUsage usage = store.getMemoryUsage();
     var charges = new ArrayList<>(List.of(usage.getOpenFileBytes(), usage.getBlockIndexBytes()));
     for (int number = 0; number < 10; number++) {
@@ -57,20 +71,20 @@ final class StoreFixtures {
     return charges;
   }
 
-  static void applyEdit(NamespaceStore store, Consumer<EditBuilder> edit) {
+  public static void applyEdit(NamespaceStore store, Consumer<EditBuilder> edit) {
     EditBuilder builder = new EditBuilder().reset(store.getLatestView());
     edit.accept(builder);
     store.apply(builder.getPrimitives());
   }
 
-  static long commitVersion(NamespaceStore store) {
+  public static long commitVersion(NamespaceStore store) {
     long txid = store.getPublishedTxid() + 1;
     long digest = store.sealVersion(txid);
     store.publish(txid);
     return digest;
   }
 
-  static int addDirectory(NamespaceStore store, int parent, String name) {
+  public static int addDirectory(NamespaceStore store, int parent, String name) {
     long id = store.getLatestView().getLastInodeId() + 1;
     applyEdit(
         store,
@@ -78,7 +92,7 @@ final class StoreFixtures {
     return findInode(store, parent, name).getDirectory();
   }
 
-  static void addClosedFile(NamespaceStore store, int parent, String name, int blockCount) {
+  public static void addClosedFile(NamespaceStore store, int parent, String name, int blockCount) {
     long id = store.getLatestView().getLastInodeId() + 1;
     long firstBlockId = store.getLatestView().getLastBlockId() + 1;
     byte[] none = Bytes.EMPTY;
@@ -94,11 +108,11 @@ final class StoreFixtures {
         });
   }
 
-  static void removeInode(NamespaceStore store, int parent, String name) {
+  public static void removeInode(NamespaceStore store, int parent, String name) {
     applyEdit(store, edit -> edit.remove(findInode(store, parent, name), 1));
   }
 
-  static Inode findInode(NamespaceStore store, int parent, String name) {
+  public static Inode findInode(NamespaceStore store, int parent, String name) {
     Inode inode = new Inode();
     if (!store.getLatestView().lookup(parent, toBytes(name), inode)) {
       throw new AssertionError("Inode not found: parent=%d, name=%s".formatted(parent, name));
@@ -106,7 +120,8 @@ final class StoreFixtures {
     return inode;
   }
 
-  static List<Chunk> saveChunks(NamespaceSnapshot snapshot, int chunkBytes) throws IOException {
+  public static List<Chunk> saveChunks(NamespaceSnapshot snapshot, int chunkBytes)
+      throws IOException {
     List<Chunk> chunks = Collections.synchronizedList(new ArrayList<>());
     long digest =
         ((PinnedSnapshot) snapshot)
@@ -118,7 +133,18 @@ final class StoreFixtures {
     return chunks;
   }
 
-  static NamespaceStore loadChunks(NamespaceLoader loader, List<Chunk> chunks, long txid)
+  public static List<Chunk> saveImage(NamespaceSnapshot snapshot, int threadCount, int chunkBytes)
+      throws IOException {
+    List<Chunk> chunks = Collections.synchronizedList(new ArrayList<>());
+    ((PinnedSnapshot) snapshot)
+        .writeImage(
+            (type, chunk) -> chunks.add(new Chunk(type, copyBytes(chunk))),
+            threadCount,
+            chunkBytes);
+    return chunks;
+  }
+
+  public static NamespaceStore loadChunks(NamespaceLoader loader, List<Chunk> chunks, long txid)
       throws IOException {
     try (loader) {
       for (Chunk chunk : chunks) {

@@ -1,7 +1,7 @@
 package io.qjfs.blocks.transfer;
 
 import io.qjfs.blocks.token.BlockTokens;
-import io.qjfs.protocol.RemoteError;
+import io.qjfs.protocol.wire.RemoteError;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;

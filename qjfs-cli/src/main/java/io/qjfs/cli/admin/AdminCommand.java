@@ -3,16 +3,17 @@ package io.qjfs.cli.admin;
 import static java.util.Objects.requireNonNull;
 
 import io.qjfs.checkpoint.CheckpointInfo;
-import io.qjfs.cli.ConfigOptions;
-import io.qjfs.cli.ExitCodes;
-import io.qjfs.cli.OutputOptions;
-import io.qjfs.cli.ProgressReporter;
-import io.qjfs.cli.Units;
-import io.qjfs.server.monitor.ClusterReport;
-import io.qjfs.server.monitor.FailoverReadiness;
+import io.qjfs.cli.support.ConfigOptions;
+import io.qjfs.cli.support.ExitCodes;
+import io.qjfs.cli.support.OutputOptions;
+import io.qjfs.cli.support.ProgressReporter;
+import io.qjfs.cli.support.Units;
+import io.qjfs.server.report.ClusterReport;
+import io.qjfs.server.report.FailoverReadiness;
 import io.qjfs.server.status.AdminApi;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -28,7 +29,12 @@ import picocli.CommandLine.Option;
     name = "admin",
     description = "Show the status of a running cluster, and control it.",
     footer = "%nExample:%n  qjfs admin status",
-    subcommands = {VerifyCommand.class, ForceClaimCommand.class, ForceRecoveryCommand.class})
+    subcommands = {
+      TopCommand.class,
+      VerifyCommand.class,
+      ForceClaimCommand.class,
+      ForceRecoveryCommand.class
+    })
 public final class AdminCommand {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
@@ -52,15 +58,18 @@ public final class AdminCommand {
     Predicate<ClusterReport> isReady =
         candidate ->
             candidate.readiness().canFailOver()
-                && (timeoutSeconds == null || candidate.areAllServersReady());
+                && (timeoutSeconds == null
+                    || (candidate.areAllServersReady() && session.hasCheckpointCopies(candidate)));
     long deadlineNanos =
         System.nanoTime() + TimeUnit.SECONDS.toNanos(Objects.requireNonNullElse(timeoutSeconds, 0));
     ClusterReport report = session.collectReport();
     try (ProgressReporter progress = new ProgressReporter("Waiting")) {
       while (!isReady.test(report) && System.nanoTime() - deadlineNanos < 0) {
         progress.setMessage(
-            Stream.concat(report.readiness().obstacles().stream(), report.warnings().stream())
-                .collect(Collectors.joining("; ")));
+            report.readiness().canFailOver() && report.areAllServersReady()
+                ? "Too few journal servers have a copy of the checkpoint"
+                : Stream.concat(report.readiness().obstacles().stream(), report.warnings().stream())
+                    .collect(Collectors.joining("; ")));
         Thread.sleep(POLL_INTERVAL);
         report = session.collectReport();
       }
@@ -97,6 +106,23 @@ public final class AdminCommand {
             request,
             AdminApi.FailoverReply.class);
     output.printResult(reply, reply.activeId() + " is active");
+  }
+
+  @Command(
+      name = "finalize-import",
+      description = "Allow the deletion of imported replicas. The old NameNode is then unusable.",
+      footer = "%nExample:%n  qjfs admin finalize-import")
+  void finalizeImport(@Mixin ConfigOptions configOptions, @Mixin OutputOptions output)
+      throws IOException {
+    AdminSession session = AdminSession.open(configOptions);
+    var reply =
+        session.callServer(
+            session.getActiveId(),
+            AdminApi.FINALIZE_IMPORT_PATH,
+            Map.of(),
+            AdminApi.FinalizeReply.class);
+    output.printResult(
+        reply, reply.wasPending() ? "The import is finalized" : "No import is pending");
   }
 
   @Command(

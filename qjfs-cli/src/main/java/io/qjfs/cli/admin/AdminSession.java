@@ -1,19 +1,22 @@
 package io.qjfs.cli.admin;
 
 import io.qjfs.checkpoint.CheckpointInfo;
-import io.qjfs.cli.ConfigOptions;
-import io.qjfs.cli.ProgressReporter;
+import io.qjfs.cli.support.ConfigOptions;
+import io.qjfs.cli.support.ProgressReporter;
 import io.qjfs.common.Failures;
 import io.qjfs.common.admin.AdminClient;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.tls.TlsIdentity;
-import io.qjfs.server.monitor.ClusterReport;
-import io.qjfs.server.monitor.ClusterReporter;
-import io.qjfs.server.monitor.FailoverReadiness;
+import io.qjfs.server.checkpoint.JournalServerCopies;
+import io.qjfs.server.report.ClusterReport;
+import io.qjfs.server.report.ClusterReporter;
+import io.qjfs.server.report.FailoverReadiness;
+import io.qjfs.server.report.ServerReport;
 import io.qjfs.server.status.AdminApi;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Calls a cluster's servers with the administrator's certificate. */
@@ -29,6 +32,15 @@ record AdminSession(ClusterConfig config, AdminClient client) {
 
   ClusterReport collectReport() {
     return new ClusterReporter(config, client).collectReport();
+  }
+
+  /** Returns whether the journal servers hold their share of the checkpoint's f + 1 copies. */
+  boolean hasCheckpointCopies(ClusterReport report) {
+    var copies = new JournalServerCopies(config, client);
+    return ServerReport.getStatuses(report.namespaceServers()).stream()
+        .filter(status -> status.id().equals(report.readiness().activeId()))
+        .map(status -> Objects.requireNonNull(status.namespace()).journal())
+        .allMatch(journal -> copies.findTargets(journal).isEmpty());
   }
 
   <T> T callServer(String id, String path, Object request, Class<T> replyType) throws IOException {
@@ -58,5 +70,15 @@ record AdminSession(ClusterConfig config, AdminClient client) {
     try (ProgressReporter _ = new ProgressReporter("Writing a checkpoint on " + id)) {
       return callServer(id, AdminApi.CHECKPOINT_PATH, Map.of(), CheckpointInfo.class);
     }
+  }
+
+  /** Throws if no server is active. */
+  String getActiveId() throws IOException {
+    var readiness = collectReport().readiness();
+    String activeId = readiness.activeId();
+    if (activeId == null) {
+      throw new IOException(StatusText.formatReadiness(readiness));
+    }
+    return activeId;
   }
 }

@@ -1,13 +1,13 @@
 package io.qjfs.cli.admin;
 
-import io.qjfs.cli.ConfigOptions;
-import io.qjfs.cli.ExitCodes;
-import io.qjfs.cli.OutputOptions;
-import io.qjfs.cli.TextTable;
+import io.qjfs.cli.support.ConfigOptions;
+import io.qjfs.cli.support.ExitCodes;
+import io.qjfs.cli.support.OutputOptions;
+import io.qjfs.cli.support.TextTable;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.journal.protocol.LogPosition;
-import io.qjfs.server.monitor.ClusterReport;
-import io.qjfs.server.monitor.ServerReport;
+import io.qjfs.server.report.ClusterReport;
+import io.qjfs.server.report.ServerReport;
 import io.qjfs.server.status.AdminApi;
 import io.qjfs.server.status.ForcedClaimPlan;
 import io.qjfs.server.status.NamespaceServerStatus;
@@ -65,9 +65,9 @@ final class ForceClaimCommand implements Callable<Integer> {
             .orElse(
                 "\nThe journal needs no override. If %s has a digest mismatch, it would serve its own, possibly wrong, namespace.\n"
                     .formatted(id)));
-    if (plan.isPresent() && !plan.get().obstacles().isEmpty()) {
+    if (plan.isPresent() && !plan.get().refusalReasons().isEmpty()) {
       System.err.println("\nNothing was changed, because:");
-      plan.get().obstacles().forEach(obstacle -> System.err.println("- " + obstacle));
+      plan.get().refusalReasons().forEach(reason -> System.err.println("- " + reason));
       return ExitCodes.USAGE;
     }
     if (!isConfirmed) {

@@ -1,8 +1,8 @@
 package io.qjfs.cli.admin;
 
-import io.qjfs.cli.ConfigOptions;
-import io.qjfs.cli.ExitCodes;
-import io.qjfs.cli.OutputOptions;
+import io.qjfs.cli.support.ConfigOptions;
+import io.qjfs.cli.support.ExitCodes;
+import io.qjfs.cli.support.OutputOptions;
 import io.qjfs.server.status.AdminApi;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -35,14 +35,9 @@ final class ForceRecoveryCommand implements Callable<Integer> {
       return ExitCodes.USAGE;
     }
     AdminSession session = AdminSession.open(configOptions);
-    var readiness = session.collectReport().readiness();
-    String activeId = readiness.activeId();
-    if (activeId == null) {
-      throw new IOException(StatusText.formatReadiness(readiness));
-    }
     var reply =
         session.callServer(
-            activeId,
+            session.getActiveId(),
             AdminApi.FORCE_RECOVERY_PATH,
             new AdminApi.RecoveryRequest(path, isConfirmed),
             AdminApi.RecoveryReply.class);
@@ -54,7 +49,7 @@ final class ForceRecoveryCommand implements Callable<Integer> {
                   file.path().replaceAll("\\p{Cc}", "?"),
                   file.blockId(),
                   file.journaledLength(),
-                  file.obstacle()));
+                  file.reason()));
     }
     output.printResult(reply, text + describeOutcome(reply));
     return ExitCodes.SUCCESS;

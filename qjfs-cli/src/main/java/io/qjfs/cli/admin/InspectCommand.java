@@ -2,11 +2,11 @@ package io.qjfs.cli.admin;
 
 import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.checkpoint.CheckpointReader;
-import io.qjfs.cli.ExitCodes;
-import io.qjfs.cli.OutputOptions;
-import io.qjfs.cli.ProgressReporter;
-import io.qjfs.cli.TextTable;
-import io.qjfs.cli.Units;
+import io.qjfs.cli.support.ExitCodes;
+import io.qjfs.cli.support.OutputOptions;
+import io.qjfs.cli.support.ProgressReporter;
+import io.qjfs.cli.support.TextTable;
+import io.qjfs.cli.support.Units;
 import io.qjfs.common.Failures;
 import io.qjfs.journal.protocol.Batch;
 import io.qjfs.journal.protocol.JournalIdentity;

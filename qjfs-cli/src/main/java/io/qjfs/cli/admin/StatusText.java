@@ -2,18 +2,20 @@ package io.qjfs.cli.admin;
 
 import static java.util.Objects.requireNonNull;
 
-import io.qjfs.blocks.BlockStatistics;
+import io.qjfs.blocks.health.BlockStatistics;
 import io.qjfs.checkpoint.CheckpointInfo;
-import io.qjfs.cli.TextTable;
-import io.qjfs.cli.Units;
-import io.qjfs.journal.JournalServerStatus;
-import io.qjfs.journal.JournalStatus;
-import io.qjfs.server.monitor.ClusterReport;
-import io.qjfs.server.monitor.FailoverReadiness;
-import io.qjfs.server.monitor.ServerReport;
-import io.qjfs.server.monitor.ServerStates;
+import io.qjfs.cli.support.TextTable;
+import io.qjfs.cli.support.Units;
+import io.qjfs.journal.protocol.JournalServerStatus;
+import io.qjfs.server.report.ClusterReport;
+import io.qjfs.server.report.FailoverReadiness;
+import io.qjfs.server.report.ServerReport;
+import io.qjfs.server.report.ServerStates;
+import io.qjfs.server.status.Failover;
 import io.qjfs.server.status.JournalProcessStatus;
 import io.qjfs.server.status.NamespaceServerStatus;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.stream.Collectors;
 
 /** Formats a {@link ClusterReport} for a terminal. */
@@ -24,12 +26,13 @@ final class StatusText {
     return readiness.summary()
         + "."
         + readiness.obstacles().stream()
-            .map(obstacle -> "\n  - " + obstacle)
+            .map(reason -> "\n  - " + reason)
             .collect(Collectors.joining());
   }
 
   static String formatReport(ClusterReport report) {
-    StringBuilder text = new StringBuilder(formatReadiness(report.readiness())).append('\n');
+    StringBuilder text = new StringBuilder(report.service().summary()).append(".\n");
+    text.append(formatReadiness(report.readiness())).append('\n');
     report.warnings().forEach(warning -> text.append("Warning: ").append(warning).append('\n'));
     text.append('\n')
         .append(formatNamespaceServers(report))
@@ -115,7 +118,7 @@ final class StatusText {
     NamespaceServerStatus.Namespace namespace = requireNonNull(active.namespace());
     BlockStatistics blocks = namespace.blocks();
     TextTable table = new TextTable("Cluster", report.clusterId());
-    table.addRow("Digests", report.readiness().digestsAgree() ? "agree" : "DIFFER");
+    table.addRow("Digests", report.getDigestSummary());
     table.addRow(
         "Namespace",
         "%,d files, %,d directories".formatted(namespace.fileCount(), namespace.directoryCount()));
@@ -128,8 +131,11 @@ final class StatusText {
                 formatBlockCount(blocks.underReplicatedBlockCount())));
     table.addRow(
         "Storage nodes",
-        "%,d live, %,d stale, %,d dead"
-            .formatted(blocks.liveNodeCount(), blocks.staleNodeCount(), blocks.deadNodeCount()));
+        "%,d live, %,d silent, %,d dead"
+            .formatted(
+                blocks.liveNodeCount() - namespace.silentNodeCount(),
+                namespace.silentNodeCount(),
+                blocks.deadNodeCount()));
     table.addRow("Reads", formatCalls(active.reads()));
     table.addRow("Changes", formatCalls(active.changes()));
     return table;
@@ -140,18 +146,14 @@ final class StatusText {
   }
 
   private static TextTable formatFailovers(ClusterReport report) {
-    TextTable table =
-        new TextTable("TAKEOVER", "BY", "EPOCH", "DETECTION", "CLAIM", "RECOVERY", "REPLAY");
-    for (ClusterReport.Failover failover : report.failovers()) {
-      JournalStatus.Takeover phases = failover.phases();
+    TextTable table = new TextTable("FAILOVER", "TO", "EPOCH", "NO SERVICE", "CAUSE");
+    for (Failover failover : report.failovers()) {
       table.addRow(
-          Units.formatAge(report.timeMillis() - failover.timeMillis()),
+          Instant.ofEpochMilli(failover.timeMillis()).truncatedTo(ChronoUnit.SECONDS),
           failover.id(),
-          phases.epoch(),
-          Units.formatMicros(phases.detectionMicros()),
-          Units.formatMicros(phases.claimMicros()),
-          Units.formatMicros(phases.recoveryMicros()),
-          Units.formatMicros(phases.replayMicros()));
+          failover.phases().epoch(),
+          "%s%,d ms".formatted(failover.isUpperBound() ? "at most " : "", failover.outageMillis()),
+          failover.cause());
     }
     return table;
   }

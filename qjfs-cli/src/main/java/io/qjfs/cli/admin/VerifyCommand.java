@@ -1,13 +1,13 @@
 package io.qjfs.cli.admin;
 
-import io.qjfs.cli.ConfigOptions;
-import io.qjfs.cli.ExitCodes;
-import io.qjfs.cli.OutputOptions;
-import io.qjfs.cli.ProgressReporter;
-import io.qjfs.cli.TextTable;
-import io.qjfs.cli.Units;
+import io.qjfs.cli.support.ConfigOptions;
+import io.qjfs.cli.support.ExitCodes;
+import io.qjfs.cli.support.OutputOptions;
+import io.qjfs.cli.support.ProgressReporter;
+import io.qjfs.cli.support.TextTable;
+import io.qjfs.cli.support.Units;
 import io.qjfs.common.config.ServerConfig;
-import io.qjfs.server.monitor.ServerReport;
+import io.qjfs.server.report.ServerReport;
 import io.qjfs.server.status.AdminApi;
 import java.io.IOException;
 import java.util.List;
@@ -72,11 +72,13 @@ final class VerifyCommand implements Callable<Integer> {
       return new ServerReport<>(
           server.id(),
           server.host(),
+          server.httpPort(),
           session.callServer(
               server.id(), AdminApi.VERIFY_PATH, Map.of(), AdminApi.VerifyReply.class),
           null);
     } catch (IOException e) {
-      return new ServerReport<>(server.id(), server.host(), null, e.getMessage());
+      return new ServerReport<>(
+          server.id(), server.host(), server.httpPort(), null, e.getMessage());
     }
   }
 }

@@ -1,7 +1,7 @@
 package io.qjfs.cli.server;
 
-import io.qjfs.cli.ExitCodes;
-import io.qjfs.cli.OwnershipCheck;
+import io.qjfs.cli.support.ExitCodes;
+import io.qjfs.cli.support.OwnershipCheck;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.JournalServerConfig;
 import io.qjfs.common.config.NamespaceServerConfig;

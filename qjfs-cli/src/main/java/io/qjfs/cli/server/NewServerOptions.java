@@ -1,6 +1,6 @@
 package io.qjfs.cli.server;
 
-import io.qjfs.cli.ConfigOptions;
+import io.qjfs.cli.support.ConfigOptions;
 import io.qjfs.common.DataDirectory;
 import io.qjfs.common.JournalId;
 import io.qjfs.common.admin.AdminClient;
@@ -9,9 +9,9 @@ import io.qjfs.common.config.ServerConfig;
 import io.qjfs.common.tls.TlsIdentity;
 import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.journal.runtime.JournalServerRuntime;
-import io.qjfs.server.monitor.ClusterReport;
-import io.qjfs.server.monitor.ClusterReporter;
-import io.qjfs.server.monitor.ServerReport;
+import io.qjfs.server.report.ClusterReport;
+import io.qjfs.server.report.ClusterReporter;
+import io.qjfs.server.report.ServerReport;
 import io.qjfs.server.status.JournalProcessStatus;
 import io.qjfs.server.status.NamespaceServerStatus;
 import java.io.IOException;
@@ -25,7 +25,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Selects the servers that {@code format} or {@code restore} initializes. */
-final class NewServerOptions {
+public final class NewServerOptions {
   @Mixin private ConfigOptions configOptions = new ConfigOptions();
 
   @Option(
@@ -35,7 +35,7 @@ final class NewServerOptions {
       description = "ID of a server on this machine. Repeatable.")
   private Set<String> serverIds = new LinkedHashSet<>();
 
-  ClusterConfig loadConfig() {
+  public ClusterConfig loadConfig() {
     return configOptions.loadConfig();
   }
 
@@ -44,7 +44,8 @@ final class NewServerOptions {
    *
    * @param originTxid the txid of the backup, or 0 for a format
    */
-  List<ServerConfig> selectNewServers(ClusterConfig config, long originTxid) throws IOException {
+  public List<ServerConfig> selectNewServers(ClusterConfig config, long originTxid)
+      throws IOException {
     List<ServerConfig> servers = serverIds.stream().map(config::getServer).toList();
     for (ServerConfig server : servers) {
       DataDirectory.checkEmpty(server.dataDirectory());

@@ -1,13 +1,18 @@
 package io.qjfs.cli.server;
 
-import io.qjfs.cli.ConfigOptions;
-import io.qjfs.cli.ExitCodes;
+import io.qjfs.cli.support.ConfigOptions;
+import io.qjfs.cli.support.ExitCodes;
+import io.qjfs.common.ParallelTask;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.ServerConfig;
-import io.qjfs.server.FatalErrors;
+import io.qjfs.common.memory.HeapCommitter;
+import io.qjfs.common.memory.HeapPreallocator;
 import io.qjfs.server.JournalServerProcess;
 import io.qjfs.server.NamespaceServer;
 import io.qjfs.server.monitor.MonitorServer;
+import io.qjfs.server.runtime.FatalErrors;
+import io.qjfs.server.warmup.TokenWarmUp;
+import io.qjfs.server.warmup.WarmUp;
 import io.qjfs.server.watchdog.Watchdog;
 import java.io.Closeable;
 import java.io.IOException;
@@ -36,7 +41,18 @@ public abstract class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ClusterConfig config = configOptions.loadConfig();
+    var configLoad = new ParallelTask<>(configOptions::loadConfig);
+    configLoad.submitToPool();
+    Thread.ofPlatform()
+        .name("heap-committer")
+        .daemon()
+        .start(
+            () -> {
+              HeapCommitter.commitHeap();
+              HeapPreallocator.maintainReserve();
+            });
+    Logger logger = LoggerFactory.getLogger(ServerCommand.class);
+    ClusterConfig config = configLoad.getResult();
     ServerConfig serverConfig = config.getServer(serverId);
     InetSocketAddress bindAddress = serverConfig.getBindAddress(0);
     if (bindAddress.isUnresolved()) {
@@ -44,7 +60,6 @@ public abstract class ServerCommand implements Callable<Integer> {
     }
     FatalErrors.installDefaultHandler();
     Closeable server = startServer(config, serverId);
-    Logger logger = LoggerFactory.getLogger(ServerCommand.class);
     logger.info(
         "Started: id={}, clusterId={}, host={}, ports={}",
         serverId,
@@ -80,8 +95,14 @@ public abstract class ServerCommand implements Callable<Integer> {
       config
           .security()
           .checkClientBindAddress(config.getNamespaceServer(id).getBindAddress(0).getAddress());
-      NamespaceServer server = NamespaceServer.start(config, id, Watchdog.start(config, id));
-      MonitorServer.startForNamespaceServer(config, id, server::getStatus);
+      NamespaceServer server =
+          NamespaceServer.start(
+              config,
+              id,
+              WarmUp.start(TokenWarmUp.createTask(config, id)),
+              Watchdog.start(config, id));
+      MonitorServer.startForNamespaceServer(
+          config, id, server::getStatus, server.createFsckHandler());
       return server::close;
     }
   }

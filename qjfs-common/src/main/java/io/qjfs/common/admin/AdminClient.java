@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Map;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /**
@@ -23,10 +24,17 @@ import tools.jackson.core.JacksonException;
  * applies to connecting and to each read. An error reply is thrown as {@link AdminException}.
  */
 public final class AdminClient {
+  /** A client whose calls all fail. */
+  public static final AdminClient DISCONNECTED = new AdminClient();
+
   private static final int MAX_CONNECT_TIMEOUT_MILLIS = 10_000;
   private static final int MAX_REPLY_BYTES = 16 << 20;
 
-  private final SSLSocketFactory socketFactory;
+  private final @Nullable SSLSocketFactory socketFactory;
+
+  private AdminClient() {
+    socketFactory = null;
+  }
 
   public AdminClient(TlsIdentity identity) {
     this(identity, MemberRole.NAMESPACE_SERVER, MemberRole.JOURNAL_SERVER);
@@ -73,6 +81,9 @@ public final class AdminClient {
   private InputStream sendRequest(
       InetSocketAddress address, String path, String contentType, byte[] body, Duration timeout)
       throws IOException {
+    if (socketFactory == null) {
+      throw new IOException("The client is disconnected: address=" + address);
+    }
     URI uri =
         URI.create(
             "https://"

@@ -3,11 +3,6 @@ package io.qjfs.common.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsExchange;
-import com.sun.net.httpserver.HttpsParameters;
-import com.sun.net.httpserver.HttpsServer;
 import io.qjfs.common.Failures;
 import io.qjfs.common.tls.MemberRole;
 import io.qjfs.common.tls.TlsIdentity;
@@ -19,8 +14,6 @@ import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import javax.net.ssl.SSLParameters;
 import javax.security.auth.x500.X500Principal;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +33,6 @@ public final class AdminServer implements AutoCloseable {
   private static final int MAX_REQUEST_BYTES = 64 << 10;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(AdminServer.class);
-  private static final int MAX_CONCURRENT_CALLS = 256;
 
   /** Computes the reply to a request; both are mapped to JSON. */
   public interface JsonHandler<T> {
@@ -62,33 +54,23 @@ public final class AdminServer implements AutoCloseable {
   private record Route(MemberRole role, StreamHandler<InputStream> handler) {}
 
   private final Map<String, Route> routes = new ConcurrentHashMap<>();
-  private final ExecutorService executor = HttpServers.newExecutor("admin", MAX_CONCURRENT_CALLS);
-  private final HttpsServer server;
+  private final HttpListener server;
   private final TlsIdentity identity;
   private final Map<String, MemberRole[]> grantedRoles = new ConcurrentHashMap<>();
 
-  private AdminServer(HttpsServer server, TlsIdentity identity) {
+  private AdminServer(InetSocketAddress address, TlsIdentity identity) throws IOException {
     this.identity = identity;
-    this.server = server;
+    server =
+        new HttpListener(
+            address,
+            identity.newJdkContext(MemberRole.values()).getSocketFactory(),
+            this::handleExchange);
   }
 
   public static AdminServer start(InetSocketAddress address, TlsIdentity identity)
       throws IOException {
-    HttpsServer server = HttpServers.bindServer(HttpsServer::create, address);
-    server.setHttpsConfigurator(
-        new HttpsConfigurator(identity.newJdkContext(MemberRole.values())) {
-          @Override
-          public void configure(HttpsParameters parameters) {
-            SSLParameters sslParameters = getSSLContext().getDefaultSSLParameters();
-            sslParameters.setProtocols(new String[] {TlsIdentity.PROTOCOL});
-            sslParameters.setNeedClientAuth(true);
-            parameters.setSSLParameters(sslParameters);
-          }
-        });
-    AdminServer adminServer = new AdminServer(server, identity);
-    server.setExecutor(adminServer.executor);
-    server.createContext(PATH_PREFIX, adminServer::handleExchange);
-    server.start();
+    var adminServer = new AdminServer(address, identity);
+    adminServer.server.start();
     return adminServer;
   }
 
@@ -115,10 +97,14 @@ public final class AdminServer implements AutoCloseable {
   }
 
   public <T> void addStreamHandler(String path, Class<T> requestType, StreamHandler<T> handler) {
+    addStreamHandler(path, MemberRole.ADMINISTRATOR, requestType, handler);
+  }
+
+  /** {@code role} replaces the administrator. */
+  public <T> void addStreamHandler(
+      String path, MemberRole role, Class<T> requestType, StreamHandler<T> handler) {
     addBinaryHandler(
-        path,
-        MemberRole.ADMINISTRATOR,
-        (body, reply) -> handler.writeReply(parseRequest(body, requestType), reply));
+        path, role, (body, reply) -> handler.writeReply(parseRequest(body, requestType), reply));
   }
 
   /** Adds a handler that reads the request body itself. {@code role} replaces the administrator. */
@@ -132,8 +118,7 @@ public final class AdminServer implements AutoCloseable {
 
   @Override
   public void close() {
-    server.stop(0);
-    executor.shutdownNow();
+    server.close();
   }
 
   private static <T> T parseRequest(InputStream input, Class<T> requestType) throws IOException {
@@ -150,9 +135,7 @@ public final class AdminServer implements AutoCloseable {
     }
   }
 
-  private void checkAccess(HttpsExchange exchange, String path, MemberRole role)
-      throws IOException {
-    var subject = (X500Principal) exchange.getSSLSession().getPeerPrincipal();
+  private void checkAccess(X500Principal subject, String path, MemberRole role) throws IOException {
     if (!identity.hasAnyRole(subject, role)
         && !identity.hasAnyRole(subject, grantedRoles.getOrDefault(path, new MemberRole[0]))) {
       throw new AdminException(
@@ -161,28 +144,28 @@ public final class AdminServer implements AutoCloseable {
     }
   }
 
-  private void handleExchange(HttpExchange exchange) throws IOException {
-    String path = exchange.getRequestURI().getPath();
+  private void handleExchange(SocketExchange exchange) throws IOException {
+    String path = exchange.getRequestUri().getPath();
     try {
       Route route = routes.get(path);
       if (route == null) {
         throw new AdminException(
             AdminException.NOT_FOUND, "Unknown path, or the server is still starting: " + path);
       }
-      checkAccess((HttpsExchange) exchange, path, route.role());
+      checkAccess(exchange.getPeerSubject(), path, route.role());
       route
           .handler()
           .writeReply(
               exchange.getRequestBody(),
               lengthBytes -> {
-                // The JDK server reads length 0 as chunked encoding and -1 as an empty body.
+                // The exchange reads length 0 as chunked encoding and -1 as an empty body.
                 exchange.sendResponseHeaders(
                     HttpURLConnection.HTTP_OK, lengthBytes == 0 ? -1 : Math.max(0, lengthBytes));
                 return exchange.getResponseBody();
               });
     } catch (Exception e) {
       if (exchange.getResponseCode() == HttpURLConnection.HTTP_OK) {
-        // The JDK server closes the connection, and the client detects the missing bytes.
+        // The listener closes the connection, and the client detects the missing bytes.
         throw new IOException("Reply aborted: path=" + path, e);
       }
       Throwable cause = Failures.unwrapFailure(e);
@@ -196,6 +179,7 @@ public final class AdminServer implements AutoCloseable {
           0);
       exchange.getResponseBody().write(Failures.describeFailure(cause).getBytes(UTF_8));
     }
+    exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
     exchange.close();
   }
 }

@@ -24,6 +24,7 @@ import java.util.Optional;
  * @param dataNodeKeytab the file with that principal's keys on each DataNode's host
  * @param blockTokenLifetime how long a block access token is valid, and how often its key changes
  * @param encryptDataTransfer the DataNodes' {@code dfs.encrypt.data.transfer}
+ * @param httpPrincipal enables SPNEGO for {@code hdfs fsck}; its keys are in {@code keytab}
  */
 public record KerberosConfig(
     String principal,
@@ -36,7 +37,8 @@ public record KerberosConfig(
     Optional<String> dataNodePrincipal,
     @Default("/etc/security/keytabs/dn.service.keytab") Path dataNodeKeytab,
     @Default("10h") Duration blockTokenLifetime,
-    @Default("false") boolean encryptDataTransfer) {
+    @Default("false") boolean encryptDataTransfer,
+    Optional<String> httpPrincipal) {
   private static final String PRINCIPAL_PATTERN = "[^/@]+/[^/@]+@[^/@]+";
 
   /** The values of {@code security.kerberos.protection}. */
@@ -55,6 +57,10 @@ public record KerberosConfig(
       throw new InvalidValueException(
           "data-node-principal", "expected SERVICE/HOST@REALM, such as dn/_HOST@EXAMPLE.COM");
     }
+    if (httpPrincipal.isPresent() && !httpPrincipal.get().matches("HTTP/[^/@]+@[^/@]+")) {
+      throw new InvalidValueException(
+          "http-principal", "expected HTTP/HOST@REALM, such as HTTP/_HOST@EXAMPLE.COM");
+    }
     if (blockTokenLifetime.toSeconds() < 1) {
       throw new InvalidValueException("block-token-lifetime", "expected at least 1s");
     }
@@ -64,6 +70,10 @@ public record KerberosConfig(
   }
 
   public String getPrincipal(NamespaceServerConfig server) {
+    return expandHost(principal, server);
+  }
+
+  public static String expandHost(String principal, NamespaceServerConfig server) {
     return principal.replace("/_HOST@", "/" + server.host().toLowerCase(Locale.ROOT) + "@");
   }
 

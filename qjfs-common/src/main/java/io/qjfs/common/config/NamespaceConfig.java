@@ -14,9 +14,6 @@ import java.util.Optional;
  * @param closeWaitsForReport false saves each close up to one incremental report interval, so set
  *     it where storage nodes batch their reports. It is not the default, because the report is the
  *     only check of the length that the writer names. See journal/replica-waits.md.
- * @param handoverPreconnect whether a handover first sends each client to the standbys and back.
- *     That costs a client with Hadoop's default backoff about a second. See
- *     journal/reconnection.md.
  */
 public record NamespaceConfig(
     Optional<String> superuser,
@@ -28,8 +25,7 @@ public record NamespaceConfig(
     @Default("1m") Duration leaseSoftLimit,
     @Default("20m") Duration leaseHardLimit,
     @Default("0s") Duration trashInterval,
-    @Default("true") boolean closeWaitsForReport,
-    @Default("true") boolean handoverPreconnect) {
+    @Default("true") boolean closeWaitsForReport) {
 
   public String getSuperuser() {
     return superuser.orElseGet(() -> System.getProperty("user.name"));

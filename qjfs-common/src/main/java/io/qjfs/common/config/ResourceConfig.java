@@ -7,7 +7,6 @@ import java.util.Optional;
  *
  * @param clientThreads event loops for client calls; by default three for every eight cores, 24 at
  *     most
- * @param cpuPlacement whether busy event loops reserve CPUs, on a machine with 16 or more
  * @param memoryLimitBytes limit for inodes, blocks, open files, tokens and client records; by
  *     default the machine's memory less the maximum heap, the retry table and 1 GiB, and at least
  *     an eighth of it
@@ -16,7 +15,6 @@ import java.util.Optional;
  */
 public record ResourceConfig(
     @Range(min = 1, max = 1024) Optional<Integer> clientThreads,
-    @Default("true") boolean cpuPlacement,
     @Range(min = 1) Optional<Long> memoryLimitBytes,
     @Default("16777216") @Range(min = 1, max = 1 << 25) int retryTableOutcomes,
     @Default("true") boolean watchdog) {}

@@ -1,7 +1,9 @@
 package io.qjfs.common.config;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The {@code storage} section.
@@ -14,6 +16,7 @@ import java.util.Map;
  * @param reportThreads threads for full block reports; 0 selects half of the cores, at most 12
  * @param maxReportLeases full block reports admitted concurrently
  * @param topology the rack of each storage node, by IP address or host name
+ * @param excludeFile the nodes to decommission or to put into maintenance; read by refreshNodes
  */
 public record StorageConfig(
     @Default("3s") Duration heartbeatInterval,
@@ -23,7 +26,8 @@ public record StorageConfig(
     @Default("8") @Range(min = 1, max = 10_000) int maxTransfersPerNode,
     @Default("0") @Range(max = 256) int reportThreads,
     @Default("32") @Range(min = 1, max = 1024) int maxReportLeases,
-    Map<String, String> topology) {
+    Map<String, String> topology,
+    Optional<Path> excludeFile) {
 
   public StorageConfig {
     if (heartbeatInterval.toMillis() < 1) {

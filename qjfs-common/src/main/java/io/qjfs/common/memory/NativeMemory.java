@@ -56,6 +56,14 @@ public final class NativeMemory {
     return UnsafeApi.getLong(checkAddress(address, Long.BYTES));
   }
 
+  /** Like an address, {@code offset} is checked only with Java assertions enabled. */
+  public static long getLong(byte[] array, long offset) {
+    if (RegionBounds.IS_ENABLED) {
+      Objects.checkFromIndexSize(offset, Long.BYTES, array.length);
+    }
+    return UnsafeApi.getLong(array, BufferUtil.ARRAY_BASE_OFFSET + offset);
+  }
+
   public static void putLong(long address, long value) {
     UnsafeApi.putLong(checkAddress(address, Long.BYTES), value);
   }

@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -15,23 +16,25 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.qjfs.common.Libc;
-import io.qjfs.common.placement.CpuPlacement;
-import io.qjfs.common.placement.LoopThread;
+import io.qjfs.common.ThreadScheduling;
 import java.lang.management.ManagementFactory;
-import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /** Creates epoll event loops, and bootstraps with the socket options that every qjfs port uses. */
 public final class Transport {
   /** The kernel lowers this value to net.core.somaxconn. */
   public static final int ACCEPT_BACKLOG = 65_535;
 
+  /**
+   * Time after which queued tasks wait for the sockets. Netty's own limit is 1 s, checked after
+   * every 64 tasks, and the tasks of one pipelining client can keep the queue filled for that long.
+   */
+  static final long TASK_QUANTUM_NANOS = 500_000;
+
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
-  public static final int DEFAULT_LOOPS_PER_CPU = 2;
 
   private static final int F_DUPFD_CLOEXEC = 1030;
   private static final int MAX_DESCRIPTOR_TABLE_SIZE = 1 << 18;
@@ -41,51 +44,35 @@ public final class Transport {
 
   /** Creates event loops on daemon threads named {@code name-0}, {@code name-1} and so on. */
   public static EventLoopGroup newEventLoopGroup(String name, int threadCount) {
-    return newPollingEventLoopGroup(name, threadCount, () -> false);
-  }
-
-  /** Like {@link #newEventLoopGroup}, for the request path: busy loops reserve CPUs and poll. */
-  public static EventLoopGroup newPollingEventLoopGroup(String name, int threadCount) {
-    return newPollingEventLoopGroup(name, threadCount, () -> true);
-  }
-
-  /** Creates loops that poll only while {@code mayPoll}, which another thread evaluates, holds. */
-  public static EventLoopGroup newPollingEventLoopGroup(
-      String name, int threadCount, BooleanSupplier mayPoll) {
-    return createEventLoopGroup(
-        name, LoopThread.createGroup(threadCount, DEFAULT_LOOPS_PER_CPU, mayPoll));
-  }
-
-  /**
-   * Creates polling loops for block reports, of which {@code loopsPerCpu} share a reserved CPU. In
-   * a burst they move to the unreserved CPUs, so the loops that serve reads can keep polling.
-   */
-  public static EventLoopGroup newReportEventLoopGroup(
-      String name, int threadCount, int loopsPerCpu, BooleanSupplier mayPoll) {
-    List<LoopThread> loops = LoopThread.createGroup(threadCount, loopsPerCpu, mayPoll);
-    loops.forEach(LoopThread::enableSpilling);
-    return createEventLoopGroup(name, loops);
-  }
-
-  private static EventLoopGroup createEventLoopGroup(String name, List<LoopThread> loops) {
     AtomicInteger nextIndex = new AtomicInteger();
-    return new MultiThreadIoEventLoopGroup(loops.size(), EpollIoHandler.newFactory()) {
+    return createGroup(
+        threadCount,
+        group -> {
+          String threadName = name + "-" + nextIndex.getAndIncrement();
+          return new DedicatedEventLoop(group, task -> createThread(threadName, task));
+        });
+  }
+
+  static EventLoopGroup createGroup(
+      int loopCount, Function<IoEventLoopGroup, IoEventLoop> loopFactory) {
+    return new MultiThreadIoEventLoopGroup(loopCount, EpollIoHandler.newFactory()) {
       @Override
       protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... args) {
-        int index = nextIndex.getAndIncrement();
-        LoopThread loop = loops.get(index);
-        return PollingStrategy.createEventLoop(
-            this, createThreadFactory(name + "-" + index, loop), loop);
+        return loopFactory.apply(this);
       }
     };
   }
 
-  private static ThreadFactory createThreadFactory(String name, LoopThread loop) {
-    return task -> {
-      Thread thread = new FastThreadLocalThread(() -> CpuPlacement.runLoop(loop, task), name);
-      thread.setDaemon(true);
-      return thread;
-    };
+  static Thread createThread(String name, Runnable task) {
+    Thread thread =
+        new FastThreadLocalThread(
+            () -> {
+              ThreadScheduling.setLowLatencyPolicy();
+              task.run();
+            },
+            name);
+    thread.setDaemon(true);
+    return thread;
   }
 
   /** Returns a client bootstrap with TCP_NODELAY. The caller adds the handler. */

@@ -1,5 +1,7 @@
 package io.qjfs.common.tls;
 
+import static io.qjfs.common.tls.MemberRoles.createSubject;
+
 import io.qjfs.common.config.ClusterConfig;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -34,7 +36,6 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 /** A cluster's own certificate authority. It issues ECDSA P-256 certificates. */
 public final class CertificateAuthority {
   static final String FILE_NAME = "ca";
-  static final String ORGANIZATION = "qjfs";
 
   private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(20 * 365);
   private static final Duration CLOCK_SKEW_ALLOWANCE = Duration.ofDays(1);
@@ -119,10 +120,6 @@ public final class CertificateAuthority {
         List.of(issued),
         List.of(certificate),
         _ -> EnumSet.allOf(MemberRole.class));
-  }
-
-  static X500Principal createSubject(String name, String clusterId) {
-    return new X500Principal("CN=%s,OU=%s,O=%s".formatted(name, clusterId, ORGANIZATION));
   }
 
   private static KeyPair generateKeyPair() {

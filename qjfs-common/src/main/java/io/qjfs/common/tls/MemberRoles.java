@@ -16,18 +16,25 @@ import javax.security.auth.x500.X500Principal;
 
 /** Maps certificate subjects to their roles in one cluster. Immutable. */
 final class MemberRoles {
+  private static final String ORGANIZATION = "qjfs";
+
   private final ClusterConfig config;
   private final Map<X500Principal, Set<MemberRole>> rolesBySubject = new HashMap<>();
 
   MemberRoles(ClusterConfig config) {
     this.config = config;
     for (String name : config.getIdentityNames()) {
-      addSubject(name, CertificateAuthority.createSubject(name, config.clusterId()));
+      addSubject(name, createSubject(name, config.clusterId()));
     }
     config
         .tls()
         .subjects()
         .forEach((name, subject) -> addSubject(name, new X500Principal(subject)));
+  }
+
+  /** Not in {@link CertificateAuthority}: loading that class verifies two large signed jars. */
+  static X500Principal createSubject(String name, String clusterId) {
+    return new X500Principal("CN=%s,OU=%s,O=%s".formatted(name, clusterId, ORGANIZATION));
   }
 
   private void addSubject(String name, X500Principal subject) {
@@ -62,7 +69,7 @@ final class MemberRoles {
                 .map(X500Principal::new)
                 .anyMatch(subject::equals)
             || (hasAttribute(subject, "OU", config.clusterId())
-                && !hasAttribute(subject, "O", CertificateAuthority.ORGANIZATION)));
+                && !hasAttribute(subject, "O", ORGANIZATION)));
   }
 
   /** The CN is an identity name, or else the host of one or more servers. */

@@ -124,10 +124,6 @@ public final class TlsIdentity {
     return !Collections.disjoint(roleResolver.apply(subject), List.of(roles));
   }
 
-  private X500Principal getSubject() {
-    return chain[0].getSubjectX500Principal();
-  }
-
   private MemberTrustManager createTrustManager(MemberRole... peerRoles) {
     return new MemberTrustManager(authorities, subject -> hasAnyRole(subject, peerRoles));
   }
@@ -141,16 +137,11 @@ public final class TlsIdentity {
         .build();
   }
 
-  /** Returns a context that accepts journal servers, and this member's own warm-up journal. */
+  /** Returns a context that accepts only journal servers. */
   public SslContext newNettyClientContext() throws SSLException {
-    var trustManager =
-        new MemberTrustManager(
-            authorities,
-            subject ->
-                hasAnyRole(subject, MemberRole.JOURNAL_SERVER) || subject.equals(getSubject()));
     return SslContextBuilder.forClient()
         .keyManager(key, chain)
-        .trustManager(trustManager)
+        .trustManager(createTrustManager(MemberRole.JOURNAL_SERVER))
         .endpointIdentificationAlgorithm(null)
         .protocols(PROTOCOL)
         .build();

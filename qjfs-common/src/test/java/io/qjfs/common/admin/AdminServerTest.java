@@ -9,14 +9,19 @@ import io.qjfs.common.tls.TlsIdentity;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -25,6 +30,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -147,5 +153,42 @@ class AdminServerTest {
             () -> otherClient.call(server.getAddress(), "/status", Boolean.class, TIMEOUT))
         .isInstanceOf(IOException.class);
     assertThat(called).isFalse();
+  }
+
+  @Test
+  void answersBesideIdleConnectionsAndIncompleteHandshakes() throws Exception {
+    var finish = new CompletableFuture<Integer>();
+    server.addHandler("/status", () -> true);
+    server.addStreamHandler(
+        "/slow", Integer.class, (_, reply) -> reply.openBody(1).write(finish.get()));
+    List<Socket> sockets = new ArrayList<>();
+    try (InputStream slowReply = client.openStream(server.getAddress(), "/slow", 0, TIMEOUT)) {
+      for (int index = 0; index < 800; index++) {
+        sockets.add(new Socket("127.0.0.1", server.getAddress().getPort()));
+        // The first byte of a TLS handshake record.
+        sockets.getLast().getOutputStream().write(new byte[] {22}, 0, index % 2);
+      }
+
+      assertThat(client.call(server.getAddress(), "/status", Boolean.class, TIMEOUT)).isTrue();
+      finish.complete(7);
+      assertThat(slowReply.read()).isEqualTo(7);
+    } finally {
+      CloseHelper.quietCloseAll(sockets);
+    }
+  }
+
+  @Test
+  void reusesAConnectionAfterAnUnreadBodyAndAnError() throws IOException {
+    Set<Thread> threads = ConcurrentHashMap.newKeySet();
+    server.addHandler("/thread", () -> threads.add(Thread.currentThread()));
+
+    for (int index = 0; index < 3; index++) {
+      client.call(server.getAddress(), "/thread", Boolean.class, TIMEOUT);
+      assertThatThrownBy(
+              () -> client.sendBytes(server.getAddress(), "/missing", new byte[1 << 20], TIMEOUT))
+          .hasFieldOrPropertyWithValue("statusCode", AdminException.NOT_FOUND);
+    }
+
+    assertThat(threads).hasSize(1);
   }
 }

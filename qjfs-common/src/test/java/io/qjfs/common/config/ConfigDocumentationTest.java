@@ -27,11 +27,11 @@ class ConfigDocumentationTest {
 
   @Test
   void documentsEveryKey() throws IOException {
-    String page = Files.readString(Path.of("../docs/configuration.md"));
+    String page = Files.readString(Path.of("../docs/manual/configuration.md"));
     assertThat(
             listKeys(ClusterConfig.class)
                 .filter(key -> !page.contains("`" + key + "`") && !page.contains("." + key + "`")))
-        .as("keys missing from docs/configuration.md")
+        .as("keys missing from docs/manual/configuration.md")
         .isEmpty();
   }
 

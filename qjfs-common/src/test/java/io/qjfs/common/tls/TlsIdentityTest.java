@@ -102,7 +102,7 @@ class TlsIdentityTest {
   void removedServerHasNoRole() {
     assertThat(
             new MemberRoles(createConfig("test", ""))
-                .findRoles(CertificateAuthority.createSubject("ns2", "test")))
+                .findRoles(MemberRoles.createSubject("ns2", "test")))
         .isEmpty();
   }
 

@@ -1,9 +1,9 @@
 package io.qjfs.journal.client;
 
 import io.qjfs.journal.JournalEvent;
-import io.qjfs.journal.JournalServerStatus;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.journal.protocol.Batch;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Message;
 import java.nio.ByteBuffer;
@@ -22,7 +22,7 @@ final class Active implements ClientRole {
   private final QuorumWriter writer;
   private final JournalStatus.Takeover takeover;
   private long reportedCommitTxid;
-  private long reportedTicket = ConfirmRounds.NO_TICKET;
+  private long reportedSequence = ConfirmRounds.NO_SEQUENCE;
 
   /** Set while draining for a handover. */
   private @Nullable String successorId;
@@ -80,9 +80,9 @@ final class Active implements ClientRole {
       reportedCommitTxid = writer.getCommitTxid();
       context.listener().onCommit(writer.getEpoch(), reportedCommitTxid);
     }
-    if (writer.getConfirmedTicket() > reportedTicket) {
-      reportedTicket = writer.getConfirmedTicket();
-      context.listener().onConfirm(writer.getEpoch(), reportedTicket);
+    if (writer.getConfirmedSequence() > reportedSequence) {
+      reportedSequence = writer.getConfirmedSequence();
+      context.listener().onConfirm(writer.getEpoch(), reportedSequence);
     }
   }
 
@@ -102,7 +102,10 @@ final class Active implements ClientRole {
         writer.countHigherPromises() > 0
             || context.claimPolicy().getEpochSelector().isIncarnationEnded(writer.getEpoch());
     reclaiming = needsEpoch && context.claimPolicy().wouldClaimSucceed(0);
-    if (context.contactMonitor().isTimedOut()
+    boolean hasPeerRetries =
+        context.claimPolicy().getOtherStandbys().stream()
+            .anyMatch(JournalServerStatus.Standby::hasRetriedCalls);
+    if (context.contactMonitor().pollTimeout(hasPeerRetries)
         && startHandover(JournalServerStatus.Standby::hasRetriedCalls)) {
       LOG.warn("No client has reached this active, and a standby receives retried calls");
       context.countEvent(JournalEvent.HANDOVER_FOR_CLIENT_CONTACT);

@@ -1,9 +1,12 @@
 package io.qjfs.journal.client;
 
+import io.qjfs.journal.Lineage;
 import io.qjfs.journal.protocol.EpochHistory;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Message;
+import io.qjfs.journal.protocol.Supersessions;
 import java.util.Collection;
+import java.util.List;
 
 /**
  * The log that a new writer continues.
@@ -12,11 +15,21 @@ import java.util.Collection;
  * @param lastTxid its end
  * @param commitTxid the end of the prefix that earlier writers are known to have committed
  * @param purgedTxid the highest purge point in the claim quorum
+ * @param supersessions those of the whole claim quorum
  */
-record AdoptedLog(EpochHistory history, long lastTxid, long commitTxid, long purgedTxid) {
+record AdoptedLog(
+    EpochHistory history,
+    long lastTxid,
+    long commitTxid,
+    long purgedTxid,
+    Supersessions supersessions) {
 
-  /** Takes the log with the highest {@code (lastLogEpoch, lastTxid)} of a claim quorum. */
-  static AdoptedLog chooseBest(Collection<Message.Promise> promises) {
+  /**
+   * Takes a claim quorum's log with the highest {@code (lastLogEpoch, lastTxid)} in the lineage.
+   */
+  static AdoptedLog chooseBest(Collection<Message.Promise> quorum, Lineage lineage) {
+    List<Message.Promise> promises =
+        quorum.stream().filter(promise -> lineage.includesLog(promise.server())).toList();
     Message.Promise best = promises.iterator().next();
     for (Message.Promise promise : promises) {
       if (getLogEnd(promise).compareTo(getLogEnd(best)) > 0) {
@@ -32,7 +45,15 @@ record AdoptedLog(EpochHistory history, long lastTxid, long commitTxid, long pur
         purgedTxid = Math.max(purgedTxid, promise.server().purgedTxid());
       }
     }
-    return new AdoptedLog(best.history(), best.server().syncedTxid(), commitTxid, purgedTxid);
+    Supersessions known =
+        quorum.stream()
+            .map(Message.Promise::server)
+            .map(
+                server ->
+                    server.supersessions().withIncarnation(server.getLogEnd().getIncarnation()))
+            .reduce(Supersessions.NONE, Supersessions::mergeWith);
+    return new AdoptedLog(
+        best.history(), best.server().syncedTxid(), commitTxid, purgedTxid, known);
   }
 
   private static LogPosition getLogEnd(Message.Promise promise) {
@@ -50,6 +71,21 @@ record AdoptedLog(EpochHistory history, long lastTxid, long commitTxid, long pur
     }
     long txid = applied.txid();
     var start = new LogPosition(Math.max(applied.epoch(), end.epoch()), txid);
-    return new AdoptedLog(EpochHistory.startAt(start), txid, txid, txid);
+    Supersessions known = supersessions.withIncarnation(applied.getIncarnation());
+    return new AdoptedLog(EpochHistory.startAt(start), txid, txid, txid, known);
+  }
+
+  /**
+   * For a forced claim: lets empty servers start at a checkpoint of this log, because a damaged
+   * segment before it may have no other copy.
+   */
+  AdoptedLog purgeThrough(LogPosition checkpoint) {
+    long txid = checkpoint.txid();
+    if (txid <= purgedTxid
+        || txid > lastTxid
+        || !checkpoint.matchesEpoch(history.getPositionAt(txid).epoch())) {
+      return this;
+    }
+    return new AdoptedLog(history, lastTxid, Math.max(commitTxid, txid), txid, supersessions);
   }
 }

@@ -1,14 +1,16 @@
 package io.qjfs.journal.client;
 
 import io.qjfs.journal.JournalEvent;
-import io.qjfs.journal.JournalServerStatus;
+import io.qjfs.journal.Lineage;
+import io.qjfs.journal.protocol.JournalServerStatus;
+import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Message;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,7 +76,7 @@ final class Candidate implements ClientRole {
       promises.put(link, promise);
     } else if (reply instanceof Message.Rejected && awaited.remove(link)) {
       // Probably a split vote: do not hold the lease for long while waiting for a silent server.
-      long timeoutNanos = context.getOptions().leaseTimeout().toNanos();
+      long timeoutNanos = context.getOptions().getResponseTimeoutNanos();
       deadlineNanos = Math.min(deadlineNanos, context.clock().getNanos() + timeoutNanos);
     }
   }
@@ -105,14 +107,18 @@ final class Candidate implements ClientRole {
       boolean majorityAnswered = awaited.size() < context.quorums().getMajority();
       return majorityAnswered && !policy.wouldClaimSucceed(0) ? abandon() : this;
     }
-    List<JournalServerStatus> servers = new ArrayList<>();
+    List<JournalServerStatus> servers = policy.getReachableServers();
     long highestEpoch = context.tailer().getReceivedPosition().epoch();
-    for (ServerLink link : context.links().getOpenLinks()) {
-      servers.add(link.getStatus());
-      highestEpoch = Math.max(highestEpoch, link.getStatus().promisedEpoch());
+    for (JournalServerStatus server : servers) {
+      highestEpoch = Math.max(highestEpoch, server.promisedEpoch());
+    }
+    Optional<Lineage> lineage = context.quorums().findCurrentLineage(servers);
+    if (lineage.isEmpty()) {
+      return abandon();
     }
     forced = !policy.isSafe(servers);
-    epoch = policy.getEpochSelector().selectEpoch(highestEpoch, forced);
+    boolean isForeign = EpochSelector.isForeignEpoch(highestEpoch, lineage.get(), servers);
+    epoch = policy.getEpochSelector().selectEpoch(highestEpoch, forced || isForeign);
     startPhase(Phase.PROMISING, context.links().getOpenLinks(), new Message.NewEpoch(epoch));
     return this;
   }
@@ -136,19 +142,19 @@ final class Candidate implements ClientRole {
     }
   }
 
+  private Map<ServerLink, JournalServerStatus> getPromisedStatuses() {
+    Map<ServerLink, JournalServerStatus> statuses = new LinkedHashMap<>();
+    promises.forEach((link, promise) -> statuses.put(link, promise.server()));
+    return statuses;
+  }
+
   private List<JournalServerStatus> getMembers() {
-    List<JournalServerStatus> members = new ArrayList<>();
-    for (Message.Promise promise : promises.values()) {
-      members.add(promise.server());
-    }
-    return members;
+    return Quorums.revokeReplacedVotes(getPromisedStatuses());
   }
 
   private boolean hasSufficientPromises() {
-    Map<ServerLink, JournalServerStatus> members = new LinkedHashMap<>();
-    promises.forEach((link, promise) -> members.put(link, promise.server()));
     ClaimPolicy policy = context.claimPolicy();
-    return forced ? policy.isSufficient(members) : policy.isSafe(getMembers());
+    return forced ? policy.isSufficient(getPromisedStatuses()) : policy.isSafe(getMembers());
   }
 
   private ClientRole adoptBestLog() {
@@ -157,12 +163,18 @@ final class Candidate implements ClientRole {
     if (!hasSufficientPromises()) {
       return abandon();
     }
-    AdoptedLog log = AdoptedLog.chooseBest(promises.values());
+    Lineage lineage = context.quorums().findCurrentLineage(members).orElseThrow();
+    AdoptedLog log = AdoptedLog.chooseBest(promises.values(), lineage);
     if (!context.claimPolicy().isSafe(members)) {
       LOG.warn(
           "Forced claim; acknowledged edits may be lost: epoch={}, members={}", epoch, members);
       context.countEvent(JournalEvent.CLAIM_FORCED);
-      log = log.extendThrough(context.tailer().getReceivedPosition());
+      LogPosition state = context.tailer().getReceivedPosition();
+      log = log.extendThrough(state);
+      if (context.claimPolicy().isCheckpointed(state)
+          && members.stream().anyMatch(member -> member.damagedSegmentCount() > 0)) {
+        log = log.purgeThrough(state);
+      }
     } else if (context.quorums().hasVoterMajority(members)) {
       context.countEvent(JournalEvent.CLAIM_WON_ON_MAJORITY);
     } else {

@@ -1,7 +1,7 @@
 package io.qjfs.journal.client;
 
-import io.qjfs.journal.JournalServerStatus;
 import io.qjfs.journal.JournalStatus;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.LogPosition;
 import java.util.List;
 import java.util.Map;

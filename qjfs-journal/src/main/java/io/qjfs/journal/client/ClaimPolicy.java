@@ -1,9 +1,11 @@
 package io.qjfs.journal.client;
 
 import io.qjfs.journal.JournalOptions;
-import io.qjfs.journal.JournalServerStatus;
 import io.qjfs.journal.JournalStatus;
+import io.qjfs.journal.Lineage;
 import io.qjfs.journal.io.TickClock;
+import io.qjfs.journal.protocol.JournalServerStatus;
+import io.qjfs.journal.protocol.LogPosition;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -84,9 +86,12 @@ final class ClaimPolicy {
 
   /** Returns whether promises from {@code members} win a claim. */
   boolean isSufficient(Map<ServerLink, JournalServerStatus> members) {
-    return isSafe(List.copyOf(members.values()))
+    if (members.size() < quorums.getMajority()) {
+      return false;
+    }
+    return isSafe(Quorums.revokeReplacedVotes(members))
         || (override != null
-            && members.size() >= quorums.getMajority()
+            && Lineage.findLineages(members.values()).size() == 1
             && override.permitsClaim(
                 members, links.getServerStatuses(), tailer.getReceivedPosition()));
   }
@@ -95,12 +100,15 @@ final class ClaimPolicy {
   boolean isSafe(List<JournalServerStatus> members) {
     // Within the fault model a quorum has every received edit. This also detects the restoration
     // of old disks on all servers, as long as a namespace server remembers more.
-    for (JournalServerStatus member : members) {
-      if (!tailer.getReceivedPosition().isAheadOf(member.getLogEnd())) {
-        return quorums.isClaimQuorum(members);
-      }
-    }
-    return false;
+    LogPosition received = tailer.getReceivedPosition();
+    return quorums.findClaimLineage(members).stream()
+        .flatMap(lineage -> members.stream().filter(lineage::includesLog))
+        .anyMatch(member -> !received.isAheadOf(member.getLogEnd()));
+  }
+
+  /** Returns whether the override names a checkpoint of {@code state}, which has f + 1 copies. */
+  boolean isCheckpointed(LogPosition state) {
+    return override != null && override.checkpointTxid() == state.txid();
   }
 
   /** Enables the override if it is what a claim waits for. */
@@ -115,15 +123,14 @@ final class ClaimPolicy {
     if (override == null) {
       return;
     }
-    Map<ServerLink, JournalServerStatus> reachable = new LinkedHashMap<>();
-    links.getOpenLinks().forEach(link -> reachable.put(link, link.getStatus()));
-    if (isSafe(getReachableServers()) || !isSufficient(reachable)) {
+
+    if (isSafe(getReachableServers()) || !isSufficient(links.getLinkStatuses(0))) {
       override = null;
     }
   }
 
   /** Describes why the reachable servers form no claim quorum, or returns null if they do. */
-  @Nullable String describeObstacle(boolean leaseHeld) {
+  @Nullable String findNoClaimReason(boolean leaseHeld) {
     List<JournalServerStatus> reachable = getReachableServers();
     // Under a writer, statuses lag behind the received edits.
     if (leaseHeld ? quorums.isClaimQuorum(reachable) : isSafe(reachable)) {
@@ -137,6 +144,9 @@ final class ClaimPolicy {
     if (reachable.size() < quorums.getMajority()) {
       return "waiting for a majority of journal servers; unreachable: " + unreachable;
     }
+    if (Lineage.findLineages(reachable).size() > 1) {
+      return Lineage.CONFLICT_DESCRIPTION;
+    }
     if (quorums.hasLostMajority(reachable) || quorums.isClaimQuorum(reachable)) {
       return "a majority of journal servers has lost data; restore their disks, or force a claim,"
           + " which may lose acknowledged changes";
@@ -146,8 +156,8 @@ final class ClaimPolicy {
         + unreachable;
   }
 
-  private List<JournalServerStatus> getReachableServers() {
-    return links.getOpenLinks().stream().map(ServerLink::getStatus).toList();
+  List<JournalServerStatus> getReachableServers() {
+    return Quorums.revokeReplacedVotes(links.getLinkStatuses(0));
   }
 
   /** Returns the other eligible standbys, merged from all servers' reports, ordered by ID. */
@@ -167,7 +177,31 @@ final class ClaimPolicy {
 
   /** Returns whether to claim a lease that has been free since {@code freeSinceNanos}. */
   boolean isClaimDue(long freeSinceNanos) {
-    return clock.getNanos() >= retryNanos && clock.hasElapsed(freeSinceNanos, getDelayNanos());
+    return clock.getNanos() >= retryNanos
+        && clock.hasElapsed(freeSinceNanos, getDelayNanos())
+        && !isHolderRetransmitting();
+  }
+
+  /**
+   * Returns whether some servers have ended the lease early while another still hears the holder.
+   * Its machine is then not lost, and a TCP retransmission takes longer than the early timeout.
+   */
+  private boolean isHolderRetransmitting() {
+    long thresholdNanos = 2 * options.getHeartbeatNanos();
+    long minFreeSilenceNanos = Long.MAX_VALUE;
+    boolean isHeard = false;
+    for (ServerLink link : links.getOpenLinks()) {
+      long silenceNanos = clock.getNanos() - link.getHolderContactNanos();
+      String holderId = link.getStatus().leaseHolderId();
+      if (holderId == null || holderId.equals(clientId)) {
+        minFreeSilenceNanos = Math.min(minFreeSilenceNanos, silenceNanos);
+      } else {
+        isHeard |= silenceNanos < thresholdNanos;
+      }
+    }
+    return isHeard
+        && minFreeSilenceNanos > thresholdNanos
+        && minFreeSilenceNanos < options.leaseTimeout().toNanos();
   }
 
   /** Lets the most caught-up standby claim first, and breaks ties by ID. */
@@ -194,7 +228,7 @@ final class ClaimPolicy {
       backoffNanos = 0;
     }
     backoffNanos =
-        Math.clamp(2 * backoffNanos, 4 * options.getTickNanos(), options.leaseTimeout().toNanos());
+        Math.clamp(2 * backoffNanos, 4 * options.getTickNanos(), options.getResponseTimeoutNanos());
     retryNanos = clock.getNanos() + random.nextLong(backoffNanos);
   }
 }

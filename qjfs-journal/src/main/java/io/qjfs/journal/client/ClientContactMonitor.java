@@ -9,13 +9,16 @@ final class ClientContactMonitor {
 
   private final TickClock clock;
   private final long timeoutNanos;
+  private final long retryGraceNanos;
   private long contactNanos;
+  private long noPeerRetriesNanos;
   private long retriedCallNanos;
   private int backoffShift;
 
-  ClientContactMonitor(TickClock clock, Duration timeout) {
+  ClientContactMonitor(TickClock clock, Duration timeout, long retryGraceNanos) {
     this.clock = clock;
     this.timeoutNanos = timeout.toNanos();
+    this.retryGraceNanos = retryGraceNanos;
     this.retriedCallNanos = -timeoutNanos;
   }
 
@@ -28,8 +31,16 @@ final class ClientContactMonitor {
     contactNanos = clock.getNanos();
   }
 
-  boolean isTimedOut() {
-    return clock.hasElapsed(contactNanos, timeoutNanos << backoffShift);
+  /**
+   * Called at each tick of the active. An active is idle if its clients read from the standbys, so
+   * a retried call gets a grace period to reach it.
+   */
+  boolean pollTimeout(boolean hasPeerRetries) {
+    if (!hasPeerRetries) {
+      noPeerRetriesNanos = clock.getNanos();
+    }
+    return clock.hasElapsed(contactNanos, timeoutNanos << backoffShift)
+        && clock.hasElapsed(noPeerRetriesNanos, retryGraceNanos);
   }
 
   /** Doubles the timeout until a client reaches this server as the active. */

@@ -5,26 +5,26 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Numbers confirm rounds and maps them to tickets. A ticket is served only by a round that starts
- * after it was requested. Requests that arrive during a round share the next one.
+ * Numbers confirm rounds and maps them to request sequences. A request sequence is served only by a
+ * round that starts after it was requested. Requests that arrive during a round share the next one.
  */
 final class ConfirmRounds {
-  static final long NO_TICKET = Long.MIN_VALUE;
+  static final long NO_SEQUENCE = Long.MIN_VALUE;
 
   /** On a network slower than this, rounds overlap, so a read waits little more than one trip. */
   private static final long OVERLAP_NANOS = 500_000;
 
   private static final int MAX_OPEN_ROUNDS = 32;
 
-  private record Round(long number, long ticket) {}
+  private record Round(long number, long requestSequence) {}
 
   private final Deque<Round> openRounds = new ArrayDeque<>();
   private long lastRound;
   private long lastRoundNanos;
-  private long requestedTicket = NO_TICKET;
+  private long requestedSequence = NO_SEQUENCE;
   private boolean roundRequested;
   private long confirmedRound;
-  private long confirmedTicket = NO_TICKET;
+  private long confirmedSequence = NO_SEQUENCE;
 
   /** Requests a round, and returns the number of the first round that satisfies the request. */
   long requestRound() {
@@ -32,9 +32,9 @@ final class ConfirmRounds {
     return lastRound + 1;
   }
 
-  void requestTicket(long ticket) {
-    if (ticket > requestedTicket) {
-      requestedTicket = ticket;
+  void addRequest(long requestSequence) {
+    if (requestSequence > requestedSequence) {
+      requestedSequence = requestSequence;
       requestRound();
     }
   }
@@ -50,14 +50,14 @@ final class ConfirmRounds {
   void startRound(long nowNanos) {
     roundRequested = false;
     lastRoundNanos = nowNanos;
-    openRounds.add(new Round(++lastRound, requestedTicket));
+    openRounds.add(new Round(++lastRound, requestedSequence));
   }
 
   /** Records that a majority of voters has answered {@code round} or a later one. */
   void completeThrough(long round) {
     confirmedRound = round;
     while (!openRounds.isEmpty() && openRounds.getFirst().number() <= round) {
-      confirmedTicket = openRounds.removeFirst().ticket();
+      confirmedSequence = openRounds.removeFirst().requestSequence();
     }
   }
 
@@ -69,7 +69,7 @@ final class ConfirmRounds {
     return confirmedRound;
   }
 
-  long getConfirmedTicket() {
-    return confirmedTicket;
+  long getConfirmedSequence() {
+    return confirmedSequence;
   }
 }

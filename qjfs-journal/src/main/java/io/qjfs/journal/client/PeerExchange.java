@@ -2,10 +2,10 @@ package io.qjfs.journal.client;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.qjfs.journal.PeerReport;
 import io.qjfs.journal.PeerView;
 import io.qjfs.journal.io.Scheduler;
 import io.qjfs.journal.protocol.Message;
+import io.qjfs.journal.protocol.PeerReport;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +21,8 @@ final class PeerExchange {
   /** An answer to a report that is older than this describes neither the journal nor the peers. */
   private static final long MAX_AGE_NANOS = SECONDS.toNanos(1);
 
+  private static final long READ_DEMAND_NANOS = SECONDS.toNanos(10);
+
   private record Answer(Message.Published message, long roundTripNanos) {}
 
   private record CommitSample(long commitTxid, long timeNanos) {}
@@ -31,6 +33,8 @@ final class PeerExchange {
   private final Scheduler scheduler;
   private final Map<ServerLink, Answer> answers = new HashMap<>();
   private boolean isPreferred;
+  private long lastReadNanos;
+  private boolean hasReadingPeer;
   private @Nullable CommitSample unappliedSample;
   private @Nullable CommitSample appliedSample;
 
@@ -39,13 +43,25 @@ final class PeerExchange {
     this.links = links;
     this.quorums = quorums;
     this.scheduler = scheduler;
+    lastReadNanos = scheduler.getTimeNanos() - READ_DEMAND_NANOS;
   }
 
   void publishReport(boolean newIsPreferred, List<Long> values) {
     isPreferred = newIsPreferred;
-    var report = new PeerReport(clientId, isPreferred, getRoundTripNanos(), values);
+    hasReadingPeer = getReports().stream().anyMatch(PeerReport::servesReads);
+    boolean servesReads = scheduler.getTimeNanos() - lastReadNanos < READ_DEMAND_NANOS;
+    var report = new PeerReport(clientId, isPreferred, servesReads, getRoundTripNanos(), values);
     var message = new Message.Publish(scheduler.getTimeNanos(), report);
     links.getOpenLinks().forEach(link -> link.connection.send(message));
+  }
+
+  void recordStandbyRead() {
+    lastReadNanos = scheduler.getTimeNanos();
+  }
+
+  /** Returns whether reads on a standby may be waiting for the next commit txid. */
+  boolean hasReadingPeer() {
+    return hasReadingPeer;
   }
 
   void handleAnswer(ServerLink link, Message.Published message) {

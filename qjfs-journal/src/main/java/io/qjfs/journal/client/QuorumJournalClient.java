@@ -9,6 +9,7 @@ import io.qjfs.journal.PeerView;
 import io.qjfs.journal.io.TickClock;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Message;
+import io.qjfs.journal.protocol.Rollback;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +25,7 @@ public final class QuorumJournalClient implements JournalClient {
   private final ServerLinks links;
   private final Tailer tailer;
   private final ClaimPolicy policy;
+  private final StandbyRounds standbyRounds;
 
   private ClientRole role;
   private boolean connected;
@@ -42,7 +44,9 @@ public final class QuorumJournalClient implements JournalClient {
     JournalOptions options = environment.options();
     TickClock clock = new TickClock(environment.scheduler(), options.getTickNanos());
     Quorums quorums = new Quorums(serverIds.size());
-    var contactMonitor = new ClientContactMonitor(clock, options.clientContactTimeout());
+    var contactMonitor =
+        new ClientContactMonitor(
+            clock, options.clientContactTimeout(), options.getResponseTimeoutNanos());
     this.listener = listener;
     links = new ServerLinks(binding, clientId, serverIds, environment, clock, new LinkListener());
     tailer = new Tailer(links, quorums, clock, environment, listener);
@@ -58,6 +62,7 @@ public final class QuorumJournalClient implements JournalClient {
             policy,
             contactMonitor,
             new PeerExchange(clientId, links, quorums, environment.scheduler()));
+    standbyRounds = new StandbyRounds(context);
     role = new Standby(context);
   }
 
@@ -88,10 +93,15 @@ public final class QuorumJournalClient implements JournalClient {
   }
 
   @Override
-  public void confirm(long epoch, long ticket) {
+  public void confirm(long epoch, long requestSequence) {
     if (role instanceof Active active && active.getWriter().getEpoch() == epoch) {
-      active.getWriter().requestConfirmation(ticket);
+      active.getWriter().requestConfirmation(requestSequence);
     }
+  }
+
+  @Override
+  public void confirmStandby(long requestSequence) {
+    standbyRounds.addRequest(requestSequence);
   }
 
   @Override
@@ -169,6 +179,7 @@ public final class QuorumJournalClient implements JournalClient {
   private void handleTick() {
     links.handleTick();
     role.handleTick();
+    standbyRounds.handleTick();
     // An active that has decided to claim again reports that before it steps down.
     reportExpectedTakeover();
     policy.expireOverride();
@@ -193,13 +204,15 @@ public final class QuorumJournalClient implements JournalClient {
       advertisedEligible = !advertisedEligible;
       links.sendProbes();
     }
+    standbyRounds.advanceRounds();
+    tailer.setUrgent(reportedTakeoverExpected || standbyRounds.isAwaitingEdits());
     tailer.requestEdits();
   }
 
   private void reportExpectedTakeover() {
     if (role.isTakeoverExpected() != reportedTakeoverExpected) {
       reportedTakeoverExpected = !reportedTakeoverExpected;
-      tailer.setUrgent(reportedTakeoverExpected);
+
       listener.onActiveSuspected(reportedTakeoverExpected);
     }
   }
@@ -237,24 +250,24 @@ public final class QuorumJournalClient implements JournalClient {
         appliedTxid,
         tailer.getReceivedPosition().epoch(),
         holderId,
-        describeObstacle(holderId != null),
+        findNoClaimReason(holderId != null),
         links.getServerStatuses(),
         policy.getOtherStandbys(),
         lastTakeover,
         context.environment().counters().getCounts());
   }
 
-  /** A server that refuses this client explains an obstacle better than its absence does. */
-  private @Nullable String describeObstacle(boolean leaseHeld) {
-    String obstacle = policy.describeObstacle(leaseHeld);
-    if (obstacle == null) {
+  /** A server that refuses this client explains the wait better than its absence does. */
+  private @Nullable String findNoClaimReason(boolean leaseHeld) {
+    String reason = policy.findNoClaimReason(leaseHeld);
+    if (reason == null) {
       return null;
     }
     return links.getServerStatuses().stream()
         .map(JournalStatus.Server::refusal)
         .filter(Objects::nonNull)
         .findFirst()
-        .orElse(obstacle);
+        .orElse(reason);
   }
 
   private @Nullable String findLeaseHolder() {
@@ -276,7 +289,7 @@ public final class QuorumJournalClient implements JournalClient {
         tailer.handleEdits(link, edits);
       } else if (message instanceof Message.Published published) {
         context.peers().handleAnswer(link, published);
-      } else if (message instanceof Message.RolledBack(LogPosition rollback)) {
+      } else if (message instanceof Message.RolledBack(Rollback rollback)) {
         tailer.handleRolledBack(link, rollback);
       } else {
         role.handleMessage(link, message);

@@ -5,7 +5,9 @@ import io.qjfs.journal.protocol.Batch;
 import io.qjfs.journal.protocol.Message;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +18,9 @@ final class QuorumWriter {
   private final TickClock clock;
   private final WriterLog log;
   private final ConfirmRounds rounds = new ConfirmRounds();
+  private final AdmissionRounds admissions;
   private final List<ServerStream> streams = new ArrayList<>();
+  private final Map<Long, Long> lineageRounds = new HashMap<>();
   private final long[] serverValues;
 
   private long announcedCommitTxid;
@@ -31,21 +35,26 @@ final class QuorumWriter {
     this.context = context;
     clock = context.clock();
     log = new WriterLog(epoch, adopted);
+    admissions = new AdmissionRounds(log, context.quorums(), claimMembers, adopted.supersessions());
     serverValues = new long[context.quorums().serverCount()];
     streamProgressNanos = clock.getNanos();
     context.links().assignJournalId();
-    for (ServerLink link : context.links().getOpenLinks()) {
-      ServerStream stream = openStream(link);
-      if (claimMembers.contains(link)) {
-        stream.scheduleAdmission(rounds.getConfirmedRound());
-      }
-    }
+    context.links().getOpenLinks().forEach(this::openStream);
   }
 
-  private ServerStream openStream(ServerLink link) {
-    ServerStream stream = new ServerStream(context, link, log, streams);
-    streams.add(stream);
-    return stream;
+  private void openStream(ServerLink link) {
+    if (admissions.getSupersessions().omitsIncarnation(link.getIncarnation(), log.getEpoch())) {
+      // Either lineage may be the abandoned one, so a majority must first confirm this one.
+      long round = lineageRounds.computeIfAbsent(link.getIncarnation(), _ -> rounds.requestRound());
+      if (rounds.getConfirmedRound() < round) {
+        return;
+      }
+      admissions.addIncarnation(link.getIncarnation());
+    }
+    streams.add(new ServerStream(context, link, log, streams));
+    link.connection.send(
+        new Message.OpenStream(
+            log.getEpoch(), log.getHistory(), log.getPurgedTxid(), admissions.getSupersessions()));
   }
 
   void appendBatch(Batch batch) {
@@ -59,8 +68,8 @@ final class QuorumWriter {
     announcedCommitTxid = log.getCommitTxid();
   }
 
-  void requestConfirmation(long ticket) {
-    rounds.requestTicket(ticket);
+  void requestConfirmation(long requestSequence) {
+    rounds.addRequest(requestSequence);
     startRoundIfDue();
   }
 
@@ -96,6 +105,7 @@ final class QuorumWriter {
         advanceConfirmedRound();
       }
       case Message.Synced synced -> handleSynced(stream, synced);
+      case Message.AdmissionsStored stored -> admissions.handleStored(stream.link, stored);
       case Message.Fetched fetched -> {
         for (ServerStream target : streams) {
           target.handleFetched(stream, fetched);
@@ -111,13 +121,12 @@ final class QuorumWriter {
     streamProgressNanos = clock.getNanos();
     log.advancePurgePoint(synced.purgedTxid());
     stream.handleSynced(synced);
-    if (stream.needsAdmission()) {
-      // The server may have forgotten a higher promise, so a later round must confirm the epoch.
-      stream.scheduleAdmission(rounds.requestRound());
-    }
-    stream.sendAdmission(rounds.getConfirmedRound());
+    admissions.handleSynced(stream.link, synced.voter());
     if (log.advanceCommit(findMajorityValue(ServerStream::getVotedTxid))) {
       commitNanos = clock.getNanos();
+      if (context.peers().hasReadingPeer()) {
+        rounds.requestRound();
+      }
     }
     stream.sendConfirm(rounds.getLastRound());
     stream.sendBatches();
@@ -129,9 +138,6 @@ final class QuorumWriter {
     if (round > rounds.getConfirmedRound()) {
       confirmNanos = clock.getNanos();
       rounds.completeThrough(round);
-      for (ServerStream stream : streams) {
-        stream.sendAdmission(round);
-      }
     }
   }
 
@@ -170,6 +176,7 @@ final class QuorumWriter {
 
   void handleLinkClosed(ServerLink link) {
     streams.remove(findStream(link));
+    admissions.handleLinkClosed(link);
   }
 
   /** Commit txids travel with appends and rounds; only an idle writer sends a round for them. */
@@ -236,7 +243,7 @@ final class QuorumWriter {
     return log.getCommitTxid();
   }
 
-  long getConfirmedTicket() {
-    return rounds.getConfirmedTicket();
+  long getConfirmedSequence() {
+    return rounds.getConfirmedSequence();
   }
 }

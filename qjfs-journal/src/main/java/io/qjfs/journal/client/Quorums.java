@@ -1,13 +1,36 @@
 package io.qjfs.journal.client;
 
-import io.qjfs.journal.JournalServerStatus;
+import io.qjfs.common.Majority;
+import io.qjfs.journal.Lineage;
+import io.qjfs.journal.protocol.Admission;
+import io.qjfs.journal.protocol.JournalServerStatus;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /** The sets of journal servers that may decide. A majority is one of all configured servers. */
 record Quorums(int serverCount) {
   int getMajority() {
-    return serverCount / 2 + 1;
+    return Majority.computeSize(serverCount);
+  }
+
+  /** Returns the statuses, without the vote of a disk that another member knows to be replaced. */
+  static List<JournalServerStatus> revokeReplacedVotes(
+      Map<ServerLink, JournalServerStatus> members) {
+    List<JournalServerStatus> statuses = new ArrayList<>();
+    members.forEach(
+        (link, status) -> {
+          Admission own = status.supersessions().getAdmission(link.serverId);
+          boolean isReplaced =
+              members.values().stream()
+                  .anyMatch(
+                      other ->
+                          other.supersessions().getAdmission(link.serverId).compareTo(own) > 0);
+          statuses.add(isReplaced ? status.withoutVote() : status);
+        });
+    return statuses;
   }
 
   boolean hasVoterMajority(List<JournalServerStatus> members) {
@@ -18,13 +41,41 @@ record Quorums(int serverCount) {
     return voterCount >= getMajority();
   }
 
+  boolean isClaimQuorum(List<JournalServerStatus> members) {
+    return findClaimLineage(members).isPresent();
+  }
+
+  /** Returns the lineage for which {@code members} are a claim quorum, if there is exactly one. */
+  Optional<Lineage> findClaimLineage(List<JournalServerStatus> members) {
+    List<Lineage> lineages =
+        Lineage.findLineages(members).stream()
+            .filter(lineage -> isClaimQuorumFor(lineage, members))
+            .toList();
+    return lineages.size() == 1 ? Optional.of(lineages.getFirst()) : Optional.empty();
+  }
+
+  /**
+   * Returns the lineage of a claim quorum or else, for a forced claim, that of a whole majority.
+   */
+  Optional<Lineage> findCurrentLineage(List<JournalServerStatus> servers) {
+    List<Lineage> lineages = Lineage.findLineages(servers);
+    return lineages.size() == 1 && servers.size() >= getMajority()
+        ? Optional.of(lineages.getFirst())
+        : findClaimLineage(servers);
+  }
+
   /**
    * A claim quorum is a majority of voters, or all servers if at most a minority has lost data. No
-   * smaller set with recovering servers suffices: the absent server may hold the only copy.
+   * smaller set with recovering servers suffices: the absent server may hold the only copy. A
+   * server with the log of another lineage counts as having lost data.
    */
-  boolean isClaimQuorum(List<JournalServerStatus> members) {
-    return hasVoterMajority(members)
-        || (members.size() == serverCount && !hasLostMajority(members));
+  private boolean isClaimQuorumFor(Lineage lineage, List<JournalServerStatus> members) {
+    List<JournalServerStatus> intact =
+        members.stream()
+            .filter(member -> lineage.includesLog(member) && !member.dataLost())
+            .toList();
+    return hasVoterMajority(intact)
+        || (members.size() == serverCount && intact.size() >= getMajority());
   }
 
   boolean hasLostMajority(List<JournalServerStatus> members) {

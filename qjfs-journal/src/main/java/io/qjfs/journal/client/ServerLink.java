@@ -1,7 +1,8 @@
 package io.qjfs.journal.client;
 
-import io.qjfs.journal.JournalServerStatus;
+import io.qjfs.common.Epochs;
 import io.qjfs.journal.io.Connection;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.Message;
 
 /**
@@ -23,8 +24,7 @@ final class ServerLink {
   }
 
   void updateStatus(Message.Status newStatus, long nowNanos) {
-    if (newStatus.server().getLogEnd().getIncarnation()
-        != getStatus().getLogEnd().getIncarnation()) {
+    if (newStatus.server().getLogEnd().getIncarnation() != getIncarnation()) {
       // A rollback may have removed committed batches.
       commitTxid = 0;
     }
@@ -44,6 +44,11 @@ final class ServerLink {
 
   JournalServerStatus getStatus() {
     return status.server();
+  }
+
+  /** Returns the incarnation in which the server's log ends. */
+  long getIncarnation() {
+    return Epochs.getIncarnation(getStatus().lastLogEpoch());
   }
 
   long getAnsweredProbeId() {

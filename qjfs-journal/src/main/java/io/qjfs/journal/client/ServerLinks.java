@@ -9,9 +9,12 @@ import io.qjfs.journal.io.ConnectionHandler;
 import io.qjfs.journal.io.Connector;
 import io.qjfs.journal.io.TickClock;
 import io.qjfs.journal.protocol.JournalIdentity;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.Message;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
@@ -52,6 +55,9 @@ final class ServerLinks {
   private long probeId;
   private long probeNanos;
 
+  /** The first probe that was sent after a server last named a new journal ID. */
+  private long identityProbeId;
+
   ServerLinks(
       JournalBinding binding,
       String clientId,
@@ -77,6 +83,17 @@ final class ServerLinks {
     return openLinks;
   }
 
+  /** Returns the latest status of each link that has answered {@code minProbeId}. */
+  Map<ServerLink, JournalServerStatus> getLinkStatuses(long minProbeId) {
+    Map<ServerLink, JournalServerStatus> statuses = new LinkedHashMap<>();
+    for (ServerLink link : openLinks) {
+      if (link.getAnsweredProbeId() >= minProbeId) {
+        statuses.put(link, link.getStatus());
+      }
+    }
+    return statuses;
+  }
+
   boolean isJournalIdFinal() {
     return selector.isFinal();
   }
@@ -96,6 +113,10 @@ final class ServerLinks {
               endpoint.describeConflict()));
     }
     return List.copyOf(servers);
+  }
+
+  long getLastProbeId() {
+    return probeId;
   }
 
   /** Sends a heartbeat to every server and returns its probe ID. */
@@ -182,6 +203,10 @@ final class ServerLinks {
     @Nullable JournalIdentity identity;
 
     boolean hasAnswered;
+
+    /** The server had {@link #identity} at some time after this probe was created. */
+    long confirmedProbeId;
+
     @Nullable String loggedConflict;
     long lastEventNanos;
     long retryDelayNanos;
@@ -200,6 +225,7 @@ final class ServerLinks {
 
     void openConnection() {
       lastEventNanos = clock.getNanos();
+      confirmedProbeId = probeId;
       connection = connector.connect(serverId, this);
       connection.send(new Message.Hello(clusterId, serverId, clientId, selector.getIdentity()));
       connection.send(listener.createProbe(probeId));
@@ -225,11 +251,14 @@ final class ServerLinks {
       }
     }
 
-    /** A server that had no ID on the previous connection may have got one since. */
+    /**
+     * A server without an ID can get one at any time, and its connection may close unnoticed. So
+     * "no ID" counts only if it was requested after the other servers had named their IDs.
+     */
     Optional<JournalId> findCurrentId() {
       return Optional.ofNullable(identity)
           .map(JournalIdentity::journalId)
-          .filter(id -> hasAnswered || id.hasNonce());
+          .filter(id -> id.hasNonce() || (hasAnswered && confirmedProbeId >= identityProbeId));
     }
 
     @Nullable String describeConflict() {
@@ -239,6 +268,9 @@ final class ServerLinks {
     }
 
     private void handleIdentity(JournalIdentity answer) {
+      if (!selector.isFinal() && answer.journalId().hasNonce() && !answer.equals(identity)) {
+        identityProbeId = sendProbes();
+      }
       identity = answer;
       hasAnswered = true;
       adoptAgreedId();
@@ -266,6 +298,13 @@ final class ServerLinks {
       if (message instanceof Message.Identity answer) {
         handleIdentity(answer.identity());
         return;
+      }
+      if (message instanceof Message.Status status && !selector.isFinal()) {
+        confirmedProbeId = Math.max(confirmedProbeId, status.probeId());
+        adoptAgreedId();
+        if (!source.equals(connection)) {
+          return;
+        }
       }
       if (message instanceof Message.Status status) {
         if (link != null) {

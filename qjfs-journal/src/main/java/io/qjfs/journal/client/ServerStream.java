@@ -7,7 +7,6 @@ import io.qjfs.journal.protocol.Message;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The writer's pipelined stream to one journal server, for the lifetime of one connection. It sends
@@ -16,13 +15,10 @@ import org.jspecify.annotations.Nullable;
 final class ServerStream {
   private static final int MAX_UNANSWERED_CONFIRMS = 32;
 
-  /** Once {@code round} is confirmed, the server may vote after syncing through {@code txid}. */
-  private record Admission(long round, long txid) {}
-
   final ServerLink link;
+  final PeerFetch catchUpFetch;
   private final ClientContext context;
   private final WriterLog log;
-  private final PeerFetch catchUpFetch;
   private final PeerFetch repairFetch;
   private final Deque<Batch> unsynced = new ArrayDeque<>();
 
@@ -36,8 +32,6 @@ final class ServerStream {
   private long sentRound;
   private long votedRound;
   private int unansweredConfirmCount;
-  private @Nullable Admission admission;
-  private boolean admissionSent;
 
   ServerStream(
       ClientContext context, ServerLink link, WriterLog log, List<ServerStream> allStreams) {
@@ -46,7 +40,6 @@ final class ServerStream {
     this.log = log;
     this.catchUpFetch = new PeerFetch(context, log.getEpoch(), link, allStreams);
     this.repairFetch = new PeerFetch(context, log.getEpoch(), link, allStreams);
-    link.connection.send(new Message.OpenStream(log.getEpoch(), log.getHistory()));
   }
 
   void handleSynced(Message.Synced synced) {
@@ -68,13 +61,18 @@ final class ServerStream {
         && unsyncedBytes < context.getOptions().windowBytes()) {
       Batch batch = log.getCache().findBatch(sentTxid + 1);
       if (batch != null) {
+        catchUpFetch.discardReplies();
         sendBatch(batch);
       } else if (sentTxid < log.getPurgedTxid()) {
         sentTxid = log.getPurgedTxid();
         sendPurgePoint();
       } else {
-        catchUpFetch.requestBatches(sentTxid);
-        return;
+        List<Batch> fetched = catchUpFetch.findSharedBatches(sentTxid);
+        if (fetched.isEmpty()) {
+          catchUpFetch.requestBatches(sentTxid);
+          return;
+        }
+        fetched.forEach(this::sendBatch);
       }
     }
   }
@@ -106,6 +104,7 @@ final class ServerStream {
     }
     if (catchUpFetch.acceptReply(source, fetched) && fetched.afterTxid() == sentTxid) {
       context.countEvent(JournalEvent.CATCH_UP_FROM_PEER);
+      catchUpFetch.retainReply(fetched);
       for (Batch batch : fetched.batches()) {
         log.checkBatch(batch);
         sendBatch(batch);
@@ -128,26 +127,6 @@ final class ServerStream {
     unansweredConfirmCount--;
     if (confirmed.voter()) {
       votedRound = confirmed.round();
-    }
-  }
-
-  boolean needsAdmission() {
-    return !voter && admission == null;
-  }
-
-  /** The last assigned txid covers everything that the server may have acknowledged and lost. */
-  void scheduleAdmission(long round) {
-    admission = new Admission(round, log.getLastTxid());
-  }
-
-  void sendAdmission(long confirmedRound) {
-    if (open
-        && !voter
-        && !admissionSent
-        && admission != null
-        && admission.round() <= confirmedRound) {
-      admissionSent = true;
-      link.connection.send(new Message.Admit(log.getEpoch(), admission.txid()));
     }
   }
 

@@ -7,6 +7,7 @@ import io.qjfs.journal.io.TickClock;
 import io.qjfs.journal.protocol.Batch;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Message;
+import io.qjfs.journal.protocol.Rollback;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -32,6 +33,7 @@ final class Tailer {
 
   private final ServerLinks links;
   private final Quorums quorums;
+  private final IncarnationSelector incarnations;
   private final TickClock clock;
   private final ClientEnvironment environment;
   private final JournalListener listener;
@@ -56,6 +58,7 @@ final class Tailer {
       JournalListener listener) {
     this.links = links;
     this.quorums = quorums;
+    this.incarnations = new IncarnationSelector(links, quorums);
     this.clock = clock;
     this.environment = environment;
     this.listener = listener;
@@ -64,6 +67,7 @@ final class Tailer {
   void startAfter(LogPosition position) {
     running = true;
     receivedEpoch = position.epoch();
+    incarnations.setStateEpoch(receivedEpoch);
     receivedTxid = position.txid();
     appliedTxid = position.txid();
     unapplied.clear();
@@ -78,13 +82,9 @@ final class Tailer {
     return running;
   }
 
-  /** Disables pacing during a takeover. */
+  /** Disables pacing while a takeover or a read waits for edits. */
   void setUrgent(boolean newUrgent) {
     urgent = newUrgent;
-  }
-
-  long getReceivedTxid() {
-    return receivedTxid;
   }
 
   LogPosition getReceivedPosition() {
@@ -105,14 +105,15 @@ final class Tailer {
     return commitTxid;
   }
 
-  /** Returns whether the server has missed a rollback, so that its txids may denote other edits. */
+  /** Returns whether the server's txids may denote edits that a rollback has dropped. */
   private boolean isOutdated(ServerLink link) {
-    long highestEpoch = receivedEpoch;
-    for (ServerLink other : links.getOpenLinks()) {
-      highestEpoch = Math.max(highestEpoch, other.getStatus().lastLogEpoch());
-    }
-    return Epochs.getIncarnation(link.getStatus().lastLogEpoch())
-        < Epochs.getIncarnation(highestEpoch);
+    return link.getIncarnation() != incarnations.selectIncarnation();
+  }
+
+  /** A forgotten state must be told so, because its checkpoints outrank the current ones. */
+  private boolean hasPurgedNextBatch(ServerLink link) {
+    return link.getStatus().purgedTxid() > receivedTxid
+        && link.getIncarnation() >= Epochs.getIncarnation(receivedEpoch);
   }
 
   void reportApplied(long txid) {
@@ -127,12 +128,25 @@ final class Tailer {
     failedRequests.remove(link);
   }
 
-  void handleRolledBack(ServerLink link, LogPosition rollback) {
+  /** Any server refuses a state that its log lacks, but only the current log proves a rollback. */
+  void handleRolledBack(ServerLink link, Rollback rollback) {
     pendingRequests.remove(link);
-    if (running && getReceivedPosition().isRolledBackBy(rollback)) {
+    failedRequests.put(link, new Request(rollback.state().txid(), clock.getNanos()));
+    long incarnation = rollback.getCommitPosition().getIncarnation();
+    if (running
+        && rollback.state().equals(getReceivedPosition())
+        && incarnation != rollback.state().getIncarnation()
+        && incarnation == incarnations.selectIncarnation()) {
       environment.counters().countEvent(JournalEvent.STATE_ROLLED_BACK);
       stop();
-      listener.onRolledBack(rollback);
+      // A returning server may have purged up to a checkpoint that the rollback has dropped.
+      long purgedTxid =
+          links.getOpenLinks().stream()
+              .filter(other -> !isOutdated(other))
+              .mapToLong(other -> other.getStatus().purgedTxid())
+              .reduce(rollback.purgedTxid(), Math::min);
+      listener.onRolledBack(
+          new Rollback(rollback.state(), purgedTxid, rollback.commitTxid(), rollback.history()));
     }
   }
 
@@ -145,17 +159,14 @@ final class Tailer {
       pendingRequests.put(
           link, new Request(edits.batches().getLast().getLastTxid(), clock.getNanos()));
     }
-    if (!running || edits.afterTxid() > receivedTxid) {
+    if (!running || edits.afterTxid() > receivedTxid || isOutdated(link)) {
       return;
     }
     List<Batch> newBatches = new ArrayList<>(edits.batches().size());
     long sizeBytes = 0;
     for (Batch batch : edits.batches()) {
       if (!belongsToReceivedLog(batch)) {
-        if (batch.getEpoch() < receivedEpoch && newBatches.isEmpty()) {
-          // A forced claim has adopted a suffix that the local state's lost epoch had replaced.
-          handleRolledBack(link, new LogPosition(link.getStatus().lastLogEpoch(), receivedTxid));
-        }
+
         failedRequests.put(link, new Request(receivedTxid, clock.getNanos()));
         break;
       }
@@ -192,7 +203,11 @@ final class Tailer {
     if (Epochs.getIncarnation(batch.getEpoch()) > Epochs.getIncarnation(receivedEpoch)) {
       return batch.getFirstTxid() == receivedTxid + 1 && !batch.getPayload().hasRemaining();
     }
-    return batch.getEpoch() >= receivedEpoch || batch.getLastTxid() <= receivedTxid;
+    if (batch.getFirstTxid() > receivedTxid) {
+      return batch.getEpoch() >= receivedEpoch;
+    }
+    return batch.getLastTxid() < receivedTxid
+        || getReceivedPosition().matchesEpoch(batch.getEpoch());
   }
 
   private void advanceOver(Batch batch) {
@@ -201,6 +216,7 @@ final class Tailer {
           "Non-contiguous %s: receivedTxid=%d".formatted(batch, receivedTxid));
     }
     receivedEpoch = batch.getEpoch();
+    incarnations.setStateEpoch(receivedEpoch);
     receivedTxid = batch.getLastTxid();
   }
 
@@ -247,7 +263,7 @@ final class Tailer {
 
   private void sendRequest(ServerLink link) {
     pendingRequests.put(link, new Request(receivedTxid, clock.getNanos()));
-    link.connection.send(new Message.Tail(receivedTxid, Epochs.getIncarnation(receivedEpoch)));
+    link.connection.send(new Message.Tail(getReceivedPosition()));
   }
 
   /** Prefers a server that is known to have the next batch, and then the previous source. */
@@ -272,17 +288,18 @@ final class Tailer {
   private boolean mayHoldNextBatch(ServerLink link) {
     Request failed = failedRequests.get(link);
     return !isOutdated(link)
-        && link.getStatus().purgedTxid() <= receivedTxid
+        && !hasPurgedNextBatch(link)
         && (failed == null
             || failed.afterTxid() != receivedTxid
-            || clock.hasElapsed(failed.sentNanos(), environment.options().leaseTimeout()));
+            || clock.hasElapsed(
+                failed.sentNanos(), environment.options().getResponseTimeoutNanos()));
   }
 
   /** Stops if the next batch is purged on one server and known to be on no reachable one. */
   private void checkPurged() {
     long purgedTxid = Long.MAX_VALUE;
     for (ServerLink link : links.getOpenLinks()) {
-      if (link.getStatus().purgedTxid() > receivedTxid && !isOutdated(link)) {
+      if (hasPurgedNextBatch(link) && !isOutdated(link)) {
         purgedTxid = Math.min(purgedTxid, link.getStatus().purgedTxid());
       } else if (mayHoldNextBatch(link) && link.getCommitTxid() > receivedTxid) {
         return;

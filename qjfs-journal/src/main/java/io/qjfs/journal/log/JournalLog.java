@@ -1,5 +1,6 @@
 package io.qjfs.journal.log;
 
+import io.qjfs.common.Epochs;
 import io.qjfs.journal.JournalCounters;
 import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.JournalOptions;
@@ -8,6 +9,7 @@ import io.qjfs.journal.protocol.BatchCache;
 import io.qjfs.journal.protocol.EpochHistory;
 import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.journal.protocol.LogPosition;
+import io.qjfs.journal.protocol.Supersessions;
 import io.qjfs.journal.storage.LogFiles;
 import io.qjfs.journal.storage.PersistentState;
 import io.qjfs.journal.storage.RollbackCopies;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +49,7 @@ public final class JournalLog {
   private @Nullable JournalIdentity identity;
   private long promisedEpoch;
   private long syncedPromisedEpoch;
+  private Supersessions supersessions;
   private boolean dataLost;
   private EpochHistory history;
   private long purgedTxid;
@@ -73,6 +77,7 @@ public final class JournalLog {
 
     PersistentState state = recovered.state();
     identity = state.identity();
+    supersessions = state.supersessions();
     dataLost = state.dataLost();
     history = state.history();
     purgedTxid = state.purgedTxid();
@@ -95,8 +100,25 @@ public final class JournalLog {
       queue.submitWrite(_ -> {}, onDurable);
     } else {
       promisedEpoch = epoch;
+      supersessions = supersessions.withIncarnation(Epochs.getIncarnation(epoch));
       persistState(onDurable);
     }
+  }
+
+  /**
+   * Persists a writer's supersessions in both state files. Must follow the truncation to a prefix
+   * of its log, or an abandoned log would appear to supersede the current one.
+   */
+  public void adoptSupersessions(Supersessions writer, Runnable onDurable) {
+    // The writer knows every completed admission of its lineage.
+    var adopted =
+        new Supersessions(supersessions.mergeWith(writer).incarnations(), writer.admissions());
+    if (!adopted.equals(supersessions)) {
+      supersessions = adopted;
+      refreshState();
+      refreshState();
+    }
+    queue.submitWrite(_ -> {}, onDurable);
   }
 
   /** Persists the identity in both state files, so that damage to one cannot remove it. */
@@ -183,6 +205,8 @@ public final class JournalLog {
         files -> files.saveSegments(affected, becomesEmpty ? 0 : txid, epoch), () -> {});
     repairer.handlePurge(List.copyOf(becomesEmpty ? segments : segments.tailSet(txid, false)));
     if (becomesEmpty) {
+      // A purged segment whose deletion failed would be above the lowered purge point.
+      queue.submitWrite(files -> files.deleteSegmentsExcept(affected), () -> {});
       segments.clear();
       purgedTxid = txid;
       history = EpochHistory.startAt(end);
@@ -255,6 +279,28 @@ public final class JournalLog {
     }
   }
 
+  /**
+   * Undoes any purge beyond {@code txid}. The missing batches are repaired like a damaged segment.
+   *
+   * @param writerHistory that of a log which contains this one
+   */
+  public void lowerPurgePoint(long txid, EpochHistory writerHistory) {
+    if (txid >= purgedTxid) {
+      return;
+    }
+    generation++;
+    purgedTxid = txid;
+    history = writerHistory.selectRange(txid, lastTxid);
+    Set<Long> retained = Set.copyOf(segments);
+    queue.submitWrite(files -> files.deleteSegmentsExcept(retained), () -> {});
+    if (segments.floor(txid + 1) == null) {
+      segments.add(txid + 1);
+    }
+    repairer.handlePurge(List.of());
+    // The read reports the damage. An earlier repair would race with the deletion.
+    persistState(() -> readBatches(txid, finalTxid, 1, _ -> {}));
+  }
+
   private void movePurgePoint(long txid, Runnable onDurable) {
     List<Long> removed = new ArrayList<>();
     while (!segments.isEmpty() && getSegmentRange(segments.first()).lastTxid() <= txid) {
@@ -287,7 +333,8 @@ public final class JournalLog {
   private void persistState(Runnable onDurable) {
     EpochHistory finalHistory = history.selectRange(purgedTxid, finalTxid);
     var state =
-        new PersistentState(identity, promisedEpoch, dataLost, purgedTxid, finalTxid, finalHistory);
+        new PersistentState(
+            identity, promisedEpoch, dataLost, purgedTxid, finalTxid, finalHistory, supersessions);
     queue.submitWrite(
         files -> files.writeState(state),
         () -> {
@@ -392,6 +439,10 @@ public final class JournalLog {
   /** Returns the identity of the first writer, or null if there has been none. */
   public @Nullable JournalIdentity getIdentity() {
     return identity;
+  }
+
+  public Supersessions getSupersessions() {
+    return supersessions;
   }
 
   public long getPromisedEpoch() {

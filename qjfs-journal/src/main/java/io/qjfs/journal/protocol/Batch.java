@@ -1,6 +1,5 @@
 package io.qjfs.journal.protocol;
 
-import io.qjfs.journal.JournalClient;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
@@ -23,6 +22,8 @@ public final class Batch {
   /** Bytes before the payload. */
   public static final int HEADER_BYTES = 28;
 
+  public static final int MAX_PAYLOAD_BYTES = 16 << 20;
+
   private static final int LENGTH_OFFSET = 4;
   private static final int EPOCH_OFFSET = 8;
   private static final int FIRST_TXID_OFFSET = 16;
@@ -44,7 +45,7 @@ public final class Batch {
   /** Encodes the remaining bytes of {@code payload}, without changing its position. */
   public static Batch encode(long epoch, long firstTxid, int editCount, ByteBuffer payload) {
     int length = payload.remaining();
-    if (editCount < 1 || length > JournalClient.MAX_PAYLOAD_BYTES) {
+    if (editCount < 1 || length > MAX_PAYLOAD_BYTES) {
       throw new IllegalArgumentException(
           "Invalid batch: editCount=%d, payloadBytes=%d".formatted(editCount, length));
     }
@@ -62,7 +63,7 @@ public final class Batch {
       return -1;
     }
     int length = input.getInt(input.position() + LENGTH_OFFSET);
-    return length < 0 || length > JournalClient.MAX_PAYLOAD_BYTES ? -1 : HEADER_BYTES + length;
+    return length < 0 || length > MAX_PAYLOAD_BYTES ? -1 : HEADER_BYTES + length;
   }
 
   /** Consumes one batch, or returns null and consumes nothing if it is incomplete or damaged. */

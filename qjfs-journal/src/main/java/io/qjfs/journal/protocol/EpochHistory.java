@@ -1,10 +1,8 @@
 package io.qjfs.journal.protocol;
 
 import io.netty.buffer.ByteBuf;
-import io.qjfs.common.Epochs;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The epochs of a log from its purge point on. Never empty; the last epoch has no upper bound.
@@ -45,17 +43,6 @@ public record EpochHistory(List<EpochStart> entries) {
   /** Returns the position of {@code txid}, which must be at least {@link #getFirstTxid}. */
   public LogPosition getPositionAt(long txid) {
     return new LogPosition(entries.get(findIndex(txid)).epoch(), txid);
-  }
-
-  /** Returns the first known position in an incarnation above {@code incarnation}, or null. */
-  public @Nullable LogPosition findRollbackAfter(long incarnation) {
-    LogPosition rollback = null;
-    for (int index = entries.size() - 1;
-        index >= 0 && Epochs.getIncarnation(entries.get(index).epoch()) > incarnation;
-        index--) {
-      rollback = new LogPosition(entries.get(index).epoch(), entries.get(index).firstTxid());
-    }
-    return rollback;
   }
 
   /** Returns the history after {@code batch} is appended to the log. */

@@ -24,8 +24,10 @@ public record LogPosition(long epoch, long txid) implements Comparable<LogPositi
     return compareTo(end) > 0 || (getIncarnation() == end.getIncarnation() && txid > end.txid);
   }
 
-  /** Returns whether the record at {@code committed} shows that this position was rolled back. */
-  public boolean isRolledBackBy(LogPosition committed) {
-    return getIncarnation() < committed.getIncarnation() && txid >= committed.txid;
+  /** Compares epochs. A backup or an old checkpoint has the epoch 0 for any of incarnation 0. */
+  public boolean matchesEpoch(long otherEpoch) {
+    return epoch == otherEpoch
+        || (Math.min(epoch, otherEpoch) == 0
+            && getIncarnation() == Epochs.getIncarnation(otherEpoch));
   }
 }

@@ -1,10 +1,8 @@
 package io.qjfs.journal.protocol;
 
-import io.qjfs.journal.JournalServerStatus;
-import io.qjfs.journal.PeerReport;
 import java.util.List;
 
-/** The journal protocol. docs/journal-protocol.md describes the exchanges. */
+/** The journal protocol. docs/internals/journal-protocol.md describes the exchanges. */
 public sealed interface Message {
 
   /** A request that is valid only on the connection that holds {@code epoch}. */
@@ -63,8 +61,14 @@ public sealed interface Message {
   /** Answers a {@link Confirm} from memory. */
   record Confirmed(long epoch, long round, boolean voter) implements WriterReply {}
 
-  /** Opens the stream of a writer that has won {@code epoch}. Answered by {@link Synced}. */
-  record OpenStream(long epoch, EpochHistory history) implements Message {}
+  /**
+   * Opens the stream of a writer that has won {@code epoch}. Answered by {@link Synced}.
+   *
+   * @param purgedTxid the highest purge point that the writer's checkpoints cover
+   * @param supersessions those of the claim quorum, and the writer's own admissions
+   */
+  record OpenStream(long epoch, EpochHistory history, long purgedTxid, Supersessions supersessions)
+      implements Message {}
 
   /** Appends the next batch, and announces the commit txid. */
   record Append(long epoch, long commitTxid, Batch batch) implements WriterRequest {}
@@ -72,6 +76,17 @@ public sealed interface Message {
   /** The server's log equals the writer's through {@code syncedTxid} and is durable. */
   record Synced(long epoch, long syncedTxid, long purgedTxid, boolean voter)
       implements WriterReply {}
+
+  /**
+   * Asks the server to persist the writer's admissions, the latest of which is {@code sequence}.
+   */
+  record StoreAdmissions(long epoch, long sequence, Supersessions supersessions)
+      implements WriterRequest {}
+
+  /**
+   * Answers {@link StoreAdmissions} after the sync. Like {@link Confirmed}, it confirms the epoch.
+   */
+  record AdmissionsStored(long epoch, long sequence, boolean voter) implements WriterReply {}
 
   /** Lets a recovering server vote once it has synced the writer's log through {@code txid}. */
   record Admit(long epoch, long txid) implements WriterRequest {}
@@ -95,10 +110,10 @@ public sealed interface Message {
   record Release(long epoch, long commitTxid, String successorId) implements WriterRequest {}
 
   /** Lets the server push a bounded run of {@link Edits}, once it has committed batches. */
-  record Tail(long afterTxid, long incarnation) implements Message {}
+  record Tail(LogPosition state) implements Message {}
 
-  /** Answers a {@link Tail} from a state that the committed record at {@code rollback} replaces. */
-  record RolledBack(LogPosition rollback) implements Message {}
+  /** Answers a {@link Tail} from a state that is no prefix of the committed log. */
+  record RolledBack(Rollback rollback) implements Message {}
 
   /**
    * Committed batches after {@code afterTxid}; empty if they are purged or damaged.

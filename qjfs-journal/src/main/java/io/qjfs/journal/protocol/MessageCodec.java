@@ -1,9 +1,6 @@
 package io.qjfs.journal.protocol;
 
 import io.netty.buffer.ByteBuf;
-import io.qjfs.journal.JournalClient;
-import io.qjfs.journal.JournalServerStatus;
-import io.qjfs.journal.PeerReport;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -18,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MessageCodec {
   /** Largest encoded message: a full read plus the largest batch fit with room to spare. */
-  public static final int MAX_MESSAGE_BYTES = 2 * JournalClient.MAX_PAYLOAD_BYTES;
+  public static final int MAX_MESSAGE_BYTES = 2 * Batch.MAX_PAYLOAD_BYTES;
 
   /** Releases 0.1.0 and 0.2.0: no identity in {@link Message.Hello}, and no answer to it. */
   private static final int LEGACY_VERSION = 1;
@@ -44,14 +41,17 @@ public final class MessageCodec {
   private static final int REPAIR_NEEDED = 16;
   private static final int REPAIR = 17;
   private static final int RELEASE = 18;
-  private static final int TAIL = 19;
+  private static final int LEGACY_TAIL = 19;
   private static final int EDITS = 20;
   private static final int IDENTITY = 40;
+  private static final int TAIL = 41;
+  private static final int STORE_ADMISSIONS = 42;
+  private static final int ADMISSIONS_STORED = 43;
 
   // Sent only after a rollback, so a server that predates incarnations stops instead of
   // misapplying.
   private static final int INCARNATION_PROBE = 45;
-  private static final int INCARNATION_TAIL = 46;
+
   private static final int ROLLED_BACK = 47;
   private static final int PUBLISH = 50;
   private static final int PUBLISHED = 51;
@@ -70,7 +70,11 @@ public final class MessageCodec {
       }
       case Message.Identity notice -> notice.identity().encode(output.writeByte(IDENTITY));
       case Message.Probe probe -> {
-        writeType(output, PROBE, INCARNATION_PROBE, probe.incarnation());
+        if (probe.incarnation() == 0) {
+          output.writeByte(PROBE);
+        } else {
+          output.writeByte(INCARNATION_PROBE).writeLong(probe.incarnation());
+        }
         output.writeLong(probe.probeId()).writeBoolean(probe.eligible());
         output.writeLong(probe.appliedTxid()).writeBoolean(probe.hasRetriedCalls());
         output.writeLong(probe.purgeTxid());
@@ -78,11 +82,13 @@ public final class MessageCodec {
       case Message.Status status -> {
         output.writeByte(STATUS).writeLong(status.probeId()).writeLong(status.holderSilenceNanos());
         writeServerStatus(output, status.server());
+        status.server().supersessions().encode(output);
       }
       case Message.NewEpoch request -> output.writeByte(NEW_EPOCH).writeLong(request.epoch());
       case Message.Promise promise -> {
         writeServerStatus(output.writeByte(PROMISE).writeLong(promise.epoch()), promise.server());
         promise.history().encode(output);
+        promise.server().supersessions().encode(output);
       }
       case Message.Rejected rejected -> output.writeByte(REJECTED).writeLong(rejected.epoch());
       case Message.Confirm confirm -> {
@@ -93,8 +99,10 @@ public final class MessageCodec {
         output.writeByte(CONFIRMED).writeLong(confirmed.epoch());
         output.writeLong(confirmed.round()).writeBoolean(confirmed.voter());
       }
-      case Message.OpenStream open ->
-          open.history().encode(output.writeByte(OPEN_STREAM).writeLong(open.epoch()));
+      case Message.OpenStream open -> {
+        open.history().encode(output.writeByte(OPEN_STREAM).writeLong(open.epoch()));
+        open.supersessions().encode(output.writeLong(open.purgedTxid()));
+      }
       case Message.Append append -> {
         output.writeByte(APPEND).writeLong(append.epoch()).writeLong(append.commitTxid());
         output.writeBytes(append.batch().getEncoding());
@@ -102,6 +110,18 @@ public final class MessageCodec {
       case Message.Synced synced -> {
         output.writeByte(SYNCED).writeLong(synced.epoch()).writeLong(synced.syncedTxid());
         output.writeLong(synced.purgedTxid()).writeBoolean(synced.voter());
+      }
+      case Message.StoreAdmissions store ->
+          store
+              .supersessions()
+              .encode(
+                  output
+                      .writeByte(STORE_ADMISSIONS)
+                      .writeLong(store.epoch())
+                      .writeLong(store.sequence()));
+      case Message.AdmissionsStored stored -> {
+        output.writeByte(ADMISSIONS_STORED).writeLong(stored.epoch());
+        output.writeLong(stored.sequence()).writeBoolean(stored.voter());
       }
       case Message.Admit admit ->
           output.writeByte(ADMIT).writeLong(admit.epoch()).writeLong(admit.txid());
@@ -130,22 +150,14 @@ public final class MessageCodec {
         output.writeLong(published.commitTxid()).writeShort(published.reports().size());
         published.reports().forEach(report -> writeReport(output, report));
       }
-      case Message.Tail tail ->
-          writeType(output, TAIL, INCARNATION_TAIL, tail.incarnation()).writeLong(tail.afterTxid());
-      case Message.RolledBack(LogPosition rollback) ->
-          output.writeByte(ROLLED_BACK).writeLong(rollback.epoch()).writeLong(rollback.txid());
+      case Message.Tail(LogPosition state) ->
+          output.writeByte(TAIL).writeLong(state.epoch()).writeLong(state.txid());
+      case Message.RolledBack(Rollback rollback) -> rollback.encode(output.writeByte(ROLLED_BACK));
       case Message.Edits edits -> {
         output.writeByte(EDITS).writeLong(edits.afterTxid()).writeLong(edits.commitTxid());
         writeBatches(output.writeBoolean(edits.continued()), edits.batches());
       }
     }
-  }
-
-  private static ByteBuf writeType(
-      ByteBuf output, int type, int incarnationType, long incarnation) {
-    return incarnation == 0
-        ? output.writeByte(type)
-        : output.writeByte(incarnationType).writeLong(incarnation);
   }
 
   /**
@@ -174,20 +186,32 @@ public final class MessageCodec {
       case PROBE -> readProbe(input, 0);
       case INCARNATION_PROBE -> readProbe(input, input.readLong());
       case STATUS ->
-          new Message.Status(input.readLong(), input.readLong(), readServerStatus(input));
+          new Message.Status(
+              input.readLong(),
+              input.readLong(),
+              readServerStatus(input).withSupersessions(Supersessions.decode(input)));
       case NEW_EPOCH -> new Message.NewEpoch(input.readLong());
-      case PROMISE ->
-          new Message.Promise(
-              input.readLong(), readServerStatus(input), EpochHistory.decode(input));
+      case PROMISE -> readPromise(input);
       case REJECTED -> new Message.Rejected(input.readLong());
       case CONFIRM -> new Message.Confirm(input.readLong(), input.readLong(), input.readLong());
       case CONFIRMED ->
           new Message.Confirmed(input.readLong(), input.readLong(), input.readBoolean());
-      case OPEN_STREAM -> new Message.OpenStream(input.readLong(), EpochHistory.decode(input));
+      case OPEN_STREAM ->
+          new Message.OpenStream(
+              input.readLong(),
+              EpochHistory.decode(input),
+              // Version 1 ends here.
+              input.isReadable() ? input.readLong() : Long.MAX_VALUE,
+              Supersessions.decode(input));
       case APPEND -> new Message.Append(input.readLong(), input.readLong(), readBatch(input));
       case SYNCED ->
           new Message.Synced(
               input.readLong(), input.readLong(), input.readLong(), input.readBoolean());
+      case STORE_ADMISSIONS ->
+          new Message.StoreAdmissions(
+              input.readLong(), input.readLong(), Supersessions.decode(input));
+      case ADMISSIONS_STORED ->
+          new Message.AdmissionsStored(input.readLong(), input.readLong(), input.readBoolean());
       case ADMIT -> new Message.Admit(input.readLong(), input.readLong());
       case SKIP_TO ->
           new Message.SkipTo(input.readLong(), new LogPosition(input.readLong(), input.readLong()));
@@ -200,10 +224,9 @@ public final class MessageCodec {
       case PUBLISHED ->
           new Message.Published(
               input.readLong(), input.readLong(), readList(input, MessageCodec::readReport));
-      case TAIL -> readTail(input, 0);
-      case INCARNATION_TAIL -> readTail(input, input.readLong());
-      case ROLLED_BACK ->
-          new Message.RolledBack(new LogPosition(input.readLong(), input.readLong()));
+      case LEGACY_TAIL -> new Message.Tail(new LogPosition(0, input.readLong()));
+      case TAIL -> new Message.Tail(new LogPosition(input.readLong(), input.readLong()));
+      case ROLLED_BACK -> new Message.RolledBack(Rollback.decode(input));
       case EDITS ->
           new Message.Edits(
               input.readLong(), input.readLong(), input.readBoolean(), readBatches(input));
@@ -221,8 +244,12 @@ public final class MessageCodec {
         incarnation);
   }
 
-  private static Message readTail(ByteBuf input, long incarnation) {
-    return new Message.Tail(input.readLong(), incarnation);
+  private static Message readPromise(ByteBuf input) {
+    long epoch = input.readLong();
+    JournalServerStatus server = readServerStatus(input);
+    EpochHistory history = EpochHistory.decode(input);
+    return new Message.Promise(
+        epoch, server.withSupersessions(Supersessions.decode(input)), history);
   }
 
   private static Message readHello(ByteBuf input) {
@@ -266,7 +293,8 @@ public final class MessageCodec {
         input.readInt(),
         input.readLong(),
         readOptionalString(input),
-        readList(input, MessageCodec::readStandby));
+        readList(input, MessageCodec::readStandby),
+        Supersessions.NONE);
   }
 
   private static JournalServerStatus.Standby readStandby(ByteBuf input) {
@@ -276,7 +304,8 @@ public final class MessageCodec {
 
   private static void writeReport(ByteBuf output, PeerReport report) {
     writeString(output, report.id());
-    output.writeBoolean(report.isPreferred()).writeLong(report.roundTripNanos());
+    output.writeBoolean(report.isPreferred()).writeBoolean(report.servesReads());
+    output.writeLong(report.roundTripNanos());
     output.writeShort(report.values().size());
     report.values().forEach(output::writeLong);
   }
@@ -285,12 +314,13 @@ public final class MessageCodec {
     return new PeerReport(
         readString(input),
         input.readBoolean(),
+        input.readBoolean(),
         input.readLong(),
         readList(input, ByteBuf::readLong));
   }
 
   /** Reads an unsigned 16-bit count and that many elements. */
-  private static <T> List<T> readList(ByteBuf input, Function<ByteBuf, T> elementReader) {
+  static <T> List<T> readList(ByteBuf input, Function<ByteBuf, T> elementReader) {
     List<T> elements = new ArrayList<>();
     for (int remaining = input.readUnsignedShort(); remaining > 0; remaining--) {
       elements.add(elementReader.apply(input));

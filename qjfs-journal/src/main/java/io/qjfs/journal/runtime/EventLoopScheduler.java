@@ -26,7 +26,12 @@ final class EventLoopScheduler implements Scheduler {
   private volatile boolean failed;
 
   EventLoopScheduler(String threadName, Consumer<Throwable> fatalErrorHandler) {
-    this.group = Transport.newPollingEventLoopGroup(threadName, 1);
+    this(Transport.newEventLoopGroup(threadName, 1), fatalErrorHandler);
+  }
+
+  /** {@code group} has one event loop. */
+  EventLoopScheduler(EventLoopGroup group, Consumer<Throwable> fatalErrorHandler) {
+    this.group = group;
     this.eventLoop = group.next();
     this.fatalErrorHandler = fatalErrorHandler;
   }

@@ -1,5 +1,6 @@
 package io.qjfs.journal.runtime;
 
+import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.qjfs.journal.JournalBinding;
 import io.qjfs.journal.JournalClient;
@@ -14,8 +15,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
-/** Runs a {@link JournalClient} and its sockets on one thread. */
+/** Runs a {@link JournalClient} and its sockets on one event loop. */
 public final class JournalClientRuntime implements AutoCloseable {
   private final EventLoopScheduler scheduler;
   private final QuorumJournalClient client;
@@ -23,9 +25,11 @@ public final class JournalClientRuntime implements AutoCloseable {
   /**
    * Starts to connect. The listener is not called before {@link JournalClient#start}.
    *
+   * @param eventLoop a group of one loop, which {@link #close} shuts down
    * @param fatalErrorHandler receives a violated invariant, after which the client does nothing
    */
   public JournalClientRuntime(
+      EventLoopGroup eventLoop,
       JournalBinding binding,
       String clientId,
       List<JournalEndpoint> servers,
@@ -33,20 +37,34 @@ public final class JournalClientRuntime implements AutoCloseable {
       JournalOptions options,
       JournalListener listener,
       Consumer<Throwable> fatalErrorHandler) {
-    scheduler = new EventLoopScheduler("journal-client", fatalErrorHandler);
-    Connector connector =
-        new NettyConnector(scheduler, servers, sslContext, options.confirmTimeout());
+    this(
+        binding,
+        clientId,
+        servers.stream().map(JournalEndpoint::id).toList(),
+        new EventLoopScheduler(eventLoop, fatalErrorHandler),
+        scheduler -> new NettyConnector(scheduler, servers, sslContext, options.confirmTimeout()),
+        options,
+        listener);
+  }
+
+  JournalClientRuntime(
+      JournalBinding binding,
+      String clientId,
+      List<String> serverIds,
+      EventLoopScheduler scheduler,
+      Function<EventLoopScheduler, Connector> connectorFactory,
+      JournalOptions options,
+      JournalListener listener) {
+    this.scheduler = scheduler;
     var environment =
         new ClientEnvironment(
             scheduler,
-            connector,
+            connectorFactory.apply(scheduler),
             new SplittableRandom(new SecureRandom().nextLong()),
             options,
             new JournalCounters());
-    List<String> serverIds = servers.stream().map(JournalEndpoint::id).toList();
     client = new QuorumJournalClient(binding, clientId, serverIds, environment, listener);
     scheduler.execute(client::connectServers);
-    scheduler.createWorker("journal-warmup").execute(TakeoverWarmup::runTakeovers);
   }
 
   /** Returns the client, which may be called only on {@link #getExecutor}. */

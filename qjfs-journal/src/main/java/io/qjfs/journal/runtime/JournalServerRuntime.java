@@ -4,18 +4,22 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.qjfs.common.ThreadScheduling;
+import io.qjfs.common.net.EvictableConnections;
 import io.qjfs.common.net.Transport;
 import io.qjfs.journal.JournalCounters;
 import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.JournalMember;
 import io.qjfs.journal.JournalOptions;
-import io.qjfs.journal.JournalServerStatus;
+import io.qjfs.journal.LeaseEnd;
+import io.qjfs.journal.LeaseSilences;
 import io.qjfs.journal.io.Disk;
 import io.qjfs.journal.io.DiskExecutors;
-import io.qjfs.journal.io.MarkStore;
+import io.qjfs.journal.io.DurabilityStore;
 import io.qjfs.journal.log.LogEnvironment;
 import io.qjfs.journal.protocol.JournalIdentity;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.server.JournalServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -26,16 +30,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link JournalServer}: one event loop, three disk threads and a TLS port. Thread-safe. */
 public final class JournalServerRuntime implements AutoCloseable {
+  /** Unauthenticated connections must not use up the memory or the descriptors of the log. */
+  private static final int MAX_HANDSHAKE_COUNT = 256;
+
   private record Snapshot(
       @Nullable JournalServerStatus status,
       @Nullable JournalIdentity identity,
       @Nullable String diskError,
       Map<JournalEvent, Long> eventCounts,
-      long maxLeaseSilenceNanos) {}
+      LeaseSilences leaseSilences) {}
 
   private final EventLoopScheduler scheduler;
   private final JournalServer server;
   private final LogEnvironment environment;
+  private final JournalCounters counters;
+  private final EvictableConnections<Channel> handshakes = new EvictableConnections<>();
   private volatile Snapshot snapshot;
 
   private JournalServerRuntime(
@@ -43,7 +52,9 @@ public final class JournalServerRuntime implements AutoCloseable {
     this.scheduler = scheduler;
     this.server = server;
     this.environment = environment;
-    this.snapshot = new Snapshot(null, null, null, environment.counters().getCounts(), 0);
+    this.counters = environment.counters();
+    this.snapshot =
+        new Snapshot(null, null, null, environment.counters().getCounts(), LeaseSilences.NONE);
   }
 
   /**
@@ -63,8 +74,9 @@ public final class JournalServerRuntime implements AutoCloseable {
       Consumer<Throwable> fatalErrorHandler)
       throws IOException {
     Disk disk = DirectoryDisk.create(directory);
-    MarkStore markStore =
-        MappedMarkStore.open(getMarkFile(markDirectory, member.clusterId(), member.serverId()));
+    DurabilityStore durabilityStore =
+        MappedDurabilityStore.open(
+            getMarkFile(markDirectory, member.clusterId(), member.serverId()));
     EventLoopScheduler scheduler = new EventLoopScheduler("journal-server", fatalErrorHandler);
     var executors =
         new DiskExecutors(
@@ -74,7 +86,7 @@ public final class JournalServerRuntime implements AutoCloseable {
     executors.writer().execute(ThreadScheduling::setLowLatencyPolicy);
     var environment =
         new LogEnvironment(scheduler, disk, executors, options, new JournalCounters());
-    JournalServer server = new JournalServer(member, environment, markStore);
+    JournalServer server = new JournalServer(member, environment, durabilityStore);
     JournalServerRuntime runtime = new JournalServerRuntime(scheduler, server, environment);
     runtime.bindPort(bindAddress, sslContext);
     scheduler.execute(server::start);
@@ -90,6 +102,7 @@ public final class JournalServerRuntime implements AutoCloseable {
                   @Override
                   protected void initChannel(Channel channel) {
                     new NettyConnection(scheduler, server).initializeChannel(channel, sslContext);
+                    limitHandshakes(channel);
                   }
                 })
             .bind(bindAddress)
@@ -103,6 +116,22 @@ public final class JournalServerRuntime implements AutoCloseable {
     }
   }
 
+  private void limitHandshakes(Channel channel) {
+    if (handshakes.getSize() >= MAX_HANDSHAKE_COUNT) {
+      // Closing from the first handler's context sends no TLS alert.
+      handshakes.removeNext().pipeline().firstContext().close();
+    }
+    handshakes.addConnection(
+        channel,
+        channel.remoteAddress() instanceof InetSocketAddress peer ? peer.getAddress() : channel);
+    channel
+        .pipeline()
+        .get(SslHandler.class)
+        .handshakeFuture()
+        .addListener(_ -> handshakes.removeConnection(channel));
+    channel.closeFuture().addListener(_ -> handshakes.removeConnection(channel));
+  }
+
   private void publishSnapshot() {
     snapshot =
         new Snapshot(
@@ -110,7 +139,7 @@ public final class JournalServerRuntime implements AutoCloseable {
             server.getIdentity(),
             server.getDiskError(),
             environment.counters().getCounts(),
-            environment.counters().getMaxLeaseSilenceNanos());
+            environment.counters().getLeaseSilences());
     scheduler.schedule(environment.options().getHeartbeatNanos(), this::publishSnapshot);
   }
 
@@ -134,11 +163,15 @@ public final class JournalServerRuntime implements AutoCloseable {
     return snapshot.eventCounts();
   }
 
-  public long getMaxLeaseSilenceNanos() {
-    return snapshot.maxLeaseSilenceNanos();
+  public LeaseSilences getLeaseSilences() {
+    return snapshot.leaseSilences();
   }
 
-  /** Returns the file in which a server keeps its mark. */
+  public @Nullable LeaseEnd getLastLeaseEnd() {
+    return counters.getLastLeaseEnd();
+  }
+
+  /** Returns the file in which a server keeps its durability record. */
   public static Path getMarkFile(Path markDirectory, String clusterId, String serverId) {
     return markDirectory.resolve("qjfs-%s-%s.mark".formatted(clusterId, serverId));
   }

@@ -2,16 +2,16 @@ package io.qjfs.journal.server;
 
 import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.JournalMember;
-import io.qjfs.journal.JournalServerStatus;
 import io.qjfs.journal.io.Connection;
 import io.qjfs.journal.io.ConnectionHandler;
 import io.qjfs.journal.io.DiskExecutors;
-import io.qjfs.journal.io.MarkStore;
+import io.qjfs.journal.io.DurabilityStore;
 import io.qjfs.journal.io.TickClock;
 import io.qjfs.journal.log.JournalLog;
 import io.qjfs.journal.log.LogEnvironment;
 import io.qjfs.journal.log.LogListener;
 import io.qjfs.journal.protocol.JournalIdentity;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.Message;
 import io.qjfs.journal.storage.LogFiles;
 import java.io.IOException;
@@ -35,14 +35,15 @@ public final class JournalServer implements ConnectionHandler, LogListener {
 
   private final JournalMember member;
   private final LogEnvironment environment;
-  private final MarkStore markStore;
+  private final DurabilityStore durabilityStore;
   private final TickClock clock;
   private State state = new Opening(null);
 
-  public JournalServer(JournalMember member, LogEnvironment environment, MarkStore markStore) {
+  public JournalServer(
+      JournalMember member, LogEnvironment environment, DurabilityStore durabilityStore) {
     this.member = member;
     this.environment = environment;
-    this.markStore = markStore;
+    this.durabilityStore = durabilityStore;
     this.clock = new TickClock(environment.scheduler(), environment.options().getTickNanos());
   }
 
@@ -74,7 +75,7 @@ public final class JournalServer implements ConnectionHandler, LogListener {
       LOG.warn("Removed a torn or damaged journal tail: lastTxid={}", log.getLastTxid());
       environment.counters().countEvent(JournalEvent.TORN_TAIL_TRUNCATED);
     }
-    VoterState voterState = new VoterState(log, markStore, environment.counters());
+    VoterState voterState = new VoterState(log, durabilityStore, environment.counters());
     state = new Serving(files, log, new LogService(member, log, voterState, clock, environment));
   }
 
@@ -98,7 +99,7 @@ public final class JournalServer implements ConnectionHandler, LogListener {
     environment
         .scheduler()
         .schedule(
-            environment.options().leaseTimeout().toNanos(),
+            environment.options().getResponseTimeoutNanos(),
             () ->
                 executors.background().execute(() -> executors.writer().execute(this::recoverLog)));
   }

@@ -1,20 +1,23 @@
 package io.qjfs.journal.server;
 
+import io.qjfs.common.Epochs;
+import io.qjfs.common.JournalId;
 import io.qjfs.journal.JournalCounters;
 import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.JournalMember;
 import io.qjfs.journal.JournalOptions;
-import io.qjfs.journal.JournalServerStatus;
-import io.qjfs.journal.PeerReport;
+import io.qjfs.journal.LeaseEnd;
 import io.qjfs.journal.io.Connection;
 import io.qjfs.journal.io.TickClock;
 import io.qjfs.journal.log.JournalLog;
 import io.qjfs.journal.log.LogEnvironment;
 import io.qjfs.journal.protocol.Batch;
-import io.qjfs.journal.protocol.EpochHistory;
 import io.qjfs.journal.protocol.JournalIdentity;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Message;
+import io.qjfs.journal.protocol.PeerReport;
+import io.qjfs.journal.protocol.Rollback;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -60,11 +63,11 @@ final class LogService {
     this.clock = clock;
     this.options = environment.options();
     this.counters = environment.counters();
-    this.lease = new Lease(clock, options.leaseTimeout());
+    this.lease = new Lease(clock, options, counters);
   }
 
   void addPeer(Connection connection, Message.Hello hello) {
-    Peer peer = new Peer(connection, hello.clientId(), clock.getNanos());
+    Peer peer = new Peer(connection, hello, clock.getNanos());
     if (peers.putIfAbsent(connection, peer) == null) {
       handleIdentity(peer, hello.identity());
     }
@@ -73,7 +76,7 @@ final class LogService {
   /** Answers also a refused client, so that it can report the reason. */
   private void handleIdentity(Peer peer, JournalIdentity client) {
     boolean accepted = identityGuard.acceptClient(peer.clientId, client);
-    if (!client.equals(JournalIdentity.LEGACY)) {
+    if (!peer.isLegacy) {
       peer.connection.send(new Message.Identity(getIdentity()));
     }
     if (accepted) {
@@ -95,10 +98,7 @@ final class LogService {
     }
     peer.lastMessageNanos = clock.getNanos();
     if (isWriter(peer)) {
-      if (lease.getHolderId() != null) {
-        counters.recordLeaseSilence(lease.getSilenceNanos());
-      }
-      lease.grantTo(peer.clientId);
+      lease.renewFor(peer.clientId);
     }
     switch (message) {
       case Message.WriterRequest request -> handleWriterRequest(peer, request);
@@ -126,14 +126,17 @@ final class LogService {
   }
 
   private boolean isSilent(Peer peer) {
-    return clock.hasElapsed(peer.lastMessageNanos, options.leaseTimeout());
+    return clock.hasElapsed(peer.lastMessageNanos, options.getResponseTimeoutNanos());
   }
 
   private void handleProbe(Peer peer, Message.Probe probe) {
     boolean eligibilityChanged = probe.eligible() != peer.lastProbe.eligible();
     peer.lastProbe = probe;
     // The checkpoints of another incarnation do not cover this log.
-    if (probe.incarnation() == log.getSyncedPosition().getIncarnation()) {
+    boolean coversLog = probe.incarnation() == log.getSyncedPosition().getIncarnation();
+    // A rollback reuses segment names, so a purge's deletions must not overlap it.
+    boolean isRollbackPending = Epochs.getIncarnation(log.getPromisedEpoch()) > probe.incarnation();
+    if (coversLog && !isRollbackPending) {
       log.purgeSegments(probe.purgeTxid());
     }
     sendStatus(eligibilityChanged ? peers.values() : List.of(peer));
@@ -148,8 +151,9 @@ final class LogService {
         peer,
         epoch,
         _ -> {
-          voterState.recordMark(log.getSyncedPosition());
-          peer.connection.send(new Message.Promise(epoch, getStatus(), log.getHistory()));
+          voterState.recordDurability(log.getSyncedPosition());
+          peer.connection.send(
+              new Message.Promise(epoch, peer.adaptStatus(getStatus()), log.getHistory()));
         });
   }
 
@@ -159,7 +163,9 @@ final class LogService {
       rejectEpoch(peer, request.epoch());
       return;
     }
-    if (!peer.journalId.hasNonce()) {
+    long logIncarnation = Epochs.getIncarnation(log.getHistory().entries().getLast().epoch());
+    if (!peer.journalId.hasNonce()
+        || request.supersessions().omitsIncarnation(logIncarnation, request.epoch())) {
       rejectMessage(peer, request);
       return;
     }
@@ -168,22 +174,24 @@ final class LogService {
       for (Peer other : List.copyOf(peers.values())) {
         if (!other.journalId.equals(peer.journalId)) {
           closePeer(other);
+        } else if (!other.journalId.equals(JournalId.LEGACY)) {
+          other.connection.send(new Message.Identity(getIdentity()));
         }
       }
     }
-    startSession(peer, request.epoch(), started -> openStream(started, request.history()));
+    startSession(peer, request.epoch(), started -> openStream(started, request));
   }
 
-  private void openStream(WriterSession started, EpochHistory writerHistory) {
+  private void openStream(WriterSession started, Message.OpenStream request) {
     if (!started.startsIncarnation()) {
-      started.openStream(writerHistory);
+      started.openStream(request);
       return;
     }
     // A pending repair or deletion must not affect a new segment with the same name.
     log.runAfterMaintenance(
         () -> {
           if (started.equals(session)) {
-            started.openStream(writerHistory);
+            started.openStream(request);
             started.reportProgress();
           }
         });
@@ -220,7 +228,8 @@ final class LogService {
       rejectMessage(peer, request);
     } else if (request instanceof Message.Release release) {
       session = null;
-      lease.grantTo(release.successorId());
+      lease.reserveFor(release.successorId());
+      recordLeaseEnd(peer, LeaseEnd.Reason.HANDOVER);
       sendStatus(peers.values());
     }
   }
@@ -239,15 +248,29 @@ final class LogService {
       if (tail == null) {
         continue;
       }
-      LogPosition rollback = log.getHistory().findRollbackAfter(tail.incarnation());
-      if (rollback != null && rollback.txid() <= Math.min(tail.afterTxid(), commitTxid)) {
+      Rollback rollback = findRollback(tail.state());
+      if (rollback != null) {
         peer.pendingTail = null;
         peer.connection.send(new Message.RolledBack(rollback));
-      } else if (tail.afterTxid() < commitTxid) {
+      } else if (tail.state().txid() < commitTxid) {
         peer.pendingTail = null;
-        sendEdits(peer.connection, tail.afterTxid(), commitTxid, MESSAGES_PER_TAIL_REQUEST);
+        sendEdits(peer.connection, tail.state().txid(), commitTxid, MESSAGES_PER_TAIL_REQUEST);
       }
     }
+  }
+
+  /** Returns null unless the committed log contradicts {@code state}. */
+  private @Nullable Rollback findRollback(LogPosition state) {
+    if (state.epoch() == log.getHistory().entries().getLast().epoch()
+        && log.getCommitTxid() <= state.txid()) {
+      return null;
+    }
+    long purgedTxid = log.getPurgedTxid();
+    long commitTxid = log.getCommitTxid();
+    var rollback =
+        new Rollback(
+            state, purgedTxid, commitTxid, log.getHistory().selectRange(purgedTxid, commitTxid));
+    return rollback.dropsPosition(state) ? rollback : null;
   }
 
   private void sendEdits(Connection connection, long afterTxid, long limitTxid, int messageLimit) {
@@ -275,9 +298,25 @@ final class LogService {
   }
 
   void handleTick() {
+    if (session != null && lease.checkMachine(session.peer.connection)) {
+      sendStatus(List.of(session.peer));
+    }
     if (lease.isExpired()) {
-      LOG.warn("The lease has expired: holderId={}", lease.getHolderId());
+      LOG.warn(
+          "The lease has expired: holderId={}, isMachineSilent={}",
+          lease.getHolderId(),
+          lease.isMachineSilent());
+      if (lease.isMachineSilent()) {
+        counters.countEvent(JournalEvent.HOLDER_MACHINE_SILENT);
+      }
       counters.countEvent(JournalEvent.LEASE_EXPIRED);
+      if (session != null) {
+        recordLeaseEnd(
+            session.peer,
+            lease.isMachineSilent()
+                ? LeaseEnd.Reason.MACHINE_SILENT
+                : LeaseEnd.Reason.PROCESS_SILENT);
+      }
       endLease();
     }
     long idleTimeoutNanos = IDLE_TIMEOUT_FACTOR * options.confirmTimeout().toNanos();
@@ -301,6 +340,9 @@ final class LogService {
     Peer peer = peers.remove(connection);
     if (peer != null && isWriter(peer)) {
       session = null;
+      if (lease.getHolderId() != null) {
+        recordLeaseEnd(peer, LeaseEnd.Reason.CONNECTION_CLOSED);
+      }
       endLease();
     }
   }
@@ -315,6 +357,13 @@ final class LogService {
     return session != null && session.peer.equals(peer);
   }
 
+  /** Ignores a failed candidate, which has written nothing. */
+  private void recordLeaseEnd(Peer writer, LeaseEnd.Reason reason) {
+    if (log.getSyncedPosition().epoch() == log.getPromisedEpoch()) {
+      counters.recordLeaseEnd(new LeaseEnd(log.getPromisedEpoch(), writer.clientId, reason));
+    }
+  }
+
   private void endLease() {
     lease.release();
     sendStatus(peers.values());
@@ -324,7 +373,8 @@ final class LogService {
     JournalServerStatus status = getStatus();
     for (Peer peer : recipients) {
       peer.connection.send(
-          new Message.Status(peer.lastProbe.probeId(), lease.getSilenceNanos(), status));
+          new Message.Status(
+              peer.lastProbe.probeId(), lease.getSilenceNanos(), peer.adaptStatus(status)));
     }
   }
 
@@ -350,6 +400,7 @@ final class LogService {
         log.getRepairer().getDamagedSegmentCount(),
         TimeUnit.NANOSECONDS.toMicros(log.getSyncLatencyNanos()),
         lease.getHolderId(),
-        List.copyOf(standbys));
+        List.copyOf(standbys),
+        log.getSupersessions());
   }
 }

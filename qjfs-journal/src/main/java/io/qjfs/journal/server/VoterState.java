@@ -2,7 +2,7 @@ package io.qjfs.journal.server;
 
 import io.qjfs.journal.JournalCounters;
 import io.qjfs.journal.JournalEvent;
-import io.qjfs.journal.io.MarkStore;
+import io.qjfs.journal.io.DurabilityStore;
 import io.qjfs.journal.log.JournalLog;
 import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.journal.protocol.LogPosition;
@@ -13,29 +13,29 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The rejoin rules. An old copy of a disk looks exactly like an intact one, so a server starts as
- * recovering. It votes if its mark proves that the disk holds everything that it has replied, or
- * once a writer admits it.
+ * recovering. It votes if its durability record proves that the disk holds everything that it has
+ * replied, or once a writer admits it.
  */
 final class VoterState {
   private static final Logger LOG = LoggerFactory.getLogger(VoterState.class);
 
   private final JournalLog log;
-  private final MarkStore markStore;
+  private final DurabilityStore durabilityStore;
   private final JournalCounters counters;
   private boolean voter;
   private boolean clearingDataLost;
 
-  VoterState(JournalLog log, MarkStore markStore, JournalCounters counters) {
+  VoterState(JournalLog log, DurabilityStore durabilityStore, JournalCounters counters) {
     this.log = log;
-    this.markStore = markStore;
+    this.durabilityStore = durabilityStore;
     this.counters = counters;
-    MarkStore.Mark mark = readOwnMark(log, markStore);
-    JournalEvent outcome = checkLocalProof(log, mark);
+    DurabilityStore.DurabilityRecord record = readOwnRecord(log, durabilityStore);
+    JournalEvent outcome = checkLocalProof(log, record);
     voter = outcome == JournalEvent.STARTED_AS_VOTER;
-    if (!voter && mark != null) {
-      // The mark outlives the write of dataLost, so a crash in between detects the loss again.
-      // That write precedes every append, so the log cannot reach the mark meanwhile.
-      log.setDataLost(true, markStore::deleteMark);
+    if (!voter && record != null) {
+      // The record outlives the write of dataLost, so a crash in between detects the loss again.
+      // That write precedes every append, so the log cannot reach the record meanwhile.
+      log.setDataLost(true, durabilityStore::deleteRecord);
     }
     counters.countEvent(outcome);
     LOG.info(
@@ -43,27 +43,32 @@ final class VoterState {
         outcome,
         log.getPromisedEpoch(),
         log.getSyncedPosition(),
-        mark);
+        record);
   }
 
-  /** The mark of another journal says nothing about this disk, even if the positions are equal. */
-  private static MarkStore.@Nullable Mark readOwnMark(JournalLog log, MarkStore markStore) {
-    MarkStore.Mark mark = markStore.readMark();
+  /**
+   * The durability record of another journal says nothing about this disk, even if the positions
+   * are equal.
+   */
+  private static DurabilityStore.@Nullable DurabilityRecord readOwnRecord(
+      JournalLog log, DurabilityStore durabilityStore) {
+    DurabilityStore.DurabilityRecord record = durabilityStore.readRecord();
     JournalIdentity identity = log.getIdentity();
     boolean isForeign =
-        mark != null && identity != null && mark.journalNonce() != identity.journalId().nonce();
-    return isForeign ? null : mark;
+        record != null && identity != null && record.journalNonce() != identity.journalId().nonce();
+    return isForeign ? null : record;
   }
 
-  private static JournalEvent checkLocalProof(JournalLog log, MarkStore.@Nullable Mark mark) {
+  private static JournalEvent checkLocalProof(
+      JournalLog log, DurabilityStore.@Nullable DurabilityRecord record) {
     if (log.isDataLost()) {
       return JournalEvent.STARTED_WITH_LOST_DATA;
     }
-    if (mark == null) {
+    if (record == null) {
       return JournalEvent.STARTED_WITHOUT_MARK;
     }
-    boolean promiseKept = log.getPromisedEpoch() >= mark.promisedEpoch();
-    return promiseKept && log.containsPosition(mark.position())
+    boolean promiseKept = log.getPromisedEpoch() >= record.promisedEpoch();
+    return promiseKept && log.containsPosition(record.position())
         ? JournalEvent.STARTED_AS_VOTER
         : JournalEvent.STARTED_BEHIND_MARK;
   }
@@ -87,11 +92,23 @@ final class VoterState {
     }
   }
 
+  /** Ends the vote, because another disk has been admitted under this server's ID. */
+  void revokeVote() {
+    if (isVoter()) {
+      LOG.warn("Another disk has replaced this one, which votes only after a new admission");
+      counters.countEvent(JournalEvent.VOTE_REVOKED);
+      durabilityStore.deleteRecord();
+      voter = false;
+    }
+  }
+
   /** Must precede every reply that reports the promise or the log, and every truncation. */
-  void recordMark(LogPosition position) {
+  void recordDurability(LogPosition position) {
     if (voter) {
       long journalNonce = Objects.requireNonNull(log.getIdentity()).journalId().nonce();
-      markStore.writeMark(new MarkStore.Mark(journalNonce, log.getSyncedPromisedEpoch(), position));
+      durabilityStore.writeRecord(
+          new DurabilityStore.DurabilityRecord(
+              journalNonce, log.getSyncedPromisedEpoch(), position));
     }
   }
 }

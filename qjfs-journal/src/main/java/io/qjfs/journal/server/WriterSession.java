@@ -8,6 +8,7 @@ import io.qjfs.journal.protocol.Batch;
 import io.qjfs.journal.protocol.EpochHistory;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Message;
+import io.qjfs.journal.protocol.Supersessions;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -46,17 +47,32 @@ final class WriterSession {
   }
 
   /** Truncates the records that contradict the writer's history. The log must be synced. */
-  void openStream(EpochHistory writerHistory) {
+  void openStream(Message.OpenStream request) {
+    EpochHistory writerHistory = request.history();
     long matchTxid = log.getHistory().findMatchTxid(log.getLastTxid(), writerHistory);
     if (startsIncarnation()) {
       rollBackAfter(matchTxid);
+      // The rollback may have dropped the checkpoint that permitted this server's purge.
+      log.lowerPurgePoint(request.purgedTxid(), writerHistory);
     } else if (matchTxid < 0 && log.getCommitTxid() < writerHistory.getFirstTxid()) {
       // The writer's history starts at a purge point beyond everything known to be committed here.
       truncateAfter(log.getCommitTxid());
     } else {
       truncateAfter(matchTxid);
     }
+    if (!peer.isLegacy) {
+      adoptSupersessions(request.supersessions(), () -> {});
+    }
     streaming = true;
+  }
+
+  private void adoptSupersessions(Supersessions writer, Runnable onDurable) {
+    if (!writer
+        .getAdmission(peer.serverId)
+        .equals(log.getSupersessions().getAdmission(peer.serverId))) {
+      voterState.revokeVote();
+    }
+    log.adoptSupersessions(writer, onDurable);
   }
 
   /** Returns whether a rollback separates this server's log from the writer's. */
@@ -70,7 +86,7 @@ final class WriterSession {
             ? LogPosition.ORIGIN
             : log.getHistory().getPositionAt(matchTxid);
     if (end.txid() < log.getLastTxid()) {
-      voterState.recordMark(end);
+      voterState.recordDurability(end);
       log.rollBackTo(end);
     }
   }
@@ -82,7 +98,7 @@ final class WriterSession {
               .formatted(epoch, matchTxid, log.getCommitTxid()));
     }
     if (matchTxid < log.getLastTxid()) {
-      voterState.recordMark(log.getHistory().getPositionAt(matchTxid));
+      voterState.recordDurability(log.getHistory().getPositionAt(matchTxid));
       log.truncateAfter(matchTxid);
     }
   }
@@ -106,6 +122,10 @@ final class WriterSession {
         }
         log.appendBatch(batch);
         log.advanceCommit(append.commitTxid());
+      }
+      case Message.StoreAdmissions store -> {
+        var reply = new Message.AdmissionsStored(epoch, store.sequence(), voterState.isVoter());
+        adoptSupersessions(store.supersessions(), () -> peer.connection.send(reply));
       }
       case Message.Admit admit -> {
         admissionTxid = admit.txid();
@@ -141,7 +161,7 @@ final class WriterSession {
         new Message.Synced(epoch, position.txid(), log.getPurgedTxid(), voterState.isVoter());
     if (!report.equals(lastReport)) {
       lastReport = report;
-      voterState.recordMark(position);
+      voterState.recordDurability(position);
       peer.connection.send(report);
     }
   }
@@ -152,7 +172,7 @@ final class WriterSession {
     if (streaming
         && repairTxid.isPresent()
         && (repairTxid.getAsLong() != requestedRepairTxid
-            || clock.hasElapsed(repairRequestNanos, options.leaseTimeout()))) {
+            || clock.hasElapsed(repairRequestNanos, options.getResponseTimeoutNanos()))) {
       requestedRepairTxid = repairTxid.getAsLong();
       repairRequestNanos = clock.getNanos();
       peer.connection.send(new Message.RepairNeeded(epoch, requestedRepairTxid));

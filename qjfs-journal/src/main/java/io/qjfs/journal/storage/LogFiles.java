@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -67,10 +68,9 @@ public final class LogFiles implements Closeable {
       segments.add(nextTxid);
       nextTxid = batches.getLast().getLastTxid() + 1;
     }
-    existing.removeAll(segments);
     disk.deleteFile(SegmentFormat.SPARE_NAME);
     disk.deleteFile(SegmentFormat.REPAIR_NAME);
-    deleteSegments(existing);
+    deleteSegmentsExcept(segments);
     return new Recovered(state, segments, batches, tailTruncated);
   }
 
@@ -127,6 +127,13 @@ public final class LogFiles implements Closeable {
       disk.deleteFile(SegmentFormat.getFileName(firstTxid));
     }
     disk.syncDirectory();
+  }
+
+  /** Deletes every segment that starts at none of {@code firstTxids}, durably. */
+  public void deleteSegmentsExcept(Set<Long> firstTxids) throws IOException {
+    NavigableSet<Long> others = SegmentFormat.listSegments(disk);
+    others.removeAll(firstTxids);
+    deleteSegments(others);
   }
 
   /** Keeps the segments that the writer of {@code epoch} rolls back to {@code lastTxid}. */

@@ -4,6 +4,7 @@ import io.qjfs.common.Epochs;
 import io.qjfs.journal.protocol.EpochHistory;
 import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.journal.protocol.LogPosition;
+import io.qjfs.journal.protocol.Supersessions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,12 +24,19 @@ public record PersistentState(
     boolean dataLost,
     long purgedTxid,
     long finalTxid,
-    EpochHistory history) {
+    EpochHistory history,
+    Supersessions supersessions) {
 
   /** Returns the state of an empty log that starts after {@code lastTxid}. */
   public static PersistentState createEmpty(long lastTxid, boolean dataLost) {
     return new PersistentState(
-        null, 0, dataLost, lastTxid, lastTxid, EpochHistory.startAt(new LogPosition(0, lastTxid)));
+        null,
+        0,
+        dataLost,
+        lastTxid,
+        lastTxid,
+        EpochHistory.startAt(new LogPosition(0, lastTxid)),
+        Supersessions.NONE);
   }
 
   /**
@@ -41,6 +49,7 @@ public record PersistentState(
         false,
         lastTxid,
         lastTxid,
-        EpochHistory.startAt(new LogPosition(0, lastTxid)));
+        EpochHistory.startAt(new LogPosition(0, lastTxid)),
+        Supersessions.NONE);
   }
 }

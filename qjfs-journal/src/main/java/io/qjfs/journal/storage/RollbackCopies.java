@@ -1,5 +1,6 @@
 package io.qjfs.journal.storage;
 
+import io.qjfs.common.DataDirectory;
 import io.qjfs.journal.io.Disk;
 import io.qjfs.journal.io.DiskFile;
 import java.io.IOException;
@@ -9,7 +10,7 @@ import java.util.NavigableSet;
 /** Keeps the segments that a rollback removes or shortens. Only an operator deletes the copies. */
 public final class RollbackCopies {
   /** Followed by the epoch of the writer that caused the rollback, and the segment's name. */
-  public static final String NAME_PREFIX = "before-rollback-";
+  public static final String NAME_PREFIX = DataDirectory.ROLLBACK_COPY_PREFIX;
 
   private static final String TEMPORARY_NAME = "rollback.tmp";
   private static final int BUFFER_BYTES = 1 << 20;

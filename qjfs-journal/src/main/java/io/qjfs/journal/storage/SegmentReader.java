@@ -10,7 +10,8 @@ import java.util.List;
 
 /**
  * Reads batches from segments. Confined to the reader executor. Segments have no index: a first
- * read scans from the start of the file, and the next one continues at a remembered offset.
+ * read scans from the start of the file, and the next or a repeated one starts at a remembered
+ * offset.
  */
 public final class SegmentReader {
   private static final int MAX_CURSORS = 32;
@@ -32,7 +33,7 @@ public final class SegmentReader {
    */
   public List<Batch> readBatches(SegmentRange range, int maxBytes, long generation)
       throws IOException {
-    Long offset = offsets.remove(new Cursor(range.segmentTxid(), range.afterTxid(), generation));
+    Long offset = offsets.get(new Cursor(range.segmentTxid(), range.afterTxid(), generation));
     try (DiskFile file = disk.openForReading(range.getFileName())) {
       SegmentScanner scanner = new SegmentScanner(file, offset == null ? 0 : offset);
       List<Batch> batches = new ArrayList<>();

@@ -8,6 +8,7 @@ import io.qjfs.journal.protocol.EpochHistory;
 import io.qjfs.journal.protocol.JournalFormatException;
 import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.journal.protocol.MessageCodec;
+import io.qjfs.journal.protocol.Supersessions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -97,6 +98,7 @@ public final class StateFile {
     content.writeLong(state.promisedEpoch()).writeBoolean(state.dataLost());
     content.writeLong(state.purgedTxid()).writeLong(state.finalTxid());
     state.history().encode(content);
+    state.supersessions().encode(content);
     int bodyBytes = content.writerIndex() - PREFIX_BYTES;
     content.setInt(0, computeChecksum(content, bodyBytes)).setInt(Integer.BYTES, bodyBytes);
     content.writeZero(Math.floorMod(-content.writerIndex(), PAGE_BYTES));
@@ -136,6 +138,7 @@ public final class StateFile {
         || checksum != computeChecksum(content, bodyBytes)) {
       return null;
     }
+    content.writerIndex(PREFIX_BYTES + bodyBytes);
     int formatVersion = content.readInt();
     if (formatVersion != FORMAT_VERSION && formatVersion != LEGACY_FORMAT_VERSION) {
       throw new JournalFormatException(
@@ -151,7 +154,8 @@ public final class StateFile {
             content.readBoolean(),
             content.readLong(),
             content.readLong(),
-            EpochHistory.decode(content)));
+            EpochHistory.decode(content),
+            Supersessions.decode(content)));
   }
 
   private static @Nullable JournalIdentity readIdentity(ByteBuf content, int formatVersion) {

@@ -7,8 +7,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.qjfs.common.JournalId;
-import io.qjfs.journal.JournalServerStatus;
-import io.qjfs.journal.PeerReport;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -22,7 +20,7 @@ class MessageCodecTest {
 
   private static final JournalIdentity IDENTITY =
       new JournalIdentity(new JournalId(1, 2, 3), List.of("jn1", "jn2"));
-  private static final PeerReport REPORT = new PeerReport("ns1", true, 1, List.of(2L, 3L));
+  private static final PeerReport REPORT = new PeerReport("ns1", true, false, 1, List.of(2L, 3L));
   private static final List<Message> SAMPLES =
       List.of(
           new Message.Hello("cluster", "jn1", "ns\u00e9", IDENTITY),
@@ -35,9 +33,14 @@ class MessageCodecTest {
           new Message.Rejected(1),
           new Message.Confirm(1, 2, 3),
           new Message.Confirmed(1, 2, true),
-          new Message.OpenStream(1, HISTORY),
+          new Message.OpenStream(1, HISTORY, 2, Supersessions.NONE),
           new Message.Append(1, 2, BATCH),
           new Message.Synced(1, 2, 3, true),
+          new Message.StoreAdmissions(
+              1,
+              2,
+              Supersessions.NONE.withIncarnation(3).withAdmission("jn1", new Admission(4, 5))),
+          new Message.AdmissionsStored(1, 2, true),
           new Message.Admit(1, 2),
           new Message.SkipTo(1, new LogPosition(2, 3)),
           new Message.Fetch(1, 2),
@@ -45,11 +48,10 @@ class MessageCodecTest {
           new Message.RepairNeeded(1, 2),
           new Message.Repair(1, List.of(BATCH)),
           new Message.Release(1, 2, "ns2"),
-          new Message.Tail(1, 0),
+          new Message.Tail(new LogPosition(1, 2)),
           new Message.Publish(1, REPORT),
           new Message.Published(1, 2, List.of(REPORT, REPORT)),
-          new Message.Tail(1, 2),
-          new Message.RolledBack(new LogPosition(1, 2)),
+          new Message.RolledBack(new Rollback(new LogPosition(1, 2), 30, 40, HISTORY)),
           new Message.Edits(1, 2, true, List.of(BATCH, BATCH)));
 
   private static JournalServerStatus createStatus(String leaseHolderId) {
@@ -65,7 +67,8 @@ class MessageCodecTest {
         7,
         8,
         leaseHolderId,
-        List.of(new JournalServerStatus.Standby("ns2", 9, true)));
+        List.of(new JournalServerStatus.Standby("ns2", 9, true)),
+        Supersessions.NONE);
   }
 
   private static byte[] encodeMessage(Message message) {

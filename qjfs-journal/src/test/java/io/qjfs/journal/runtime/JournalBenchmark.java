@@ -2,7 +2,7 @@ package io.qjfs.journal.runtime;
 
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalOptions;
-import io.qjfs.journal.JournalServerStatus;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;

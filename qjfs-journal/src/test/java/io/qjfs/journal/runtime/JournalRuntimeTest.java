@@ -6,15 +6,18 @@ import io.qjfs.common.tls.CertificateAuthority;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.JournalOptions;
-import io.qjfs.journal.JournalServerStatus;
+import io.qjfs.journal.protocol.Batch;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.storage.SegmentFormat;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -79,15 +82,15 @@ class JournalRuntimeTest {
     assertThat(standby.commitTxid).isGreaterThan(lastTxid);
     assertThat(standby.tailedBytes).isEqualTo(100L * EDIT_BYTES);
     standby.submit(client -> client.confirm(standby.activeEpoch, 7));
-    cluster.waitUntil(() -> standby.confirmedTicket == 7);
+    cluster.waitUntil(() -> standby.confirmedSequence == 7);
   }
 
   @Test
   void replicatesTheLargestBatch() throws IOException {
-    long txid = active.appendEdit(JournalClient.MAX_PAYLOAD_BYTES);
+    long txid = active.appendEdit(Batch.MAX_PAYLOAD_BYTES);
     cluster.waitUntil(() -> active.commitTxid == txid);
     RecordingClient standby = cluster.addClient("ns2");
-    cluster.waitUntil(() -> standby.tailedBytes == JournalClient.MAX_PAYLOAD_BYTES);
+    cluster.waitUntil(() -> standby.tailedBytes == Batch.MAX_PAYLOAD_BYTES);
   }
 
   @Test
@@ -188,5 +191,24 @@ class JournalRuntimeTest {
     cluster.waitUntil(() -> misconfigured.commitTxid == lastTxid);
     assertThat(misconfigured.call(JournalClient::getStatus).claimObstacle())
         .endsWith("unreachable: jn1, jn2");
+  }
+
+  @Test
+  void closesTheOldestUnauthenticatedConnectionAtTheLimit() throws IOException {
+    JournalEndpoint endpoint = cluster.endpoints.getFirst();
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (int index = 0; index < 300; index++) {
+        sockets.add(new Socket(endpoint.host(), endpoint.port()));
+      }
+      // Shorter than the timeout of the TLS handshake.
+      sockets.getFirst().setSoTimeout(8000);
+
+      assertThat(sockets.getFirst().getInputStream().read()).isEqualTo(-1);
+      cluster.stopServer(1);
+      commitEdits(active, 1);
+    } finally {
+      CloseHelper.quietCloseAll(sockets);
+    }
   }
 }

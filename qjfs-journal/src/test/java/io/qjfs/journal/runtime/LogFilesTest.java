@@ -7,6 +7,7 @@ import io.qjfs.common.JournalId;
 import io.qjfs.journal.io.Disk;
 import io.qjfs.journal.protocol.Batch;
 import io.qjfs.journal.protocol.JournalIdentity;
+import io.qjfs.journal.protocol.Supersessions;
 import io.qjfs.journal.storage.LogFiles;
 import io.qjfs.journal.storage.PersistentState;
 import io.qjfs.journal.storage.SegmentFormat;
@@ -107,7 +108,8 @@ class LogFilesTest {
             false,
             0,
             0,
-            older.history());
+            older.history(),
+            Supersessions.NONE);
     files.writeState(newer);
     for (int offset = 0; offset < 106; offset++) {
       assertThat(StateFile.readState(disk)).isEqualTo(newer);

@@ -1,11 +1,13 @@
 package io.qjfs.journal.runtime;
 
 import io.netty.handler.ssl.SslContext;
+import io.qjfs.common.net.Transport;
 import io.qjfs.journal.JournalBinding;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalListener;
 import io.qjfs.journal.protocol.Batch;
 import io.qjfs.journal.protocol.LogPosition;
+import io.qjfs.journal.protocol.Rollback;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +24,7 @@ final class RecordingClient implements JournalListener, AutoCloseable {
 
   volatile long activeEpoch;
   volatile long commitTxid;
-  volatile long confirmedTicket;
+  volatile long confirmedSequence;
   volatile long purgedTxid;
   volatile long tailedBytes;
   volatile LongConsumer commitObserver = _ -> {};
@@ -34,6 +36,7 @@ final class RecordingClient implements JournalListener, AutoCloseable {
       List<JournalEndpoint> targets) {
     runtime =
         new JournalClientRuntime(
+            Transport.newEventLoopGroup("journal-client", 1),
             new JournalBinding(cluster.clusterId, cluster.checkpointJournalId, _ -> {}),
             clientId,
             targets,
@@ -107,8 +110,8 @@ final class RecordingClient implements JournalListener, AutoCloseable {
   }
 
   @Override
-  public void onConfirm(long epoch, long ticket) {
-    confirmedTicket = ticket;
+  public void onConfirm(long epoch, long requestSequence) {
+    confirmedSequence = requestSequence;
   }
 
   @Override
@@ -120,7 +123,7 @@ final class RecordingClient implements JournalListener, AutoCloseable {
   public void onActiveSuspected(boolean suspected) {}
 
   @Override
-  public void onRolledBack(LogPosition rollback) {}
+  public void onRolledBack(Rollback rollback) {}
 
   @Override
   public void onEditsPurged(long txid) {

@@ -6,7 +6,7 @@ import io.qjfs.common.JournalId;
 import io.qjfs.common.tls.CertificateAuthority;
 import io.qjfs.journal.JournalMember;
 import io.qjfs.journal.JournalOptions;
-import io.qjfs.journal.JournalServerStatus;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -1,8 +1,8 @@
 package io.qjfs.namespace.attribute;
 
 import io.qjfs.namespace.attribute.AclEntry.EntryType;
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.RemoteError;
+import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.wire.RemoteError;
 import java.util.List;
 
 /**
@@ -15,7 +15,7 @@ public record Acl(int mode, List<AclEntry> entries) {
   public static final int MAX_ENTRIES_PER_SCOPE = 32;
 
   /** Returns whether the access ACL has more than the three entries of the mode. */
-  public boolean hasAccessEntries() {
+  boolean hasAccessEntries() {
     return !entries.isEmpty() && !entries.getFirst().isDefault();
   }
 
@@ -24,7 +24,7 @@ public record Acl(int mode, List<AclEntry> entries) {
   }
 
   /** Evaluates an ACL that {@link #hasAccessEntries} for a caller who is not the owner. */
-  public boolean grantsAccess(Caller caller, String owningGroup, int access) {
+  boolean grantsAccess(Caller caller, String owningGroup, int access) {
     boolean groupMatched = false;
     for (AclEntry entry : entries) {
       if (entry.isDefault()) {
@@ -46,6 +46,12 @@ public record Acl(int mode, List<AclEntry> entries) {
       }
     }
     return !groupMatched && (mode & access) == access;
+  }
+
+  /** Returns true only if {@link #grantsAccess} does for every owning group. */
+  public boolean grantsAccessByName(Caller caller, int access) {
+    return new Acl(mode & ~07, entries.stream().filter(AclEntry::isNamed).toList())
+        .grantsAccess(caller, "", access);
   }
 
   /** Returns the ACL of a new child of a directory that {@link #hasDefaultEntries}. */

@@ -3,8 +3,8 @@ package io.qjfs.namespace.attribute;
 import static java.util.Objects.requireNonNull;
 
 import io.qjfs.namespace.attribute.AclEntry.EntryType;
-import io.qjfs.protocol.ErrorType;
-import io.qjfs.protocol.RemoteError;
+import io.qjfs.protocol.wire.ErrorType;
+import io.qjfs.protocol.wire.RemoteError;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;

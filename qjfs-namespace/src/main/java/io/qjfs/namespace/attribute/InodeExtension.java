@@ -1,17 +1,19 @@
 package io.qjfs.namespace.attribute;
 
-import static io.qjfs.protocol.ProtoWriter.beginMessage;
-import static io.qjfs.protocol.ProtoWriter.endMessage;
-import static io.qjfs.protocol.ProtoWriter.writeBytesField;
+import static io.qjfs.protocol.wire.ProtoWriter.beginMessage;
+import static io.qjfs.protocol.wire.ProtoWriter.endMessage;
+import static io.qjfs.protocol.wire.ProtoWriter.writeBytesField;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.qjfs.protocol.ProtoReader;
-import io.qjfs.protocol.ProtoWriter;
+import io.qjfs.protocol.wire.ProtoReader;
+import io.qjfs.protocol.wire.ProtoWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.apache.hadoop.hdfs.protocol.proto.XAttrProtos.XAttrProto;
 import org.apache.hadoop.thirdparty.protobuf.InvalidProtocolBufferException;
 
@@ -38,6 +40,15 @@ public record InodeExtension(Quota quota, List<AclEntry> aclEntries, List<XAttrP
   private static final int XATTR_FIELD = 4;
   private static final List<AclEntry.EntryType> ACL_TYPES = List.of(AclEntry.EntryType.values());
 
+  private static final int ACL_CACHE_SIZE = 1021;
+  private static final int MAX_CACHED_BYTES = 512;
+
+  /** Each directory of a path usually has the same inherited ACL. Direct-mapped by content. */
+  private static final AtomicReferenceArray<DecodedAcl> ACL_CACHE =
+      new AtomicReferenceArray<>(ACL_CACHE_SIZE);
+
+  private record DecodedAcl(byte[] encoded, List<AclEntry> entries) {}
+
   /** Returns whether the encoded extension has any of {@code flags}. */
   public static boolean hasFlag(byte[] encoded, int flags) {
     return encoded.length > 0 && (encoded[1] & flags) != 0;
@@ -48,7 +59,18 @@ public record InodeExtension(Quota quota, List<AclEntry> aclEntries, List<XAttrP
   }
 
   public static List<AclEntry> decodeAclEntries(byte[] encoded) {
-    return decodeFields(encoded, ACL_ENTRY_FIELD).aclEntries();
+    if (encoded.length > MAX_CACHED_BYTES) {
+      return decodeFields(encoded, ACL_ENTRY_FIELD).aclEntries();
+    }
+    int index = Math.floorMod(Arrays.hashCode(encoded), ACL_CACHE_SIZE);
+    DecodedAcl cached = ACL_CACHE.get(index);
+    if (cached == null || !Arrays.equals(cached.encoded(), encoded)) {
+      cached =
+          new DecodedAcl(
+              encoded.clone(), List.copyOf(decodeFields(encoded, ACL_ENTRY_FIELD).aclEntries()));
+      ACL_CACHE.set(index, cached);
+    }
+    return cached.entries();
   }
 
   public static InodeExtension fromBytes(byte[] encoded) {

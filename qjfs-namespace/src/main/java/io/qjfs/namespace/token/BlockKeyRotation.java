@@ -1,12 +1,12 @@
 package io.qjfs.namespace.token;
 
 import io.qjfs.blocks.token.BlockKeyRing;
-import io.qjfs.namespace.BackgroundTask;
-import io.qjfs.namespace.CallContext;
-import io.qjfs.namespace.Change;
-import io.qjfs.namespace.ChangeDescription;
-import io.qjfs.store.EditBuilder;
-import io.qjfs.store.NamespaceView;
+import io.qjfs.namespace.call.BackgroundTask;
+import io.qjfs.namespace.call.CallContext;
+import io.qjfs.namespace.call.Change;
+import io.qjfs.namespace.request.ChangeDescription;
+import io.qjfs.store.edit.EditBuilder;
+import io.qjfs.store.inode.NamespaceView;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.List;

@@ -1,21 +1,22 @@
 package io.qjfs.namespace.token;
 
 import static io.qjfs.namespace.token.StoredToken.RECORD_TYPE;
-import static io.qjfs.protocol.ProtoMessages.parseMessage;
+import static io.qjfs.protocol.wire.ProtoMessages.parseMessage;
 
-import io.qjfs.namespace.CallContext;
-import io.qjfs.namespace.Change;
-import io.qjfs.namespace.ChangeDescription;
-import io.qjfs.namespace.ChangeMethod;
-import io.qjfs.namespace.ClientMethods;
-import io.qjfs.protocol.AuthenticationMethod;
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.ErrorType;
-import io.qjfs.protocol.PrincipalMapper;
-import io.qjfs.protocol.Protocols;
-import io.qjfs.protocol.RemoteError;
-import io.qjfs.store.EditBuilder;
-import io.qjfs.store.NamespaceView;
+import io.qjfs.namespace.call.CallContext;
+import io.qjfs.namespace.call.Change;
+import io.qjfs.namespace.call.ChangeMethod;
+import io.qjfs.namespace.call.MethodTable;
+import io.qjfs.namespace.memory.MemoryAdmission;
+import io.qjfs.namespace.request.ChangeDescription;
+import io.qjfs.protocol.auth.AuthenticationMethod;
+import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.auth.PrincipalMapper;
+import io.qjfs.protocol.wire.ErrorType;
+import io.qjfs.protocol.wire.Protocols;
+import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.store.edit.EditBuilder;
+import io.qjfs.store.inode.NamespaceView;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -50,8 +51,11 @@ public final class DelegationTokens {
   }
 
   /** Adds the three token methods and the removal of expired tokens. */
-  public void registerMethods(ClientMethods methods) {
-    methods.register(Protocols.CLIENT, "getDelegationToken", new ChangeMethod(IssueChange::new));
+  public void registerMethods(MethodTable methods, MemoryAdmission admission) {
+    methods.register(
+        Protocols.CLIENT,
+        "getDelegationToken",
+        new ChangeMethod((caller, request) -> new IssueChange(admission, caller, request)));
     methods.register(Protocols.CLIENT, "renewDelegationToken", new ChangeMethod(RenewChange::new));
     methods.register(
         Protocols.CLIENT, "cancelDelegationToken", new ChangeMethod(CancelChange::new));
@@ -69,9 +73,13 @@ public final class DelegationTokens {
 
   /** Stores the token with a new expiry time, which it returns. */
   private long putToken(
-      EditBuilder edit, TokenIdentifier identifier, byte[] password, long timeMillis) {
+      EditBuilder edit,
+      TokenIdentifier identifier,
+      byte[] identifierBytes,
+      byte[] password,
+      long timeMillis) {
     long expiryMillis = Math.min(timeMillis + renewIntervalMillis, identifier.maxExpiryMillis());
-    StoredToken token = new StoredToken(expiryMillis, password, identifier.toBytes());
+    StoredToken token = new StoredToken(expiryMillis, password, identifierBytes);
     edit.putRecord(RECORD_TYPE, identifier.toKey(), token.toBytes());
     return expiryMillis;
   }
@@ -82,12 +90,13 @@ public final class DelegationTokens {
   }
 
   private final class IssueChange implements Change {
+    private final MemoryAdmission admission;
     private final Caller caller;
     private final String renewer;
     private final int sequenceNumber = random.nextInt(Integer.MAX_VALUE);
     private final byte[] password = new byte[StoredToken.PASSWORD_BYTES];
 
-    IssueChange(Caller caller, byte[] request) throws RemoteError {
+    IssueChange(MemoryAdmission admission, Caller caller, byte[] request) throws RemoteError {
       requireKerberos(caller);
       String principal =
           parseMessage(GetDelegationTokenRequestProto.parser(), request).getRenewer();
@@ -96,6 +105,7 @@ public final class DelegationTokens {
             ErrorType.ILLEGAL_ARGUMENT,
             "The renewer exceeds " + MAX_RENEWER_LENGTH + " characters");
       }
+      this.admission = admission;
       this.caller = caller;
       renewer = principalMapper.getShortName(principal);
       random.nextBytes(password);
@@ -116,8 +126,8 @@ public final class DelegationTokens {
         // Another token of this millisecond has the same random sequence number.
         return plan(context, timeMillis + 1, edit);
       }
-      usage.addToken(identifier, context.getAdmission());
-      putToken(edit, identifier, password, timeMillis);
+      usage.addToken(identifier, admission);
+      putToken(edit, identifier, identifier.toBytes(), password, timeMillis);
       TokenProto.Builder token =
           TokenProto.newBuilder()
               .setIdentifier(ByteString.copyFrom(identifier.toBytes()))
@@ -175,7 +185,8 @@ public final class DelegationTokens {
             "User " + user + " may not renew a token with renewer=" + identifier.renewer());
       }
       return RenewDelegationTokenResponseProto.newBuilder()
-          .setNewExpiryTime(putToken(edit, identifier, token.password(), timeMillis))
+          .setNewExpiryTime(
+              putToken(edit, identifier, token.identifier(), token.password(), timeMillis))
           .build()
           .toByteArray();
     }
@@ -188,8 +199,11 @@ public final class DelegationTokens {
 
     @Override
     public byte[] plan(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
-      findToken(context.getView());
-      if (!user.equals(identifier.owner()) && !user.equals(identifier.renewer())) {
+      String owner =
+          findToken(context.getView()).isImported()
+              ? principalMapper.getShortName(identifier.owner())
+              : identifier.owner();
+      if (!user.equals(owner) && !user.equals(identifier.renewer())) {
         throw new RemoteError(
             ErrorType.ACCESS_CONTROL,
             "User " + user + " is neither the token's owner nor its renewer");

@@ -1,10 +1,10 @@
 package io.qjfs.namespace.token;
 
-import io.qjfs.protocol.ErrorType;
-import io.qjfs.protocol.RemoteError;
-import io.qjfs.protocol.TokenVerifier;
-import io.qjfs.store.NamespaceReader;
-import io.qjfs.store.NamespaceView;
+import io.qjfs.protocol.auth.TokenVerifier;
+import io.qjfs.protocol.wire.ErrorType;
+import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.store.inode.NamespaceView;
+import io.qjfs.store.version.NamespaceReader;
 import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -59,7 +59,8 @@ public final class StoreTokenVerifier implements TokenVerifier {
       StoredToken token = StoredToken.findToken(view, identifier);
       token.checkNotExpired(clock.millis());
       TokenIdentifier parsed = TokenIdentifier.parseBytes(identifier);
-      return new VerifiedToken(parsed.owner(), parsed.realUser(), token.password());
+      return new VerifiedToken(
+          parsed.owner(), parsed.realUser(), token.password(), token.isImported());
     } finally {
       reader.end();
     }

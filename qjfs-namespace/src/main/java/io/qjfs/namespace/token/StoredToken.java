@@ -1,17 +1,22 @@
 package io.qjfs.namespace.token;
 
-import io.qjfs.protocol.ErrorType;
-import io.qjfs.protocol.RemoteError;
-import io.qjfs.store.NamespaceView;
+import io.qjfs.protocol.wire.ErrorType;
+import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.store.chunk.StoredRecord;
+import io.qjfs.store.inode.NamespaceView;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.List;
 
-/** The store record of a token: format version (1), expiry (8), password (32), identifier. */
-record StoredToken(long expiryMillis, byte[] password, byte[] identifier) {
+/**
+ * The store record of a token: format (1 byte), expiry (8), password, identifier. The password has
+ * 32 bytes in format 1, and 20 in format 2, which is for imported tokens.
+ */
+public record StoredToken(long expiryMillis, byte[] password, byte[] identifier) {
   static final int RECORD_TYPE = 1;
   static final int PASSWORD_BYTES = 32;
-  private static final byte FORMAT_VERSION = 1;
+  private static final List<Integer> PASSWORD_BYTES_BY_FORMAT = List.of(PASSWORD_BYTES, 20);
 
   /** Returns the record whose identifier has exactly these bytes, expired or not. */
   static StoredToken findToken(NamespaceView view, byte[] identifier) throws RemoteError {
@@ -28,19 +33,30 @@ record StoredToken(long expiryMillis, byte[] password, byte[] identifier) {
 
   static StoredToken parseBytes(byte[] value) {
     ByteBuffer input = ByteBuffer.wrap(value);
-    if (input.get() != FORMAT_VERSION) {
+    int format = input.get();
+    if (format < 1 || format > PASSWORD_BYTES_BY_FORMAT.size()) {
       throw new IllegalStateException("Unsupported token record: formatVersion=" + value[0]);
     }
     long expiryMillis = input.getLong();
-    byte[] password = new byte[PASSWORD_BYTES];
+    byte[] password = new byte[PASSWORD_BYTES_BY_FORMAT.get(format - 1)];
     input.get(password);
     return new StoredToken(
         expiryMillis, password, Arrays.copyOfRange(value, input.position(), value.length));
   }
 
   byte[] toBytes() {
-    ByteBuffer output = ByteBuffer.allocate(1 + Long.BYTES + PASSWORD_BYTES + identifier.length);
-    return output.put(FORMAT_VERSION).putLong(expiryMillis).put(password).put(identifier).array();
+    ByteBuffer output = ByteBuffer.allocate(1 + Long.BYTES + password.length + identifier.length);
+    output.put((byte) (PASSWORD_BYTES_BY_FORMAT.indexOf(password.length) + 1));
+    return output.putLong(expiryMillis).put(password).put(identifier).array();
+  }
+
+  public StoredRecord toRecord(TokenIdentifier parsedIdentifier) {
+    return new StoredRecord(RECORD_TYPE, parsedIdentifier.toKey(), toBytes());
+  }
+
+  /** HDFS names a token's users by their Kerberos principals. */
+  boolean isImported() {
+    return password.length != PASSWORD_BYTES;
   }
 
   boolean isExpired(long timeMillis) {

@@ -2,12 +2,12 @@ package io.qjfs.namespace.token;
 
 import static io.qjfs.namespace.token.StoredToken.RECORD_TYPE;
 
-import io.qjfs.namespace.BackgroundTask;
-import io.qjfs.namespace.CallContext;
-import io.qjfs.namespace.Change;
-import io.qjfs.namespace.ChangeDescription;
-import io.qjfs.protocol.RemoteError;
-import io.qjfs.store.EditBuilder;
+import io.qjfs.namespace.call.BackgroundTask;
+import io.qjfs.namespace.call.CallContext;
+import io.qjfs.namespace.call.Change;
+import io.qjfs.namespace.request.ChangeDescription;
+import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.store.edit.EditBuilder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;

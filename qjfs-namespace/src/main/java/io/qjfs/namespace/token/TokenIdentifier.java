@@ -1,15 +1,15 @@
 package io.qjfs.namespace.token;
 
-import static io.qjfs.protocol.Writables.MIN_SINGLE_BYTE_VALUE;
-import static io.qjfs.protocol.Writables.writeNumber;
-import static io.qjfs.protocol.Writables.writeText;
+import static io.qjfs.protocol.wire.Writables.MIN_SINGLE_BYTE_VALUE;
+import static io.qjfs.protocol.wire.Writables.writeNumber;
+import static io.qjfs.protocol.wire.Writables.writeText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.qjfs.protocol.ErrorType;
-import io.qjfs.protocol.RemoteError;
+import io.qjfs.protocol.wire.ErrorType;
+import io.qjfs.protocol.wire.RemoteError;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 
@@ -20,7 +20,7 @@ import java.nio.ByteBuffer;
  *
  * @param realUser the user that obtained the token by impersonating {@code owner}, or empty
  */
-record TokenIdentifier(
+public record TokenIdentifier(
     String owner,
     String renewer,
     String realUser,
@@ -39,6 +39,11 @@ record TokenIdentifier(
   }
 
   byte[] toBytes() {
+    return toBytes(0);
+  }
+
+  /** Only a token that HDFS has issued has a master key. */
+  public byte[] toBytes(int masterKeyId) {
     ByteBuf output = Unpooled.buffer();
     output.writeByte(VERSION);
     writeText(output, owner);
@@ -47,7 +52,7 @@ record TokenIdentifier(
     writeNumber(output, issueMillis);
     writeNumber(output, maxExpiryMillis);
     writeNumber(output, sequenceNumber);
-    writeNumber(output, 0);
+    writeNumber(output, masterKeyId);
     return ByteBufUtil.getBytes(output);
   }
 

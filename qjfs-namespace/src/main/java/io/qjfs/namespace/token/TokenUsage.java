@@ -1,7 +1,7 @@
 package io.qjfs.namespace.token;
 
-import io.qjfs.namespace.MemoryAdmission;
-import io.qjfs.protocol.RemoteError;
+import io.qjfs.namespace.memory.MemoryAdmission;
+import io.qjfs.protocol.wire.RemoteError;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -38,6 +38,7 @@ final class ModelDataNode {
   Status status = Status.RUNNING;
   long commandDelayMillis;
   boolean losesRecoveryResults;
+  boolean delaysReports;
 
   private final String hostName;
   private final Function<DatanodeInfoProto, ModelDataNode> peers;
@@ -97,6 +98,21 @@ final class ModelDataNode {
     sessions.values().forEach(session -> session.addChange(blockId, replicas.get(blockId), change));
   }
 
+  boolean hasContacted(ModelServer server) {
+    return sessions.containsKey(server);
+  }
+
+  boolean hasReportedTo(ModelServer server) {
+    return sessions.containsKey(server) && sessions.get(server).hasReported;
+  }
+
+  boolean isNewerThanInitialReport(ModelServer server, long blockId) {
+    ModelSession session = sessions.get(server);
+    return session != null
+        && (blockId > session.maxInitialBlockId
+            || replicas.get(blockId).generationStamp > session.maxInitialStamp);
+  }
+
   void runStep(List<ModelServer> servers, long nowMillis) {
     if (status != Status.RUNNING) {
       return;
@@ -119,7 +135,7 @@ final class ModelDataNode {
     HeartbeatResponseProto reply =
         sessions
             .computeIfAbsent(server, _ -> new ModelSession(server, getId()))
-            .sendHeartbeat(replicas);
+            .sendHeartbeat(replicas, delaysReports);
     if (reply.getHaStatus().getState() == NNHAStatusHeartbeatProto.State.ACTIVE) {
       activeServer = server;
       for (DatanodeCommandProto command : reply.getCmdsList()) {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.namespace.recovery.ModelDataNode.Status;
 import io.qjfs.namespace.recovery.ModelReplica.State;
-import io.qjfs.protocol.RemoteError;
+import io.qjfs.protocol.wire.RemoteError;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AbandonBlockResponseProto;
@@ -38,6 +38,7 @@ final class ModelFile {
   long journaledLength;
   private final ModelCluster cluster;
   private final ExtendedBlockProto.Builder block;
+  private boolean isUnwritten;
 
   /** Creates the file and allocates its block. */
   ModelFile(ModelCluster cluster, String path, int replication) throws Exception {
@@ -134,6 +135,7 @@ final class ModelFile {
         .getActive()
         .callMethod(UpdatePipelineResponseProto.parser(), "updatePipeline", "%s", request);
     journaledLength = syncedLength;
+    isUnwritten = false;
     excludeOutdatedReplicas();
   }
 
@@ -165,6 +167,7 @@ final class ModelFile {
 
   void reopenFile() throws Exception {
     pipeline = getNodes(callAsWriter(AppendResponseProto.parser(), "append", "").getBlock());
+    isUnwritten = true;
   }
 
   void abandonBlock() throws Exception {
@@ -222,6 +225,16 @@ final class ModelFile {
     } catch (RemoteError _) {
       return READ_FAILURE;
     }
+    if (isUnwritten
+        && locations.getUnderConstruction()
+        && getNodes(locations.getLastBlock()).stream()
+            .noneMatch(
+                node ->
+                    node.status == Status.RUNNING
+                        && hasIntactReplica(node)
+                        && node.replicas.get(blockId).length >= locations.getFileLength())) {
+      return READ_FAILURE;
+    }
     if (locations.getIsLastBlockComplete() || !locations.hasLastBlock()) {
       return locations.getFileLength();
     }
@@ -237,11 +250,21 @@ final class ModelFile {
     return isUnwritten ? 0 : READ_FAILURE;
   }
 
-  boolean hasIntactReplica(ModelDataNode node) {
+  private boolean hasIntactReplica(ModelDataNode node) {
     ModelReplica replica = node.replicas.get(blockId);
     return replica != null
         && replica.state != State.AWAITING_RECOVERY
         && replica.generationStamp >= block.getGenerationStamp();
+  }
+
+  /** Excludes a finalized replica that may be older than its node's process, for the active. */
+  boolean hasProvablyIntactReplica(ModelDataNode node) {
+    ModelReplica replica = node.replicas.get(blockId);
+    return hasIntactReplica(node)
+        && replica.length >= syncedLength
+        && (replica.state != State.FINALIZED
+            || isUnwritten
+            || node.isNewerThanInitialReport(cluster.getActive(), blockId));
   }
 
   /** Returns the synced bytes that faults have left on the best holder. */

@@ -4,26 +4,27 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.qjfs.blocks.BlockManager;
-import io.qjfs.blocks.BlockOptions;
-import io.qjfs.namespace.BlockedRecovery;
-import io.qjfs.namespace.CallContext;
-import io.qjfs.namespace.Change;
-import io.qjfs.namespace.ChangeMethod;
-import io.qjfs.namespace.ClientMethod;
+import io.qjfs.blocks.config.BlockOptions;
+import io.qjfs.common.StorageIdentity;
 import io.qjfs.namespace.ClientMethods;
-import io.qjfs.namespace.MemoryAdmission;
-import io.qjfs.namespace.NamespaceOptions;
-import io.qjfs.namespace.ReadMethod;
-import io.qjfs.protocol.Caller;
+import io.qjfs.namespace.call.CallContext;
+import io.qjfs.namespace.call.Change;
+import io.qjfs.namespace.call.ChangeMethod;
+import io.qjfs.namespace.call.ClientMethod;
+import io.qjfs.namespace.call.ReadMethod;
+import io.qjfs.namespace.lease.BlockedRecovery;
+import io.qjfs.namespace.memory.MemoryAdmission;
+import io.qjfs.namespace.request.NamespaceOptions;
 import io.qjfs.protocol.FakeCall;
-import io.qjfs.protocol.Protocols;
-import io.qjfs.protocol.RemoteError;
-import io.qjfs.store.EditBuilder;
-import io.qjfs.store.Inode;
-import io.qjfs.store.InodeAttributes;
-import io.qjfs.store.NamespaceReader;
+import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.wire.Protocols;
+import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.NamespaceStore;
-import io.qjfs.store.NamespaceView;
+import io.qjfs.store.edit.EditBuilder;
+import io.qjfs.store.inode.Inode;
+import io.qjfs.store.inode.InodeAttributes;
+import io.qjfs.store.inode.NamespaceView;
+import io.qjfs.store.version.NamespaceReader;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -41,6 +42,7 @@ final class ModelServer implements AutoCloseable {
   private static final Caller ROOT = Caller.createLocal("root");
 
   final BlockManager blocks;
+  boolean allowsWaiting;
   private final List<ByteBuffer> journal;
   private final NamespaceStore store;
   private final NamespaceReader reader;
@@ -51,14 +53,11 @@ final class ModelServer implements AutoCloseable {
   ModelServer(List<ByteBuffer> journal, LongSupplier nanoClock, Random random) {
     this.journal = journal;
     blocks =
-        new BlockManager(
-            BlockOptions.newBuilder(ModelDataNode.CLUSTER_ID).build(),
-            nanoClock,
-            Runnable::run,
-            () -> random);
+        new BlockManager(BlockOptions.newBuilder().build(), nanoClock, Runnable::run, () -> random);
     store =
         NamespaceStore.createEmpty(
             1L << 30, blocks.getBlockListener(), new InodeAttributes("root", "root", 0777, 0, 0));
+    blocks.setStorageIdentity(StorageIdentity.deriveFrom(ModelDataNode.CLUSTER_ID));
     blocks.finishLoad(0);
     reader = store.newReader();
     methods =
@@ -121,7 +120,7 @@ final class ModelServer implements AutoCloseable {
     ClientMethod method = methods.find(Protocols.CLIENT, name);
     ByteBuf reply = Unpooled.buffer();
     Change change;
-    context.reset(reader.begin(), false);
+    context.reset(reader.begin(), allowsWaiting);
     try {
       if (method instanceof ReadMethod read) {
         read.execute(context, ROOT, request, reply);

@@ -2,15 +2,17 @@ package io.qjfs.namespace.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.qjfs.namespace.BlockedRecovery;
+import io.qjfs.namespace.lease.BlockedRecovery;
 import io.qjfs.namespace.recovery.ModelDataNode.Status;
 import io.qjfs.namespace.recovery.ModelReplica.State;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +59,8 @@ class RecoveryModelTest {
     private final List<ModelFile> files = new ArrayList<>();
     private final Map<ModelFile, Long> recoveryStartMillis = new LinkedHashMap<>();
     private final Map<ModelFile, Long> finalLengths = new HashMap<>();
+    private final Set<ModelReplica> shortenedReplicas = new HashSet<>();
+    private final Set<Long> abandonedBlockIds = new HashSet<>();
     private final Map<ModelDataNode, Long> lastFaultMillis = new HashMap<>();
 
     Trial(ModelCluster cluster, Random random) {
@@ -137,6 +141,7 @@ class RecoveryModelTest {
     }
 
     private void abandonPipeline(ModelFile file, boolean isFinalizing) {
+      abandonedBlockIds.add(file.blockId);
       for (int index = 0; index < file.pipeline.size(); index++) {
         if (!isFinalizing) {
           file.getReplica(index).length += random.nextInt(2);
@@ -172,10 +177,18 @@ class RecoveryModelTest {
       node.stopProcess();
       node.replicas.forEach(
           (blockId, replica) -> {
-            if (replica.state == State.AWAITING_RECOVERY && random.nextBoolean()) {
+            if (mayLoseTail(blockId, replica) && random.nextBoolean()) {
               node.shortenReplica(blockId, random.nextLong(replica.length + 1));
+              if (replica.state == State.FINALIZED) {
+                shortenedReplicas.add(replica);
+              }
             }
           });
+    }
+
+    /** Includes the finalized replicas of a file that its writer did not close. */
+    private boolean mayLoseTail(long blockId, ModelReplica replica) {
+      return replica.state == State.AWAITING_RECOVERY || abandonedBlockIds.contains(blockId);
     }
 
     private void startRecovery(ModelFile file) throws Exception {
@@ -216,6 +229,8 @@ class RecoveryModelTest {
     private void checkRecovery(ModelFile file) throws Exception {
       if (file.isClosed()) {
         recoveryStartMillis.remove(file);
+        abandonedBlockIds.remove(file.blockId);
+
         finalLengths.putIfAbsent(file, file.getLength());
         assertThat(file.getLength())
             .as("recovered length of %s", file.path)
@@ -225,7 +240,7 @@ class RecoveryModelTest {
         return;
       }
       // A replica that this recovery finalizes later was not intact from its start.
-      file.pipeline = file.pipeline.stream().filter(file::hasIntactReplica).toList();
+      file.pipeline = file.pipeline.stream().filter(file::hasProvablyIntactReplica).toList();
       for (ModelDataNode node : file.pipeline) {
         if (file.syncedLength > 0) {
           long sinceMillis =
@@ -240,9 +255,19 @@ class RecoveryModelTest {
       }
     }
 
+    /** A model node answers readers before it registers, as if only another server knew it. */
+    private boolean hasUndetectedLoss(ModelFile file) throws Exception {
+      return !file.isClosed()
+          && cluster.nodes.stream()
+              .anyMatch(node -> shortenedReplicas.contains(node.replicas.get(file.blockId)))
+          && cluster.nodes.stream()
+              .anyMatch(
+                  node -> node.status == Status.RUNNING && !node.hasContacted(cluster.getActive()));
+    }
+
     private void checkRead(ModelFile file) throws Exception {
       long length = file.readLength();
-      if (length == ModelFile.READ_FAILURE) {
+      if (length == ModelFile.READ_FAILURE || hasUndetectedLoss(file)) {
         return;
       }
       assertThat(length)
@@ -255,7 +280,10 @@ class RecoveryModelTest {
       LocatedBlockProto block = file.getLocations().getLastBlock();
       for (ModelDataNode node : file.getNodes(block)) {
         ModelReplica replica = node.replicas.get(file.blockId);
-        if (replica != null && !block.getCorrupt() && file.isClosed()) {
+        // A server learns of a loss after the recovery's result only from the node's next report.
+        boolean isLossUnreported =
+            shortenedReplicas.contains(replica) && !node.hasReportedTo(cluster.getActive());
+        if (replica != null && !block.getCorrupt() && file.isClosed() && !isLossUnreported) {
           assertThat(List.of(replica.generationStamp, replica.length))
               .as("stamp and length at a location of %s", file.path)
               .containsExactly(block.getB().getGenerationStamp(), length);

@@ -1,16 +1,20 @@
 package io.qjfs.namespace.recovery;
 
-import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
+import static io.qjfs.store.inode.NamespaceView.INITIAL_GENERATION_STAMP;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.qjfs.namespace.recovery.ModelDataNode.Status;
 import io.qjfs.namespace.recovery.ModelReplica.State;
+import io.qjfs.namespace.request.NotReadyException;
+import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One scripted case per rule of block recovery, with the default heartbeat interval of 3 s. */
@@ -43,11 +47,11 @@ class RecoveryScenarioTest {
     assertThat(file.getLength()).isEqualTo(length);
   }
 
-  private void assertBlocked(ModelFile file, String obstacle) {
+  private void assertBlocked(ModelFile file, String reason) {
     cluster.advanceSeconds(OUTAGE_SECONDS);
     assertThat(cluster.getActive().listBlockedRecoveries(file.path))
         .singleElement()
-        .satisfies(blocked -> assertThat(blocked.obstacle()).contains(obstacle));
+        .satisfies(blocked -> assertThat(blocked.reason()).contains(reason));
   }
 
   private void forceRecovery(ModelFile file) {
@@ -113,6 +117,38 @@ class RecoveryScenarioTest {
     assertThat(file.getLocations().getLastBlock().getLocsCount()).isEqualTo(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void takeoverDoesNotProlongRecoveries(int finishedHolderCount) throws Exception {
+    ModelFile truncated = createSyncedFile(3);
+    truncated.closeFile();
+    ModelFile abandoned = new ModelFile(cluster, "/abandoned", 3);
+    abandoned.createReplicas();
+    abandoned.syncBytes(SYNCED_LENGTH);
+    truncated.truncateFile(50);
+    abandoned.recoverLease();
+
+    long deadlineMillis =
+        cluster.getTimeMillis() + ModelDataNode.HEARTBEAT_MILLIS + 2 * ModelCluster.STEP_MILLIS;
+    while (cluster.nodes.stream()
+            .filter(node -> node.replicas.get(abandoned.blockId).state == State.FINALIZED)
+            .count()
+        < finishedHolderCount) {
+      cluster.runStep();
+    }
+    // Delivers the last holder's incremental report.
+    cluster.runStep();
+    cluster.failOver();
+    while (cluster.getTimeMillis() < deadlineMillis) {
+      cluster.runStep();
+    }
+
+    for (ModelFile file : List.of(truncated, abandoned)) {
+      assertClosesWithin(0, file, file.syncedLength);
+      assertThat(file.getLocations().getLastBlock().getLocsCount()).isEqualTo(3);
+    }
+  }
+
   @Test
   void endsAlthoughEveryCommandTakesMinutes() throws Exception {
     ModelFile file = createSyncedFile(3);
@@ -145,6 +181,16 @@ class RecoveryScenarioTest {
 
     file.recoverLease();
 
+    assertClosesWithin(10, file, SYNCED_LENGTH);
+  }
+
+  @Test
+  void doesNotTruncateToFinalizedReplicaThatIsShorterThanReported() throws Exception {
+    ModelFile file = createSyncedFile(3);
+    file.finalizeReplica(2);
+    cluster.runStep();
+    file.pipeline.get(2).shortenReplica(file.blockId, 500);
+    file.recoverLease();
     assertClosesWithin(10, file, SYNCED_LENGTH);
   }
 
@@ -273,6 +319,242 @@ class RecoveryScenarioTest {
     cluster.advanceSeconds(20);
     cluster.endNodeFaults();
     assertClosesWithin(10, file, SYNCED_LENGTH);
+  }
+
+  /** What happens to the servers between the faults of the nodes and the recovery. */
+  private enum ServerEvent {
+    NONE,
+    FAILOVER,
+    RESTART
+  }
+
+  private void injectEvent(ServerEvent event) {
+    switch (event) {
+      case NONE -> {}
+      case FAILOVER -> cluster.failOver();
+      case RESTART -> restartServers();
+    }
+    cluster.advanceSeconds(10);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void distrustsFinalizedReplicaOfRestartedNode(ServerEvent event) throws Exception {
+    ModelFile appended = createSyncedFile(3);
+    ModelFile created = new ModelFile(cluster, "/created", 3);
+    created.createReplicas();
+    created.syncBytes(SYNCED_LENGTH);
+    ModelDataNode node = cluster.nodes.getFirst();
+    List<ModelFile> files = List.of(appended, created);
+    files.forEach(file -> file.finalizeReplica(file.pipeline.indexOf(node)));
+    cluster.nodes.forEach(ModelDataNode::stopProcess);
+    files.forEach(file -> node.shortenReplica(file.blockId, JOURNALED_LENGTH));
+    node.status = Status.RUNNING;
+    cluster.advanceSeconds(4);
+    injectEvent(event);
+    for (ModelFile file : files) {
+      file.recoverLease();
+      assertBlocked(file, "has 100 bytes after a restart");
+      assertThat(file.readLength()).isEqualTo(ModelFile.READ_FAILURE);
+    }
+
+    cluster.endNodeFaults();
+    for (ModelFile file : files) {
+      assertClosesWithin(10, file, SYNCED_LENGTH);
+    }
+  }
+
+  @Test
+  void readerNeverUsesShortenedFinalizedReplica() throws Exception {
+    ModelFile file = createSyncedFile(3);
+    file.finalizeReplica(2);
+    file.pipeline.get(2).stopProcess();
+    file.pipeline.get(2).shortenReplica(file.blockId, 500);
+    cluster.endNodeFaults();
+    cluster.advanceSeconds(4);
+    List<ModelDataNode> others = file.pipeline.subList(0, 2);
+    others.forEach(node -> node.status = Status.FROZEN);
+    assertThat(file.readLength()).isEqualTo(ModelFile.READ_FAILURE);
+
+    cluster.endNodeFaults();
+    file.finalizeReplica(1);
+    cluster.runStep();
+    assertThat(file.readLength()).isEqualTo(SYNCED_LENGTH);
+    others.forEach(node -> node.status = Status.FROZEN);
+    assertThat(file.readLength()).isEqualTo(ModelFile.READ_FAILURE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readerNeverUsesReplicaBelowJournaledLength(boolean isAppend) throws Exception {
+    ModelFile file = createSyncedFile(3);
+    if (isAppend) {
+      file.closeFile();
+      file.reopenFile();
+    } else {
+      file.journalLength(SYNCED_LENGTH);
+      IntStream.range(0, 3).forEach(file::finalizeReplica);
+    }
+    cluster.nodes.forEach(ModelDataNode::stopProcess);
+    file.pipeline.getFirst().shortenReplica(file.blockId, 500);
+    file.pipeline.getFirst().status = Status.RUNNING;
+    injectEvent(ServerEvent.RESTART);
+    assertThat(file.readLength()).isEqualTo(ModelFile.READ_FAILURE);
+
+    file.pipeline.subList(1, isAppend ? 2 : 3).forEach(node -> node.status = Status.RUNNING);
+    cluster.advanceSeconds(30);
+    for (int count = 0; count < 20; count++) {
+      assertThat(file.readLength()).isEqualTo(SYNCED_LENGTH);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readerAvoidsNodeBetweenRegistrationAndReport(boolean areOthersRunning) throws Exception {
+    ModelFile file = createSyncedFile(3);
+    file.finalizeReplica(0);
+    cluster.runStep();
+    ModelDataNode node = file.pipeline.getFirst();
+    file.pipeline.subList(0, areOthersRunning ? 1 : 3).forEach(ModelDataNode::stopProcess);
+    node.shortenReplica(file.blockId, 500);
+    node.delaysReports = true;
+    node.status = Status.RUNNING;
+    cluster.advanceSeconds(4);
+    for (int count = 0; count < 20; count++) {
+      assertThat(file.readLength())
+          .isEqualTo(areOthersRunning ? SYNCED_LENGTH : ModelFile.READ_FAILURE);
+    }
+  }
+
+  @Test
+  void readerIsRetriedUntilHoldersHaveReportedToRestartedServer() throws Exception {
+    ModelFile file = createSyncedFile(3);
+    cluster.nodes.forEach(node -> node.delaysReports = true);
+    cluster.restartStandby();
+    cluster.failOver();
+    cluster.advanceSeconds(4);
+    // A stock client that gets no location fails without asking again.
+    assertThatThrownBy(file::getLocations).hasMessageContaining("not known yet");
+
+    cluster.nodes.forEach(node -> node.delaysReports = false);
+    cluster.advanceSeconds(4);
+    assertThat(file.readLength()).isEqualTo(SYNCED_LENGTH);
+  }
+
+  @Test
+  void readerWaitsWhileOnlySomeReplicasAreFinalizedAfterARestart() throws Exception {
+    ModelFile file = createSyncedFile(3);
+    file.journalLength(SYNCED_LENGTH);
+    file.finalizeReplica(0);
+    injectEvent(ServerEvent.RESTART);
+    cluster.advanceSeconds(40);
+    cluster.getActive().allowsWaiting = true;
+    assertThatThrownBy(file::getLocations).isInstanceOf(NotReadyException.class);
+  }
+
+  @Test
+  void waitsForResponsiveHoldersThatHaveHadNoCommand() throws Exception {
+    ModelFile file = createSyncedFile(3);
+    file.pipeline.subList(1, 3).forEach(node -> node.delaysReports = true);
+    injectEvent(ServerEvent.RESTART);
+    cluster.advanceSeconds(4);
+    file.recoverLease();
+    cluster.advanceSeconds(12);
+    assertThat(file.isClosed()).isFalse();
+
+    cluster.nodes.forEach(node -> node.delaysReports = false);
+    assertClosesWithin(10, file, SYNCED_LENGTH);
+    assertThat(file.getLocations().getLastBlock().getLocsCount()).isEqualTo(3);
+  }
+
+  @Test
+  void readerTakesLengthOfUnwrittenAppendFromServer() throws Exception {
+    ModelFile file = createSyncedFile(3);
+    file.closeFile();
+    file.reopenFile();
+    assertThat(file.getLocations().getIsLastBlockComplete()).isTrue();
+    assertThat(file.getLocations().getFileLength()).isEqualTo(SYNCED_LENGTH);
+  }
+
+  @Test
+  void distrustsRecoveredReplicaOfRestartedNode() throws Exception {
+    ModelFile file = createSyncedFile(2);
+    ModelDataNode node = file.pipeline.getFirst();
+    file.pipeline.getLast().stopProcess();
+    node.losesRecoveryResults = true;
+    file.recoverLease();
+    while (file.getReplica(0).state != State.FINALIZED) {
+      cluster.runStep();
+    }
+    node.stopProcess();
+    node.shortenReplica(file.blockId, 500);
+    node.losesRecoveryResults = false;
+    node.status = Status.RUNNING;
+    assertBlocked(file, "has 500 bytes after a restart");
+
+    cluster.endNodeFaults();
+    assertClosesWithin(10, file, SYNCED_LENGTH);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "FAILOVER"})
+  void trustsReplicaThatItsRunningNodeHasFinalized(ServerEvent event) throws Exception {
+    ModelFile file = createSyncedFile(3);
+    file.finalizeReplica(2);
+    file.pipeline.subList(0, 2).forEach(ModelDataNode::stopProcess);
+    injectEvent(event);
+    file.recoverLease();
+    assertClosesWithin(4, file, SYNCED_LENGTH);
+  }
+
+  @Test
+  void trustsFinalizedReplicaWhoseLengthAnAbsentHolderHasConfirmed() throws Exception {
+    ModelFile file = createSyncedFile(3);
+    file.finalizeReplica(1);
+    file.finalizeReplica(2);
+    cluster.runStep();
+    cluster.nodes.forEach(ModelDataNode::stopProcess);
+    file.pipeline.get(2).status = Status.RUNNING;
+    injectEvent(ServerEvent.FAILOVER);
+    file.recoverLease();
+    assertClosesWithin(4, file, SYNCED_LENGTH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void trustsFinalizedReplicaWhoseLengthTheJournalConfirms(boolean isTruncation) throws Exception {
+    ModelFile file = createSyncedFile(3);
+    file.closeFile();
+    if (isTruncation) {
+      file.truncateFile(50);
+    } else {
+      file.reopenFile();
+      file.recoverLease();
+    }
+    cluster.nodes.forEach(ModelDataNode::stopProcess);
+    file.pipeline.getFirst().status = Status.RUNNING;
+    injectEvent(ServerEvent.RESTART);
+    assertClosesWithin(0, file, file.syncedLength);
+  }
+
+  @Test
+  void keepsBytesOfClientThatAppendsWithoutNewStamp() throws Exception {
+    ModelFile file = createSyncedFile(3);
+    file.closeFile();
+    file.reopenFile();
+    file.pipeline.forEach(node -> node.replicas.get(file.blockId).state = State.BEING_WRITTEN);
+    file.syncBytes(2 * SYNCED_LENGTH);
+    file.journalLength(2 * SYNCED_LENGTH);
+    file.syncBytes(3 * SYNCED_LENGTH);
+    file.finalizeReplica(2);
+    cluster.nodes.forEach(ModelDataNode::stopProcess);
+    file.pipeline.get(2).shortenReplica(file.blockId, 2 * SYNCED_LENGTH);
+    file.pipeline.get(2).status = Status.RUNNING;
+    file.recoverLease();
+    assertBlocked(file, "after a restart");
+
+    cluster.endNodeFaults();
+    assertClosesWithin(10, file, 3 * SYNCED_LENGTH);
   }
 
   @Test

@@ -3,25 +3,25 @@ package io.qjfs.namespace.token;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.qjfs.namespace.CallContext;
-import io.qjfs.namespace.Change;
-import io.qjfs.namespace.ChangeMethod;
 import io.qjfs.namespace.ClientMethods;
 import io.qjfs.namespace.FakeBlockService;
-import io.qjfs.namespace.MemoryAdmission;
-import io.qjfs.namespace.MemoryLimits;
-import io.qjfs.namespace.NamespaceOptions;
-import io.qjfs.protocol.AuthenticationMethod;
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.ErrorType;
-import io.qjfs.protocol.PrincipalMapper;
-import io.qjfs.protocol.Protocols;
-import io.qjfs.protocol.RemoteError;
-import io.qjfs.protocol.TokenVerifier;
-import io.qjfs.store.BlockListener;
-import io.qjfs.store.EditBuilder;
-import io.qjfs.store.InodeAttributes;
+import io.qjfs.namespace.call.CallContext;
+import io.qjfs.namespace.call.Change;
+import io.qjfs.namespace.call.ChangeMethod;
+import io.qjfs.namespace.memory.MemoryAdmission;
+import io.qjfs.namespace.memory.MemoryLimits;
+import io.qjfs.namespace.request.NamespaceOptions;
+import io.qjfs.protocol.auth.AuthenticationMethod;
+import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.auth.PrincipalMapper;
+import io.qjfs.protocol.auth.TokenVerifier;
+import io.qjfs.protocol.wire.ErrorType;
+import io.qjfs.protocol.wire.Protocols;
+import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.NamespaceStore;
+import io.qjfs.store.edit.EditBuilder;
+import io.qjfs.store.inode.BlockListener;
+import io.qjfs.store.inode.InodeAttributes;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.time.Instant;
@@ -66,7 +66,7 @@ class DelegationTokensTest {
             PrincipalMapper.parseRules(List.of(), ""),
             Duration.ofMillis(100),
             Duration.ofMillis(250))
-        .registerMethods(methods);
+        .registerMethods(methods, methods.getAdmission());
   }
 
   private CallContext createContext() {

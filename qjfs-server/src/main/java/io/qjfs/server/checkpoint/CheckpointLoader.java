@@ -6,10 +6,12 @@ import io.qjfs.checkpoint.CheckpointRepository;
 import io.qjfs.checkpoint.DamagedCheckpointException;
 import io.qjfs.checkpoint.ProgressListener;
 import io.qjfs.common.ClusterIdentity;
+import io.qjfs.common.Epochs;
 import io.qjfs.common.Failures;
 import io.qjfs.common.JournalId;
 import io.qjfs.common.config.ServerConfig;
 import io.qjfs.journal.protocol.LogPosition;
+import io.qjfs.journal.protocol.Rollback;
 import io.qjfs.server.retry.RetryLimits;
 import io.qjfs.server.state.ReplicatedState;
 import io.qjfs.server.state.StateLoader;
@@ -41,7 +43,7 @@ public final class CheckpointLoader {
   private final Supplier<List<JournalId>> journalIdSource;
   private final int threadCount;
   private volatile @Nullable LoadProgress progress;
-  private long lastLogNanos;
+  private long lastLogNanos = System.nanoTime();
 
   /** {@code journalIdSource} returns the ID of each reachable journal server. */
   public CheckpointLoader(
@@ -62,9 +64,9 @@ public final class CheckpointLoader {
     Source source = findSource(requirement);
     long txid = source.checkpoint().txid();
     long startNanos = System.nanoTime();
-    lastLogNanos = startNanos;
+
     ProgressListener listener =
-        (completed, total) -> reportProgress(source, startNanos, completed, total);
+        (completed, total) -> reportProgress(source.server().id(), startNanos, completed, total);
     try {
       if (source.server().equals(peers.localServer())) {
         try (CheckpointReader reader = peers.repository().openReader(txid)) {
@@ -114,9 +116,14 @@ public final class CheckpointLoader {
   }
 
   private Source findSource(CheckpointRequirement requirement) throws IOException {
-    peers
-        .repository()
-        .archiveRolledBack(requirement.rollback().epoch(), requirement.rollback().txid());
+    Rollback rollback = requirement.rollback();
+    if (rollback != null) {
+      peers
+          .repository()
+          .archiveCheckpoints(
+              rollback.getCommitPosition().epoch(),
+              checkpoint -> rollback.dropsPosition(getPosition(checkpoint)));
+    }
     Optional<CheckpointInfo> local = peers.repository().findLatest();
     if (local.isPresent() && requirement.isMetBy(getPosition(local.get()))) {
       return new Source(peers.localServer(), local.get());
@@ -156,6 +163,29 @@ public final class CheckpointLoader {
     return new LogPosition(checkpoint.epoch(), checkpoint.txid());
   }
 
+  /** Returns whether a rollback separates the local checkpoint from {@code epoch}. */
+  public boolean hasOtherIncarnation(long epoch) throws IOException {
+    return peers
+        .repository()
+        .findLatest()
+        .filter(local -> Epochs.getIncarnation(local.epoch()) != Epochs.getIncarnation(epoch))
+        .isPresent();
+  }
+
+  public void clearProgress() {
+    progress = null;
+  }
+
+  /** Returns the journal whose state this server may copy. */
+  public JournalId findJournalId(JournalIdFile idFile) throws IOException {
+    Optional<CheckpointInfo> local = peers.repository().findLatest();
+    JournalId storedId =
+        local.isPresent()
+            ? idFile.completeIdentity(local.get().identity()).journalId()
+            : JournalId.UNKNOWN;
+    return storedId.hasNonce() ? storedId : findJournalId(local);
+  }
+
   /** Returns the journal whose checkpoints this server may download. */
   private JournalId findJournalId(Optional<CheckpointInfo> local) throws IOException {
     JournalId localId = local.map(info -> info.identity().journalId()).orElse(JournalId.UNKNOWN);
@@ -169,6 +199,8 @@ public final class CheckpointLoader {
       return localId;
     }
     return JournalId.findAgreedId(answers, serverCount)
+        // A server that had no ID may have got one before another server answered.
+        .filter(_ -> journalIdSource.get().equals(answers))
         .filter(localId::isCompatibleWith)
         .orElseThrow(
             () ->
@@ -178,8 +210,9 @@ public final class CheckpointLoader {
                         + answers));
   }
 
-  private void reportProgress(
-      Source source, long startNanos, long completedBytes, long totalBytes) {
+  /** Sets the result of {@link #getProgress}. Any thread. */
+  public synchronized void reportProgress(
+      String sourceId, long startNanos, long completedBytes, long totalBytes) {
     long nowNanos = System.nanoTime();
     double remainingNanos =
         (double) (nowNanos - startNanos)
@@ -187,13 +220,10 @@ public final class CheckpointLoader {
             / Math.max(completedBytes, 1);
     progress =
         new LoadProgress(
-            source.server().id(),
-            completedBytes,
-            totalBytes,
-            (long) Math.ceil(remainingNanos / 1e9));
-    if (nowNanos - lastLogNanos >= LOG_INTERVAL_NANOS) {
+            sourceId, completedBytes, totalBytes, (long) Math.ceil(remainingNanos / 1e9));
+    if (Math.min(nowNanos - lastLogNanos, nowNanos - startNanos) >= LOG_INTERVAL_NANOS) {
       lastLogNanos = nowNanos;
-      LOG.info("Loading the checkpoint: {}", progress);
+      LOG.info("Loading the namespace: {}", progress);
     }
   }
 }

@@ -1,26 +1,35 @@
 package io.qjfs.server.checkpoint;
 
+import io.qjfs.journal.protocol.EpochHistory;
 import io.qjfs.journal.protocol.LogPosition;
+import io.qjfs.journal.protocol.Rollback;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a checkpoint needs so that the journal continues it.
  *
  * @param minimumTxid the journal's purge point
- * @param rollback the start of the latest incarnation known to have dropped edits
+ * @param rollback the log that has replaced the previous state, or null
  */
-public record CheckpointRequirement(long minimumTxid, LogPosition rollback) {
-  public static final CheckpointRequirement NONE = new CheckpointRequirement(0, LogPosition.ORIGIN);
+public record CheckpointRequirement(long minimumTxid, @Nullable Rollback rollback) {
+  public static final CheckpointRequirement NONE = createAfterPurge(0);
 
-  public CheckpointRequirement withPurgedTxid(long purgedTxid) {
-    return new CheckpointRequirement(purgedTxid, rollback);
+  public static CheckpointRequirement createAfterPurge(long purgedTxid) {
+    return new CheckpointRequirement(purgedTxid, null);
   }
 
-  /** Has no minimum, because a purge point learned earlier may have been rolled back too. */
-  public static CheckpointRequirement createAfterRollback(LogPosition rollback) {
-    return new CheckpointRequirement(0, rollback);
+  public static CheckpointRequirement createAfterRollback(Rollback rollback) {
+    return new CheckpointRequirement(rollback.purgedTxid(), rollback);
+  }
+
+  /** Requires the checkpoint at {@code position}, or a newer one. */
+  static CheckpointRequirement createFrom(LogPosition position) {
+    long txid = position.txid();
+    return createAfterRollback(new Rollback(position, txid, txid, EpochHistory.startAt(position)));
   }
 
   public boolean isMetBy(LogPosition checkpoint) {
-    return checkpoint.txid() >= minimumTxid && !checkpoint.isRolledBackBy(rollback);
+    return checkpoint.txid() >= minimumTxid
+        && (rollback == null || !rollback.dropsPosition(checkpoint));
   }
 }

@@ -6,12 +6,14 @@ import io.qjfs.checkpoint.DiskPriority;
 import io.qjfs.common.ChunkSink;
 import io.qjfs.common.Epochs;
 import io.qjfs.common.config.CheckpointConfig;
+import io.qjfs.journal.JournalStatus;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.server.state.StateSnapshot;
 import io.qjfs.server.state.StateVersion;
 import io.qjfs.server.status.AdminApi.VerifyReply;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -33,17 +35,54 @@ public final class Checkpointer {
   /** Periodic checkpoints are separated by this multiple of the previous one's duration. */
   private static final int IDLE_TIME_FACTOR = 4;
 
+  private static final int MAX_OUTRANKED_RUNS = 60;
+
   private final CheckpointPeers peers;
   private final int threadCount;
   private final AtomicReference<@Nullable CompletableFuture<CheckpointInfo>> queuedRequest =
       new AtomicReference<>();
   private volatile @Nullable CheckpointInfo latestCheckpoint;
   private volatile @Nullable CheckpointInfo uncopiedCheckpoint;
+  private volatile boolean isCopyUnverified;
+  private volatile long copiedTxid;
   private volatile long earliestStartNanos = System.nanoTime();
+  private int outrankedRunCount;
 
   public Checkpointer(CheckpointPeers peers, int threadCount) {
     this.peers = peers;
     this.threadCount = threadCount;
+  }
+
+  /**
+   * Makes the periodic work verify a state that was copied from another server, and the local
+   * checkpoint, which was not read.
+   *
+   * @param delay keeps that work, and any checkpoint, out of the time in which the server catches
+   *     up
+   */
+  public void requireVerification(long txid, Duration delay) {
+    copiedTxid = txid;
+    earliestStartNanos = System.nanoTime() + delay.toNanos();
+    isCopyUnverified = true;
+  }
+
+  /** Returns whether the state is a copy that this server could not restore from its own disk. */
+  public boolean isCopyUnsaved(JournalStatus journal) {
+    CheckpointInfo latest = latestCheckpoint;
+    return copiedTxid > 0
+        && (latest == null
+            || latest.txid() < Math.min(copiedTxid, JournalPurger.getPurgedTxid(journal)));
+  }
+
+  /** Returns whether the journal continues no local checkpoint, for any reason. */
+  public boolean lacksCheckpoint(JournalStatus journal) {
+    CheckpointInfo latest = latestCheckpoint;
+    return latest == null || latest.txid() < JournalPurger.getPurgedTxid(journal);
+  }
+
+  /** Reads the result of {@link #getLatestCheckpoint} from the disk. */
+  public void refreshLatestCheckpoint() throws IOException {
+    latestCheckpoint = peers.repository().findLatest().orElse(null);
   }
 
   /** Returns the newest local checkpoint as of the last periodic run, without blocking. */
@@ -54,19 +93,42 @@ public final class Checkpointer {
   /**
    * Writes a checkpoint if one is due, and starts to copy a new one to the other namespace servers.
    */
-  public void runPeriodicWork(LogPosition applied, boolean isActive, SnapshotSource snapshots)
+  public void runPeriodicWork(JournalStatus journal, boolean isActive, SnapshotSource snapshots)
       throws IOException {
-    CheckpointInfo latest = peers.repository().findLatest().orElse(null);
-    latestCheckpoint = latest;
-    if (latest == null || isCheckpointDue(latest, applied, isActive)) {
+    LogPosition applied = journal.getAppliedPosition();
+    archiveAbandonedCheckpoint(journal);
+    refreshLatestCheckpoint();
+    CheckpointInfo latest = latestCheckpoint;
+    if (latest == null || isCopyUnsaved(journal) || isCheckpointDue(latest, journal, isActive)) {
       writeCheckpoint(snapshots);
+    } else if (isCopyUnverified && System.nanoTime() - earliestStartNanos >= 0) {
+      verifyCopy(snapshots, latest);
     }
     CheckpointInfo written = uncopiedCheckpoint;
-    if (written != null) {
+    // A checkpoint of an abandoned incarnation could displace the current ones.
+    if (written != null
+        && journal.isIncarnationCurrent()
+        && Epochs.getIncarnation(written.epoch()) == applied.getIncarnation()) {
       uncopiedCheckpoint = null;
       peers.config().namespaceServers().stream()
           .filter(server -> !server.equals(peers.localServer()))
           .forEach(server -> peers.requestCopy(written, server.id()));
+    }
+  }
+
+  /**
+   * A checkpoint of a higher incarnation outranks every one that this server writes. It is
+   * abandoned if the journal stays in the applied incarnation for longer than its status can be
+   * stale.
+   */
+  private void archiveAbandonedCheckpoint(JournalStatus journal) throws IOException {
+    CheckpointInfo latest = latestCheckpoint;
+    if (latest == null
+        || !journal.isIncarnationCurrent()
+        || Epochs.getIncarnation(latest.epoch()) <= Epochs.getIncarnation(journal.appliedEpoch())) {
+      outrankedRunCount = 0;
+    } else if (++outrankedRunCount >= MAX_OUTRANKED_RUNS) {
+      peers.repository().archiveCheckpoints(journal.appliedEpoch(), latest::equals);
     }
   }
 
@@ -116,6 +178,13 @@ public final class Checkpointer {
     return snapshots.readSnapshot(snapshot -> writeChunks(snapshots, snapshot, (_, _) -> {}));
   }
 
+  /** A memory image carries its digest, so only this shows that its records match the journal. */
+  private void verifyCopy(SnapshotSource snapshots, CheckpointInfo unreadCheckpoint)
+      throws IOException {
+    LOG.info("Recomputed the digest of the copied namespace: {}", verifyState(snapshots));
+    peers.repository().verifyCheckpoint(unreadCheckpoint.txid());
+  }
+
   private CheckpointInfo writeFile(SnapshotSource snapshots, StateSnapshot snapshot)
       throws IOException {
     try (CheckpointWriter writer =
@@ -138,13 +207,15 @@ public final class Checkpointer {
       throws IOException {
     StateVersion journaled = snapshot.journaledVersion();
     long recomputedDigest = snapshot.writeChunks(sink, threadCount);
+    isCopyUnverified = false;
     if (recomputedDigest != journaled.digest()) {
       snapshots.reportDigestMismatch(new StateVersion(journaled.txid(), recomputedDigest));
     }
     return new VerifyReply(journaled.txid(), journaled.digest(), recomputedDigest);
   }
 
-  private boolean isCheckpointDue(CheckpointInfo latest, LogPosition applied, boolean isActive) {
+  private boolean isCheckpointDue(CheckpointInfo latest, JournalStatus journal, boolean isActive) {
+    LogPosition applied = journal.getAppliedPosition();
     CheckpointConfig config = peers.config().checkpoint();
     double factor = 1;
     for (int index = 0;
@@ -160,7 +231,10 @@ public final class Checkpointer {
             || ageMillis >= factor * config.interval().toMillis();
     // Only a checkpoint of the current incarnation supersedes those that were rolled back.
     boolean precedesRollback = Epochs.getIncarnation(latest.epoch()) < applied.getIncarnation();
+    // A server that is behind the purge point rebuilds instead.
+    boolean isPurged =
+        lacksCheckpoint(journal) && applied.txid() >= JournalPurger.getPurgedTxid(journal);
     return System.nanoTime() - earliestStartNanos >= 0
-        && (precedesRollback || (editCount > 0 && isIntervalOver));
+        && (precedesRollback || isPurged || (editCount > 0 && isIntervalOver));
   }
 }

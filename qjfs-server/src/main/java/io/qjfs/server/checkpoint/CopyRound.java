@@ -1,6 +1,7 @@
 package io.qjfs.server.checkpoint;
 
 import io.qjfs.checkpoint.CheckpointInfo;
+import io.qjfs.common.Majority;
 import io.qjfs.journal.JournalStatus;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -42,7 +43,7 @@ public final class CopyRound {
 
   /** Counts the replies so far, and asks further servers if they are needed. */
   public Result advanceRound(JournalStatus journal) {
-    int requiredCount = journal.servers().size() / 2 + 1;
+    int requiredCount = Majority.computeSize(journal.servers().size());
     Set<String> responsiveIds = findResponsiveIds(journal);
     List<String> remainingIds =
         targets.getServerIds().stream()

@@ -2,8 +2,8 @@ package io.qjfs.server.checkpoint;
 
 import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.common.Epochs;
-import io.qjfs.journal.JournalServerStatus;
 import io.qjfs.journal.JournalStatus;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
@@ -96,7 +96,7 @@ public final class JournalPurger {
     return checkpoint.sizeBytes() <= SMALL_CHECKPOINT_BYTES;
   }
 
-  private static boolean isInIncarnation(long epoch, JournalStatus journal) {
+  static boolean isInIncarnation(long epoch, JournalStatus journal) {
     return Epochs.getIncarnation(epoch) == Epochs.getIncarnation(journal.epoch());
   }
 
@@ -104,7 +104,7 @@ public final class JournalPurger {
     return Math.min(checkpoint.txid(), journal.commitTxid() - retainedEdits);
   }
 
-  private static long getPurgedTxid(JournalStatus journal) {
+  static long getPurgedTxid(JournalStatus journal) {
     return journal.servers().stream()
         .map(JournalStatus.Server::status)
         .filter(Objects::nonNull)

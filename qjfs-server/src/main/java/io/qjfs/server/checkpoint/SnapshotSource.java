@@ -15,8 +15,9 @@ import java.util.function.Supplier;
 public final class SnapshotSource implements AutoCloseable {
   private static final String CLOSED_MESSAGE = "The server is stopping or rebuilding its namespace";
 
+  /** Uses a snapshot, which is closed afterwards. */
   @FunctionalInterface
-  interface SnapshotReader<T> {
+  public interface SnapshotReader<T> {
     T readSnapshot(StateSnapshot snapshot) throws IOException;
   }
 
@@ -37,7 +38,12 @@ public final class SnapshotSource implements AutoCloseable {
 
   /** Pins the committed version while reader runs on the calling thread. */
   <T> T readSnapshot(SnapshotReader<T> reader) throws IOException {
-    CompletableFuture<StateSnapshot> request = addRequest();
+    return readSnapshot(() -> {}, reader);
+  }
+
+  /** Also runs {@code pinAction} on the sequencer, at the pinned version. */
+  public <T> T readSnapshot(Runnable pinAction, SnapshotReader<T> reader) throws IOException {
+    CompletableFuture<StateSnapshot> request = addRequest(pinAction);
     try (StateSnapshot snapshot = request.join()) {
       return reader.readSnapshot(snapshot);
     } catch (CancellationException e) {
@@ -66,11 +72,12 @@ public final class SnapshotSource implements AutoCloseable {
     }
   }
 
-  private synchronized CompletableFuture<StateSnapshot> addRequest() throws IOException {
+  private synchronized CompletableFuture<StateSnapshot> addRequest(Runnable pinAction)
+      throws IOException {
     if (isClosed) {
       throw new IOException(CLOSED_MESSAGE);
     }
-    CompletableFuture<StateSnapshot> request = pipeline.pinSnapshot();
+    CompletableFuture<StateSnapshot> request = pipeline.pinSnapshot(pinAction);
     requestsByThread.put(Thread.currentThread(), request);
     return request;
   }

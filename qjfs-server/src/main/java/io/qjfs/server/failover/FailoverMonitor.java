@@ -1,16 +1,20 @@
 package io.qjfs.server.failover;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.qjfs.blocks.BlockManager;
-import io.qjfs.blocks.StorageReach;
+import io.qjfs.blocks.health.StorageReach;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalStatus;
-import io.qjfs.journal.PeerReport;
 import io.qjfs.journal.PeerView;
+import io.qjfs.journal.protocol.PeerReport;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 
 /**
@@ -30,37 +34,49 @@ public final class FailoverMonitor {
   /** A caught-up server is lagging once its lag exceeds this. */
   private static final long MAX_LAG_NANOS = SECONDS.toNanos(1);
 
+  /** One slow round trip can be a pause, and remains the latest for a report interval. */
+  private static final long MAX_SLOW_NETWORK_NANOS = MILLISECONDS.toNanos(500);
+
   /** A standby may lack this fraction of the active's nodes and replicas. */
   private static final int TOLERANCE_DIVISOR = 100;
 
   /** Two servers count replicas at different instants, between which blocks change. */
   private static final long MIN_REPLICA_TOLERANCE = 1024;
 
+  /** In a report's values, the call rate follows the {@link StorageReach}. */
+  private static final int CALL_RATE_INDEX = 4;
+
   private record Evaluation(Readiness readiness, long timeNanos) {}
 
   private final BlockManager blocks;
   private final BooleanSupplier hasDigestMismatch;
-  private final BooleanSupplier needsWarmUp;
+  private final LongSupplier callsPerSecond;
+  private final LongPredicate needsWarmUp;
   private final HandoverPolicy handoverPolicy;
   private final LongSupplier nanoClock;
   private boolean isCaughtUp;
   private boolean wasPreferred;
   private long reportNanos;
+  private long fastRoundTripNanos;
   private Replacement replacement = Replacement.NONE;
   private volatile Evaluation evaluation;
 
+  /** {@code needsWarmUp} receives the calls per second of the active, or 0 without one. */
   public FailoverMonitor(
       BlockManager blocks,
       BooleanSupplier hasDigestMismatch,
-      BooleanSupplier needsWarmUp,
+      LongSupplier callsPerSecond,
+      LongPredicate needsWarmUp,
       HandoverPolicy handoverPolicy,
       LongSupplier nanoClock) {
     this.blocks = blocks;
     this.hasDigestMismatch = hasDigestMismatch;
+    this.callsPerSecond = callsPerSecond;
     this.needsWarmUp = needsWarmUp;
     this.handoverPolicy = handoverPolicy;
     this.nanoClock = nanoClock;
     reportNanos = nanoClock.getAsLong();
+    fastRoundTripNanos = reportNanos - MAX_SLOW_NETWORK_NANOS;
     evaluation = new Evaluation(new Readiness.Lagging(0), reportNanos);
   }
 
@@ -80,24 +96,31 @@ public final class FailoverMonitor {
     PeerView peers = journal.samplePeerView();
     StorageReach reach = blocks.getStorageReach();
     isCaughtUp = peers.lagNanos() <= (isCaughtUp ? MAX_LAG_NANOS : CAUGHT_UP_LAG_NANOS);
-    evaluation = new Evaluation(evaluateReadiness(status, peers, reach), nowNanos);
+    if (!isSlowerThanPeers(peers)) {
+      fastRoundTripNanos = nowNanos;
+    }
+    evaluation = new Evaluation(evaluateReadiness(status, peers, reach, nowNanos), nowNanos);
 
     boolean isActive = status.role() == JournalStatus.Role.ACTIVE;
     Readiness readiness = getReadiness();
-    // Slow code is better than an active that cannot serve.
+    // A slow server is better than an active that cannot serve.
     boolean canServe =
-        readiness instanceof Readiness.Ready || readiness instanceof Readiness.WarmingUp;
+        readiness instanceof Readiness.Ready
+            || readiness instanceof Readiness.WarmingUp
+            || readiness instanceof Readiness.SlowNetwork;
     boolean isPreferred = canServe && !isActive;
     if (isPreferred != wasPreferred || nowNanos - reportNanos >= REPORT_INTERVAL_NANOS) {
       wasPreferred = isPreferred;
       reportNanos = nowNanos;
-      journal.publishReport(isPreferred, reach.toValues());
+      List<Long> values = new ArrayList<>(reach.toValues());
+      values.add(CALL_RATE_INDEX, callsPerSecond.getAsLong());
+      journal.publishReport(isPreferred, values);
     }
     replacement = isActive ? findReplacement(peers) : Replacement.READY;
     if (isActive) {
-      handoverPolicy.checkActive(journal, peers, reach, nowNanos);
+      handoverPolicy.checkActive(journal::handOver, peers, reach, nowNanos);
     } else {
-      handoverPolicy.clearObservation();
+      handoverPolicy.clearObservation(nowNanos);
     }
   }
 
@@ -113,7 +136,13 @@ public final class FailoverMonitor {
     return peers.reports().isEmpty() ? Replacement.NONE : Replacement.UNREADY;
   }
 
-  private Readiness evaluateReadiness(JournalStatus status, PeerView peers, StorageReach reach) {
+  private static boolean isSlowerThanPeers(PeerView peers) {
+    return peers.reports().stream()
+        .anyMatch(peer -> HandoverPolicy.isSlower(peers.roundTripNanos(), peer.roundTripNanos()));
+  }
+
+  private Readiness evaluateReadiness(
+      JournalStatus status, PeerView peers, StorageReach reach, long nowNanos) {
     if (status.claimObstacle() != null) {
       return new Readiness.NoClaimQuorum(status.claimObstacle());
     }
@@ -126,13 +155,12 @@ public final class FailoverMonitor {
             .map(report -> StorageReach.fromValues(report.values()))
             .findFirst();
     long expectedNodeCount = activeReach.map(StorageReach::reportedNodeCount).orElse(0L);
+    long requiredNodeCount = expectedNodeCount - expectedNodeCount / TOLERANCE_DIVISOR;
     // The reports of unreachable nodes are not in progress, so those nodes are the reason.
-    if (!blocks.isWarm()
-        && reach.reachableNodeCount()
-            >= expectedNodeCount - expectedNodeCount / TOLERANCE_DIVISOR) {
+    if (!blocks.hasInitialReports() && reach.reachableNodeCount() >= requiredNodeCount) {
       return new Readiness.AwaitingReports(blocks.describeReportProgress());
     }
-    if (reach.reportedNodeCount() < expectedNodeCount - expectedNodeCount / TOLERANCE_DIVISOR) {
+    if (reach.reportedNodeCount() < requiredNodeCount) {
       return new Readiness.MissingNodes(reach.reportedNodeCount(), expectedNodeCount);
     }
     boolean lacksReplicas =
@@ -143,7 +171,19 @@ public final class FailoverMonitor {
       return new Readiness.AwaitingReports(
           "%,d replicas are missing".formatted(reach.missingReplicaCount()));
     }
-    return needsWarmUp.getAsBoolean() ? new Readiness.WarmingUp() : new Readiness.Ready();
+    if (nowNanos - fastRoundTripNanos >= MAX_SLOW_NETWORK_NANOS) {
+      return new Readiness.SlowNetwork(NANOSECONDS.toMillis(peers.roundTripNanos()));
+    }
+    return needsWarmUp.test(getActiveCallRate(status, peers))
+        ? new Readiness.WarmingUp()
+        : new Readiness.Ready();
+  }
+
+  private static long getActiveCallRate(JournalStatus status, PeerView peers) {
+    return peers.reports().stream()
+        .filter(report -> report.id().equals(status.leaseHolderId()))
+        .mapToLong(report -> report.values().get(CALL_RATE_INDEX))
+        .sum();
   }
 
   private static boolean lacksReplicasOf(StorageReach active, StorageReach standby) {

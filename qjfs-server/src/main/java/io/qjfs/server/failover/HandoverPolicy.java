@@ -1,17 +1,16 @@
 package io.qjfs.server.failover;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.qjfs.blocks.StorageReach;
-import io.qjfs.journal.JournalClient;
-import io.qjfs.journal.PeerReport;
+import io.qjfs.blocks.health.StorageReach;
 import io.qjfs.journal.PeerView;
+import io.qjfs.journal.protocol.PeerReport;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Hands over when a standby has been clearly better than this active for long enough. It compares
@@ -25,11 +24,16 @@ public final class HandoverPolicy {
   /** Heartbeat phases cannot explain that only one server misses this many stopped nodes. */
   private static final long SIGNIFICANT_NODE_COUNT = 32;
 
+  /** Exceeds the age of a standby's report. Each of those nodes is already a second late. */
+  private static final long MANY_NODES_DURATION_NANOS = MILLISECONDS.toNanos(500);
+
   private static final int ROUND_TRIP_FACTOR = 4;
   private static final long MIN_ROUND_TRIP_DIFFERENCE_NANOS = MILLISECONDS.toNanos(100);
   private static final long MIN_DURATION_NANOS = SECONDS.toNanos(1);
   private static final int MAX_BACKOFF_SHIFT = 6;
-  private static final long BACKOFF_RESET_NANOS = MINUTES.toNanos(10);
+
+  /** A cause that begins later than this after a takeover has not followed the role. */
+  private static final long BACKOFF_RESET_NANOS = SECONDS.toNanos(10);
 
   /** Why the active is worse than a standby. */
   public enum Cause {
@@ -44,7 +48,14 @@ public final class HandoverPolicy {
   private final Consumer<Handover> listener;
   private boolean isWorse;
   private long worseSinceNanos;
-  private long lastHandoverNanos;
+  private long activeSinceNanos;
+
+  /**
+   * The most since {@link #worseSinceNanos}: a report of the standby is older than this server's
+   * latest count.
+   */
+  private long maxNodeCount;
+
   private int backoffShift;
 
   /** {@code listener} receives each handover that has started. */
@@ -53,37 +64,43 @@ public final class HandoverPolicy {
     this.listener = listener;
   }
 
-  void clearObservation() {
+  /** Called instead of {@link #checkActive} while this server is not the active. */
+  void clearObservation(long nowNanos) {
+    activeSinceNanos = nowNanos;
     isWorse = false;
   }
 
-  void checkActive(JournalClient journal, PeerView peers, StorageReach reach, long nowNanos) {
-    Optional<Handover> handover =
-        peers.reports().stream()
-            .filter(PeerReport::isPreferred)
-            .flatMap(standby -> compareWith(standby, peers.roundTripNanos(), reach).stream())
-            .findFirst();
+  /** {@code handoverStarter} receives the successor's ID, and returns whether it has begun. */
+  void checkActive(
+      Predicate<String> handoverStarter, PeerView peers, StorageReach reach, long nowNanos) {
+    maxNodeCount = Math.max(isWorse ? maxNodeCount : 0, reach.reachableNodeCount());
+    // A standby whose readiness lapses briefly does not restart the observation.
     if (!isWorse) {
       worseSinceNanos = nowNanos;
     }
-    isWorse = handover.isPresent();
-    if (nowNanos - lastHandoverNanos > BACKOFF_RESET_NANOS) {
+    isWorse =
+        peers.reports().stream()
+            .anyMatch(
+                standby -> compareWith(standby, peers.roundTripNanos(), maxNodeCount).isPresent());
+    Optional<Handover> handover =
+        peers.reports().stream()
+            .filter(PeerReport::isPreferred)
+            .flatMap(standby -> compareWith(standby, peers.roundTripNanos(), maxNodeCount).stream())
+            .findFirst();
+    if (worseSinceNanos - activeSinceNanos > BACKOFF_RESET_NANOS) {
       backoffShift = 0;
     }
     if (handover.isPresent()
         && nowNanos - worseSinceNanos >= handover.get().delayNanos() << backoffShift
-        && journal.handOver(handover.get().successorId())) {
+        && handoverStarter.test(handover.get().successorId())) {
       // A cause that follows the role must not make the servers alternate quickly.
       backoffShift = Math.min(backoffShift + 1, MAX_BACKOFF_SHIFT);
-      lastHandoverNanos = nowNanos;
       isWorse = false;
       listener.accept(handover.get());
     }
   }
 
-  private Optional<Handover> compareWith(
-      PeerReport standby, long roundTripNanos, StorageReach reach) {
-    long nodeCount = reach.reachableNodeCount();
+  private Optional<Handover> compareWith(PeerReport standby, long roundTripNanos, long nodeCount) {
     long standbyNodeCount = StorageReach.fromValues(standby.values()).reportedNodeCount();
     if (nodeCount < NODE_FRACTION * standbyNodeCount) {
       // The standby notices a node that has stopped up to one heartbeat interval later.
@@ -93,7 +110,9 @@ public final class HandoverPolicy {
               standby.id(),
               Cause.STORAGE_NODES,
               "reachableNodeCount=%d, standbyNodeCount=%d".formatted(nodeCount, standbyNodeCount),
-              MIN_DURATION_NANOS + (isSignificant ? 0 : heartbeatIntervalNanos)));
+              isSignificant
+                  ? MANY_NODES_DURATION_NANOS
+                  : MIN_DURATION_NANOS + heartbeatIntervalNanos));
     }
     // A preferred standby has this server's storage nodes, so the two causes cannot alternate.
     if (isSlower(roundTripNanos, standby.roundTripNanos())) {
@@ -110,7 +129,7 @@ public final class HandoverPolicy {
     return Optional.empty();
   }
 
-  private static boolean isSlower(long roundTripNanos, long otherNanos) {
+  static boolean isSlower(long roundTripNanos, long otherNanos) {
     return roundTripNanos - otherNanos >= MIN_ROUND_TRIP_DIFFERENCE_NANOS
         && roundTripNanos / ROUND_TRIP_FACTOR >= otherNanos;
   }

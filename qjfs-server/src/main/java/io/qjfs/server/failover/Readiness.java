@@ -19,11 +19,19 @@ public sealed interface Readiness {
   /** The server has not applied the recent commits, or does not know them. */
   record Lagging(long lagEdits) implements Readiness {}
 
+  /** The server's round trip to the journal servers is much longer than the active's. */
+  record SlowNetwork(long roundTripMillis) implements Readiness {}
+
   /** A claim would fail. */
   record NoClaimQuorum(String reason) implements Readiness {}
 
   /** The server's digest differs from the journaled one. */
   record Diverged() implements Readiness {}
+
+  /** Whether the journal servers suffice for a read is decided by its own round. */
+  default boolean permitsReads() {
+    return this instanceof Ready || this instanceof WarmingUp || this instanceof NoClaimQuorum;
+  }
 
   default @Nullable String getNotReadyReason() {
     return switch (this) {
@@ -37,6 +45,8 @@ public sealed interface Readiness {
           lagEdits == 0
               ? "it has no current answer from a majority of journal servers"
               : "it is %,d edits behind".formatted(lagEdits);
+      case SlowNetwork(long roundTripMillis) ->
+          "its round trip to the journal servers takes %,d ms".formatted(roundTripMillis);
       case NoClaimQuorum(String reason) -> reason;
       case Diverged _ -> "its digest differs from the journaled one";
     };

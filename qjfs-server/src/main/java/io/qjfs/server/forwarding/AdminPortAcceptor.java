@@ -20,7 +20,7 @@ public final class AdminPortAcceptor {
   static final String OPEN_PATH = "/forwarding/1/open";
   static final String SEND_PATH = "/forwarding/1/send";
 
-  /** Each channel occupies up to two of the admin server's 256 threads. */
+  /** Each channel occupies up to two of the admin server's 384 connections. */
   private static final int MAX_CHANNEL_COUNT = 96;
 
   /** Finds the service of the loaded namespace. */
@@ -46,8 +46,7 @@ public final class AdminPortAcceptor {
   private void serveChannel(InputStream body, AdminServer.Reply reply)
       throws IOException, InterruptedException {
     long channelId = new DataInputStream(body).readLong();
-    // The server's request timeout runs until the end of the body has been read.
-    body.transferTo(OutputStream.nullOutputStream());
+
     if (listeners.size() >= MAX_CHANNEL_COUNT) {
       throw new AdminException(
           AdminException.UNAVAILABLE, "Too many forwarding channels: limit=" + MAX_CHANNEL_COUNT);

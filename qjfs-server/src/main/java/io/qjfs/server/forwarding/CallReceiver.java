@@ -3,14 +3,20 @@ package io.qjfs.server.forwarding;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.Protocols;
-import io.qjfs.protocol.RemoteError;
 import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.RpcConnection;
 import io.qjfs.protocol.RpcHandler;
-import io.qjfs.server.pipeline.TaskScheduler;
+import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.server.ReplyBuffer;
+import io.qjfs.protocol.wire.ErrorType;
+import io.qjfs.protocol.wire.Protocols;
+import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.server.dispatch.RequestHandler;
+import io.qjfs.server.dispatch.TaskScheduler;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
@@ -19,12 +25,21 @@ import org.apache.hadoop.thirdparty.protobuf.ByteString;
 final class CallReceiver implements ForwardingChannel.Listener {
   private static final long WRITABLE_POLL_NANOS = MILLISECONDS.toNanos(5);
 
+  /** The active does not learn that the client of a forwarded call has left. */
+  private static final long WRITABLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(1000);
+
+  private static final long DIRECT_CONTACT_NANOS = MILLISECONDS.toNanos(1000);
+
+  private record DeferredRead(ForwardedCall call, Runnable task) {}
+
   private final TaskScheduler eventLoop;
   private final RpcHandler handler;
   private final ForwardingChannel channel;
   private final RecentCalls directRetries;
   private final LongAdder callCount;
-  private final ByteBuf response = Unpooled.buffer();
+  private final ReplyBuffer response;
+  private final Map<Long, RpcCall> pendingCalls = new HashMap<>();
+  private final ArrayDeque<DeferredRead> deferredReads = new ArrayDeque<>();
   private volatile boolean isChannelOpen = true;
   private boolean isReadCompleteScheduled;
 
@@ -39,6 +54,7 @@ final class CallReceiver implements ForwardingChannel.Listener {
     this.channel = channel;
     this.directRetries = directRetries;
     this.callCount = callCount;
+    response = new ReplyBuffer(eventLoop);
   }
 
   @Override
@@ -48,14 +64,24 @@ final class CallReceiver implements ForwardingChannel.Listener {
 
   @Override
   public void handleMessage(ForwardingMessage message) {
+    if (message instanceof ForwardingMessage.Disconnect(long sequence)) {
+      Optional.ofNullable(pendingCalls.get(sequence)).ifPresent(RpcCall::closeConnection);
+      return;
+    }
     if (!isChannelOpen || !(message instanceof ForwardingMessage.Call header)) {
       channel.close();
       return;
     }
     RpcCall call = new ForwardedCall(header);
+    pendingCalls.put(header.sequence(), call);
     callCount.increment();
-    if (directRetries.removeCall(call, 0, 0) != RecentCalls.ABSENT) {
+    if (directRetries.removeCall(call, 0, 0) != RecentCalls.ABSENT
+        || (handler.isOverloaded() && hasDirectContact(call))) {
       channel.sendMessage(new ForwardingMessage.DirectContact(header.sequence()));
+      if (handler.isOverloaded()) {
+        RequestHandler.rejectCall(call);
+        return;
+      }
     }
     handler.handleCall(call);
     if (!isReadCompleteScheduled) {
@@ -68,15 +94,43 @@ final class CallReceiver implements ForwardingChannel.Listener {
     }
   }
 
+  /**
+   * Most calls of a pipelining client time out in its socket, where the active has not read them.
+   */
+  private boolean hasDirectContact(RpcCall call) {
+    long ageNanos = directRetries.getClientAge(call, eventLoop.getTimeNanos());
+    return ageNanos != RecentCalls.ABSENT && ageNanos < DIRECT_CONTACT_NANOS;
+  }
+
   @Override
   public void handleClose() {
     isChannelOpen = false;
+  }
+
+  private void resumeDeferredReads() {
+    long nowNanos = eventLoop.getTimeNanos();
+    for (int count = deferredReads.size(); count > 0; count--) {
+      DeferredRead read = deferredReads.remove();
+      if (nowNanos - read.call().arrivalNanos > WRITABLE_TIMEOUT_NANOS) {
+        read.call()
+            .sendError(
+                new RemoteError(ErrorType.RETRIABLE, "Too many forwarded replies are pending"));
+      } else if (read.call().isWritable()) {
+        eventLoop.execute(read.task());
+      } else {
+        deferredReads.add(read);
+      }
+    }
+    if (!deferredReads.isEmpty()) {
+      eventLoop.scheduleTask(this::resumeDeferredReads, WRITABLE_POLL_NANOS);
+    }
   }
 
   /** A call that also stands for its client's connection to the standby. */
   private final class ForwardedCall implements RpcCall, RpcConnection {
     private final ForwardingMessage.Call message;
     private final byte[] request;
+    private final long arrivalNanos = eventLoop.getTimeNanos();
     private volatile boolean isCompleted;
 
     ForwardedCall(ForwardingMessage.Call message) {
@@ -136,7 +190,7 @@ final class CallReceiver implements ForwardingChannel.Listener {
 
     @Override
     public ByteBuf beginReply() {
-      return response.clear();
+      return response.beginResponse();
     }
 
     @Override
@@ -170,16 +224,16 @@ final class CallReceiver implements ForwardingChannel.Listener {
 
     @Override
     public void runWhenWritable(Runnable task) {
-      if (isWritable()) {
-        task.run();
-      } else {
-        eventLoop.scheduleTask(() -> runWhenWritable(task), WRITABLE_POLL_NANOS);
+      if (deferredReads.isEmpty()) {
+        eventLoop.scheduleTask(CallReceiver.this::resumeDeferredReads, WRITABLE_POLL_NANOS);
       }
+      deferredReads.add(new DeferredRead(this, task));
     }
 
     private void completeCall(ForwardingMessage completion) {
       if (isOpen()) {
         isCompleted = true;
+        pendingCalls.remove(message.sequence());
         channel.sendMessage(completion);
       }
     }

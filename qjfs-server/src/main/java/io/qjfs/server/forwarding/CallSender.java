@@ -2,13 +2,17 @@ package io.qjfs.server.forwarding;
 
 import static java.util.Objects.requireNonNull;
 
-import io.qjfs.protocol.ErrorType;
-import io.qjfs.protocol.RemoteError;
+import io.qjfs.common.memory.HeapShare;
 import io.qjfs.protocol.RpcCall;
+import io.qjfs.protocol.server.ReplyLimitException;
+import io.qjfs.protocol.wire.ErrorType;
+import io.qjfs.protocol.wire.RemoteError;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.apache.hadoop.thirdparty.protobuf.UnsafeByteOperations;
@@ -19,7 +23,8 @@ final class CallSender implements ForwardingChannel.Listener {
    * The RPC server's limits cover a call only while its client's connection is open. These also
    * cover the calls that clients have abandoned, here and on the active.
    */
-  static final long MAX_PENDING_BYTES = 16 << 20;
+  static final long MAX_PENDING_BYTES =
+      Math.min(16 << 20, HeapShare.FORWARDED_CALLS.getLimitBytesPerEventLoop());
 
   static final long MAX_USER_BYTES = MAX_PENDING_BYTES / 4;
 
@@ -36,7 +41,9 @@ final class CallSender implements ForwardingChannel.Listener {
 
   private final Executor eventLoop;
   private final Consumer<RpcCall> directContactListener;
+  private final Runnable refusalListener;
   private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
+  private final Set<Long> canceledSequences = new HashSet<>();
   private final Map<String, Long> pendingBytesByUser = new HashMap<>();
   private final ForwardingChannel channel;
   private State state = State.CONNECTING;
@@ -46,10 +53,12 @@ final class CallSender implements ForwardingChannel.Listener {
   CallSender(
       Executor eventLoop,
       Consumer<RpcCall> directContactListener,
+      Runnable refusalListener,
       ForwardingChannel.Connector connector,
       String serverId) {
     this.eventLoop = eventLoop;
     this.directContactListener = directContactListener;
+    this.refusalListener = refusalListener;
     channel = connector.openChannel(serverId, this);
   }
 
@@ -77,6 +86,18 @@ final class CallSender implements ForwardingChannel.Listener {
     }
   }
 
+  /** Asks the active to drop the calls of closed connections. */
+  void cancelAbandonedCalls() {
+    pendingCalls.forEach(
+        (sequence, call) -> {
+          if (state == State.OPEN
+              && !call.rpc().isConnectionOpen()
+              && canceledSequences.add(sequence)) {
+            channel.sendMessage(new ForwardingMessage.Disconnect(sequence));
+          }
+        });
+  }
+
   @Override
   public Executor getExecutor() {
     return eventLoop;
@@ -94,11 +115,20 @@ final class CallSender implements ForwardingChannel.Listener {
       }
       case ForwardingMessage.Success success -> {
         RpcCall rpc = removeCall(success.sequence());
-        rpc.beginReply().writeBytes(success.response().asReadOnlyByteBuffer());
-        rpc.sendReply();
+        try {
+          rpc.beginReply().writeBytes(success.response().asReadOnlyByteBuffer());
+          rpc.sendReply();
+        } catch (ReplyLimitException e) {
+          rpc.sendError(e.toRemoteError());
+        }
       }
-      case ForwardingMessage.Failure(long sequence, String className, String text) ->
-          removeCall(sequence).sendError(new RemoteError(className, text));
+      case ForwardingMessage.Failure(long sequence, String className, String text) -> {
+        var error = new RemoteError(className, text);
+        if (error.hasType(ErrorType.STANDBY)) {
+          refusalListener.run();
+        }
+        removeCall(sequence).sendError(error);
+      }
       case ForwardingMessage.Disconnect(long sequence) -> removeCall(sequence).closeConnection();
       case ForwardingMessage.DirectContact(long sequence) ->
           directContactListener.accept(requireNonNull(pendingCalls.get(sequence)).rpc());
@@ -138,6 +168,7 @@ final class CallSender implements ForwardingChannel.Listener {
 
   private RpcCall removeCall(long sequence) {
     PendingCall call = requireNonNull(pendingCalls.remove(sequence));
+    canceledSequences.remove(sequence);
     pendingBytes -= call.sizeBytes();
     pendingBytesByUser.computeIfPresent(
         call.rpc().getCaller().user(),

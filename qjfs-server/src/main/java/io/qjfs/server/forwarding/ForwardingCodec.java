@@ -1,7 +1,7 @@
 package io.qjfs.server.forwarding;
 
-import io.qjfs.protocol.AuthenticationMethod;
-import io.qjfs.protocol.Caller;
+import io.qjfs.protocol.auth.AuthenticationMethod;
+import io.qjfs.protocol.auth.Caller;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package io.qjfs.server.forwarding;
 
-import io.qjfs.protocol.Caller;
+import io.qjfs.protocol.auth.Caller;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 
-/** A message on a {@link ForwardingChannel}. A standby sends calls, and the active all others. */
+/** A message on a {@link ForwardingChannel}. A standby sends calls, which the active completes. */
 public sealed interface ForwardingMessage {
   /** The first message of the active. A standby sends no call before it. */
   record Accepted() implements ForwardingMessage {}
@@ -26,7 +26,10 @@ public sealed interface ForwardingMessage {
   /** Completes a call with an exception. */
   record Failure(long sequence, String className, String text) implements ForwardingMessage {}
 
-  /** Completes a call whose outcome is unknown. */
+  /**
+   * Completes a call whose outcome is unknown. A standby sends it to request this completion for a
+   * call whose client has left.
+   */
   record Disconnect(long sequence) implements ForwardingMessage {}
 
   /** Precedes the completion of a call of which another retry has reached the active directly. */

@@ -1,5 +1,6 @@
 package io.qjfs.server.forwarding;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -7,6 +8,7 @@ import io.qjfs.protocol.RpcCall;
 import io.qjfs.server.retry.ClientKey;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the clients whose calls a standby forwards: those with a call that has returned after its
@@ -24,10 +26,17 @@ final class ForwardingPolicy {
   private static final long MAX_PERIOD_NANOS = MINUTES.toNanos(10);
   private static final int MAX_CLIENT_COUNT = 1 << 16;
 
+  // An overloaded active makes thousands of calls return, and refuses them when they are forwarded.
+  // Meanwhile few periods start, which still lets clients that cannot reach it through in time.
+  private static final long THROTTLE_DURATION_NANOS = SECONDS.toNanos(1);
+  private static final long THROTTLED_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+
   private record Period(long epoch, long endNanos) {}
 
   private final RecentCalls rejectedCalls = new RecentCalls();
   private final SequencedMap<ClientKey, Period> periods = new LinkedHashMap<>();
+  private @Nullable Long refusalNanos;
+  private long periodStartNanos;
 
   void recordRejection(RpcCall call, long epoch, long nowNanos) {
     rejectedCalls.addCall(call, epoch, nowNanos);
@@ -35,22 +44,37 @@ final class ForwardingPolicy {
 
   /** Records the arrival of a call, and returns whether to forward it. */
   synchronized boolean admitCall(RpcCall call, long epoch, long nowNanos) {
+    // dfsadmin sends this call to every server, and fails if one rejects it.
+    if (call.getMethod().equals("refreshNodes")) {
+      return true;
+    }
     ClientKey client = getClientKey(call);
     Period period = periods.get(client);
     if (period != null && period.epoch() == epoch && nowNanos - period.endNanos() < 0) {
       return true;
     }
     long absenceNanos = rejectedCalls.removeCall(call, epoch, nowNanos);
-    if (absenceNanos == RecentCalls.ABSENT) {
+    if (absenceNanos == RecentCalls.ABSENT || isThrottled(nowNanos)) {
       periods.remove(client);
       return false;
     }
+    periodStartNanos = nowNanos;
     long periodNanos = Math.clamp(PERIOD_FACTOR * absenceNanos, MIN_PERIOD_NANOS, MAX_PERIOD_NANOS);
     periods.putLast(client, new Period(epoch, nowNanos + periodNanos));
     if (periods.size() > MAX_CLIENT_COUNT) {
       periods.pollFirstEntry();
     }
     return true;
+  }
+
+  synchronized void recordRefusal(long nowNanos) {
+    refusalNanos = nowNanos;
+  }
+
+  private boolean isThrottled(long nowNanos) {
+    return refusalNanos != null
+        && nowNanos - refusalNanos < THROTTLE_DURATION_NANOS
+        && nowNanos - periodStartNanos < THROTTLED_INTERVAL_NANOS;
   }
 
   /** Sends the client of {@code call} back to the active with its next call. */

@@ -2,10 +2,10 @@ package io.qjfs.server.forwarding;
 
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.protocol.RpcHandler;
+import io.qjfs.server.dispatch.CallForwarder;
+import io.qjfs.server.dispatch.TaskScheduler;
 import io.qjfs.server.failover.FailoverMonitor;
 import io.qjfs.server.failover.Readiness;
-import io.qjfs.server.pipeline.CallForwarder;
-import io.qjfs.server.pipeline.TaskScheduler;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -32,7 +32,7 @@ public final class ForwardingService {
   private final List<Loop> loops = new CopyOnWriteArrayList<>();
   private final AtomicInteger acceptedChannelCount = new AtomicInteger();
   private final LongAdder receivedCallCount = new LongAdder();
-  private @Nullable LeaseHolder holder;
+  private @Nullable ActiveServer holder;
   private long holderUpdateCount;
 
   public ForwardingService(String localId, ForwardingChannel.Connector connector) {
@@ -69,7 +69,7 @@ public final class ForwardingService {
 
   /** Must be called on one thread, every {@link FailoverMonitor#PERIOD_NANOS}. */
   public void updateLeaseHolder(JournalStatus status, Readiness readiness) {
-    LeaseHolder newHolder = findUsableHolder(status, readiness);
+    ActiveServer newHolder = findUsableHolder(status, readiness);
     if (!Objects.equals(newHolder, holder)) {
       if (holderUpdateCount >= STABLE_UPDATE_COUNT) {
         submitHolder(null);
@@ -82,11 +82,11 @@ public final class ForwardingService {
     }
   }
 
-  private void submitHolder(@Nullable LeaseHolder newHolder) {
+  private void submitHolder(@Nullable ActiveServer newHolder) {
     loops.forEach(loop -> loop.forwarder().submitHolder(newHolder));
   }
 
-  private @Nullable LeaseHolder findUsableHolder(JournalStatus status, Readiness readiness) {
+  private @Nullable ActiveServer findUsableHolder(JournalStatus status, Readiness readiness) {
     // The standby authenticates the clients, so it must know which tokens have been canceled.
     boolean isStale =
         readiness instanceof Readiness.Lagging
@@ -95,6 +95,6 @@ public final class ForwardingService {
     String holderId = status.leaseHolderId();
     return isStale || holderId == null || holderId.equals(localId)
         ? null
-        : new LeaseHolder(holderId, status.epoch());
+        : new ActiveServer(holderId, status.epoch());
   }
 }

@@ -1,12 +1,13 @@
 package io.qjfs.server.forwarding;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.qjfs.protocol.Protocols;
 import io.qjfs.protocol.RpcCall;
-import io.qjfs.server.pipeline.CallForwarder;
-import io.qjfs.server.pipeline.ServerRole;
-import io.qjfs.server.pipeline.TaskScheduler;
+import io.qjfs.protocol.wire.Protocols;
+import io.qjfs.server.dispatch.CallForwarder;
+import io.qjfs.server.dispatch.ServerRole;
+import io.qjfs.server.dispatch.TaskScheduler;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the policy to the calls of one event loop, and opens its channel on demand. */
@@ -14,13 +15,16 @@ final class LoopForwarder implements CallForwarder {
   /** Limits the attempts on an active that is unreachable or does not accept forwarded calls. */
   private static final long RECONNECT_INTERVAL_NANOS = SECONDS.toNanos(1);
 
+  private static final long CANCELLATION_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
   private final TaskScheduler eventLoop;
   private final ForwardingPolicy policy;
   private final RecentCalls directRetries;
   private final ForwardingChannel.Connector connector;
-  private @Nullable LeaseHolder holder;
+  private @Nullable ActiveServer holder;
   private @Nullable CallSender sender;
   private long connectNanos;
+  private long cancellationNanos;
 
   LoopForwarder(
       TaskScheduler eventLoop,
@@ -34,7 +38,7 @@ final class LoopForwarder implements CallForwarder {
   }
 
   /** Callable from any thread. Null stops forwarding. */
-  void submitHolder(@Nullable LeaseHolder newHolder) {
+  void submitHolder(@Nullable ActiveServer newHolder) {
     eventLoop.execute(
         () -> {
           holder = newHolder;
@@ -54,10 +58,21 @@ final class LoopForwarder implements CallForwarder {
     if (sender == null
         || (sender.isClosed() && nowNanos - connectNanos >= RECONNECT_INTERVAL_NANOS)) {
       connectNanos = nowNanos;
-      sender = new CallSender(eventLoop, policy::endPeriod, connector, holder.serverId());
+      cancellationNanos = nowNanos;
+      sender =
+          new CallSender(
+              eventLoop,
+              policy::endPeriod,
+              () -> policy.recordRefusal(eventLoop.getTimeNanos()),
+              connector,
+              holder.serverId());
     }
     if (sender.isClosed()) {
       return false;
+    }
+    if (nowNanos - cancellationNanos >= CANCELLATION_INTERVAL_NANOS) {
+      cancellationNanos = nowNanos;
+      sender.cancelAbandonedCalls();
     }
     sender.addCall(call, isRead, localDispatch);
     return true;
@@ -73,6 +88,7 @@ final class LoopForwarder implements CallForwarder {
   @Override
   public void recordDirectRetry(RpcCall call) {
     directRetries.addCall(call, 0, 0);
+    directRetries.addClient(call, eventLoop.getTimeNanos());
   }
 
   @Override

@@ -4,14 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import io.qjfs.common.admin.AdminClient;
-import io.qjfs.common.admin.HttpServers;
+import io.qjfs.common.admin.HttpListener;
 import io.qjfs.common.admin.Json;
+import io.qjfs.common.admin.SocketExchange;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.ServerConfig;
 import io.qjfs.common.tls.TlsIdentity;
+import io.qjfs.server.report.ClusterReporter;
+import io.qjfs.server.report.ServerStates;
 import io.qjfs.server.status.JournalProcessStatus;
 import io.qjfs.server.status.NamespaceServerStatus;
 import java.io.IOException;
@@ -21,20 +22,18 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeSet;
-import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A server's read-only HTTP port: {@code /health}, {@code /ready}, {@code /metrics} and, on a
- * namespace server, the status page. It has no authentication, and reveals no path or user name of
- * the namespace.
+ * namespace server, the status page. These have no authentication, and reveal no path or user name
+ * of the namespace. {@link FsckHandler} authenticates its callers.
  */
 public final class MonitorServer implements AutoCloseable {
   /** The response header that identifies the process. */
   public static final String PID_HEADER = "Qjfs-Pid";
 
-  private static final int MAX_CONCURRENT_REQUESTS = 64;
   private static final Duration REPORT_MAX_AGE = Duration.ofMillis(500);
   private static final String TEXT_TYPE = "text/plain";
   private static final String PLOT_LIBRARY = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
@@ -54,8 +53,8 @@ public final class MonitorServer implements AutoCloseable {
   }
 
   private final Map<String, Route> routes = new HashMap<>();
-  private final ExecutorService executor = HttpServers.newExecutor("http", MAX_CONCURRENT_REQUESTS);
-  private final HttpServer httpServer;
+  private final HttpListener httpServer;
+  private @Nullable FsckHandler fsck;
   private @Nullable Response cachedReport;
   private long cachedReportNanos;
 
@@ -67,13 +66,12 @@ public final class MonitorServer implements AutoCloseable {
     routes.put(
         "/metrics", () -> new Response(TEXT_TYPE + "; version=0.0.4", metrics.get().formatText()));
     httpServer =
-        HttpServers.bindServer(HttpServer::create, server.getBindAddress(server.httpPort()));
-    httpServer.setExecutor(executor);
-    httpServer.createContext("/", this::handleExchange);
+        new HttpListener(server.getBindAddress(server.httpPort()), null, this::handleExchange);
   }
 
   public static MonitorServer startForNamespaceServer(
-      ClusterConfig config, String id, Supplier<NamespaceServerStatus> status) throws IOException {
+      ClusterConfig config, String id, Supplier<NamespaceServerStatus> status, FsckHandler fsck)
+      throws IOException {
     ClusterReporter reporter =
         new ClusterReporter(config, new AdminClient(TlsIdentity.load(config, id)));
     MonitorServer monitor =
@@ -82,6 +80,8 @@ public final class MonitorServer implements AutoCloseable {
             () -> ServerStates.getStateName(status.get().state()),
             () -> ServerMetrics.collectMetrics(config, status.get()));
     monitor.routes.put("/status.json", () -> monitor.getReport(reporter));
+    monitor.routes.put("/id", () -> new Response(HttpURLConnection.HTTP_OK, id));
+    monitor.fsck = fsck;
     monitor.addResource("/", "text/html", "status.html");
     monitor.addResource("/status.css", "text/css", "status.css");
     monitor.addResource("/status.js", "text/javascript", "status.js");
@@ -104,8 +104,7 @@ public final class MonitorServer implements AutoCloseable {
 
   @Override
   public void close() {
-    httpServer.stop(0);
-    executor.shutdownNow();
+    httpServer.close();
   }
 
   private static Response getReadiness(String stateName) {
@@ -137,14 +136,18 @@ public final class MonitorServer implements AutoCloseable {
         });
   }
 
-  private void handleExchange(HttpExchange exchange) throws IOException {
+  private void handleExchange(SocketExchange exchange) throws IOException {
+    if (fsck != null && "/fsck".equals(exchange.getRequestUri().getPath())) {
+      fsck.handleExchange(exchange);
+      return;
+    }
     try (exchange) {
       boolean isHead = exchange.getRequestMethod().equals("HEAD");
       Response response =
           isHead || exchange.getRequestMethod().equals("GET")
               ? routes
                   .getOrDefault(
-                      exchange.getRequestURI().getPath(),
+                      exchange.getRequestUri().getPath(),
                       () ->
                           new Response(
                               HttpURLConnection.HTTP_NOT_FOUND,
@@ -160,7 +163,7 @@ public final class MonitorServer implements AutoCloseable {
       headers.set(PID_HEADER, Long.toString(ProcessHandle.current().pid()));
       exchange.sendResponseHeaders(response.statusCode(), isHead ? -1 : response.body().length);
       if (!isHead) {
-        exchange.getResponseBody().write(response.body());
+        exchange.sendBody(response.body());
       }
     }
   }

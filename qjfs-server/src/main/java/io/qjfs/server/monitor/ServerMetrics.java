@@ -1,13 +1,15 @@
 package io.qjfs.server.monitor;
 
-import io.qjfs.blocks.BlockStatistics;
+import io.qjfs.blocks.health.BlockStatistics;
 import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.journal.JournalEvent;
-import io.qjfs.journal.JournalServerStatus;
 import io.qjfs.journal.JournalStatus;
-import io.qjfs.namespace.MemoryStatistics;
-import io.qjfs.protocol.RpcStatistics;
+import io.qjfs.journal.LeaseSilences;
+import io.qjfs.journal.protocol.JournalServerStatus;
+import io.qjfs.namespace.memory.MemoryStatistics;
+import io.qjfs.protocol.server.RpcStatistics;
+import io.qjfs.server.report.ServerStates;
 import io.qjfs.server.status.JournalProcessStatus;
 import io.qjfs.server.status.NamespaceServerStatus;
 import io.qjfs.server.status.ProcessStatus;
@@ -211,11 +213,16 @@ final class ServerMetrics {
         "1 if a disk error keeps the log closed.",
         status.diskError() != null);
     addJournalEvents(status.eventCounts());
-    if (status.maxLeaseSilenceMicros() != null) {
+    LeaseSilences silences = status.leaseSilences();
+    if (silences != null) {
       metrics.addGauge(
           "journal_max_lease_silence_seconds",
           "Longest silence of a lease holder that did not end its lease, since the start.",
-          status.maxLeaseSilenceMicros() / MICROS_PER_SECOND);
+          LeaseSilences.getMaxMillis(silences.holderCounts()) / 1e3);
+      metrics.addGauge(
+          "journal_max_machine_silence_seconds",
+          "Longest part of such a silence without a TCP acknowledgement, since the start.",
+          LeaseSilences.getMaxMillis(silences.machineCounts()) / 1e3);
     }
     JournalServerStatus journal = status.journal();
     if (journal != null) {

@@ -1,12 +1,12 @@
 package io.qjfs.server.pipeline;
 
-import io.qjfs.namespace.CallContext;
-import io.qjfs.namespace.Change;
 import io.qjfs.namespace.ClientMethods;
-import io.qjfs.store.NamespaceReader;
+import io.qjfs.namespace.call.CallContext;
+import io.qjfs.namespace.call.Change;
+import io.qjfs.server.dispatch.TaskScheduler;
+import io.qjfs.store.version.NamespaceReader;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 
 /** Periodically submits the active's own changes: lease expiry and freeing of deleted subtrees. */
 public final class BackgroundChanges {
@@ -17,7 +17,7 @@ public final class BackgroundChanges {
   private final RequestPipeline pipeline;
   private final ClientMethods methods;
   private final NamespaceReader reader;
-  private final BooleanSupplier isActive;
+
   private final CallContext context;
   private long submissionTxid = -1;
   private long collectionTxid;
@@ -27,13 +27,11 @@ public final class BackgroundChanges {
       TaskScheduler thread,
       RequestPipeline pipeline,
       ClientMethods methods,
-      NamespaceReader reader,
-      BooleanSupplier isActive) {
+      NamespaceReader reader) {
     this.thread = thread;
     this.pipeline = pipeline;
     this.methods = methods;
     this.reader = reader;
-    this.isActive = isActive;
     context = methods.newContext();
   }
 
@@ -45,7 +43,7 @@ public final class BackgroundChanges {
   private void scheduleRun(long periodMillis) {
     thread.scheduleTask(
         () -> {
-          boolean isBusy = isActive.getAsBoolean() && submitChanges(periodMillis);
+          boolean isBusy = pipeline.isActive() && submitChanges(periodMillis);
           scheduleRun(isBusy ? BUSY_PERIOD_MILLIS : IDLE_PERIOD_MILLIS);
         },
         TimeUnit.MILLISECONDS.toNanos(periodMillis));

@@ -1,16 +1,20 @@
 package io.qjfs.server.pipeline;
 
-import io.qjfs.journal.JournalClient;
-import io.qjfs.namespace.CallContext;
-import io.qjfs.namespace.Change;
-import io.qjfs.protocol.ErrorType;
-import io.qjfs.protocol.RemoteError;
+import io.qjfs.journal.protocol.Batch;
+import io.qjfs.namespace.call.CallContext;
+import io.qjfs.namespace.call.Change;
+import io.qjfs.namespace.memory.MemoryAdmission;
+import io.qjfs.protocol.wire.ErrorType;
+import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.server.dispatch.CallFailures;
+import io.qjfs.server.dispatch.OutcomeCodec;
+import io.qjfs.server.dispatch.PendingChange;
 import io.qjfs.server.retry.RetryLookup;
 import io.qjfs.server.retry.RetryTable;
 import io.qjfs.server.state.BatchWriter;
 import io.qjfs.server.state.ReplicatedState;
-import io.qjfs.store.EditBuilder;
-import io.qjfs.store.NamespaceView;
+import io.qjfs.store.edit.EditBuilder;
+import io.qjfs.store.inode.NamespaceView;
 import java.nio.ByteBuffer;
 import java.util.IdentityHashMap;
 import org.slf4j.Logger;
@@ -19,19 +23,22 @@ import org.slf4j.LoggerFactory;
 /** Turns each change into exactly one edit of the open batch. Runs on the sequencer. */
 final class ChangePlanner {
   private static final Logger LOG = LoggerFactory.getLogger(ChangePlanner.class);
-  private static final int MAX_EDIT_BYTES = JournalClient.MAX_PAYLOAD_BYTES / 2;
+  private static final int MAX_EDIT_BYTES = Batch.MAX_PAYLOAD_BYTES / 2;
   private static final ByteBuffer NO_PRIMITIVES = ByteBuffer.allocate(0);
 
   private final ReplicatedState state;
   private final BatchWriter batch;
   private final CallContext context;
+  private final MemoryAdmission admission;
   private final EditBuilder edit = new EditBuilder();
   private final IdentityHashMap<Change, RemoteError> rejectedChanges = new IdentityHashMap<>();
 
-  ChangePlanner(ReplicatedState state, BatchWriter batch, CallContext context) {
+  ChangePlanner(
+      ReplicatedState state, BatchWriter batch, CallContext context, MemoryAdmission admission) {
     this.state = state;
     this.batch = batch;
     this.context = context;
+    this.admission = admission;
   }
 
   /**
@@ -80,13 +87,11 @@ final class ChangePlanner {
   private byte[] executeFirstCall(PendingChange.FromClient request, long timeMillis) {
     RetryTable retryTable = state.getRetryTable();
     try {
-      context
-          .getAdmission()
-          .admitClient(
-              request.call().rpc().getCaller().user(),
-              retryTable.getUserRecordBytes(request.clientKey()),
-              retryTable.getFreeRecordBytes(),
-              RetryTable.CLIENT_RECORD_BYTES);
+      admission.admitClient(
+          request.call().rpc().getCaller().user(),
+          retryTable.getUserRecordBytes(request.clientKey()),
+          retryTable.getFreeRecordBytes(),
+          RetryTable.CLIENT_RECORD_BYTES);
     } catch (RemoteError refusal) {
       // The refusal cannot be recorded, so a delayed earlier attempt may still be executed.
       return refuseCall(
@@ -99,16 +104,16 @@ final class ChangePlanner {
     byte[] outcome;
     ByteBuffer primitives;
     try {
-      outcome = Outcomes.encodeResult(request.methodName(), planEdit(request.change(), timeMillis));
-      context
-          .getAdmission()
-          .admitEdit(edit.getCost(), () -> context.isSuperuser(request.call().rpc().getCaller()));
+      outcome =
+          OutcomeCodec.encodeResult(request.methodName(), planEdit(request.change(), timeMillis));
+      admission.admitEdit(
+          edit.getCost(), () -> context.isSuperuser(request.call().rpc().getCaller()));
       primitives = edit.getPrimitives();
     } catch (RemoteError error) {
       outcome =
           state.getRetryTable().exceedsMeanOutcomeSize()
-              ? Outcomes.encodeShortError(error)
-              : Outcomes.encodeError(error);
+              ? OutcomeCodec.encodeShortError(error)
+              : OutcomeCodec.encodeError(error);
       primitives = NO_PRIMITIVES;
     }
     batch.addCallEdit(request.clientKey(), request.callId(), outcome, primitives);
@@ -139,7 +144,7 @@ final class ChangePlanner {
   }
 
   private byte[] refuseCall(ErrorType type, String message) {
-    return addEmptyEdit(Outcomes.encodeError(new RemoteError(type, message)));
+    return addEmptyEdit(OutcomeCodec.encodeError(new RemoteError(type, message)));
   }
 
   private byte[] addEmptyEdit(byte[] outcome) {

@@ -1,11 +1,15 @@
 package io.qjfs.server.pipeline;
 
-import io.qjfs.namespace.CallContext;
+import io.qjfs.namespace.call.CallContext;
+import io.qjfs.namespace.memory.MemoryAdmission;
+import io.qjfs.server.dispatch.PendingChange;
+import io.qjfs.server.dispatch.PlannedCall;
+import io.qjfs.server.dispatch.RequestHandler;
 import io.qjfs.server.retry.RetryLookup;
 import io.qjfs.server.state.BatchWriter;
 import io.qjfs.server.state.EditBatch;
 import io.qjfs.server.state.ReplicatedState;
-import io.qjfs.store.NamespacePrefetcher;
+import io.qjfs.store.tree.NamespacePrefetcher;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * The changes of one epoch on the active: queued, then applied in a batch that waits for its
@@ -23,6 +28,7 @@ final class ChangeQueue {
   /** Bounds the time for which one batch delays commit notifications. */
   private static final int MAX_BATCH_EDITS = 128;
 
+  private static final long MAX_BATCH_NANOS = 1_000_000;
   private static final int MAX_BATCH_BYTES = 1 << 20;
   private static final int PREFETCH_GROUP_SIZE = 32;
 
@@ -47,12 +53,16 @@ final class ChangeQueue {
   private final long epoch;
   private final ReplicatedState state;
   private final InstantSource clock;
+  private final LongSupplier nanoClock;
   private final Consumer<EditBatch> journalAppender;
   private final BatchWriter batchWriter;
   private final ChangePlanner planner;
 
-  /** Bounded by the RPC server's limit on the outstanding calls of open connections. */
+  /** The changes of the next batch. Only the server's own changes can make it longer. */
   private final ArrayDeque<PendingChange> queuedChanges = new ArrayDeque<>();
+
+  /** Bounded by the RPC server's limit on the outstanding calls of open connections. */
+  private final ChangeBacklog backlog = new ChangeBacklog();
 
   private final ArrayDeque<UncommittedBatch> uncommittedBatches = new ArrayDeque<>();
 
@@ -76,25 +86,38 @@ final class ChangeQueue {
       long epoch,
       ReplicatedState state,
       CallContext context,
+      MemoryAdmission admission,
       InstantSource clock,
+      LongSupplier nanoClock,
       Consumer<EditBatch> journalAppender) {
     this.epoch = epoch;
     this.state = state;
     this.clock = clock;
+    this.nanoClock = nanoClock;
     this.journalAppender = journalAppender;
     batchWriter = new BatchWriter(state);
-    planner = new ChangePlanner(state, batchWriter, context);
+    planner = new ChangePlanner(state, batchWriter, context, admission);
   }
 
   void addChanges(List<? extends PendingChange> changes) {
     for (PendingChange pending : changes) {
-      if (!(pending instanceof PendingChange.FromClient request && handleRetry(request))) {
+      if (!(pending instanceof PendingChange.FromClient request)) {
         queuedChanges.add(pending);
+      } else if (!handleRetry(request)) {
+        queueRequest(request);
       }
     }
-    if (queuedChanges.size() >= purgeThreshold) {
-      queuedChanges.removeIf(ChangeQueue::isAbandoned);
-      purgeThreshold = Math.max(MIN_PURGE_THRESHOLD, 2 * queuedChanges.size());
+    if (backlog.getSize() >= purgeThreshold) {
+      backlog.removeChanges(ChangeQueue::isAbandoned);
+      purgeThreshold = Math.max(MIN_PURGE_THRESHOLD, 2 * backlog.getSize());
+    }
+  }
+
+  private void queueRequest(PendingChange.FromClient request) {
+    if (backlog.getSize() == 0 && queuedChanges.size() < MAX_BATCH_EDITS) {
+      queuedChanges.add(request);
+    } else {
+      backlog.addChange(request);
     }
   }
 
@@ -125,13 +148,15 @@ final class ChangeQueue {
     if (unrecordedServiceMillis > 0) {
       // No batch since the last tick. The RPC server's byte budget excludes closed connections.
       queuedChanges.removeIf(ChangeQueue::isAbandoned);
+      backlog.removeChanges(ChangeQueue::isAbandoned);
       waitingRetries.removeIf(ChangeQueue::isAbandoned);
     }
     unrecordedServiceMillis += millis;
   }
 
   boolean canWriteBatch(long nowNanos) {
-    if (queuedChanges.isEmpty()
+    int changeCount = queuedChanges.size() + backlog.getSize();
+    if (changeCount == 0
         || uncommittedBytes > MAX_UNCOMMITTED_BYTES
         || (!uncommittedBatches.isEmpty() && exceedsUnpublishedHeap())) {
       return false;
@@ -139,7 +164,7 @@ final class ChangeQueue {
     return needsRollback
         ? uncommittedBatches.isEmpty()
         : uncommittedBatches.size() < MAX_PARTIAL_BATCHES
-            || queuedChanges.size() >= MAX_BATCH_EDITS
+            || changeCount >= MAX_BATCH_EDITS
             || nowNanos - lastBatchNanos >= MAX_BATCH_INTERVAL_NANOS;
   }
 
@@ -155,10 +180,13 @@ final class ChangeQueue {
     long timeMillis = clock.millis();
     Map<RequestHandler, List<PlannedCall>> calls = new LinkedHashMap<>();
     int editCount = 0;
+    backlog.fillBatch(queuedChanges, MAX_BATCH_EDITS);
+    long planStartNanos = nowNanos;
     Iterator<PendingChange> prefetchCursor = queuedChanges.iterator();
     for (PendingChange pending : queuedChanges) {
       if (editCount % PREFETCH_GROUP_SIZE == 0) {
         prefetchGroup(prefetchCursor);
+        planStartNanos = nanoClock.getAsLong();
       }
       try {
         switch (pending) {
@@ -174,7 +202,11 @@ final class ChangeQueue {
         needsRollback = true;
         return;
       }
+      long planEndNanos = nanoClock.getAsLong();
+      backlog.recordDuration(pending, planEndNanos - planStartNanos);
+      planStartNanos = planEndNanos;
       if (++editCount == MAX_BATCH_EDITS
+          || planEndNanos - nowNanos >= MAX_BATCH_NANOS
           || batchWriter.getSizeBytes() >= MAX_BATCH_BYTES
           || exceedsUnpublishedHeap()) {
         break;
@@ -184,6 +216,7 @@ final class ChangeQueue {
     for (; editCount > 0; editCount--) {
       queuedChanges.remove();
     }
+    backlog.returnChanges(queuedChanges);
     planner.clearRejectedChanges();
     uncommittedBatches.add(new UncommittedBatch(batch, calls));
     uncommittedBytes += batch.payload().capacity();
@@ -249,6 +282,7 @@ final class ChangeQueue {
       }
     }
     queuedChanges.forEach(ChangeQueue::returnChange);
+    backlog.removeChanges(_ -> true).forEach(ChangeQueue::returnChange);
     waitingRetries.forEach(ChangeQueue::returnChange);
   }
 

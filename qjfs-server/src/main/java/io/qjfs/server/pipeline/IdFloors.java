@@ -1,12 +1,12 @@
 package io.qjfs.server.pipeline;
 
-import io.qjfs.blocks.BlockIds;
+import io.qjfs.blocks.format.BlockIds;
 import io.qjfs.common.Epochs;
-import io.qjfs.namespace.CallContext;
-import io.qjfs.namespace.Change;
-import io.qjfs.namespace.ChangeDescription;
-import io.qjfs.store.EditBuilder;
-import io.qjfs.store.NamespaceView;
+import io.qjfs.namespace.call.CallContext;
+import io.qjfs.namespace.call.Change;
+import io.qjfs.namespace.request.ChangeDescription;
+import io.qjfs.store.edit.EditBuilder;
+import io.qjfs.store.inode.NamespaceView;
 
 /**
  * Raises the counters to the values at which an incarnation starts. Storage nodes and writers may
@@ -20,11 +20,11 @@ record IdFloors(long incarnation) implements Change {
   }
 
   static long findIncarnation(long blockId, long generationStamp) {
-    return Math.max(BlockIds.getLap(blockId), Epochs.getIncarnation(generationStamp));
+    return Math.max(BlockIds.getWrapCount(blockId), Epochs.getIncarnation(generationStamp));
   }
 
   boolean areReachedIn(NamespaceView view) {
-    return BlockIds.getLap(view.getLastBlockId()) >= incarnation
+    return BlockIds.getWrapCount(view.getLastBlockId()) >= incarnation
         && Math.min(view.getLastGenerationStamp(), view.getLastInodeId())
             >= Epochs.getFirstEpoch(incarnation);
   }

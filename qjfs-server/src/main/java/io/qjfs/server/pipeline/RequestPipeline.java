@@ -5,14 +5,26 @@ import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalListener;
 import io.qjfs.journal.protocol.Batch;
 import io.qjfs.journal.protocol.LogPosition;
-import io.qjfs.namespace.Change;
+import io.qjfs.journal.protocol.Rollback;
 import io.qjfs.namespace.ClientMethods;
+import io.qjfs.namespace.call.Change;
 import io.qjfs.protocol.RpcHandler;
+import io.qjfs.server.dispatch.ActivityFlags;
+import io.qjfs.server.dispatch.CallExecutor;
+import io.qjfs.server.dispatch.CallForwarder;
+import io.qjfs.server.dispatch.CallObserver;
+import io.qjfs.server.dispatch.JournalLink;
+import io.qjfs.server.dispatch.PendingChange;
+import io.qjfs.server.dispatch.RequestHandler;
+import io.qjfs.server.dispatch.ServerRole;
+import io.qjfs.server.dispatch.StandbyReads;
+import io.qjfs.server.dispatch.TaskScheduler;
 import io.qjfs.server.state.ReplayGroup;
 import io.qjfs.server.state.ReplicatedState;
 import io.qjfs.server.state.StateSnapshot;
 import io.qjfs.server.state.StateVersion;
-import io.qjfs.store.NamespaceView;
+import io.qjfs.store.inode.NamespaceView;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +32,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,29 +46,39 @@ public final class RequestPipeline implements JournalListener {
   private final ReplicatedState state;
   private final ClientMethods methods;
   private final TaskScheduler sequencerThread;
-  private final PipelineListener listener;
-  private final JournalLink journal = new JournalLink();
+  private final RebuildListener listener;
+  private final JournalLink journal;
   private final ActivityFlags activity = new ActivityFlags();
   private final List<RequestHandler> handlers = new CopyOnWriteArrayList<>();
   private final List<TaskScheduler> eventLoops = new CopyOnWriteArrayList<>();
   private final AtomicInteger pendingProbeCount = new AtomicInteger();
   private final Sequencer sequencer;
+  private volatile boolean isReadyForStandbyReads;
 
   /** Confined to the journal executor. */
   private @Nullable ReplayGroup lastReplayGroup;
 
-  /** The clock supplies the timestamps in edits; no timeout depends on it. */
+  /**
+   * Creates the pipeline of a standby.
+   *
+   * @param clock supplies the timestamps in edits; no timeout depends on it
+   * @param roleListener runs on the sequencer, before {@link #getRole} or any call sees the role
+   */
   public RequestPipeline(
       ReplicatedState state,
       ClientMethods methods,
       TaskScheduler sequencerThread,
       InstantSource clock,
-      PipelineListener listener) {
+      Consumer<ServerRole> roleListener,
+      RebuildListener listener) {
     this.state = state;
     this.methods = methods;
     this.sequencerThread = sequencerThread;
     this.listener = listener;
-    sequencer = new Sequencer(state, methods, clock, sequencerThread, journal, handlers, listener);
+    journal = new JournalLink(() -> state.getCommittedVersion().txid(), sequencerThread);
+    sequencer =
+        new Sequencer(
+            state, methods, clock, sequencerThread, journal, handlers, roleListener, listener);
   }
 
   /** Returns the handler for the calls of one event loop. */
@@ -63,12 +86,31 @@ public final class RequestPipeline implements JournalListener {
       TaskScheduler eventLoop, CallObserver observer, CallForwarder forwarder) {
     CallExecutor executor =
         new CallExecutor(eventLoop, state.getStore().newReader(), methods.newContext(), observer);
+    var standbyReads =
+        new StandbyReads(eventLoop, journal, () -> isReadyForStandbyReads, state::isDiverged);
     RequestHandler handler =
         new RequestHandler(
-            eventLoop, methods, executor, journal, this::submitChanges, activity, forwarder);
+            eventLoop,
+            methods,
+            executor,
+            journal,
+            this::submitChanges,
+            activity,
+            forwarder,
+            standbyReads);
     handlers.add(handler);
-    eventLoops.add(eventLoop);
+    watchEventLoop(eventLoop);
     return handler;
+  }
+
+  /** Makes the renewal of the lease depend on the progress of {@code eventLoop}. */
+  public void watchEventLoop(TaskScheduler eventLoop) {
+    eventLoops.add(eventLoop);
+  }
+
+  /** Around a handover a retried call is no sign of a failed active, so a standby holds none. */
+  public void rejectRetriesFor(Duration duration) {
+    handlers.forEach(handler -> handler.submitRetryRejection(duration.toNanos()));
   }
 
   /** Starts tailing after the loaded state, and permits claims. */
@@ -83,6 +125,18 @@ public final class RequestPipeline implements JournalListener {
           client.setEligible(true);
         });
     sequencerThread.execute(this::handleTick);
+  }
+
+  public ServerRole getRole() {
+    return sequencer.getRole();
+  }
+
+  public boolean isActive() {
+    return getRole() instanceof ServerRole.Active;
+  }
+
+  public boolean hasDigestMismatch() {
+    return sequencer.hasDigestMismatch();
   }
 
   /** Queues changes of the server itself. They are dropped unless the server is the active. */
@@ -106,11 +160,26 @@ public final class RequestPipeline implements JournalListener {
     return confirmation;
   }
 
+  /** While false, a standby sends readers elsewhere without a round. Affects no promise. */
+  public void setReadyForStandbyReads(boolean isReady) {
+    isReadyForStandbyReads = isReady;
+  }
+
   /** Pins the committed version. The caller closes the snapshot. */
   public CompletableFuture<StateSnapshot> pinSnapshot() {
+    return pinSnapshot(() -> {});
+  }
+
+  /** Also runs {@code action} on the sequencer, before any later version is published. */
+  public CompletableFuture<StateSnapshot> pinSnapshot(Runnable action) {
     // Unlike supplyAsync, this lets a violated invariant reach the sequencer's executor.
     CompletableFuture<StateSnapshot> snapshot = new CompletableFuture<>();
-    sequencerThread.execute(() -> snapshot.complete(sequencer.pinSnapshot()));
+    sequencerThread.execute(
+        () -> {
+          StateSnapshot pinned = sequencer.pinSnapshot();
+          action.run();
+          snapshot.complete(pinned);
+        });
     return snapshot;
   }
 
@@ -173,16 +242,23 @@ public final class RequestPipeline implements JournalListener {
     lastReplayGroup = null;
     journal.beginEpoch(epoch);
     sequencerThread.execute(() -> sequencer.becomeActive(epoch, lastTxid));
+    journal.recordCommit(lastTxid);
   }
 
   @Override
   public void onCommit(long epoch, long txid) {
     sequencerThread.execute(() -> sequencer.commitBatches(txid));
+    journal.recordCommit(txid);
   }
 
   @Override
-  public void onConfirm(long epoch, long ticket) {
-    journal.confirmTickets(ticket);
+  public void onConfirm(long epoch, long requestSequence) {
+    journal.confirmRequests(requestSequence);
+  }
+
+  @Override
+  public void onStandbyConfirm(long requestSequence, boolean isCurrent) {
+    journal.completeStandbyRequests(requestSequence, isCurrent);
   }
 
   @Override
@@ -202,7 +278,7 @@ public final class RequestPipeline implements JournalListener {
   }
 
   @Override
-  public void onRolledBack(LogPosition rollback) {
+  public void onRolledBack(Rollback rollback) {
     sequencerThread.execute(() -> listener.onRolledBack(rollback));
   }
 

@@ -3,6 +3,11 @@ package io.qjfs.server.pipeline;
 import io.qjfs.common.Epochs;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.namespace.ClientMethods;
+import io.qjfs.server.dispatch.JournalLink;
+import io.qjfs.server.dispatch.PendingChange;
+import io.qjfs.server.dispatch.RequestHandler;
+import io.qjfs.server.dispatch.ServerRole;
+import io.qjfs.server.dispatch.TaskScheduler;
 import io.qjfs.server.state.ReplayGroup;
 import io.qjfs.server.state.ReplicatedState;
 import io.qjfs.server.state.StateSnapshot;
@@ -10,12 +15,13 @@ import io.qjfs.server.state.StateVersion;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The only writer of the replicated state, and the owner of the server's role. As a standby it
- * replays committed batches; as the active it runs a {@link ChangeQueue}. Every method runs on its
- * executor.
+ * replays committed batches; as the active it runs a {@link ChangeQueue}. Only its two queries may
+ * run outside its executor.
  */
 final class Sequencer {
   /** A standby that catches up publishes, and checks its digest, after this many edits. */
@@ -27,14 +33,19 @@ final class Sequencer {
   private final TaskScheduler executor;
   private final JournalLink journal;
   private final List<RequestHandler> handlers;
-  private final PipelineListener listener;
-  private ServerRole role = new ServerRole.Standby();
+  private final Consumer<ServerRole> roleListener;
+  private final RebuildListener listener;
+  private volatile ServerRole role = new ServerRole.Standby();
 
   /** Present exactly while the role is active. */
   private @Nullable ChangeQueue changeQueue;
 
   private boolean isActiveSuspected;
-  private boolean hasDigestMismatch;
+  private volatile boolean hasDigestMismatch;
+
+  /** The override also covers the edits that only the following claim recovers. */
+  private boolean isMismatchIgnored;
+
   private boolean isFlushScheduled;
 
   Sequencer(
@@ -44,14 +55,24 @@ final class Sequencer {
       TaskScheduler executor,
       JournalLink journal,
       List<RequestHandler> handlers,
-      PipelineListener listener) {
+      Consumer<ServerRole> roleListener,
+      RebuildListener listener) {
     this.state = state;
     this.methods = methods;
     this.clock = clock;
     this.executor = executor;
     this.journal = journal;
     this.handlers = handlers;
+    this.roleListener = roleListener;
     this.listener = listener;
+  }
+
+  ServerRole getRole() {
+    return role;
+  }
+
+  boolean hasDigestMismatch() {
+    return hasDigestMismatch;
   }
 
   void addChanges(List<? extends PendingChange> changes) {
@@ -95,12 +116,15 @@ final class Sequencer {
       journal.submitCall(client -> client.start(new LogPosition(epoch, lastTxid)));
       return;
     }
+    isMismatchIgnored = false;
     changeQueue =
         new ChangeQueue(
             epoch,
             state,
             methods.newContext(),
+            methods.getAdmission(),
             clock,
+            executor::getTimeNanos,
             batch ->
                 journal.submitCall(
                     client ->
@@ -139,6 +163,7 @@ final class Sequencer {
       return;
     }
     hasDigestMismatch = true;
+    isMismatchIgnored = false;
     journal.submitCall(client -> client.setEligible(false));
     if (changeQueue != null) {
       journal.submitCall(client -> client.handOver(null));
@@ -150,6 +175,7 @@ final class Sequencer {
   void ignoreDigestMismatch() {
     state.acceptLocalDigest();
     hasDigestMismatch = false;
+    isMismatchIgnored = true;
     journal.submitCall(client -> client.setEligible(true));
   }
 
@@ -180,7 +206,9 @@ final class Sequencer {
   }
 
   private void publishReplayedBatches() {
-    if (!state.publishReplayedBatches()) {
+    if (isMismatchIgnored && isActiveSuspected) {
+      state.acceptLocalDigest();
+    } else if (!state.publishReplayedBatches()) {
       handleDigestMismatch(state.getCommittedVersion());
     }
     long appliedTxid = state.getCommittedVersion().txid();
@@ -189,8 +217,8 @@ final class Sequencer {
 
   private void setRole(ServerRole newRole) {
     if (!newRole.equals(role)) {
+      roleListener.accept(newRole);
       role = newRole;
-      listener.onRoleChange(newRole);
       handlers.forEach(handler -> handler.submitRole(newRole));
     }
   }

@@ -30,7 +30,7 @@ public record ClientKey(long clientIdHigh, long clientIdLow, long userHash) {
     return Hashes.hashLocally(clientIdHigh, clientIdLow, userHash);
   }
 
-  public long computeDigest() {
+  long computeDigest() {
     return Hashes.combine(Hashes.combine(Hashes.combine(0, clientIdHigh), clientIdLow), userHash);
   }
 }

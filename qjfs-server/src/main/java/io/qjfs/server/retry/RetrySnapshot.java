@@ -40,16 +40,19 @@ public final class RetrySnapshot implements AutoCloseable {
    * the snapshot, so that the table reuses its pages while the namespace is written.
    */
   public long writeChunks(ChunkSink sink) throws IOException {
-    long totalBytes =
-        (clients.getRowCount() + 1L) * CLIENT_BYTES
-            + counters.endPosition()
-            - counters.startPosition();
-    ByteBuffer chunk = ByteBuffer.allocate((int) Math.min(totalBytes, MAX_CHUNK_BYTES));
+    ByteBuffer chunk = ByteBuffer.allocate((int) Math.min(getMaxSizeBytes(), MAX_CHUNK_BYTES));
     chunk.putLong(counters.firstOrdinal()).putLong(counters.serviceMillis());
     flushChunk(sink, COUNTERS_CHUNK, chunk);
     long digestSum = writeClients(sink, chunk) + writeOutcomes(sink, chunk);
     close();
     return RetryTable.combineDigests(digestSum, counters.nextOrdinal(), counters.serviceMillis());
+  }
+
+  /** Returns an upper bound of the chunks' size. */
+  public long getMaxSizeBytes() {
+    return (clients.getRowCount() + 1L) * CLIENT_BYTES
+        + counters.endPosition()
+        - counters.startPosition();
   }
 
   private long writeClients(ChunkSink sink, ByteBuffer chunk) throws IOException {

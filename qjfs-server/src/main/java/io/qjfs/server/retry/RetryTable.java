@@ -219,7 +219,7 @@ public final class RetryTable {
         getCommittedCounters(), records, log.createReadView(), openSnapshotCount::decrementAndGet);
   }
 
-  public long getOutcomeCount() {
+  long getOutcomeCount() {
     return nextOrdinal - firstOrdinal;
   }
 

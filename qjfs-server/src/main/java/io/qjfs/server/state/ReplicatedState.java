@@ -17,6 +17,7 @@ public final class ReplicatedState implements AutoCloseable {
   private final RetryTable retryTable;
   private final ArrayDeque<StateVersion> uncommittedVersions = new ArrayDeque<>();
   private volatile StateVersion committedVersion;
+  private volatile boolean isDiverged;
   private CompactionPolicy compactionPolicy = CompactionPolicy.WHEN_LAGGING;
 
   /** End of the batches replayed so far, with the digest that their writer journaled. */
@@ -45,6 +46,11 @@ public final class ReplicatedState implements AutoCloseable {
   /** Returns the version that readers see. Any thread. */
   public StateVersion getCommittedVersion() {
     return committedVersion;
+  }
+
+  /** Becomes true before readers can see a replayed version with a wrong digest. Any thread. */
+  public boolean isDiverged() {
+    return isDiverged;
   }
 
   /** Records the epoch in the header of the loaded checkpoint. */
@@ -91,7 +97,11 @@ public final class ReplicatedState implements AutoCloseable {
   /** Publishes the replayed batches. Returns whether the digest equals the journaled one. */
   public boolean publishReplayedBatches() {
     if (journaledVersion.txid() > committedVersion.txid()) {
-      publishVersion(sealVersion(journaledVersion.txid()));
+      StateVersion version = sealVersion(journaledVersion.txid());
+      if (!version.equals(journaledVersion)) {
+        isDiverged = true;
+      }
+      publishVersion(version);
     }
     return committedVersion.equals(journaledVersion);
   }
@@ -100,6 +110,7 @@ public final class ReplicatedState implements AutoCloseable {
   public void acceptLocalDigest() {
     publishReplayedBatches();
     journaledVersion = committedVersion;
+    isDiverged = false;
   }
 
   /** Publishes the active's own batches through txid. */

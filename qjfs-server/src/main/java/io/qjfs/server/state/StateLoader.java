@@ -7,11 +7,13 @@ import io.qjfs.server.retry.RetryTableLoader;
 import io.qjfs.store.NamespaceLoader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the replicated state from checkpoint chunks, accepted on many threads in any order. */
 public final class StateLoader implements ChunkSink, AutoCloseable {
   private final NamespaceLoader namespaceLoader;
   private final RetryTableLoader retryTableLoader = new RetryTableLoader();
+  private @Nullable RetryTable retryTable;
 
   public StateLoader(NamespaceLoader namespaceLoader) {
     this.namespaceLoader = namespaceLoader;
@@ -26,8 +28,16 @@ public final class StateLoader implements ChunkSink, AutoCloseable {
   /** Returns the state at txid. The caller compares its recomputed digest with the checkpoint's. */
   public ReplicatedState finishLoad(long txid, RetryLimits limits, int threadCount)
       throws IOException {
-    RetryTable retryTable = retryTableLoader.buildTable(limits);
-    return new ReplicatedState(namespaceLoader.finishLoad(txid, threadCount), retryTable);
+    RetryTable table = buildRetryTable(limits);
+    return new ReplicatedState(namespaceLoader.finishLoad(txid, threadCount), table);
+  }
+
+  /** Does this part of {@link #finishLoad} early, once the retry table's chunks have arrived. */
+  public synchronized RetryTable buildRetryTable(RetryLimits limits) throws IOException {
+    if (retryTable == null) {
+      retryTable = retryTableLoader.buildTable(limits);
+    }
+    return retryTable;
   }
 
   /** Releases the memory, unless {@link #finishLoad} has returned. */

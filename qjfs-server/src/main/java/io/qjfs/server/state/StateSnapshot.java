@@ -2,7 +2,7 @@ package io.qjfs.server.state;
 
 import io.qjfs.common.ChunkSink;
 import io.qjfs.server.retry.RetrySnapshot;
-import io.qjfs.store.NamespaceSnapshot;
+import io.qjfs.store.snapshot.NamespaceSnapshot;
 import java.io.IOException;
 
 /**

@@ -1,6 +1,6 @@
 package io.qjfs.server.status;
 
-import io.qjfs.namespace.BlockedRecovery;
+import io.qjfs.namespace.lease.BlockedRecovery;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -14,15 +14,16 @@ public final class AdminApi {
   /** On the active: takes a {@link FailoverRequest}, and replies once the successor is active. */
   public static final String FAILOVER_PATH = "/failover";
 
-  /**
-   * Sent by the active: the standby holds no retried call for a moment. Replies with its status.
-   */
-  public static final String PRECONNECT_PATH = "/preconnect";
+  /** Tells a standby that another one is about to take over. Replies with its status. */
+  public static final String HANDOVER_NOTICE_PATH = "/handover-notice";
 
   /** Writes a checkpoint and replies with its {@code CheckpointInfo}. */
   public static final String CHECKPOINT_PATH = "/checkpoint";
 
   /** Recomputes the digest and replies with a {@link VerifyReply}. */
+  public static final String FINALIZE_IMPORT_PATH = "/finalize-import";
+
+  public static final String TOP_PATH = "/top";
   public static final String VERIFY_PATH = "/verify";
 
   /**
@@ -60,4 +61,17 @@ public final class AdminApi {
   public record OverrideReply(boolean ignoredDigestMismatch, boolean forcedClaimQuorum) {}
 
   private AdminApi() {}
+
+  /** The reply of {@link #FINALIZE_IMPORT_PATH}. */
+  public record FinalizeReply(boolean wasPending) {}
+
+  /** The request of {@link #TOP_PATH}. */
+  public record TopRequest(int seconds) {}
+
+  /** The calls that ended during a sample. */
+  public record TopReply(List<CallLoad> loads) {}
+
+  /** One user's calls of one method. */
+  public record CallLoad(
+      String user, String method, long callCount, long errorCount, long totalLatencyMicros) {}
 }

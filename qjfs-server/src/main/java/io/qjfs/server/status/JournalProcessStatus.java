@@ -1,8 +1,10 @@
 package io.qjfs.server.status;
 
 import io.qjfs.journal.JournalEvent;
-import io.qjfs.journal.JournalServerStatus;
+import io.qjfs.journal.LeaseEnd;
+import io.qjfs.journal.LeaseSilences;
 import io.qjfs.journal.protocol.JournalIdentity;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param journal null while the log is being recovered
  * @param identity null while the log is being recovered
  * @param diskError the error that keeps the log closed, or null
- * @param maxLeaseSilenceMicros the longest silence of a lease holder that did not end its lease;
- *     null from a server of 0.2.0
+ * @param leaseSilences since the start; null from a server of 0.2.0
  */
 public record JournalProcessStatus(
     String id,
@@ -21,5 +22,6 @@ public record JournalProcessStatus(
     @Nullable JournalIdentity identity,
     @Nullable String diskError,
     Map<JournalEvent, Long> eventCounts,
-    @Nullable Long maxLeaseSilenceMicros,
+    @Nullable LeaseSilences leaseSilences,
+    @Nullable LeaseEnd lastLeaseEnd,
     ProcessStatus process) {}

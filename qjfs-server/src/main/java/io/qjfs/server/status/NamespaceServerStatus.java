@@ -1,22 +1,24 @@
 package io.qjfs.server.status;
 
-import io.qjfs.blocks.BlockStatistics;
+import io.qjfs.blocks.health.BlockStatistics;
 import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.journal.JournalStatus;
-import io.qjfs.namespace.MemoryStatistics;
-import io.qjfs.protocol.RpcStatistics;
+import io.qjfs.namespace.memory.MemoryStatistics;
+import io.qjfs.protocol.server.RpcStatistics;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reply of a namespace server's {@code /status}.
  *
- * @param takeoverObstacle why the state is neither active nor standby, or null
+ * @param takeoverObstacle why the server is not ready, or null; an active may lack a checkpoint
  * @param loadProgress progress of the current checkpoint load, or null
  * @param namespace null while the namespace is loading
  * @param digestMismatchCount times that the local digest differed from the journaled one
  * @param lastCheckpoint newest checkpoint on this server's disk, or null
  * @param takeovers this process's recent promotions, oldest first
+ * @param failovers the cluster's failovers that this server has stored, newest first
  */
 public record NamespaceServerStatus(
     String id,
@@ -30,7 +32,13 @@ public record NamespaceServerStatus(
     Calls reads,
     Calls changes,
     List<Takeover> takeovers,
+    List<Failover> failovers,
+    Failover.@Nullable StepDown lastStepDown,
     ProcessStatus process) {
+  public NamespaceServerStatus {
+    // Missing in the JSON of release 0.2.0.
+    failovers = Objects.requireNonNullElse(failovers, List.of());
+  }
 
   /** Only {@code STANDBY} means ready to take over with complete block locations. */
   public enum State {
@@ -52,6 +60,7 @@ public record NamespaceServerStatus(
    * @param storeBytes off-heap memory of the inode tables
    * @param memoryLimitBytes limit for {@link #getUsedBytes}
    * @param memory null in the status of release 0.2.0
+   * @param silentNodeCount live storage nodes whose heartbeat is overdue
    */
   public record Namespace(
       long appliedTxid,
@@ -63,7 +72,10 @@ public record NamespaceServerStatus(
       @Nullable MemoryStatistics memory,
       JournalStatus journal,
       BlockStatistics blocks,
-      RpcStatistics clientRpc) {
+      RpcStatistics clientRpc,
+      long silentNodeCount,
+      boolean safeMode,
+      boolean importPending) {
     public long getUsedBytes() {
       return memory == null ? storeBytes + blocks.indexBytes() : memory.usedBytes();
     }

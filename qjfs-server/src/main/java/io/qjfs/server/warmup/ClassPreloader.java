@@ -13,13 +13,13 @@ import java.util.zip.ZipFile;
  * class as unreachable, and an interface with one loaded implementation as that class. Both
  * assumptions would fail during a takeover, and send the request path back to the interpreter.
  */
-public final class ClassPreloader {
+final class ClassPreloader {
   private static final String SUFFIX = ".class";
 
   private ClassPreloader() {}
 
   /** Loads, but does not initialize, every class in the jar of {@code member}, if it has one. */
-  public static void loadModule(Class<?> member) throws IOException {
+  static void loadModule(Class<?> member) throws IOException {
     try {
       Path jarFile = Path.of(member.getProtectionDomain().getCodeSource().getLocation().toURI());
       if (Files.isRegularFile(jarFile)) {

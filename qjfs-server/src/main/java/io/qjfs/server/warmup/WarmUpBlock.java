@@ -1,32 +1,38 @@
 package io.qjfs.server.warmup;
 
-import static io.qjfs.protocol.ProtoWriter.beginMessage;
-import static io.qjfs.protocol.ProtoWriter.endMessage;
-import static io.qjfs.protocol.ProtoWriter.writeBytesField;
-import static io.qjfs.protocol.ProtoWriter.writeVarintField;
+import static io.qjfs.protocol.wire.ProtoWriter.beginMessage;
+import static io.qjfs.protocol.wire.ProtoWriter.endMessage;
+import static io.qjfs.protocol.wire.ProtoWriter.writeBytesField;
+import static io.qjfs.protocol.wire.ProtoWriter.writeVarintField;
 
 import io.netty.buffer.ByteBuf;
-import io.qjfs.protocol.ProtoReader;
+import io.qjfs.protocol.wire.ProtoReader;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AddBlockResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
 
 /** A block of the scratch namespace, and the nodes that addBlock chose for it. */
 record WarmUpBlock(
     byte[] poolId, long id, long generationStamp, long length, List<String> nodeUuids) {
   static WarmUpBlock parseAddBlockReply(ProtoReader reply, long length) {
-    seekField(reply, 1).beginMessage();
-    int locatedBlockLimit = seekField(reply, 1).beginMessage();
-    byte[] poolId = seekField(reply, 1).readBytes();
-    long id = seekField(reply, 2).readVarint();
-    long generationStamp = seekField(reply, 3).readVarint();
+    seekField(reply, AddBlockResponseProto.BLOCK_FIELD_NUMBER).beginMessage();
+    int locatedBlockLimit = seekField(reply, LocatedBlockProto.B_FIELD_NUMBER).beginMessage();
+    byte[] poolId = seekField(reply, ExtendedBlockProto.POOLID_FIELD_NUMBER).readBytes();
+    long id = seekField(reply, ExtendedBlockProto.BLOCKID_FIELD_NUMBER).readVarint();
+    long generationStamp =
+        seekField(reply, ExtendedBlockProto.GENERATIONSTAMP_FIELD_NUMBER).readVarint();
     reply.endMessage(locatedBlockLimit);
     List<String> nodeUuids = new ArrayList<>();
     while (reply.hasRemaining()) {
       int tag = reply.readTag();
-      if (tag >>> 3 == 3) {
+      if (tag >>> 3 == LocatedBlockProto.LOCS_FIELD_NUMBER) {
         reply.beginMessage();
-        int nodeLimit = seekField(reply, 1).beginMessage();
-        nodeUuids.add(seekField(reply, 3).readString());
+        int nodeLimit = seekField(reply, DatanodeInfoProto.ID_FIELD_NUMBER).beginMessage();
+        nodeUuids.add(seekField(reply, DatanodeIDProto.DATANODEUUID_FIELD_NUMBER).readString());
         reply.endMessage(nodeLimit);
         reply.endMessage(locatedBlockLimit);
       } else {
@@ -46,8 +52,8 @@ record WarmUpBlock(
 
   void writeExtendedBlock(ByteBuf request, int fieldNumber) {
     int start = beginMessage(request, fieldNumber);
-    writeBytesField(request, 1, poolId);
-    writeFields(request, 2);
+    writeBytesField(request, ExtendedBlockProto.POOLID_FIELD_NUMBER, poolId);
+    writeFields(request, ExtendedBlockProto.BLOCKID_FIELD_NUMBER);
     endMessage(request, start);
   }
 

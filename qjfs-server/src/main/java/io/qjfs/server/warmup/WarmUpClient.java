@@ -1,20 +1,40 @@
 package io.qjfs.server.warmup;
 
-import static io.qjfs.protocol.ProtoWriter.beginMessage;
-import static io.qjfs.protocol.ProtoWriter.endMessage;
-import static io.qjfs.protocol.ProtoWriter.writeBooleanField;
-import static io.qjfs.protocol.ProtoWriter.writeStringField;
-import static io.qjfs.protocol.ProtoWriter.writeVarintField;
+import static io.qjfs.protocol.wire.ProtoWriter.beginMessage;
+import static io.qjfs.protocol.wire.ProtoWriter.endMessage;
+import static io.qjfs.protocol.wire.ProtoWriter.writeBooleanField;
+import static io.qjfs.protocol.wire.ProtoWriter.writeStringField;
+import static io.qjfs.protocol.wire.ProtoWriter.writeVarintField;
 
 import io.netty.buffer.ByteBuf;
-import io.qjfs.protocol.ProtoReader;
-import io.qjfs.protocol.Protocols;
 import io.qjfs.protocol.client.RpcMethod;
+import io.qjfs.protocol.wire.ProtoReader;
+import io.qjfs.protocol.wire.Protocols;
 import java.util.ArrayDeque;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.apache.hadoop.hdfs.protocol.proto.AclProtos.AclEntryProto;
+import org.apache.hadoop.hdfs.protocol.proto.AclProtos.AclEntryProto.AclEntryScopeProto;
+import org.apache.hadoop.hdfs.protocol.proto.AclProtos.AclEntryProto.AclEntryTypeProto;
+import org.apache.hadoop.hdfs.protocol.proto.AclProtos.AclEntryProto.FsActionProto;
+import org.apache.hadoop.hdfs.protocol.proto.AclProtos.FsPermissionProto;
+import org.apache.hadoop.hdfs.protocol.proto.AclProtos.ModifyAclEntriesRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AddBlockRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CompleteRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CreateRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CreateResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DeleteRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetBlockLocationsRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFileInfoRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetListingRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.MkdirsRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.RenameRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SetQuotaRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.HdfsFileStatusProto;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,14 +42,23 @@ import org.jspecify.annotations.Nullable;
  * time. It encodes by hand, because compiling Hadoop's message classes would delay the server's.
  */
 final class WarmUpClient {
+  static final String PUBLIC_PATH = "/public";
+
+  /** Has a quota and an inherited ACL, which admits the groups group-0 to group-2. */
+  static final String PROJECT_PATH = "/project";
+
+  private static final String RESTRICTED_PATH = PROJECT_PATH + "/reference";
   private static final long BLOCK_BYTES = 128L << 20;
   private static final int MAX_FILE_COUNT = 5;
   private static final int CREATE_FLAG = 1;
   private static final Map<String, RpcMethod> METHODS = new ConcurrentHashMap<>();
 
-  /** A call whose request has {@code path} as its first field. */
+  /** A call whose request has {@code path} as its first field. Without an action it may fail. */
   private record Step(
-      String method, String path, Consumer<ByteBuf> fieldWriter, Consumer<ProtoReader> action) {}
+      String method,
+      String path,
+      Consumer<ByteBuf> fieldWriter,
+      @Nullable Consumer<ProtoReader> action) {}
 
   private final WarmUpConnection connection;
   private final WarmUpStorageNodes storageNodes;
@@ -62,18 +91,49 @@ final class WarmUpClient {
       }
     }
     planCall("getContentSummary", directory, _ -> {});
+    steps.add(new Step("getContentSummary", RESTRICTED_PATH, _ -> {}, null));
     planCall("renewLease", homePath, _ -> {});
     planListing(parent);
     planRenameAndDelete(directory, parent);
   }
 
-  void planDirectory(String path, int permission) {
+  /** Plans the superuser's calls that precede all jobs. */
+  void planSharedDirectories() {
+    planDirectory(PUBLIC_PATH, 0777);
+    planDirectory(PROJECT_PATH, 0750);
+    planCall("modifyAclEntries", PROJECT_PATH, WarmUpClient::writeAclEntries);
+    planCall(
+        "setQuota",
+        PROJECT_PATH,
+        request -> {
+          writeVarintField(request, SetQuotaRequestProto.NAMESPACEQUOTA_FIELD_NUMBER, 1L << 30);
+          writeVarintField(request, SetQuotaRequestProto.STORAGESPACEQUOTA_FIELD_NUMBER, 1L << 60);
+        });
+    planDirectory(RESTRICTED_PATH + "/genome/index", 0750);
+  }
+
+  private static void writeAclEntries(ByteBuf request) {
+    for (int scope :
+        new int[] {AclEntryScopeProto.ACCESS_VALUE, AclEntryScopeProto.DEFAULT_VALUE}) {
+      for (int index = 0; index < 3; index++) {
+        int start = beginMessage(request, ModifyAclEntriesRequestProto.ACLSPEC_FIELD_NUMBER);
+        writeVarintField(request, AclEntryProto.TYPE_FIELD_NUMBER, AclEntryTypeProto.GROUP_VALUE);
+        writeVarintField(request, AclEntryProto.SCOPE_FIELD_NUMBER, scope);
+        writeVarintField(
+            request, AclEntryProto.PERMISSIONS_FIELD_NUMBER, FsActionProto.PERM_ALL_VALUE);
+        writeStringField(request, AclEntryProto.NAME_FIELD_NUMBER, "group-" + index);
+        endMessage(request, start);
+      }
+    }
+  }
+
+  private void planDirectory(String path, int permission) {
     planCall(
         "mkdirs",
         path,
         request -> {
           writePermission(request, permission);
-          writeBooleanField(request, 3, true);
+          writeBooleanField(request, MkdirsRequestProto.CREATEPARENT_FIELD_NUMBER, true);
         });
   }
 
@@ -87,16 +147,19 @@ final class WarmUpClient {
     if (random.nextInt(4) == 0) {
       connection.disconnect();
     }
-    connection.sendCall(
-        METHODS.computeIfAbsent(step.method(), name -> new RpcMethod(Protocols.CLIENT, name)),
+    RpcMethod method =
+        METHODS.computeIfAbsent(step.method(), name -> new RpcMethod(Protocols.CLIENT, name));
+    Consumer<ByteBuf> requestWriter =
         request -> {
-          writeStringField(request, 1, step.path());
+          writeStringField(request, GetFileInfoRequestProto.SRC_FIELD_NUMBER, step.path());
           step.fieldWriter().accept(request);
-        },
-        reply -> {
-          step.action().accept(reply);
-          runCalls(nextAction);
-        });
+        };
+    Consumer<ProtoReader> action = step.action();
+    if (action == null) {
+      connection.sendFailingCall(method, requestWriter, () -> runCalls(nextAction));
+    } else {
+      connection.sendCall(method, requestWriter, action.andThen(_ -> runCalls(nextAction)));
+    }
   }
 
   private void planCall(String method, String path, Consumer<ByteBuf> fieldWriter) {
@@ -112,42 +175,45 @@ final class WarmUpClient {
           new Step(
               "addBlock",
               path,
-              request -> writeOpenFileFields(request, 5),
+              request -> writeOpenFileFields(request, AddBlockRequestProto.FILEID_FIELD_NUMBER),
               reply -> {
                 lastBlock = WarmUpBlock.parseAddBlockReply(reply, length);
                 storageNodes.reportReplicas(lastBlock);
               }));
     }
-    planCall("complete", path, request -> writeOpenFileFields(request, 4));
+    planCall(
+        "complete",
+        path,
+        request -> writeOpenFileFields(request, CompleteRequestProto.FILEID_FIELD_NUMBER));
   }
 
   private void writeCreateFields(ByteBuf request) {
     writePermission(request, 0644);
-    writeStringField(request, 3, homePath);
-    writeVarintField(request, 4, CREATE_FLAG);
-    writeBooleanField(request, 5, true); // createParent
-    writeVarintField(request, 6, 3); // replication
-    writeVarintField(request, 7, BLOCK_BYTES);
-    writeVarintField(request, 8, 2); // cryptoProtocolVersion
+    writeStringField(request, CreateRequestProto.CLIENTNAME_FIELD_NUMBER, homePath);
+    writeVarintField(request, CreateRequestProto.CREATEFLAG_FIELD_NUMBER, CREATE_FLAG);
+    writeBooleanField(request, CreateRequestProto.CREATEPARENT_FIELD_NUMBER, true);
+    writeVarintField(request, CreateRequestProto.REPLICATION_FIELD_NUMBER, 3);
+    writeVarintField(request, CreateRequestProto.BLOCKSIZE_FIELD_NUMBER, BLOCK_BYTES);
+    writeVarintField(request, CreateRequestProto.CRYPTOPROTOCOLVERSION_FIELD_NUMBER, 2);
   }
 
   private void handleCreateReply(ProtoReader reply) {
-    WarmUpBlock.seekField(reply, 1).beginMessage();
-    fileId = WarmUpBlock.seekField(reply, 13).readVarint();
+    WarmUpBlock.seekField(reply, CreateResponseProto.FS_FIELD_NUMBER).beginMessage();
+    fileId = WarmUpBlock.seekField(reply, HdfsFileStatusProto.FILEID_FIELD_NUMBER).readVarint();
     lastBlock = null;
   }
 
   private void writeOpenFileFields(ByteBuf request, int fileIdField) {
-    writeStringField(request, 2, homePath);
+    writeStringField(request, CompleteRequestProto.CLIENTNAME_FIELD_NUMBER, homePath);
     if (lastBlock != null) {
-      lastBlock.writeExtendedBlock(request, 3);
+      lastBlock.writeExtendedBlock(request, CompleteRequestProto.LAST_FIELD_NUMBER);
     }
     writeVarintField(request, fileIdField, fileId);
   }
 
   private static void writePermission(ByteBuf request, int permission) {
-    int start = beginMessage(request, 2);
-    writeVarintField(request, 1, permission);
+    int start = beginMessage(request, CreateRequestProto.MASKED_FIELD_NUMBER);
+    writeVarintField(request, FsPermissionProto.PERM_FIELD_NUMBER, permission);
     endMessage(request, start);
   }
 
@@ -156,8 +222,14 @@ final class WarmUpClient {
         "getBlockLocations",
         path,
         request -> {
-          writeVarintField(request, 2, random.nextInt(8) == 0 ? BLOCK_BYTES : 0);
-          writeVarintField(request, 3, random.nextInt(1, 10) * BLOCK_BYTES);
+          writeVarintField(
+              request,
+              GetBlockLocationsRequestProto.OFFSET_FIELD_NUMBER,
+              random.nextInt(8) == 0 ? BLOCK_BYTES : 0);
+          writeVarintField(
+              request,
+              GetBlockLocationsRequestProto.LENGTH_FIELD_NUMBER,
+              random.nextInt(1, 10) * BLOCK_BYTES);
         });
     planCall("getFileInfo", path, _ -> {});
     planCall("getFileInfo", random.nextBoolean() ? directory : createPath(directory), _ -> {});
@@ -169,25 +241,36 @@ final class WarmUpClient {
         "getListing",
         path,
         request -> {
-          writeStringField(request, 2, random.nextInt(8) == 0 ? "part-5" : "");
-          writeBooleanField(request, 3, random.nextInt(8) == 0);
+          writeStringField(
+              request,
+              GetListingRequestProto.STARTAFTER_FIELD_NUMBER,
+              random.nextInt(8) == 0 ? "part-5" : "");
+          writeBooleanField(
+              request, GetListingRequestProto.NEEDLOCATION_FIELD_NUMBER, random.nextInt(8) == 0);
         });
   }
 
   private void planRenameAndDelete(String path, String targetDirectory) {
     String target = createPath(targetDirectory);
-    planCall("rename", path, request -> writeStringField(request, 2, target));
+    planCall(
+        "rename",
+        path,
+        request -> writeStringField(request, RenameRequestProto.DST_FIELD_NUMBER, target));
     if (random.nextInt(4) > 0) {
-      planCall("delete", target, request -> writeBooleanField(request, 2, true));
+      planCall(
+          "delete",
+          target,
+          request -> writeBooleanField(request, DeleteRequestProto.RECURSIVE_FIELD_NUMBER, true));
     }
   }
 
   private String createPath(String directory) {
-    return directory
-        + "/part-"
-        + random.nextInt(1000)
-        + "-"
-        + Integer.toHexString(random.nextInt())
-        + ".parquet";
+    String id =
+        switch (random.nextInt(4)) {
+          case 0 -> new UUID(random.nextLong(), random.nextLong()).toString();
+          case 1 -> Integer.toString(random.nextInt(1 << 30), 36).toUpperCase(Locale.ROOT);
+          default -> Integer.toHexString(random.nextInt());
+        };
+    return directory + "/part-" + random.nextInt(1000) + "-" + id + ".parquet";
   }
 }

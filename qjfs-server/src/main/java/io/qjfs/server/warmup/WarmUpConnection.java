@@ -1,37 +1,45 @@
 package io.qjfs.server.warmup;
 
 import io.netty.buffer.ByteBuf;
-import io.qjfs.protocol.ErrorType;
-import io.qjfs.protocol.ProtoReader;
-import io.qjfs.protocol.RemoteError;
 import io.qjfs.protocol.client.ClientConnection;
 import io.qjfs.protocol.client.ClientId;
 import io.qjfs.protocol.client.ReplyHandler;
 import io.qjfs.protocol.client.RpcMethod;
+import io.qjfs.protocol.wire.ErrorType;
+import io.qjfs.protocol.wire.ProtoReader;
+import io.qjfs.protocol.wire.RemoteError;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** The calls of one client, which fail over between servers. Confined to its event loop. */
 final class WarmUpConnection {
-  private static final int MAX_RETRY_COUNT = 100;
 
   /** Every this many calls, one is sent again after its reply, as if the reply had been lost. */
   private static final int DUPLICATE_INTERVAL = 7;
 
   private final List<ClientConnection> servers;
+  private final Runnable callCounter;
   private final Consumer<Exception> failureHandler;
   private final ClientId clientId = ClientId.createRandom();
   private int serverIndex;
   private int nextCallId;
 
-  WarmUpConnection(List<ClientConnection> servers, Consumer<Exception> failureHandler) {
+  WarmUpConnection(
+      List<ClientConnection> servers, Runnable callCounter, Consumer<Exception> failureHandler) {
+    this.callCounter = callCounter;
     this.servers = servers;
     this.failureHandler = failureHandler;
   }
 
   void sendCall(RpcMethod method, Consumer<ByteBuf> requestWriter, Consumer<ProtoReader> action) {
-    new Call(method, requestWriter, action).sendAttempt();
+    callCounter.run();
+    new Call(method, requestWriter, action, failureHandler).sendAttempt();
+  }
+
+  /** Runs {@code nextAction} after the reply, which may be an error. */
+  void sendFailingCall(RpcMethod method, Consumer<ByteBuf> requestWriter, Runnable nextAction) {
+    new Call(method, requestWriter, _ -> nextAction.run(), _ -> nextAction.run()).sendAttempt();
   }
 
   /** Closes the socket. The next call opens another. */
@@ -44,6 +52,7 @@ final class WarmUpConnection {
     private final RpcMethod method;
     private final Consumer<ByteBuf> requestWriter;
     private final Consumer<ProtoReader> action;
+    private final Consumer<Exception> errorHandler;
     private boolean needsDuplicate = servers.size() > 1 && callId % DUPLICATE_INTERVAL == 0;
 
     /** Every third call claims to be a retry from the start, as after a failover. */
@@ -51,7 +60,12 @@ final class WarmUpConnection {
 
     private int attemptServerIndex;
 
-    Call(RpcMethod method, Consumer<ByteBuf> requestWriter, Consumer<ProtoReader> action) {
+    Call(
+        RpcMethod method,
+        Consumer<ByteBuf> requestWriter,
+        Consumer<ProtoReader> action,
+        Consumer<Exception> errorHandler) {
+      this.errorHandler = errorHandler;
       this.method = method;
       this.requestWriter = requestWriter;
       this.action = action;
@@ -77,24 +91,20 @@ final class WarmUpConnection {
     @Override
     public void handleError(RemoteError error) {
       if (error.hasType(ErrorType.STANDBY) || error.hasType(ErrorType.RETRIABLE)) {
-        retryCall(error);
+        retryCall();
       } else {
-        failureHandler.accept(error);
+        errorHandler.accept(error);
       }
     }
 
     @Override
     public void handleConnectionFailure(IOException failure) {
-      retryCall(failure);
+      retryCall();
     }
 
-    private void retryCall(Exception cause) {
-      if (retryCount > MAX_RETRY_COUNT) {
-        failureHandler.accept(cause);
-      } else {
-        serverIndex = (attemptServerIndex + 1) % servers.size();
-        sendAttempt();
-      }
+    private void retryCall() {
+      serverIndex = (attemptServerIndex + 1) % servers.size();
+      sendAttempt();
     }
   }
 }

@@ -1,16 +1,16 @@
 package io.qjfs.server.warmup;
 
-import static io.qjfs.protocol.ProtoWriter.beginMessage;
-import static io.qjfs.protocol.ProtoWriter.endMessage;
-import static io.qjfs.protocol.ProtoWriter.writeBytesField;
-import static io.qjfs.protocol.ProtoWriter.writeStringField;
-import static io.qjfs.protocol.ProtoWriter.writeVarintField;
+import static io.qjfs.protocol.wire.ProtoWriter.beginMessage;
+import static io.qjfs.protocol.wire.ProtoWriter.endMessage;
+import static io.qjfs.protocol.wire.ProtoWriter.writeBytesField;
+import static io.qjfs.protocol.wire.ProtoWriter.writeStringField;
+import static io.qjfs.protocol.wire.ProtoWriter.writeVarintField;
 
 import io.netty.buffer.ByteBuf;
-import io.qjfs.protocol.ProtoReader;
-import io.qjfs.protocol.Protocols;
 import io.qjfs.protocol.client.DatanodeRegistrations;
 import io.qjfs.protocol.client.RpcMethod;
+import io.qjfs.protocol.wire.ProtoReader;
+import io.qjfs.protocol.wire.Protocols;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -22,12 +22,16 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockReceivedAndDeletedRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockReportRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeRegistrationProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ReceivedDeletedBlockInfoProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ReceivedDeletedBlockInfoProto.BlockStatus;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.RegisterDatanodeRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.StorageBlockReportProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.StorageReceivedDeletedBlocksProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.BlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeStorageProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageReportProto;
@@ -39,6 +43,7 @@ import org.apache.hadoop.thirdparty.protobuf.MessageLite;
 final class WarmUpStorageNodes {
   private static final int REGISTRATION_COUNT = 24;
   private static final int RACK_COUNT = 6;
+  private static final int RECEIVING_INTERVAL = 4;
   private static final long CAPACITY_BYTES = 1L << 50;
   private static final DatanodeStorageProto STORAGE =
       DatanodeStorageProto.newBuilder().setStorageUuid("storage").build();
@@ -77,7 +82,10 @@ final class WarmUpStorageNodes {
   void reportReplicas(WarmUpBlock block) {
     for (String uuid : block.nodeUuids()) {
       for (WarmUpConnection server : servers) {
-        server.sendCall(INCREMENTAL_REPORT, request -> writeReport(request, uuid, block), _ -> {});
+        if (block.id() % RECEIVING_INTERVAL == 0) {
+          sendReport(server, uuid, block, BlockStatus.RECEIVING_VALUE);
+        }
+        sendReport(server, uuid, block, BlockStatus.RECEIVED_VALUE);
       }
     }
   }
@@ -150,18 +158,31 @@ final class WarmUpStorageNodes {
     }
   }
 
-  private void writeReport(ByteBuf request, String uuid, WarmUpBlock block) {
-    writeBytesField(request, 1, Objects.requireNonNull(encodedRegistrationsByUuid.get(uuid)));
-    writeBytesField(request, 2, block.poolId());
-    int storage = beginMessage(request, 3);
-    writeStringField(request, 1, STORAGE.getStorageUuid());
-    int change = beginMessage(request, 2);
-    int replica = beginMessage(request, 1);
-    block.writeFields(request, 1);
+  private void sendReport(WarmUpConnection server, String uuid, WarmUpBlock block, int status) {
+    server.sendCall(
+        INCREMENTAL_REPORT, request -> writeReport(request, uuid, block, status), _ -> {});
+  }
+
+  private void writeReport(ByteBuf request, String uuid, WarmUpBlock block, int status) {
+    writeBytesField(
+        request,
+        BlockReceivedAndDeletedRequestProto.REGISTRATION_FIELD_NUMBER,
+        Objects.requireNonNull(encodedRegistrationsByUuid.get(uuid)));
+    writeBytesField(
+        request, BlockReceivedAndDeletedRequestProto.BLOCKPOOLID_FIELD_NUMBER, block.poolId());
+    int storage = beginMessage(request, BlockReceivedAndDeletedRequestProto.BLOCKS_FIELD_NUMBER);
+    writeStringField(
+        request,
+        StorageReceivedDeletedBlocksProto.STORAGEUUID_FIELD_NUMBER,
+        STORAGE.getStorageUuid());
+    int change = beginMessage(request, StorageReceivedDeletedBlocksProto.BLOCKS_FIELD_NUMBER);
+    int replica = beginMessage(request, ReceivedDeletedBlockInfoProto.BLOCK_FIELD_NUMBER);
+    block.writeFields(request, BlockProto.BLOCKID_FIELD_NUMBER);
     endMessage(request, replica);
-    writeVarintField(request, 3, ReceivedDeletedBlockInfoProto.BlockStatus.RECEIVED_VALUE);
+    writeVarintField(request, ReceivedDeletedBlockInfoProto.STATUS_FIELD_NUMBER, status);
     endMessage(request, change);
-    writeBytesField(request, 3, ENCODED_STORAGE);
+    writeBytesField(
+        request, StorageReceivedDeletedBlocksProto.STORAGE_FIELD_NUMBER, ENCODED_STORAGE);
     endMessage(request, storage);
   }
 

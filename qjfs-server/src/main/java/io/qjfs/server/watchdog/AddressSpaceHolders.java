@@ -23,8 +23,7 @@ import java.util.List;
  * journal/kill-detection.md.
  */
 final class AddressSpaceHolders {
-  private static final int HOLDER_COUNT =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
+  private static final int HOLDER_COUNT = Math.min(Runtime.getRuntime().availableProcessors(), 8);
 
   /** The holders take turns in ranges of this many descriptors. */
   private static final int RANGE_SIZE = 256;

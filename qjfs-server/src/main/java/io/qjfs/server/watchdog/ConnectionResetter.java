@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -32,18 +33,31 @@ record ConnectionResetter(
     int firstHighDescriptor,
     Set<Integer> servicePorts,
     Set<Integer> journalPorts) {
+  private static final int F_DUPFD = 0;
+
+  /** For each listener. More would delay the end of the lease. */
+  private static final int MAX_ACCEPT_COUNT = 16;
+
   private static final int AF_INET = 2;
   private static final int AF_INET6 = 10;
   private static final int ADDRESS_BYTES = 128;
   private static final long PORT_OFFSET = 2;
   private static final ValueLayout.OfChar PORT = JAVA_CHAR.withOrder(ByteOrder.BIG_ENDIAN);
 
-  /** Returns the number of resets. Ends early once {@code isPaused} is false. */
-  int resetConnections(BooleanSupplier isPaused) {
+  /** Returns the server's open descriptors. The kernel needs about 4 µs for each. */
+  int[] listDescriptors() {
     String[] names =
         Objects.requireNonNull(
             descriptorDirectory.toFile().list(), () -> "Cannot list " + descriptorDirectory);
-    int[] descriptors = Arrays.stream(names).mapToInt(Integer::parseInt).toArray();
+    return Arrays.stream(names).mapToInt(Integer::parseInt).toArray();
+  }
+
+  int resetConnections(BooleanSupplier isPaused) {
+    return resetConnections(listDescriptors(), isPaused);
+  }
+
+  /** Returns the number of resets. Ends early once {@code isPaused} is false. */
+  int resetConnections(int[] descriptors, BooleanSupplier isPaused) {
     // The lease ends and the listeners stop before the first client notices.
     int resetCount = 0;
     for (boolean isHigh : List.of(true, false)) {
@@ -60,8 +74,17 @@ record ConnectionResetter(
     return resetCount;
   }
 
+  /** Grows the descriptor table for a pass. Each doubling blocks all threads for about 25 ms. */
+  static void reserveDescriptors() {
+    int threadCount = Runtime.getRuntime().availableProcessors();
+    int duplicate =
+        callFunction("fcntl", 0, F_DUPFD, (threadCount + 1L) * DescriptorChannel.MAX_BATCH_SIZE);
+    callFunction("close", duplicate);
+  }
+
   /** Runs a pass that resets nothing, which loads the code and throws if a pass cannot work. */
   void runSelfTest() {
+    CallRedirector.runSelfTest();
     new ConnectionResetter(channel, descriptorDirectory, firstHighDescriptor, Set.of(), Set.of())
         .resetConnections(() -> true);
   }
@@ -83,21 +106,46 @@ record ConnectionResetter(
       MemorySegment address = arena.allocate(ADDRESS_BYTES, Long.BYTES);
       MemorySegment length = arena.allocate(JAVA_INT);
       MemorySegment unspecifiedAddress = arena.allocate(ADDRESS_BYTES, Long.BYTES);
+      var redirector = new CallRedirector(arena);
+      IntConsumer resetAction = socket -> resetSocket(socket, unspecifiedAddress);
+      IntConsumer serviceAction = ((IntConsumer) redirector::redirectCall).andThen(resetAction);
       for (int index = 0; index < duplicates.length; index++) {
         int socket = duplicates[index];
-        if (servicePorts.contains(readPort("getsockname", socket, address, length))
-            || (descriptors[index] >= firstHighDescriptor
-                && journalPorts.contains(readPort("getpeername", socket, address, length)))) {
-          // Connecting to AF_UNSPEC sends an RST or stops a listener, which keeps its port.
-          if (callFunction("connect", socket, unspecifiedAddress.address(), ADDRESS_BYTES) < 0) {
-            callFunction("shutdown", socket, CFunctions.SHUT_RDWR);
+        boolean isHigh = descriptors[index] >= firstHighDescriptor;
+        if (servicePorts.contains(readPort("getsockname", socket, address, length))) {
+          if (isHigh) {
+            acceptQueuedConnections(socket, serviceAction);
           }
+          serviceAction.accept(socket);
+          resetCount++;
+        } else if (isHigh
+            && journalPorts.contains(readPort("getpeername", socket, address, length))) {
+          resetAction.accept(socket);
           resetCount++;
         }
         callFunction("close", socket);
       }
     }
     return resetCount;
+  }
+
+  /** Stopping the listener would reset these connections without an answer. */
+  private static void acceptQueuedConnections(int listener, IntConsumer action) {
+    for (int count = 0; count < MAX_ACCEPT_COUNT; count++) {
+      int socket = callFunction("accept", listener);
+      if (socket < 0) {
+        return;
+      }
+      action.accept(socket);
+      callFunction("close", socket);
+    }
+  }
+
+  /** Connecting to AF_UNSPEC sends an RST or stops a listener, which keeps its port. */
+  private static void resetSocket(int socket, MemorySegment unspecifiedAddress) {
+    if (callFunction("connect", socket, unspecifiedAddress.address(), ADDRESS_BYTES) < 0) {
+      callFunction("shutdown", socket, CFunctions.SHUT_RDWR);
+    }
   }
 
   /** Returns -1 unless {@code function} returns an IP address for {@code descriptor}. */

@@ -14,7 +14,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,10 +32,15 @@ final class PauseMonitor {
   private static final int SELF_TEST_COUNT = 20;
 
   private final HeartbeatChannel heartbeats = new HeartbeatChannel(HEARTBEAT_SOCKET);
+  private final Path processDirectory;
   private final PauseDetector detector;
   private final ConnectionResetter resetter;
 
-  private PauseMonitor(PauseDetector detector, ConnectionResetter resetter) {
+  /** Listed while the stop timeout runs, because a stopped server opens no descriptor. */
+  private @Nullable CompletableFuture<int[]> stoppedDescriptors;
+
+  private PauseMonitor(Path processDirectory, PauseDetector detector, ConnectionResetter resetter) {
+    this.processDirectory = processDirectory;
     this.detector = detector;
     this.resetter = resetter;
   }
@@ -66,6 +73,7 @@ final class PauseMonitor {
   static void main(String[] arguments) throws InterruptedException {
     Path processDirectory = Path.of(arguments[0]);
     new PauseMonitor(
+            processDirectory,
             new PauseDetector(Duration.parse(arguments[1]), () -> isStopped(processDirectory)),
             new ConnectionResetter(
                 new DescriptorChannel(Arena.global(), SENDER_SOCKET),
@@ -77,6 +85,7 @@ final class PauseMonitor {
   }
 
   private void watchServer() throws InterruptedException {
+    ConnectionResetter.reserveDescriptors();
     for (int count = 0; count < SELF_TEST_COUNT; count++) {
       resetter.runSelfTest();
     }
@@ -84,17 +93,28 @@ final class PauseMonitor {
     while (true) {
       heartbeats.sendHeartbeat(0);
       Thread.sleep(HeartbeatChannel.TICK);
-      if (!receiveHeartbeats() && detector.recordSilentTick()) {
-        long silenceMillis = detector.getSilence().toMillis();
-        long startNanos = System.nanoTime();
-        int resetCount = resetter.resetConnections(this::isStillPaused);
-        LOG.warn(
-            "Reset the connections of the paused server: silenceMillis={}, resetCount={},"
-                + " resetMillis={}",
-            silenceMillis,
-            resetCount,
-            Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
+      if (!receiveHeartbeats()) {
+        handleSilentTick();
       }
+    }
+  }
+
+  private void handleSilentTick() {
+    if (stoppedDescriptors == null && isStopped(processDirectory)) {
+      stoppedDescriptors = CompletableFuture.supplyAsync(resetter::listDescriptors);
+    }
+    if (detector.recordSilentTick()) {
+      long silenceMillis = detector.getSilence().toMillis();
+      long startNanos = System.nanoTime();
+      int[] descriptors =
+          stoppedDescriptors == null ? resetter.listDescriptors() : stoppedDescriptors.join();
+      int resetCount = resetter.resetConnections(descriptors, this::isStillPaused);
+      LOG.warn(
+          "Reset the connections of the paused server: silenceMillis={}, resetCount={},"
+              + " resetMillis={}",
+          silenceMillis,
+          resetCount,
+          Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
     }
   }
 
@@ -102,7 +122,10 @@ final class PauseMonitor {
   private boolean receiveHeartbeats() {
     Optional<Replacement> replacement =
         heartbeats.receiveHeartbeats().map(ordinal -> Replacement.values()[ordinal]);
-    replacement.ifPresent(detector::recordHeartbeat);
+    if (replacement.isPresent()) {
+      detector.recordHeartbeat(replacement.get());
+      stoppedDescriptors = null;
+    }
     return replacement.isPresent();
   }
 

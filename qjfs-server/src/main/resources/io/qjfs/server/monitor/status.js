@@ -3,6 +3,7 @@
 
 const POLL_INTERVAL_MILLIS = 1000;
 const REQUEST_TIMEOUT_MILLIS = 10000;
+const LIVENESS_TIMEOUT_MILLIS = 1500;
 const PLOT_WINDOW_SECONDS = 300;
 const MIN_PLOT_WINDOW_SECONDS = 30;
 const PLOT_HEIGHT = 170;
@@ -11,12 +12,15 @@ const STATE_STYLES = {
   unreachable: "bad", diverged: "bad", "disk-error": "bad",
 };
 
+const SERVICE_STYLES = { SERVED: "good", BLOCKED: "bad" };
+
 let samples = [];
 
 const getElement = (id) => document.getElementById(id);
 const formatCount = (count) => count.toLocaleString("en-US");
 const formatMicros = (micros) => `${(micros / 1000).toFixed(1)} ms`;
 const formatTime = (millis) => new Date(millis).toLocaleTimeString("en-GB");
+const formatUtc = (millis) => new Date(millis).toISOString().replace("T", " ").replace(/\..*/, " UTC");
 
 function formatBytes(bytes) {
   const unitIndex = Math.floor(Math.log2(Math.max(bytes, 1)) / 10);
@@ -39,8 +43,27 @@ function createElement(tag, children, className = "") {
 
 const createState = (state) => createElement("span", [state], STATE_STYLES[state] ?? "warning");
 
+// Keeps the nodes that have not changed, and with them the user's text selection.
+function updateChildren(parent, children) {
+  children.forEach((child, index) => {
+    const current = parent.childNodes[index];
+    if (!current) parent.append(child);
+    else if (current.cloneNode().isEqualNode(child.cloneNode())) updateChildren(current, [...child.childNodes]);
+    else current.replaceWith(child);
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+}
+
+const renderText = (id, text) => updateChildren(getElement(id), [new Text(text)]);
+
+function createLink({ id, host, httpPort }) {
+  const link = createElement("a", [id]);
+  link.href = `http://${host.includes(":") ? `[${host}]` : host}:${httpPort}/`;
+  return link;
+}
+
 function renderList(id, lines) {
-  getElement(id).replaceChildren(...lines.map((line) => createElement("li", [line])));
+  updateChildren(getElement(id), lines.map((line) => createElement("li", [line])));
 }
 
 function renderTable(id, headings, rows) {
@@ -49,7 +72,7 @@ function renderTable(id, headings, rows) {
     if (cells.length < headings.length) cells.at(-1).colSpan = headings.length - cells.length + 1;
     return createElement("tr", cells);
   };
-  getElement(id).replaceChildren(createRow("th", headings), ...rows.map((row) => createRow("td", row)));
+  updateChildren(getElement(id), [createRow("th", headings), ...rows.map((row) => createRow("td", row))]);
 }
 
 function getNamespaceCells(status, timeMillis) {
@@ -90,43 +113,47 @@ function renderTables(report) {
   renderTable(
     "namespace-servers",
     ["Server", "Host", "State", "Epoch", "Applied txid", "Lag, edits", "Memory", "Checkpoint"],
-    report.namespaceServers.map(({ id, host, status }) =>
-      [id, host, ...getNamespaceCells(status, report.timeMillis)]));
+    report.namespaceServers.map((server) =>
+      [createLink(server), server.host, ...getNamespaceCells(server.status, report.timeMillis)]));
   renderTable(
     "journal-servers",
     ["Server", "Host", "State", "Epoch", "Synced txid", "Purged txid", "Sync latency", "Free disk"],
     report.journalServers.map(({ id, host, status }) => [id, host, ...getJournalCells(status)]));
   renderTable(
     "failovers",
-    ["Time", "New active", "Epoch", "Detection", "Claim", "Recovery", "Replay", "Replayed edits"],
-    report.failovers.map(({ id, timeMillis, phases }) => [
-      formatAge(report.timeMillis - timeMillis), id, phases.epoch,
+    ["Time", "New active", "Cause", "No service", "Epoch", "Detection", "Claim", "Recovery", "Replay"],
+    report.failovers.map(({ id, timeMillis, cause, outageMillis, isUpperBound, phases }) => [
+      formatUtc(timeMillis), id, cause, `${isUpperBound ? "at most " : ""}${formatCount(outageMillis)} ms`, phases.epoch,
       ...[phases.detectionMicros, phases.claimMicros, phases.recoveryMicros, phases.replayMicros]
         .map(formatMicros),
-      formatCount(phases.replayedEditCount),
     ]));
 }
 
-function renderTotals(namespace, digestsAgree) {
-  const totals = [["Digests", digestsAgree ? "agree" : "differ", !digestsAgree]];
+function renderTotals(namespace, digestSummary) {
+  const totals = [["Digests", digestSummary, digestSummary === "DIFFER"]];
   if (namespace) {
     const { blockCount, missingBlockCount, liveNodeCount, deadNodeCount } = namespace.blocks;
-    const nodeCounts = [liveNodeCount, liveNodeCount + deadNodeCount].map(formatCount);
+    const nodeCounts = [liveNodeCount - namespace.silentNodeCount, liveNodeCount + deadNodeCount].map(formatCount);
     totals.push(
       ["Files", formatCount(namespace.fileCount)],
       ["Directories", formatCount(namespace.directoryCount)],
       ["Blocks", formatCount(blockCount)],
       ["Missing blocks", missingBlockCount < 0 ? "not known yet" : formatCount(missingBlockCount), missingBlockCount > 0],
-      ["Live storage nodes", nodeCounts.join(" of "), deadNodeCount > 0]);
+      ["Live storage nodes", nodeCounts.join(" of "), deadNodeCount + namespace.silentNodeCount > 0]);
   }
-  getElement("totals").replaceChildren(...totals.map(([label, value, isBad]) =>
+  updateChildren(getElement("totals"), totals.map(([label, value, isBad]) =>
     createElement("div", [createElement("dt", [label]), createElement("dd", [value], isBad ? "bad" : "")])));
+}
+
+function renderService({ level, summary }) {
+  getElement("service").className = SERVICE_STYLES[level] ?? "warning";
+  renderText("service", summary);
+  document.title = `qjfs: ${summary}`;
 }
 
 function renderReadiness({ canFailOver, summary, obstacles }) {
   getElement("readiness").className = canFailOver ? "good" : "bad";
-  getElement("summary").textContent = summary;
-  document.title = `qjfs: ${summary}`;
+  renderText("summary", summary);
   renderList("obstacles", obstacles);
 }
 
@@ -164,13 +191,14 @@ const plotUpdaters = [
   createPlot("latency", (calls) => calls.perSecond > 0 ? calls.p99Micros / 1000 : null),
 ];
 
-function renderReport(report) {
+function renderReport(report, serverId) {
   const active = report.namespaceServers.find(({ id }) => id === report.readiness.activeId)?.status;
-  getElement("cluster").textContent = report.clusterId;
-  getElement("updated").textContent = `Updated ${formatTime(report.timeMillis)}`;
+  renderText("cluster", `${report.clusterId}, as seen by ${serverId}`);
+  renderText("updated", `Updated ${formatTime(report.timeMillis)}`);
+  renderService(report.service);
   renderReadiness(report.readiness);
   renderList("warnings", report.warnings);
-  renderTotals(active?.namespace, report.readiness.digestsAgree);
+  renderTotals(active?.namespace, report.digestSummary);
   renderTables(report);
   const timeSeconds = report.timeMillis / 1000;
   samples = samples.filter((sample) =>
@@ -179,19 +207,30 @@ function renderReport(report) {
   plotUpdaters.forEach((updatePlot) => updatePlot());
 }
 
+const fetchText = async (path, timeoutMillis) =>
+  (await fetch(path, { signal: AbortSignal.timeout(timeoutMillis) })).text();
+
+function renderSilence(error) {
+  document.querySelector("main").classList.add("stale");
+  renderService({ level: "BLOCKED", summary: "This server does not answer" });
+  renderReadiness({
+    canFailOver: false,
+    summary: "The figures below are old. Follow the link to another namespace server.",
+    obstacles: [error.message],
+  });
+}
+
+// A report takes seconds while any server is silent, so a separate request shows this one's silence.
+setInterval(() => fetchText("health", LIVENESS_TIMEOUT_MILLIS).catch(renderSilence), POLL_INTERVAL_MILLIS / 2);
+
 async function pollStatus() {
-  const main = document.querySelector("main");
   try {
-    const response = await fetch("status.json", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
-    renderReport(await response.json());
-    main.classList.remove("stale");
+    const [serverId, report] =
+      await Promise.all(["id", "status.json"].map((path) => fetchText(path, REQUEST_TIMEOUT_MILLIS)));
+    renderReport(JSON.parse(report), serverId.trim());
+    document.querySelector("main").classList.remove("stale");
   } catch (error) {
-    main.classList.add("stale");
-    renderReadiness({
-      canFailOver: false,
-      summary: "This server does not answer",
-      obstacles: [error.message, "The figures below are old. Open another namespace server's page."],
-    });
+    renderSilence(error);
   }
   setTimeout(pollStatus, POLL_INTERVAL_MILLIS);
 }

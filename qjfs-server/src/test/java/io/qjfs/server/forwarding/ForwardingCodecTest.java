@@ -2,8 +2,8 @@ package io.qjfs.server.forwarding;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.qjfs.protocol.AuthenticationMethod;
-import io.qjfs.protocol.Caller;
+import io.qjfs.protocol.auth.AuthenticationMethod;
+import io.qjfs.protocol.auth.Caller;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;

@@ -4,12 +4,15 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.common.JournalId;
+import io.qjfs.common.memory.HeapShare;
 import io.qjfs.journal.JournalStatus;
-import io.qjfs.protocol.AuthenticationMethod;
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.ErrorType;
+import io.qjfs.namespace.call.ReadMethod;
 import io.qjfs.protocol.FakeCall;
 import io.qjfs.protocol.RpcCall;
+import io.qjfs.protocol.auth.AuthenticationMethod;
+import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.wire.ErrorType;
+import io.qjfs.protocol.wire.Protocols;
 import io.qjfs.server.failover.Readiness;
 import io.qjfs.server.forwarding.ForwardingChannel;
 import io.qjfs.server.forwarding.ForwardingMessage;
@@ -24,10 +27,12 @@ import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.Mkdirs
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A standby and an active whose channels are their task queues. */
 class ForwardingTest {
-  private static final class QueueChannel implements ForwardingChannel {
+  private final class QueueChannel implements ForwardingChannel {
     private Listener peer;
 
     @Override
@@ -37,7 +42,7 @@ class ForwardingTest {
 
     @Override
     public boolean isWritable() {
-      return true;
+      return areChannelsWritable;
     }
 
     @Override
@@ -48,6 +53,7 @@ class ForwardingTest {
 
   @AutoClose private final PipelineFixture active = new PipelineFixture();
   @AutoClose private final PipelineFixture standby = new PipelineFixture();
+  private boolean areChannelsWritable = true;
   private int lastCallId;
 
   @BeforeEach
@@ -92,6 +98,22 @@ class ForwardingTest {
   }
 
   @Test
+  void refreshNodesSucceedsOnAStandbyOnlyIfTheActiveExecutesIt() {
+    for (PipelineFixture server : List.of(active, standby)) {
+      server.methods.register(Protocols.CLIENT, "refreshNodes", (ReadMethod) (_, _, _, _) -> {});
+    }
+    FakeCall call = sendThroughStandby(new FakeCall("refreshNodes", 1, new byte[0]));
+    assertThat(call.isAnswered()).isFalse();
+    active.pipeline.onConfirm(1, active.lastSequence);
+    active.runTasks();
+    standby.runTasks();
+    assertThat(call.reply).isNotNull();
+
+    reportHolder(standby, null, 1, new Readiness.Ready());
+    assertRejected(standby.sendCall(new FakeCall("refreshNodes", 2, new byte[0])));
+  }
+
+  @Test
   void differentCallsAndReturnsInAnotherEpochAreRejected() {
     assertRejected(standby.sendCall(createChange(1)));
     assertRejected(standby.sendCall(createChange(2)));
@@ -118,6 +140,59 @@ class ForwardingTest {
     assertRejected(standby.sendCall(createRead(2)));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void overloadedActiveReturnsTheForwardedCallOfAClientThatItHasSeenDirectly(int directCallId) {
+    ReadMethod slowRead = (_, _, _, _) -> active.timeNanos += SECONDS.toNanos(1);
+    active.methods.register(Protocols.CLIENT, "getFileInfo", slowRead);
+    assertRejected(standby.sendCall(createRead(1)));
+    FakeCall directRetry = createRead(directCallId);
+    directRetry.retryCount = 1;
+    active.handler.handleCall(directRetry);
+    for (int callId = 10; callId < 50; callId++) {
+      active.handler.handleCall(createRead(callId));
+    }
+    active.sendCall(createRead(50));
+    active.pipeline.onConfirm(1, active.lastSequence);
+    active.runTasks();
+
+    assertRejected(sendThroughStandby(createRead(1)));
+    assertRejected(standby.sendCall(createRead(51)));
+    assertRejected(standby.sendCall(createRead(51)));
+    standby.timeNanos += SECONDS.toNanos(1) / 10;
+    assertThat(standby.sendCall(createRead(51)).isAnswered()).isFalse();
+  }
+
+  @Test
+  void activeDropsAForwardedCallWhoseClientHasLeft() {
+    startForwarding().close();
+    standby.timeNanos += SECONDS.toNanos(1);
+    sendThroughStandby(createRead(++lastCallId));
+    active.pipeline.onConfirm(1, active.lastSequence);
+    active.runTasks();
+    assertThat(active.observedCalls).extracting(RpcCall::getCallId).containsExactly(lastCallId);
+  }
+
+  @Test
+  void readsWaitForAFullChannelOnlyBriefly() {
+    FakeCall expired = startForwarding();
+    areChannelsWritable = false;
+    active.timeNanos += SECONDS.toNanos(2);
+    FakeCall recent = sendThroughStandby(createRead(++lastCallId));
+    active.pipeline.onConfirm(1, active.lastSequence);
+    active.runTasks();
+    active.runTimers();
+    standby.runTasks();
+    assertThat(expired.error.hasType(ErrorType.RETRIABLE)).isTrue();
+    assertThat(recent.isAnswered()).isFalse();
+
+    areChannelsWritable = true;
+    active.runTimers();
+    active.runTimers();
+    standby.runTasks();
+    assertThat(recent.reply).isNotNull();
+  }
+
   @Test
   void endOfLeaseClosesTheConnectionOfAChangeAndRejectsARead() {
     FakeCall read = startForwarding();
@@ -133,7 +208,7 @@ class ForwardingTest {
     FakeCall change = sendThroughStandby(createChange(++lastCallId));
     standby.becomeActive(2);
     assertDisconnected(change);
-    standby.pipeline.onConfirm(2, standby.lastTicket);
+    standby.pipeline.onConfirm(2, standby.lastSequence);
     standby.runTasks();
     assertThat(read.reply).isNotEmpty();
   }
@@ -205,8 +280,11 @@ class ForwardingTest {
         }
       }
     }
-    assertThat(acceptedCounts[0]).isBetween(4000, 4096);
-    assertThat(acceptedCounts[3]).isBetween(4000, 4096);
+    // A user has a quarter of the bytes, and a call counts slightly more than 1 KiB.
+    int maxCount =
+        (int) (Math.min(16 << 20, HeapShare.FORWARDED_CALLS.getLimitBytesPerEventLoop()) / 4096);
+    assertThat(acceptedCounts[0]).isBetween(maxCount * 98 / 100, maxCount);
+    assertThat(acceptedCounts[3]).isBetween(maxCount * 98 / 100, maxCount);
     assertThat(acceptedCounts[4]).isZero();
   }
 
@@ -226,7 +304,7 @@ class ForwardingTest {
     return call;
   }
 
-  private static void connectServers(PipelineFixture source, PipelineFixture target) {
+  private void connectServers(PipelineFixture source, PipelineFixture target) {
     source.connector =
         (_, listener) -> {
           var remote = new QueueChannel();

@@ -2,9 +2,9 @@ package io.qjfs.server.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.qjfs.blocks.BlockIds;
+import io.qjfs.blocks.format.BlockIds;
 import io.qjfs.common.Epochs;
-import io.qjfs.store.NamespaceView;
+import io.qjfs.store.inode.NamespaceView;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +17,7 @@ class IdFloorsTest {
 
   private void confirmEpoch(long epoch) {
     server.runTasks();
-    server.pipeline.onConfirm(epoch, server.lastTicket);
+    server.pipeline.onConfirm(epoch, server.lastSequence);
     server.runTasks();
   }
 

@@ -1,17 +1,19 @@
 package io.qjfs.server.pipeline;
 
 import io.qjfs.blocks.BlockManager;
-import io.qjfs.blocks.BlockOptions;
+import io.qjfs.blocks.config.BlockOptions;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.protocol.Batch;
-import io.qjfs.journal.protocol.LogPosition;
+import io.qjfs.journal.protocol.Rollback;
 import io.qjfs.namespace.ClientMethods;
-import io.qjfs.namespace.MemoryAdmission;
-import io.qjfs.namespace.MemoryLimits;
-import io.qjfs.namespace.NamespaceOptions;
+import io.qjfs.namespace.memory.MemoryAdmission;
+import io.qjfs.namespace.memory.MemoryLimits;
+import io.qjfs.namespace.request.NamespaceOptions;
 import io.qjfs.protocol.FakeCall;
 import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.RpcHandler;
+import io.qjfs.server.dispatch.ServerRole;
+import io.qjfs.server.dispatch.TaskScheduler;
 import io.qjfs.server.forwarding.ForwardingChannel;
 import io.qjfs.server.forwarding.ForwardingService;
 import io.qjfs.server.retry.RetryLimits;
@@ -19,8 +21,8 @@ import io.qjfs.server.retry.RetryTable;
 import io.qjfs.server.state.EditBatch;
 import io.qjfs.server.state.ReplicatedState;
 import io.qjfs.server.state.StateVersion;
-import io.qjfs.store.InodeAttributes;
 import io.qjfs.store.NamespaceStore;
+import io.qjfs.store.inode.InodeAttributes;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.time.InstantSource;
@@ -30,17 +32,19 @@ import java.util.List;
 import java.util.Random;
 
 /** One request pipeline on the test's thread. The test acts as the journal. */
-final class PipelineFixture implements TaskScheduler, PipelineListener, AutoCloseable {
+public final class PipelineFixture implements TaskScheduler, RebuildListener, AutoCloseable {
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private final List<Runnable> pausedSequencerTasks = new ArrayList<>();
+  private boolean isSequencerPaused;
   private final List<Runnable> timers = new ArrayList<>();
   private final BlockManager blocks =
-      new BlockManager(BlockOptions.newBuilder("test").build(), () -> 0, this, Random::new);
+      new BlockManager(BlockOptions.newBuilder().build(), () -> 0, this, Random::new);
   final ReplicatedState state =
       new ReplicatedState(
           NamespaceStore.createEmpty(
               1 << 26, blocks.getBlockListener(), new InodeAttributes("root", "root", 0755, 0, 0)),
           new RetryTable(new RetryLimits(4, 100, 1000)));
-  final ClientMethods methods =
+  public final ClientMethods methods =
       new ClientMethods(
           NamespaceOptions.createDefault("root"),
           blocks,
@@ -50,29 +54,35 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
               blocks::getIndexBytes,
               state.getRetryTable()::getClientRecordBytes),
           () -> null);
-  final RequestPipeline pipeline =
-      new RequestPipeline(state, methods, this, InstantSource.system(), this);
+  public final RequestPipeline pipeline =
+      new RequestPipeline(
+          state,
+          methods,
+          new SequencerThread(),
+          InstantSource.system(),
+          newRole -> this.role = newRole,
+          this);
   ForwardingChannel.Connector connector = ForwardingChannel.Connector.DISCONNECTED;
   final ForwardingService forwarding =
       new ForwardingService(
           "local", (serverId, listener) -> connector.openChannel(serverId, listener));
-  final List<RpcCall> observedCalls = new ArrayList<>();
-  final RpcHandler handler =
+  public final List<RpcCall> observedCalls = new ArrayList<>();
+  public final RpcHandler handler =
       forwarding.createHandler(
           this,
           forwarder ->
               pipeline.createHandler(this, (call, _, _, _) -> observedCalls.add(call), forwarder));
-  final List<EditBatch> appendedBatches = new ArrayList<>();
-  long lastTicket;
+  public final List<EditBatch> appendedBatches = new ArrayList<>();
+  public long lastSequence;
   long usedIncarnation;
   long endedEpoch;
-  long timeNanos;
+  public long timeNanos;
   boolean isEligible;
   int mismatchCount;
   int handoverCount;
   ServerRole role = new ServerRole.Standby();
 
-  PipelineFixture() {
+  public PipelineFixture() {
     Object journal =
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
@@ -83,7 +93,8 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
                     appendedBatches.add(
                         new EditBatch(
                             (long) arguments[1], (int) arguments[2], (ByteBuffer) arguments[3]));
-                case "confirm" -> lastTicket = (long) arguments[1];
+                case "confirmStandby" -> lastSequence = (long) arguments[0];
+                case "confirm" -> lastSequence = (long) arguments[1];
                 case "reportUsedIncarnation" ->
                     usedIncarnation = Math.max(usedIncarnation, (long) arguments[0]);
                 case "endIncarnation" -> endedEpoch = (long) arguments[0];
@@ -101,27 +112,27 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
   }
 
   /** Delivers an epoch-start record and the promotion. */
-  void becomeActive(long epoch) {
+  public void becomeActive(long epoch) {
     long txid = state.getCommittedVersion().txid() + 1;
     pipeline.onEdits(List.of(Batch.encode(epoch, txid, 1, ByteBuffer.allocate(0))));
     pipeline.onActive(epoch, txid);
     runTasks();
   }
 
-  FakeCall sendCall(FakeCall call) {
+  public FakeCall sendCall(FakeCall call) {
     handler.handleCall(call);
     handler.handleReadComplete();
     runTasks();
     return call;
   }
 
-  void commitAppendedBatches() {
+  public void commitAppendedBatches() {
     pipeline.onCommit(((ServerRole.Active) role).epoch(), appendedBatches.getLast().getLastTxid());
     runTasks();
   }
 
   /** Replays the first epoch of writer. */
-  void replayBatches(PipelineFixture writer) {
+  public void replayBatches(PipelineFixture writer) {
     pipeline.onEdits(List.of(Batch.encode(1, 1, 1, ByteBuffer.allocate(0))));
     pipeline.onEdits(
         writer.appendedBatches.stream()
@@ -130,14 +141,25 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
     runTasks();
   }
 
+  public void pauseSequencer() {
+    isSequencerPaused = true;
+  }
+
+  public void resumeSequencer() {
+    isSequencerPaused = false;
+    tasks.addAll(pausedSequencerTasks);
+    pausedSequencerTasks.clear();
+    runTasks();
+  }
+
   /** Fires every pending timer once. */
-  void runTimers() {
+  public void runTimers() {
     tasks.addAll(timers);
     timers.clear();
     runTasks();
   }
 
-  void runTasks() {
+  public void runTasks() {
     while (!tasks.isEmpty()) {
       tasks.remove().run();
     }
@@ -159,11 +181,6 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
   }
 
   @Override
-  public void onRoleChange(ServerRole newRole) {
-    role = newRole;
-  }
-
-  @Override
   public void onDigestMismatch(StateVersion localVersion) {
     mismatchCount++;
   }
@@ -174,7 +191,7 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
   }
 
   @Override
-  public void onRolledBack(LogPosition rollback) {
+  public void onRolledBack(Rollback rollback) {
     throw new AssertionError("Unexpected rollback");
   }
 
@@ -182,5 +199,22 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
   public void close() {
     state.close();
     blocks.close();
+  }
+
+  private final class SequencerThread implements TaskScheduler {
+    @Override
+    public long getTimeNanos() {
+      return timeNanos;
+    }
+
+    @Override
+    public void scheduleTask(Runnable task, long delayNanos) {
+      timers.add(task);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      (isSequencerPaused ? pausedSequencerTasks : tasks).add(task);
+    }
   }
 }

@@ -4,18 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.qjfs.journal.protocol.Batch;
-import io.qjfs.namespace.CallContext;
-import io.qjfs.namespace.Change;
-import io.qjfs.namespace.ChangeDescription;
-import io.qjfs.namespace.ChangeMethod;
-import io.qjfs.protocol.ErrorType;
+import io.qjfs.namespace.call.CallContext;
+import io.qjfs.namespace.call.Change;
+import io.qjfs.namespace.call.ChangeMethod;
+import io.qjfs.namespace.request.ChangeDescription;
 import io.qjfs.protocol.FakeCall;
-import io.qjfs.protocol.Protocols;
+import io.qjfs.protocol.wire.ErrorType;
+import io.qjfs.protocol.wire.Protocols;
+import io.qjfs.server.dispatch.ServerRole;
 import io.qjfs.server.state.BatchWriter;
 import io.qjfs.server.state.StateVersion;
-import io.qjfs.store.EditBuilder;
+import io.qjfs.store.NamespaceStore;
+import io.qjfs.store.edit.EditBuilder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import org.apache.hadoop.hdfs.protocol.proto.AclProtos.FsPermissionProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DeleteRequestProto;
@@ -26,6 +29,8 @@ import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.Mkdirs
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RequestPipelineTest {
   @AutoClose private final PipelineFixture active = new PipelineFixture();
@@ -63,10 +68,10 @@ class RequestPipelineTest {
   @Test
   void readWaitsForARoundSentAfterItArrived() {
     FakeCall firstRead = active.sendCall(createGetFileInfo("/"));
-    long firstTicket = active.lastTicket;
+    long firstSequence = active.lastSequence;
     FakeCall secondRead = active.sendCall(createGetFileInfo("/"));
     assertThat(firstRead.isAnswered()).isFalse();
-    active.pipeline.onConfirm(1, firstTicket);
+    active.pipeline.onConfirm(1, firstSequence);
     active.pipeline.onStepDown(1, 1, 1);
     active.runTasks();
     assertThat(firstRead.reply).isNotEmpty();
@@ -98,7 +103,7 @@ class RequestPipelineTest {
     standby.becomeActive(2);
     FakeCall retry = standby.sendCall(createDelete(1, "/a"));
     assertThat(retry.isAnswered()).isFalse();
-    standby.pipeline.onConfirm(2, standby.lastTicket);
+    standby.pipeline.onConfirm(2, standby.lastSequence);
     standby.runTasks();
     assertThat(DeleteResponseProto.parseFrom(retry.reply).getResult()).isFalse();
     assertThat(pathExists(standby, "/a")).isTrue();
@@ -108,11 +113,11 @@ class RequestPipelineTest {
   void retryWaitsForItsOriginalAndNeedsNoCommitOfItsOwn() {
     active.sendCall(createMkdirs(1, "/a"));
     FakeCall retry = active.sendCall(createMkdirs(1, "/a"));
-    active.pipeline.onConfirm(1, active.lastTicket);
+    active.pipeline.onConfirm(1, active.lastSequence);
     active.runTasks();
     assertThat(retry.isAnswered()).isFalse();
     active.commitAppendedBatches();
-    active.pipeline.onConfirm(1, active.lastTicket);
+    active.pipeline.onConfirm(1, active.lastSequence);
     active.runTasks();
     assertThat(retry.reply).isNotNull();
     assertThat(active.appendedBatches).hasSize(1);
@@ -201,6 +206,30 @@ class RequestPipelineTest {
     assertThat(standby.role).isEqualTo(new ServerRole.Active(3));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void overrideCoversLaterEditsOnlyDuringATakeover(boolean isTakeover) {
+    active.sendCall(createMkdirs(1, "/a"));
+    active.commitAppendedBatches();
+    // An edit that the journal lacks.
+    NamespaceStore store = standby.state.getStore();
+    var edit = new EditBuilder().reset(store.getLatestView());
+    edit.raiseCounters(0, 0, 5000);
+    store.apply(edit.getPrimitives());
+    standby.replayBatches(active);
+    standby.pipeline.ignoreDigestMismatch();
+
+    standby.pipeline.onActiveSuspected(isTakeover);
+    active.sendCall(createMkdirs(2, "/b"));
+    var batch = active.appendedBatches.getLast();
+    standby.pipeline.onEdits(
+        List.of(Batch.encode(1, batch.firstTxid(), batch.editCount(), batch.payload())));
+    standby.runTasks();
+
+    assertThat(standby.mismatchCount).isEqualTo(isTakeover ? 1 : 2);
+    assertThat(standby.isEligible).isEqualTo(isTakeover);
+  }
+
   @Test
   void activeWithADifferentRecomputedDigestHandsOver() {
     active.pipeline.reportDigestMismatch(new StateVersion(1, 0));
@@ -212,13 +241,30 @@ class RequestPipelineTest {
   @Test
   void secondRejectionOfOneChangeIsAViolatedInvariant() {
     ChangePlanner planner =
-        new ChangePlanner(active.state, new BatchWriter(active.state), active.methods.newContext());
+        new ChangePlanner(
+            active.state,
+            new BatchWriter(active.state),
+            active.methods.newContext(),
+            active.methods.getAdmission());
     Change change = new InvalidChange();
     RuntimeException failure = new IllegalArgumentException("injected");
     planner.rejectChange(change, failure);
     assertThatThrownBy(() -> planner.rejectChange(change, failure))
         .isInstanceOf(IllegalStateException.class)
         .hasCause(failure);
+  }
+
+  @Test
+  void standbyRejectsRetriesAtOnceOnlyAroundAHandover() {
+    FakeCall rejected = createMkdirs(1, "/a");
+    FakeCall held = createMkdirs(2, "/b");
+    rejected.retryCount = 1;
+    held.retryCount = 1;
+    standby.pipeline.rejectRetriesFor(Duration.ofNanos(400));
+    standby.runTasks();
+    assertThat(standby.sendCall(rejected).error.hasType(ErrorType.STANDBY)).isTrue();
+    standby.timeNanos += 400;
+    assertThat(standby.sendCall(held).isAnswered()).isFalse();
   }
 
   @Test
@@ -234,6 +280,20 @@ class RequestPipelineTest {
     standby.becomeActive(1);
     standby.commitAppendedBatches();
     assertThat(held.reply).isNotNull();
+  }
+
+  @Test
+  void standbyHoldsCallsOfTheGoClientAndOffersOnlyItsReadsToThePauseMonitor() {
+    List<FakeCall> calls = List.of(createGetFileInfo("/"), createMkdirs(1, "/a"));
+    for (FakeCall call : calls) {
+      call.clientIdHigh = 0x6162636465666768L;
+      call.clientIdLow = 0x4142434430313233L;
+      assertThat(standby.sendCall(call).isAnswered()).isFalse();
+    }
+    assertThat(calls).map(call -> call.permitsRedirection).containsExactly(true, false);
+    standby.becomeActive(1);
+    standby.commitAppendedBatches();
+    assertThat(calls.getLast().reply).isNotNull();
   }
 
   @Test
@@ -261,7 +321,7 @@ class RequestPipelineTest {
 
   private static boolean pathExists(PipelineFixture server, String path) throws IOException {
     FakeCall call = server.sendCall(createGetFileInfo(path));
-    server.pipeline.onConfirm(((ServerRole.Active) server.role).epoch(), server.lastTicket);
+    server.pipeline.onConfirm(((ServerRole.Active) server.role).epoch(), server.lastSequence);
     server.runTasks();
     return GetFileInfoResponseProto.parseFrom(call.reply).hasFs();
   }

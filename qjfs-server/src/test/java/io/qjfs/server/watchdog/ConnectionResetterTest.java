@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.net.ConnectException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Path;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
@@ -22,13 +24,19 @@ class ConnectionResetterTest {
       new DescriptorChannel(Arena.global(), sockets[0]).startSender(Arena.global());
 
   @AutoClose
-  private final ServerSocket listener = new ServerSocket(0, 1000, InetAddress.getLoopbackAddress());
+  private final ServerSocket listener =
+      ServerSocketChannel.open()
+          .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+          .socket();
 
   @AutoClose private final Socket client = connectClient();
   @AutoClose private final Socket accepted = listener.accept();
   private final Set<Integer> ports = Set.of(listener.getLocalPort());
 
-  ConnectionResetterTest() throws IOException {}
+  ConnectionResetterTest() throws IOException {
+    // Like a server's listener, so that the resetter's accept does not block.
+    listener.getChannel().configureBlocking(false);
+  }
 
   @AfterEach
   void stopSender() {

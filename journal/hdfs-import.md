@@ -1,0 +1,46 @@
+# Importing an HDFS image
+
+**Problem.** A site could move to qjfs only by copying every block.
+
+## Joining inodes and directories
+
+An image lists inodes in hash order, and the children of each directory in a later section. A checkpoint needs them by directory and
+name. At 400 million inodes the image has about 55 GB (calculated).
+
+| Option | Result |
+|---|---|
+| Replay the image as edits | Needs a running cluster and the parents first, and DataNodes must not report meanwhile. Not built. |
+| Map the image, and keep each inode's offset | Needs the image in the page cache, and fails for a compressed one. Not built. |
+| One table from inode ID to parent, and a temporary file partitioned by directory (chosen) | 20 bytes of memory per inode, two sequential passes and a parallel one |
+
+Directory numbers follow the order of the image, so that each server's own import has the same digest. Hadoop's classes decode the
+string table, the codecs and the edit log; the importer is a tool, and no server loads it.
+
+## Safety
+
+- **Edits after the image.** Their absence must be proved, because a standby NameNode's directory has no edit log. The segment that
+  follows the image must exist, and may hold only segment markers and key updates.
+- **Going back and importing again** would reuse the first attempt's block IDs. An import therefore starts a random
+  [incarnation](rollback.md). The namespace server does that, so journal servers need only `format`.
+- **Open blocks have no targets in an image.** A recovery would have found no holder and removed the block. It now counts each replica
+  that nobody has reported as an absent holder. The price: a block whose pipeline had fewer nodes than the replication needs `force-recovery`.
+- **Refusing appends until finalization** would make going back lossless, but open files need a recovery anyway. Not built.
+
+## What went wrong
+
+- Replicas with IDs below 2^34 that the index does not know were ignored as foreign, so those of deleted imported files would never
+  have been freed. The import's record now outlives its finalization, and names the IDs that the file system owns.
+- HDFS's tokens name their owner by the Kerberos principal, and a renewal re-encoded the identifier without its master key ID. Both
+  were found by reading, after the first test had passed with a short name.
+- We expected HDFS to refuse reading a block that qjfs had appended to. It lists the file as corrupt, but serves the old bytes.
+
+## Speed
+
+A dry run of 100 million inodes without blocks (`peer/ImageGenerator.java`, 9.1 GB), on 8 cores that also ran other work. One run each.
+
+| Seconds | Checksum and both sequential passes | Conversion |
+|---|---|---|
+| First version | 150 | 39 |
+| Table rows prefetched in groups | 110 | 61 (busier machine) |
+
+The first run peaked at 5.5 GiB. An image of full size with blocks has not been timed.

@@ -1,0 +1,44 @@
+# Decommissioning, known nodes and fsck
+
+An operator could neither retire a DataNode nor name a damaged file, and a dead node was forgotten once both servers had restarted.
+
+## Where the states live
+
+| Option | Result |
+|---|---|
+| Each server reads its own file, as in HDFS | Rejected: a failover to a server with an older file would return nodes to service. |
+| One record per node UUID | Rejected: an excluded host that is reformatted, or has not registered yet, would get blocks. |
+| Rules by address, and a completion per node that names its rule's ID | Chosen. A rule that is removed and added again has a new ID, so no old completion applies. |
+
+## When a node is drained
+
+There is no list of a node's replicas, so the index scan decides. It uses the deletion rule's survivors: stopping a node is a
+deletion of all its replicas. That costs full reports after a failover. Fewer survivors only make the rank rule delete less.
+
+- An open block always blocks a decommissioning, because the index does not know how many bytes its other targets have.
+- A target that was chosen before the rule may be committed after a pass began. Two passes make that unlikely but not impossible,
+  so completed nodes stay under observation and lose the state again. A check on the sequencer would be exact, but is on the hot path.
+- A node that is stopped and returned to service within the stale timeout would count as a survivor, and the real copy would be deleted as excess.
+  Returning to service therefore revokes its verification.
+- Maintenance keeps a silent node stale instead of dead, which needed no change to the index. A server that starts meanwhile does not know
+  those replicas, so readiness ignores them.
+
+`ReplicaSafetyTest` has an operator who stops a node the moment that its rule is completed, and erases a decommissioned one. Its first
+150 seeds found two ways to lose a block. In both, the active had no contact with the excluded node, which had the only lasting replica.
+
+| The block looked healthy because | An absent node now waits for |
+|---|---|
+| Its other replicas had pending deletions, which the row does not show | Those blocks too |
+| The new active had a location whose deletion was never reported to it | A full report of every node in service, in this epoch |
+
+A node stays in progress if every other node of the cluster has a pending deletion of one of its blocks. Another node ends that.
+
+## fsck
+
+It runs in slices on its own thread, with a confirm round before each, and holds no view while it writes to the socket.
+It has not been timed on a large tree.
+
+The first SPNEGO version authenticated the client's OPTIONS request and issued a cookie, as Hadoop's server does. The client never got a session from it,
+probably because the JDK's server spells the header `Set-cookie`. The JDK's client answers a challenge to the GET request by itself, which needs no session.
+
+With `-list-corruptfileblocks`, the client counts every unknown line as a corrupt block, so errors use an HTTP status or an aborted response.

@@ -1,0 +1,156 @@
+package io.qjfs.blocks.copy;
+
+import io.qjfs.blocks.format.BlockRecord;
+import io.qjfs.blocks.format.RecordFormat;
+import io.qjfs.blocks.format.Row;
+import io.qjfs.blocks.format.RowFormat;
+import io.qjfs.blocks.node.NodeLocation;
+import io.qjfs.blocks.node.NodeRegistry;
+import io.qjfs.blocks.node.NodeUsage;
+import io.qjfs.blocks.node.StorageNode;
+import io.qjfs.blocks.wire.ReplicaState;
+import io.qjfs.protocol.auth.AuthenticationMethod;
+import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.wire.RemoteError;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
+
+/**
+ * The storage nodes of an {@link IndexExport}. Only a <em>current</em> node, whose replicas the
+ * source knows, is copied with its registration and its locations. It need not register again, so
+ * it keeps the incremental reports that it has queued for the receiver. Every other node registers
+ * and reports as after a cold start. Immutable.
+ */
+final class CopiedNodes {
+  private final List<StorageNode> nodes;
+  private final List<NodeUsage> usages;
+  private final boolean[] isCurrentByIndex = new boolean[StorageNode.MAX_INDEX + 1];
+
+  CopiedNodes(List<StorageNode> nodes, long timeMillis) {
+    this.nodes = List.copyOf(nodes);
+    // First, so that the receiver finds a disk that fails later missing from the next heartbeat.
+    usages = this.nodes.stream().map(StorageNode::getUsage).toList();
+    for (StorageNode node : this.nodes) {
+      isCurrentByIndex[node.getIndex()] =
+          node.isLive()
+              && !node.mayHaveUnreportedReplicas()
+              && !node.getHeartbeats().isOverdue(timeMillis)
+              && node.hasSingleParity();
+    }
+  }
+
+  /** Returns false if a node index has been given to another node. */
+  boolean isPrefixOf(List<StorageNode> currentNodes) {
+    return nodes.equals(currentNodes.subList(0, nodes.size()));
+  }
+
+  /** Returns the word of a complete row with the replicas of current nodes, all with parity 0. */
+  long filterWord(long word) {
+    boolean[] isCurrent = isCurrentByIndex;
+    return isCurrent[RowFormat.getNodeIndex(RowFormat.getCode(word, 0))]
+            && isCurrent[RowFormat.getNodeIndex(RowFormat.getCode(word, 1))]
+            && isCurrent[RowFormat.getNodeIndex(RowFormat.getCode(word, 2))]
+        ? RowFormat.clearParities(word)
+        : removeCodes(word);
+  }
+
+  /** Clears the parities in the copy of a plain record. Returns false if a node is not current. */
+  boolean tryClearParities(Row row) {
+    int offset = RecordFormat.getCodesOffset(row.word);
+    for (int position = 0, code; (code = RecordFormat.getCode(row, position)) != 0; position++) {
+      if (!isCurrentByIndex[RowFormat.getNodeIndex(code)]) {
+        return false;
+      }
+      RecordFormat.setChar(
+          row.recordBytes,
+          offset + position * Character.BYTES,
+          (int) RowFormat.clearParities(code));
+    }
+    return true;
+  }
+
+  private long removeCodes(long word) {
+    long codes = 0;
+    for (int position = BlockRecord.INLINE_REPLICA_COUNT - 1; position >= 0; position--) {
+      int code = RowFormat.getCode(word, position);
+      if (isCurrentByIndex[RowFormat.getNodeIndex(code)]) {
+        codes = (codes << RowFormat.CODE_BITS) | code;
+      }
+    }
+    return (word & ~RowFormat.CODES_MASK) | RowFormat.clearParities(codes);
+  }
+
+  /**
+   * Like {@link #filterWord}, for a snapshot of a block. An incomplete block keeps every holder,
+   * for its recovery. Corrupt replicas are left to the journal, because a report does not clear
+   * that state.
+   */
+  void filterReplicas(BlockRecord block) {
+    block.retainCopiedReplicas(
+        replica ->
+            block.isComplete()
+                ? isCurrentByIndex[replica.node.getIndex()] && replica.state != ReplicaState.CORRUPT
+                : replica.node.getIndex() <= nodes.size());
+  }
+
+  void writeTo(DataOutputStream output) throws IOException {
+    output.writeInt(nodes.size());
+    for (StorageNode node : nodes) {
+      output.writeLong(node.getKey());
+      output.writeBoolean(isCurrentByIndex[node.getIndex()]);
+      if (isCurrentByIndex[node.getIndex()]) {
+        NodeLocation location = node.getLocation();
+        writeBytes(output, location.address().getAddress());
+        output.writeUTF(Objects.requireNonNullElse(location.principal(), ""));
+        writeBytes(output, location.info().getId().toByteArray());
+        writeBytes(output, usages.get(node.getIndex() - 1).encodedStorages().toByteArray());
+      }
+    }
+  }
+
+  /** The registration of a current node. */
+  record Registration(StorageNode node, DatanodeIDProto id, Caller caller, NodeUsage usage) {}
+
+  /** Adds the nodes to an empty registry, unregistered and with the indexes of the source. */
+  static List<Registration> readFrom(DataInputStream input, NodeRegistry registry)
+      throws IOException, RemoteError {
+    List<Registration> registrations = new ArrayList<>();
+    for (int nodeIndex = 1, nodeCount = input.readInt(); nodeIndex <= nodeCount; nodeIndex++) {
+      StorageNode node = registry.addNode(input.readLong(), StorageNode.MAX_INDEX);
+      if (node == null || node.getIndex() != nodeIndex) {
+        throw new IOException("Cannot add the copied storage node: nodeIndex=" + nodeIndex);
+      }
+      if (input.readBoolean()) {
+        InetAddress address = InetAddress.getByAddress(readBytes(input));
+        String principal = input.readUTF();
+        var method =
+            principal.isEmpty() ? AuthenticationMethod.SIMPLE : AuthenticationMethod.KERBEROS;
+        registrations.add(
+            new Registration(
+                node,
+                DatanodeIDProto.parseFrom(readBytes(input)),
+                new Caller(principal, Set.of(), address, method, null),
+                NodeUsage.fromHeartbeat(
+                    HeartbeatRequestProto.parser().parsePartialFrom(readBytes(input)), nodeCount)));
+      }
+    }
+    return registrations;
+  }
+
+  private static void writeBytes(DataOutputStream output, byte[] bytes) throws IOException {
+    output.writeInt(bytes.length);
+    output.write(bytes);
+  }
+
+  private static byte[] readBytes(DataInputStream input) throws IOException {
+    return input.readNBytes(input.readInt());
+  }
+}

@@ -1,0 +1,273 @@
+package io.qjfs.blocks.format;
+
+import static io.qjfs.store.inode.NamespaceView.INITIAL_GENERATION_STAMP;
+
+import io.qjfs.blocks.node.StorageNode;
+import io.qjfs.blocks.wire.ReplicaState;
+import io.qjfs.store.inode.BlockConstruction;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reusable decoded form of one block and its replicas. Not thread-safe.
+ *
+ * <p>Replicas are stored as reported, and their validity is derived on demand. The result is
+ * therefore the same whether a report or its edit arrives first.
+ *
+ * <p>Methods that change replicas also adjust the nodes' counters, so they are allowed only between
+ * {@code BlockIndex.lockBlock} and {@code BlockIndex.storeAndUnlock}.
+ */
+public final class BlockRecord {
+  /** The number of replicas of one block that a row holds. */
+  public static final int INLINE_REPLICA_COUNT = 3;
+
+  public long blockId;
+  public long generationStamp;
+
+  /** Unspecified while a client writes the block. */
+  public long length;
+
+  public int replication;
+
+  /** Null if the block is complete. */
+  public BlockConstruction.@Nullable State constructionState;
+
+  public long recoveryId;
+
+  /** The stored form, and the lock that {@code BlockIndex} holds for this record. */
+  public final Row row = new Row();
+
+  private Replica[] replicas = new Replica[INLINE_REPLICA_COUNT];
+  private int replicaCount;
+  private @Nullable BlockRecord scratchRecord;
+
+  /** Returns a second record for the owner of this one. */
+  public BlockRecord getScratchRecord() {
+    if (scratchRecord == null) {
+      scratchRecord = new BlockRecord();
+    }
+    return scratchRecord;
+  }
+
+  public boolean isComplete() {
+    return constructionState == null;
+  }
+
+  public boolean isUnderRecovery() {
+    return !isComplete() && constructionState != BlockConstruction.State.UNDER_CONSTRUCTION;
+  }
+
+  public int getReplicaCount() {
+    return replicaCount;
+  }
+
+  public Replica getReplica(int index) {
+    return replicas[index];
+  }
+
+  /** Returns a view that is valid until the record changes. */
+  public List<Replica> getReplicas() {
+    return Arrays.asList(replicas).subList(0, replicaCount);
+  }
+
+  /** Returns the nodes of the replicas that match {@code filter}. */
+  public List<StorageNode> selectNodes(Predicate<Replica> filter) {
+    List<StorageNode> nodes = new ArrayList<>(replicaCount);
+    for (int i = 0; i < replicaCount; i++) {
+      if (filter.test(replicas[i])) {
+        nodes.add(replicas[i].node);
+      }
+    }
+    return nodes;
+  }
+
+  public int countReplicas(Predicate<Replica> filter) {
+    int count = 0;
+    for (int i = 0; i < replicaCount; i++) {
+      count += filter.test(replicas[i]) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /**
+   * Returns the nodes, live or not, that may hold the block. Corrupt replicas are the last resort.
+   */
+  public List<StorageNode> selectPossibleHolders() {
+    List<StorageNode> nodes = selectNodes(this::isValid);
+    return nodes.isEmpty()
+        ? selectNodes(replica -> replica.generationStamp >= generationStamp)
+        : nodes;
+  }
+
+  public @Nullable Replica findReplica(StorageNode node) {
+    for (int i = 0; i < replicaCount; i++) {
+      if (replicas[i].node.getIndex() == node.getIndex()) {
+        return replicas[i];
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether the replica holds, or is expected to hold, the block's current content. */
+  public boolean isValid(Replica replica) {
+    return switch (replica.state) {
+      case EXPECTED -> replica.generationStamp == generationStamp;
+      case FINALIZED ->
+          isComplete()
+              ? replica.generationStamp == generationStamp && replica.length == length
+              : replica.generationStamp >= generationStamp;
+      case UNFINALIZED, AWAITING_RECOVERY ->
+          !isComplete() && replica.generationStamp >= generationStamp;
+      case CORRUPT, DELETED -> false;
+    };
+  }
+
+  /**
+   * Returns whether a power failure may have shortened a finalized replica of an open block. A
+   * DataNode finalizes a replica with all bytes, but does not sync it.
+   */
+  public boolean mayHaveLostTail(Replica replica) {
+    return !isComplete()
+        && replica.state == ReplicaState.FINALIZED
+        && countReplicas(other -> confirmsLength(other) && other.length <= replica.length) == 0;
+  }
+
+  /** Returns whether the replica has executed the current recovery, and has lost no byte since. */
+  public boolean isRecovered(Replica replica) {
+    return replica.generationStamp == recoveryId && confirmsLength(replica);
+  }
+
+  /** Returns whether the process that reported the replica has finalized it. */
+  private boolean confirmsLength(Replica replica) {
+    return replica.state == ReplicaState.FINALIZED
+        && isValid(replica)
+        && replica.length >= length
+        && replica.node.getReports().isNewerThanInitialReport(blockId, replica.generationStamp);
+  }
+
+  /** Returns whether clients are directed to the replica. */
+  public boolean isReadable(Replica replica) {
+    // A full report may predate the creation of a replica that is under construction.
+    return isValid(replica) && (isComplete() ? replica.isPresent() : replica.node.isLive());
+  }
+
+  /**
+   * Returns whether the replica is listed first: a client takes the length of an open block from
+   * the first location that answers.
+   */
+  public boolean isPreferred(Replica replica) {
+    return replica.node.isResponsive()
+        && (replica.node.isInService() || !isComplete())
+        && !mayHaveLostTail(replica);
+  }
+
+  /** Returns whether a complete block has too few, too many or invalid replicas. */
+  public boolean needsRepair() {
+    if (!isComplete()) {
+      return false;
+    }
+    for (int i = 0; i < replicaCount; i++) {
+      if (!isReadable(replicas[i])) {
+        return true;
+      }
+    }
+    return replicaCount != replication;
+  }
+
+  /** Starts decoding a complete block without replicas. Changes no counter. */
+  public void resetBlock(long blockId) {
+    this.blockId = blockId;
+    generationStamp = INITIAL_GENERATION_STAMP;
+    length = 0;
+    replication = 0;
+    constructionState = null;
+    recoveryId = 0;
+    replicaCount = 0;
+  }
+
+  /** Appends a decoded entry. Changes no counter. */
+  Replica appendReplica(StorageNode node, int reportParity) {
+    if (replicaCount == replicas.length) {
+      replicas = Arrays.copyOf(replicas, 2 * replicaCount);
+    }
+    Replica replica = replicas[replicaCount];
+    if (replica == null) {
+      replica = new Replica(node);
+      replicas[replicaCount] = replica;
+    }
+    replicaCount++;
+    replica.node = node;
+    replica.reportParity = reportParity;
+    return replica;
+  }
+
+  /** Returns the node's entry, new or existing, with the node's current parity. */
+  public Replica putReplica(StorageNode node) {
+    int reportParity = node.getReportParity();
+    Replica replica = findReplica(node);
+    if (replica == null) {
+      node.addReplicas(reportParity, 1);
+      replica = appendReplica(node, reportParity);
+      replica.setContent(ReplicaState.UNFINALIZED, 0, 0);
+    } else if (replica.reportParity != reportParity) {
+      node.addReplicas(reportParity, 1);
+      node.addReplicas(replica.reportParity, -1);
+      replica.reportParity = reportParity;
+    }
+    return replica;
+  }
+
+  public void removeReplicas(Predicate<Replica> filter) {
+    int previousCount = replicaCount;
+    moveReplicasToEnd(filter);
+    for (int i = replicaCount; i < previousCount; i++) {
+      replicas[i].node.addReplicas(replicas[i].reportParity, -1);
+    }
+  }
+
+  /** Keeps the matching entries of a snapshot, with the parity 0. Changes no counter. */
+  public void retainCopiedReplicas(Predicate<Replica> filter) {
+    moveReplicasToEnd(filter.negate());
+    for (int i = 0; i < replicaCount; i++) {
+      replicas[i].reportParity = 0;
+    }
+  }
+
+  /** Moves the matching entries beyond {@code replicaCount}. */
+  private void moveReplicasToEnd(Predicate<Replica> filter) {
+    int keptCount = 0;
+    for (int i = 0; i < replicaCount; i++) {
+      Replica replica = replicas[i];
+      if (filter.test(replica)) {
+        continue;
+      }
+      if (keptCount != i) {
+        replicas[i] = replicas[keptCount];
+        replicas[keptCount] = replica;
+      }
+      keptCount++;
+    }
+    replicaCount = keptCount;
+  }
+
+  /**
+   * Drops replicas that a full report omitted or whose node is dead. A block under construction
+   * keeps them, because its recovery must ask every node that may hold data.
+   */
+  public void purgeReplicas() {
+    if (isComplete()) {
+      removeReplicas(replica -> replica.isOmitted() || replica.node.isDead());
+      return;
+    }
+    for (int i = 0; i < replicaCount; i++) {
+      Replica replica = replicas[i];
+      if (replica.node.isOmittedParity(replica.reportParity)) {
+        long stamp = Math.min(replica.generationStamp, generationStamp);
+        putReplica(replica.node).setContent(ReplicaState.EXPECTED, stamp, 0);
+      }
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** Off-heap allocation, queues and locks. */
+@NullMarked
+package io.qjfs.blocks.memory;
+
+import org.jspecify.annotations.NullMarked;

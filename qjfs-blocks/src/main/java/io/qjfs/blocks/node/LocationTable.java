@@ -1,0 +1,54 @@
+package io.qjfs.blocks.node;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+
+/**
+ * What a reader of block locations needs of each node, in dense arrays by node index. Following the
+ * references of a {@link StorageNode} would cost two more cache misses per replica. Thread-safe.
+ */
+public final class LocationTable {
+  private static final int CAPACITY = StorageNode.MAX_INDEX + 1;
+
+  /**
+   * The address hash in the high half. Bit m: the node is responsive and in service, and parity m
+   * is not omitted.
+   */
+  private final AtomicLongArray states = new AtomicLongArray(CAPACITY);
+
+  private final AtomicReferenceArray<byte[]> encodedInfos = new AtomicReferenceArray<>(CAPACITY);
+
+  /** Copies the node's current state. Calls for one node must not overlap. */
+  void updateNode(StorageNode node) {
+
+    long state = 0;
+    if (node.isResponsive() && node.isInService()) {
+      NodeLocation location = node.getLocation();
+      encodedInfos.set(node.getIndex(), location.encodedInfo());
+      state =
+          ((long) location.addressHash() << Integer.SIZE)
+              | (node.isOmittedParity(0) ? 0 : 1)
+              | (node.isOmittedParity(1) ? 0 : 2);
+    }
+    states.set(node.getIndex(), state);
+  }
+
+  /**
+   * Adds a replica's node, first if it has the client's address. Returns false unless the node is
+   * responsive and in service, and the replica is not omitted.
+   */
+  public boolean tryAddLocation(
+      int nodeIndex, int reportParity, int clientAddressHash, List<byte[]> locations) {
+    long state = states.get(nodeIndex);
+    if ((state & (1L << reportParity)) == 0) {
+      return false;
+    }
+    locations.add(encodedInfos.get(nodeIndex));
+    if ((int) (state >> Integer.SIZE) == clientAddressHash) {
+      Collections.swap(locations, 0, locations.size() - 1);
+    }
+    return true;
+  }
+}

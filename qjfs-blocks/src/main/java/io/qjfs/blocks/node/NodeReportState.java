@@ -1,0 +1,225 @@
+package io.qjfs.blocks.node;
+
+import io.qjfs.blocks.wire.ReplicaBatch;
+import io.qjfs.blocks.wire.ReportHeader;
+import java.util.BitSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Progress of one node's block reports. Thread-safe unless noted. */
+public final class NodeReportState {
+
+  /** A full report of which some RPCs have been received. */
+  private record PartialReport(long reportId, long leaseId, BitSet rpcIndexes) {}
+
+  public final DeferredReplicas deferredReplicas = new DeferredReplicas();
+
+  /** Until this service time, a client call waits for a report of this node. */
+  public volatile long priorityDeadlineMillis;
+
+  /** The last block ID in the index at the first full report after the registration. */
+  public volatile long initialLastBlockId = Long.MAX_VALUE;
+
+  private @Nullable PartialReport partialReport;
+  private boolean isRewriting;
+
+  /** Whether the current report finds every omitted replica. */
+  private boolean isExact;
+
+  private int registrationCount;
+  private long leaseId;
+  private long leaseEpoch = StorageNode.NO_EPOCH;
+  private volatile long verifiedEpoch = StorageNode.NO_EPOCH;
+  private volatile int heartbeatsSinceReport;
+  private volatile boolean hasReported;
+  private volatile boolean hasEverReported;
+  private volatile boolean isReportRequired;
+  private volatile boolean isRegistrationCopied;
+  private volatile boolean isCopyUsable;
+
+  // Maxima over each first full report after a registration. Written under the report lock.
+  private volatile long maxInitialBlockId;
+  private volatile long maxInitialStamp;
+
+  /** Returns whether a full report has been applied since the registration. */
+  public boolean hasReported() {
+    return hasReported;
+  }
+
+  /** Must precede applying a batch of a full report. */
+  public void recordReportedReplicas(ReplicaBatch batch) {
+    if (hasReported) {
+      return;
+    }
+    long maxBlockId = maxInitialBlockId;
+    long maxStamp = maxInitialStamp;
+    for (int i = 0; i < batch.count; i++) {
+      maxBlockId = Math.max(maxBlockId, batch.blockIds[i]);
+      maxStamp = Math.max(maxStamp, batch.generationStamps[i]);
+    }
+    maxInitialBlockId = maxBlockId;
+    maxInitialStamp = maxStamp;
+  }
+
+  /**
+   * Returns true only if the node did not have this replica when its process started. That depends
+   * neither on a clock nor on how far this server's replay lags.
+   */
+  public boolean isNewerThanInitialReport(long blockId, long generationStamp) {
+    return hasEverReported && (blockId > maxInitialBlockId || generationStamp > maxInitialStamp);
+  }
+
+  /**
+   * Returns whether this server learns of the block by replaying edits that are older than the
+   * node's first full report.
+   */
+  public boolean predatesInitialReport(long blockId) {
+    return hasEverReported
+        ? blockId > initialLastBlockId && blockId < maxInitialBlockId
+        : !isRegistrationCopied;
+  }
+
+  /** Adopts the registration and the locations that another server had. */
+  public void recordCopy() {
+    isRegistrationCopied = true;
+    isCopyUsable = true;
+  }
+
+  /** Returns whether the node has neither registered nor sent a full report since the copy. */
+  public boolean isRegistrationCopied() {
+    return isRegistrationCopied;
+  }
+
+  /** Returns whether incremental reports suffice to keep the node's locations complete. */
+  public boolean isTracked() {
+    return isRegistrationCopied || hasReported;
+  }
+
+  /** Like {@link #isTracked}, but also true while a requested report replaces copied locations. */
+  public boolean hasLocations() {
+    return isCopyUsable || hasReported;
+  }
+
+  /** Returns whether a full report has been applied since this server started. */
+  public boolean hasEverReported() {
+    return hasEverReported;
+  }
+
+  /**
+   * Returns whether the index reflects a full report whose lease was issued in {@code epoch}. The
+   * node created that report after it had stopped obeying earlier epochs.
+   */
+  public boolean isVerifiedIn(long epoch) {
+    return verifiedEpoch == epoch;
+  }
+
+  public boolean isReportRequired() {
+    return isReportRequired;
+  }
+
+  /** Asks for a full report ahead of the node's own schedule. */
+  public void requireReport() {
+    isReportRequired = true;
+  }
+
+  public synchronized void requireReportIfCopied() {
+    if (isRegistrationCopied) {
+      requireReport();
+    }
+  }
+
+  /** Discards what earlier reports and leases proved: the node may have lost replicas since. */
+  synchronized void revokeVerification() {
+    verifiedEpoch = StorageNode.NO_EPOCH;
+    leaseEpoch = StorageNode.NO_EPOCH;
+  }
+
+  /** The index does not record storages, so only a full report tells which replicas are lost. */
+  public void recordStorageLoss() {
+    revokeVerification();
+    requireReport();
+  }
+
+  public synchronized int getRegistrationCount() {
+    return registrationCount;
+  }
+
+  synchronized void recordRegistration() {
+    registrationCount++;
+    revokeVerification();
+    isCopyUsable &= isReportRequired;
+    isRegistrationCopied = false;
+    hasReported = false;
+    isReportRequired = false;
+  }
+
+  public synchronized void recordHeartbeat() {
+    heartbeatsSinceReport = Math.min(2, heartbeatsSinceReport + 1);
+  }
+
+  /**
+   * Returns whether the changes made during the last full report have been reported. A node sends
+   * its pending incremental reports between two heartbeats.
+   */
+  public boolean hasSentLaterChanges() {
+    return heartbeatsSinceReport == 2;
+  }
+
+  public synchronized void recordLease(long newLeaseId, long epoch) {
+    leaseId = newLeaseId;
+    leaseEpoch = epoch;
+  }
+
+  /** Starts one RPC of a full report. Returns whether it is the first RPC of that report. */
+  public synchronized boolean beginReportRpc(ReportHeader header) {
+    if (header.leaseId() == 0 || header.leaseId() != leaseId) {
+      // The report may be older than those already applied.
+      verifiedEpoch = StorageNode.NO_EPOCH;
+    }
+    if (partialReport != null
+        && partialReport.reportId() == header.reportId()
+        && partialReport.leaseId() == header.leaseId()) {
+      return false;
+    }
+    isRewriting = false;
+    isExact = true;
+    partialReport = new PartialReport(header.reportId(), header.leaseId(), new BitSet());
+    isReportRequired = header.leaseId() != 0 && header.leaseId() != leaseId;
+    return true;
+  }
+
+  /** Flips the node's parity, once per report. */
+  public synchronized void beginRewrite(StorageNode node) {
+    if (!isRewriting && !node.tryFlipParity()) {
+      isExact = false;
+      requireReport();
+    }
+    isRewriting = true;
+  }
+
+  /** Makes the next RPC the first of a report. */
+  public synchronized void abandonReport() {
+    partialReport = null;
+  }
+
+  /** Ends one RPC of a full report. Returns whether it was the last one. */
+  public synchronized boolean finishReportRpc(ReportHeader header) {
+    PartialReport report = Objects.requireNonNull(partialReport);
+    report.rpcIndexes().set(header.rpcIndex());
+    return report.rpcIndexes().nextClearBit(0) >= header.rpcCount();
+  }
+
+  public synchronized void finishReport(StorageNode node, ReportHeader header) {
+    partialReport = null;
+    heartbeatsSinceReport = 0;
+    node.omitUnreportedReplicas();
+    if (leaseId != 0 && leaseId == header.leaseId()) {
+      verifiedEpoch = isExact ? leaseEpoch : StorageNode.NO_EPOCH;
+      leaseId = 0;
+    }
+    hasReported = true;
+    hasEverReported = true;
+    isRegistrationCopied = false;
+    isCopyUsable = false;
+  }
+}

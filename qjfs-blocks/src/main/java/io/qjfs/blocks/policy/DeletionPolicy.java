@@ -1,0 +1,274 @@
+package io.qjfs.blocks.policy;
+
+import io.qjfs.blocks.config.ServiceClock;
+import io.qjfs.blocks.format.BlockRecord;
+import io.qjfs.blocks.format.Replica;
+import io.qjfs.blocks.node.NodeReportState;
+import io.qjfs.blocks.node.StorageNode;
+import io.qjfs.blocks.policy.ExclusionTable.State;
+import io.qjfs.blocks.policy.ReplicaExclusion.Reason;
+import io.qjfs.blocks.wire.ReplicaState;
+import io.qjfs.common.memory.HeapShare;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Decides whether a replica of a live block may be deleted. Thread-safe.
+ *
+ * <p>A node may execute a deletion at any later time, and lists the replica in its reports until
+ * then. Safety therefore cannot depend on knowing which commands are pending. Instead, every server
+ * ranks a block's holders in the same order, and deletes an intact replica only if those with a
+ * higher rank make it redundant. No server ever sends a deletion for the {@code replication}
+ * highest-ranked intact replicas that span two racks.
+ *
+ * <p>A replication can rise after a deletion was sent, so each deletion is first journaled as a
+ * {@link ReplicaExclusion}, and no active counts that replica again.
+ *
+ * <p>The other conditions preserve the full replication, and protect blocks whose replicas are lost
+ * or damaged. See journal/replica-deletion.md.
+ */
+public final class DeletionPolicy {
+  private static final int MAX_TRACKED_DELETIONS =
+      HeapShare.TRACKED_DELETIONS.getEntryLimit(256, 1 << 20);
+  private static final int COMMAND_TIMEOUT_HEARTBEATS = 20;
+  private static final int HISTORY_HEARTBEATS = 1200;
+
+  private record ReplicaId(StorageNode node, long blockId) {}
+
+  private final ServiceClock clock;
+  private final long heartbeatIntervalMillis;
+  private final ReplicaPlacement placement;
+  private final ExclusionTable exclusions;
+  private final RetainedBlocks retainedBlocks;
+
+  /**
+   * The deadlines of the unacknowledged commands of any epoch. Report threads have a low priority,
+   * so they remove entries without the monitor, which heartbeats need.
+   */
+  private final Map<ReplicaId, Long> outstanding = new ConcurrentHashMap<>();
+
+  private long nextExpiryMillis;
+
+  /**
+   * The expiry times of all recent commands, in ascending order. If a reported deletion had another
+   * cause, the command is still pending, and would delete a new replica on the same node.
+   */
+  private final LinkedHashMap<ReplicaId, Long> history = new LinkedHashMap<>();
+
+  public DeletionPolicy(
+      ServiceClock clock,
+      long heartbeatIntervalMillis,
+      ReplicaPlacement placement,
+      ExclusionTable exclusions,
+      RetainedBlocks retainedBlocks) {
+    this.clock = clock;
+    this.heartbeatIntervalMillis = heartbeatIntervalMillis;
+    this.placement = placement;
+    this.exclusions = exclusions;
+    this.retainedBlocks = retainedBlocks;
+  }
+
+  /**
+   * Returns a value that differs for any two nodes. Servers of all releases must compute the same.
+   */
+  public static long computeRank(long blockId, long nodeKey) {
+    long hash = (nodeKey ^ blockId) * 0x9E37_79B9_7F4A_7C15L;
+    return (hash ^ (hash >>> 32)) * 0xBF58_476D_1CE4_E5B9L;
+  }
+
+  public boolean hasOutstandingDeletion(BlockRecord block, StorageNode node) {
+    return outstanding.containsKey(new ReplicaId(node, block.blockId));
+  }
+
+  public synchronized boolean hasRecentDeletion(BlockRecord block, StorageNode node) {
+    return history.containsKey(new ReplicaId(node, block.blockId));
+  }
+
+  public synchronized boolean isDeletable(BlockRecord block, Replica candidate, long epoch) {
+    // The entry of an unreported target can expire, which would pass for its deletion.
+    boolean isUnreported = candidate.state == ReplicaState.EXPECTED && block.isValid(candidate);
+    if (!block.isComplete()
+        || !candidate.isPresent()
+        || isUnreported
+        || retainedBlocks.isRetained(block.blockId)) {
+      return false;
+    }
+    List<StorageNode> survivors =
+        block.selectNodes(
+            replica -> !replica.equals(candidate) && isSurvivor(block, replica, epoch));
+    if (!block.isValid(candidate)) {
+      return isInvalidReplicaDeletable(block, candidate, survivors);
+    }
+    return mayHavePendingDeletion(block, candidate.node)
+        ? isDeletionRepeatable(block, candidate.node, survivors)
+        : candidate.node.isInService()
+            && isExcessReplicaDeletable(block, candidate.node, survivors);
+  }
+
+  /**
+   * Returns whether the block reaches its replication only with replicas that are being deleted.
+   */
+  public boolean dependsOnDeletedReplica(BlockRecord block) {
+    return block.isComplete()
+        && block.countReplicas(block::isReadable) >= block.replication
+        && block.countReplicas(
+                replica ->
+                    block.isReadable(replica) && !mayHavePendingDeletion(block, replica.node))
+            < block.replication;
+  }
+
+  private boolean mayHavePendingDeletion(BlockRecord block, StorageNode node) {
+    State state = exclusions.getState(ReplicaExclusion.forReplica(Reason.DELETION, block, node));
+    return state == State.INHERITED || state == State.ISSUED;
+  }
+
+  /** Without a spare node, such replicas are deleted and copied again one at a time. */
+  private boolean isDeletionRepeatable(
+      BlockRecord block, StorageNode holder, List<StorageNode> survivors) {
+    if (survivors.stream().allMatch(node -> hasRecentDeletion(block, node))) {
+      return false;
+    }
+    return survivors.size() >= block.replication
+        || (!placement.hasSpareNode(block)
+            && block.selectNodes(block::isReadable).stream()
+                .noneMatch(
+                    other ->
+                        mayHavePendingDeletion(block, other)
+                            && hasHigherRank(block, holder, other)));
+  }
+
+  private boolean isExcessReplicaDeletable(
+      BlockRecord block, StorageNode holder, List<StorageNode> survivors) {
+    List<StorageNode> higherRanked =
+        survivors.stream().filter(node -> hasHigherRank(block, node, holder)).toList();
+    if (survivors.size() < block.replication
+        || higherRanked.stream().allMatch(node -> hasRecentDeletion(block, node))) {
+      return false;
+    }
+    long sameRackCount =
+        higherRanked.stream().filter(node -> node.getRack().equals(holder.getRack())).count();
+    // Unless all holders are in one rack, each rack keeps at most replication - 1 replicas.
+    int maxCountPerRack = block.replication - (ReplicaPlacement.spansRacks(survivors) ? 1 : 0);
+    return block.replication == 1
+        || sameRackCount >= maxCountPerRack
+        || (higherRanked.size() >= block.replication && ReplicaPlacement.spansRacks(higherRanked));
+  }
+
+  private static boolean hasHigherRank(BlockRecord block, StorageNode node, StorageNode other) {
+    return computeRank(block.blockId, node.getKey()) > computeRank(block.blockId, other.getKey());
+  }
+
+  private boolean isInvalidReplicaDeletable(
+      BlockRecord block, Replica candidate, List<StorageNode> survivors) {
+    if (survivors.stream().allMatch(node -> hasRecentDeletion(block, node))) {
+      return false;
+    }
+    // A command deletes only the stamp that it names, and an old stamp never becomes current.
+    if (candidate.generationStamp < block.generationStamp) {
+      return true;
+    }
+    // The node may have finalized the replica after it created its last full report.
+    if (candidate.state == ReplicaState.UNFINALIZED
+        && !candidate.node.getReports().hasSentLaterChanges()) {
+      return false;
+    }
+    // A damaged replica may still help a manual repair, so keep it until it has been replaced,
+    // unless it occupies the only node that could take the replacement.
+    return survivors.size() >= block.replication || !placement.hasSpareNode(block);
+  }
+
+  public boolean isSurvivor(BlockRecord block, Replica replica, long epoch) {
+    // The order matters: a report omits replicas before it sets the verification.
+    return replica.state == ReplicaState.FINALIZED
+        && replica.node.getReports().isVerifiedIn(epoch)
+        && replica.node.isResponsive()
+        && isCountedInService(block, replica)
+        && !hasOutstandingDeletion(block, replica.node);
+  }
+
+  /** Returns whether the replica counts toward the block's replication. */
+  public boolean isCounted(BlockRecord block, Replica replica) {
+    return block.isReadable(replica)
+        && !exclusions.isExcluded(Reason.DELETION, block, replica.node);
+  }
+
+  public boolean isCountedInService(BlockRecord block, Replica replica) {
+    return replica.node.isInService() && isCounted(block, replica);
+  }
+
+  /** Asks the node for the report that a deletion needs. */
+  public static void requestVerification(StorageNode node, long epoch) {
+    NodeReportState reports = node.getReports();
+    if (!reports.isVerifiedIn(epoch) && reports.isTracked() && !reports.isReportRequired()) {
+      reports.requireReport();
+    }
+  }
+
+  /** Requests the journal record that {@link #tryBeginDeletion} requires. */
+  public void prepareDeletion(BlockRecord block, Replica replica) {
+    if (replica.generationStamp >= block.generationStamp) {
+      exclusions.requestAddition(createExclusion(block, replica));
+    }
+  }
+
+  private static ReplicaExclusion createExclusion(BlockRecord block, Replica replica) {
+    return new ReplicaExclusion(
+        Reason.DELETION, block.blockId, replica.generationStamp, replica.node.getKey());
+  }
+
+  /** Records a deletion command. Returns false if it must not be sent now. */
+  public synchronized boolean tryBeginDeletion(BlockRecord block, Replica replica, long epoch) {
+    // Only the node's own report justifies a deletion: no copied entry, and none before a restart.
+    if (outstanding.size() >= MAX_TRACKED_DELETIONS
+        || !replica.node.getReports().hasReported()
+        || hasOutstandingDeletion(block, replica.node)
+        || !isDeletable(block, replica, epoch)) {
+      return false;
+    }
+    boolean hasOldStamp = replica.generationStamp < block.generationStamp;
+    if (!hasOldStamp && !exclusions.tryIssueCommand(createExclusion(block, replica))) {
+      return false;
+    }
+    var replicaId = new ReplicaId(replica.node, block.blockId);
+    outstanding.put(replicaId, getDeadlineMillis(COMMAND_TIMEOUT_HEARTBEATS));
+    if (!hasOldStamp) {
+      history.putLast(replicaId, getDeadlineMillis(HISTORY_HEARTBEATS));
+    }
+    if (history.size() > MAX_TRACKED_DELETIONS) {
+      history.pollFirstEntry();
+    }
+    return true;
+  }
+
+  private long getDeadlineMillis(int heartbeatCount) {
+    return clock.getTimeMillis() + heartbeatCount * heartbeatIntervalMillis;
+  }
+
+  /** Acknowledges a command, after the replica has been removed from the index. */
+  public void finishDeletion(StorageNode node, long blockId) {
+    outstanding.remove(new ReplicaId(node, blockId));
+  }
+
+  /** Allows overdue commands to be sent again. Maintenance thread only. */
+  public void expireDeletions() {
+    long nowMillis = clock.getTimeMillis();
+    if (nowMillis >= nextExpiryMillis) {
+      nextExpiryMillis = getDeadlineMillis(1);
+      outstanding.forEach(
+          (replica, deadlineMillis) -> {
+            if (deadlineMillis < nowMillis && outstanding.remove(replica, deadlineMillis)) {
+              replica.node().getOverdueCommands().recordTimeout();
+            }
+          });
+    }
+    expireHistory(nowMillis);
+  }
+
+  private synchronized void expireHistory(long nowMillis) {
+    while (!history.isEmpty() && history.firstEntry().getValue() < nowMillis) {
+      history.pollFirstEntry();
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package io.qjfs.blocks.policy;
+
+import io.qjfs.blocks.node.DeletionQueue;
+import io.qjfs.blocks.node.StorageNode;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Replicas of blocks whose removal is committed. Block IDs never repeat, so deleting them is safe
+ * in any epoch. A standby tracks them too, and continues the deletions after a takeover.
+ */
+public final class OrphanedReplicas {
+  private final RetainedBlocks retainedBlocks;
+  private final long maxCount;
+  private final AtomicLong queuedCount = new AtomicLong();
+
+  public OrphanedReplicas(RetainedBlocks retainedBlocks, long maxCount) {
+    this.retainedBlocks = retainedBlocks;
+    this.maxCount = maxCount;
+  }
+
+  public void addReplica(StorageNode node, long blockId, long generationStamp) {
+    if (!node.isLive() || generationStamp <= 0 || retainedBlocks.isRetained(blockId)) {
+      return;
+    }
+    if (queuedCount.get() >= maxCount) {
+      // The next full report finds the replica again.
+      node.getReports().requireReport();
+      return;
+    }
+    queuedCount.incrementAndGet();
+    node.getDeletions().addDeletion(blockId, generationStamp);
+  }
+
+  public void drainReplicas(StorageNode node, int count, DeletionQueue.Sink sink) {
+    queuedCount.addAndGet(-node.getDeletions().drainDeletions(count, sink));
+  }
+
+  /** Forgets the oldest entries. A replica that still exists reappears in the next full report. */
+  public void discardReplicas(StorageNode node, int count) {
+    drainReplicas(node, count, (_, _) -> {});
+  }
+
+  public void discardAllReplicas(StorageNode node) {
+    queuedCount.addAndGet(-node.getDeletions().discardDeletions());
+  }
+
+  public long getReplicaCount() {
+    return queuedCount.get();
+  }
+}

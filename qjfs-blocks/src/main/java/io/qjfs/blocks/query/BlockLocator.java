@@ -1,0 +1,324 @@
+package io.qjfs.blocks.query;
+
+import io.netty.buffer.ByteBuf;
+import io.qjfs.blocks.config.BlockPool;
+import io.qjfs.blocks.event.CurrentIndex;
+import io.qjfs.blocks.format.BlockRecord;
+import io.qjfs.blocks.format.Replica;
+import io.qjfs.blocks.format.Row;
+import io.qjfs.blocks.format.RowFormat;
+import io.qjfs.blocks.health.BlockHealth;
+import io.qjfs.blocks.health.LocationCoverage;
+import io.qjfs.blocks.index.BlockIndex;
+import io.qjfs.blocks.index.BlockPrefetcher;
+import io.qjfs.blocks.node.LocationTable;
+import io.qjfs.blocks.node.NodeLocation;
+import io.qjfs.blocks.node.NodeRegistry;
+import io.qjfs.blocks.node.StorageNode;
+import io.qjfs.blocks.node.StoredAddresses;
+import io.qjfs.blocks.policy.ExclusionTable;
+import io.qjfs.blocks.policy.ReplicaExclusion;
+import io.qjfs.blocks.policy.ReplicaPlacement;
+import io.qjfs.blocks.wire.LocatedBlockEncoder;
+import io.qjfs.blocks.wire.ReplicaBatch;
+import io.qjfs.blocks.wire.ReplicaState;
+import java.net.InetAddress;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the locations that a client reads a block from. Thread-safe. */
+public final class BlockLocator {
+  private record Buffers(BlockRecord block, LocatedBlockEncoder encoder) {}
+
+  private static final ThreadLocal<Buffers> BUFFERS =
+      ThreadLocal.withInitial(() -> new Buffers(new BlockRecord(), new LocatedBlockEncoder()));
+
+  private final Supplier<RandomGenerator> randomSource;
+  private final BlockPool pool;
+  private final NodeRegistry registry;
+  private final CurrentIndex index;
+  private final ReplicaPlacement placement;
+  private final ExclusionTable exclusions;
+  private final LocationCoverage coverage;
+  private final OpenBlockLocator openBlocks;
+  private final BooleanSupplier isActive;
+
+  public BlockLocator(
+      Supplier<RandomGenerator> randomSource,
+      BlockPool pool,
+      NodeRegistry registry,
+      CurrentIndex index,
+      ReplicaPlacement placement,
+      ExclusionTable exclusions,
+      LocationCoverage coverage,
+      OpenBlockLocator openBlocks,
+      BooleanSupplier isActive) {
+    this.randomSource = randomSource;
+    this.pool = pool;
+    this.registry = registry;
+    this.index = index;
+    this.placement = placement;
+    this.exclusions = exclusions;
+    this.coverage = coverage;
+    this.openBlocks = openBlocks;
+    this.isActive = isActive;
+  }
+
+  /** Implements the {@code BlockService} method with the same parameters. */
+  public boolean writeLocatedBlock(
+      ByteBuf output,
+      int fieldNumber,
+      long blockId,
+      long generationStamp,
+      long length,
+      long offset,
+      InetAddress clientAddress) {
+    Buffers buffers = BUFFERS.get();
+    LocatedBlockEncoder encoder = buffers.encoder();
+    boolean isCurrent =
+        tryLocateHealthyBlock(
+            blockId, generationStamp, buffers.block().row, clientAddress, encoder.resetLocations());
+    boolean isCorrupt = false;
+    if (!isCurrent) {
+      BlockRecord block = buffers.block();
+      List<byte[]> locations = encoder.resetLocations();
+      if (findLocations(blockId, block, clientAddress, locations)) {
+        isCurrent =
+            block.generationStamp == generationStamp
+                && !hasUncommittedCorruptState(block)
+                && (locations.size() >= block.replication || coverage.hasReportsForCurrentBlocks());
+        if (locations.isEmpty()) {
+          // As in HDFS, a client that disables checksum verification can still read these.
+          block
+              .selectNodes(
+                  replica -> replica.isPresent() && replica.generationStamp >= generationStamp)
+              .forEach(node -> locations.add(node.getLocation().encodedInfo()));
+          isCorrupt = !locations.isEmpty();
+          // On a standby, only the active may have received the report.
+          isCurrent &= isCorrupt || (isActive.getAsBoolean() && !coverage.isAwaitingReports());
+        }
+      }
+    }
+    encoder.encodeBlock(pool.getEncodedId(), blockId, generationStamp, length, offset, isCorrupt);
+    encoder.writeField(output, fieldNumber);
+    return isCurrent;
+  }
+
+  /** Implements the {@code BlockService} method with the same parameters. */
+  public boolean writeLocatedBlock(
+      ByteBuf output,
+      int fieldNumber,
+      long blockId,
+      long generationStamp,
+      long length,
+      long offset,
+      long[] nodeKeys,
+      StoredAddresses storedAddresses) {
+    LocatedBlockEncoder encoder = BUFFERS.get().encoder();
+    List<byte[]> locations = encoder.resetLocations();
+    for (long nodeKey : nodeKeys) {
+      StorageNode node = registry.findNode(nodeKey);
+      byte[] address =
+          node != null && (node.isLive() || node.isDead())
+              ? node.getLocation().encodedInfo()
+              : storedAddresses.findAddress(nodeKey);
+      if (address != null) {
+        locations.add(address);
+      }
+    }
+    encoder.encodeBlock(pool.getEncodedId(), blockId, generationStamp, length, offset, false);
+    encoder.writeField(output, fieldNumber);
+    return locations.size() == nodeKeys.length || !coverage.isAwaitingRegistrations();
+  }
+
+  /** Implements {@code BlockService.hasFinalizedReplica}. */
+  public boolean hasFinalizedReplica(long blockId, long generationStamp, long length) {
+    BlockRecord block = BUFFERS.get().block();
+    // No lock, which a report thread may hold. A row's length is stored before the word that marks
+    // a replica as finalized.
+    return index.getPossiblyStaleIndex().readBlock(blockId, block)
+        && block.countReplicas(
+                replica ->
+                    replica.state == ReplicaState.FINALIZED
+                        && replica.generationStamp == generationStamp
+                        && replica.length == length
+                        && replica.isPresent())
+            > 0;
+  }
+
+  /** Implements {@code BlockService.getReplicaNodeKeys}. */
+  public long[] getReplicaNodeKeys(long blockId) {
+    BlockRecord block = BUFFERS.get().block();
+    if (!index.lockBlock(blockId, block)) {
+      return new long[0];
+    }
+    try {
+      return StorageNode.collectKeys(
+          block.isComplete() ? selectAppendTargets(block) : block.selectPossibleHolders());
+    } finally {
+      index.unlockBlock(block);
+    }
+  }
+
+  /** Implements {@code BlockService.isMissing}. */
+  public boolean isMissing(long blockId) {
+    BlockRecord block = BUFFERS.get().block();
+    return index.readBlock(blockId, block)
+        && block.isComplete()
+        && block.countReplicas(block::isReadable) == 0;
+  }
+
+  /** Implements {@code BlockService.findOpenBlockLocations}. */
+  public long @Nullable [] findOpenBlockLocations(long blockId, long minLength, long maxLength) {
+    BlockRecord block = BUFFERS.get().block();
+    List<StorageNode> holders =
+        index.snapshotBlock(blockId, block)
+            ? openBlocks.findLocations(block, minLength, maxLength)
+            : null;
+    return holders == null ? null : StorageNode.collectKeys(holders);
+  }
+
+  /** Implements {@code BlockService.findHealthyBlocks}. */
+  public BitSet findHealthyBlocks(long[] blockIds) {
+    BlockIndex current = index.getIndex();
+    BlockRecord block = BUFFERS.get().block();
+    var prefetcher = new BlockPrefetcher();
+    var indexes = new BitSet();
+    for (int start = 0; start < blockIds.length; start += ReplicaBatch.CAPACITY) {
+      int end = Math.min(blockIds.length, start + ReplicaBatch.CAPACITY);
+      prefetcher.prefetchBlocks(current, Arrays.copyOfRange(blockIds, start, end), end - start);
+      for (int i = start; i < end; i++) {
+        indexes.set(i, current.readBlock(blockIds[i], block) && isHealthy(block));
+      }
+    }
+    return indexes;
+  }
+
+  private boolean isHealthy(BlockRecord block) {
+    List<StorageNode> holders = block.selectNodes(replica -> replica.node.isInService());
+    return block.isComplete()
+        && !block.needsRepair()
+        && holders.size() == block.replication
+        && !placement.needsSecondRack(block, holders);
+  }
+
+  /** Implements {@code BlockService.findBlockHealth}. */
+  public @Nullable BlockHealth findBlockHealth(long blockId) {
+    BlockRecord block = BUFFERS.get().block();
+    // Without the lock, a replica looks omitted if its node's full report ends after the row is
+    // read.
+    if (!index.lockBlock(blockId, block)) {
+      return null;
+    }
+    try {
+      List<StorageNode> holders = block.selectNodes(block::isReadable);
+      return new BlockHealth(
+          block.isComplete(),
+          holders.stream().map(node -> node.buildInfo().build()).toList(),
+          block.countReplicas(replica -> replica.isPresent() && !block.isValid(replica)),
+          placement.needsSecondRack(block, holders));
+    } finally {
+      index.unlockBlock(block);
+    }
+  }
+
+  /** Omits the holders that the operator may stop, unless the complete block has no other. */
+  private static List<StorageNode> selectAppendTargets(BlockRecord block) {
+    List<StorageNode> targets =
+        block.selectNodes(replica -> block.isReadable(replica) && !replica.node.isDrained());
+    return targets.isEmpty() ? block.selectNodes(block::isReadable) : targets;
+  }
+
+  /** A failover would lose such a state, so no read may show it. */
+  private boolean hasUncommittedCorruptState(BlockRecord block) {
+    return isActive.getAsBoolean()
+        && block.countReplicas(
+                replica ->
+                    replica.state == ReplicaState.CORRUPT
+                        && exclusions.getState(
+                                ReplicaExclusion.forReplica(
+                                    ReplicaExclusion.Reason.CORRUPT, block, replica.node))
+                            == ExclusionTable.State.ADDING)
+            > 0;
+  }
+
+  /**
+   * Returns false unless the row has exactly its replication, on responsive nodes. Takes no lock.
+   */
+  private boolean tryLocateHealthyBlock(
+      long blockId,
+      long generationStamp,
+      Row row,
+      InetAddress clientAddress,
+      List<byte[]> locations) {
+    if (!index.getPossiblyStaleIndex().readRow(blockId, row)
+        || !row.isPlain()
+        || row.getBlockStamp() != generationStamp) {
+      return false;
+    }
+    int replication = row.getReplication();
+    if (row.getCode(replication) != 0) {
+      return false;
+    }
+    LocationTable table = registry.getLocationTable();
+    int clientHash = clientAddress.hashCode();
+    int position = replication > 1 ? randomSource.get().nextInt(replication) : 0;
+    for (int i = 0; i < replication; i++) {
+      position = position + 1 == replication ? 0 : position + 1;
+      int code = row.getCode(position);
+      if (!table.tryAddLocation(
+          RowFormat.getNodeIndex(code), RowFormat.getReportParity(code), clientHash, locations)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns false if the block is not in the index. */
+  private boolean findLocations(
+      long blockId, BlockRecord block, InetAddress clientAddress, List<byte[]> locations) {
+    if (!index.readBlock(blockId, block)) {
+      return false;
+    }
+    addReadableLocations(block, clientAddress, locations);
+    // A replica looks omitted if its node's full report ended after the row was read.
+    if (locations.size() < block.getReplicaCount() && index.lockBlock(blockId, block)) {
+      try {
+        locations.clear();
+        addReadableLocations(block, clientAddress, locations);
+      } finally {
+        index.unlockBlock(block);
+      }
+    }
+    return true;
+  }
+
+  /** Orders the client's host first, then the other preferred replicas randomly. */
+  private void addReadableLocations(
+      BlockRecord block, InetAddress clientAddress, List<byte[]> locations) {
+    int replicaCount = block.getReplicaCount();
+    int position = replicaCount > 1 ? randomSource.get().nextInt(replicaCount) : 0;
+    int responsiveCount = 0;
+    for (int i = 0; i < replicaCount; i++) {
+      position = position + 1 == replicaCount ? 0 : position + 1;
+      Replica replica = block.getReplica(position);
+      if (block.isReadable(replica)) {
+        NodeLocation location = replica.node.getLocation();
+        locations.add(location.encodedInfo());
+        if (block.isPreferred(replica)) {
+          Collections.swap(locations, responsiveCount, locations.size() - 1);
+          if (location.hasAddress(clientAddress)) {
+            Collections.swap(locations, 0, responsiveCount);
+          }
+          responsiveCount++;
+        }
+      }
+    }
+  }
+}

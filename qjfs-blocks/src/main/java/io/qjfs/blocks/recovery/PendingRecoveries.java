@@ -1,0 +1,232 @@
+package io.qjfs.blocks.recovery;
+
+import io.qjfs.blocks.config.ServiceClock;
+import io.qjfs.blocks.format.BlockRecord;
+import io.qjfs.blocks.index.BlockIndex;
+import io.qjfs.blocks.node.NodeRegistry;
+import io.qjfs.blocks.node.NodeReportState;
+import io.qjfs.blocks.node.StorageNode;
+import io.qjfs.blocks.node.StoredAddresses;
+import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.wire.ErrorType;
+import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.store.inode.BlockConstruction;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.function.BiConsumer;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.CommitBlockSynchronizationRequestProto;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Routes the commands and results of each {@link RecoveryAttempt}, and paces its evaluation. */
+public final class PendingRecoveries implements BlockRecoveries {
+  private static final Logger LOG = LoggerFactory.getLogger(PendingRecoveries.class);
+  private static final long LOG_INTERVAL_MILLIS = 60_000;
+  private static final int MAX_RECOVERIES_PER_HEARTBEAT = 1024;
+  private static final int MAX_EVALUATIONS_PER_CALL = 1000;
+  private static final int EVALUATIONS_PER_HEARTBEAT = 4;
+
+  private record ScheduledAttempt(RecoveryAttempt attempt, long dueMillis) {}
+
+  private final BlockIndex index;
+  private final NodeRegistry registry;
+  private final NodeEndpoints endpoints;
+  private final ServiceClock clock;
+  private final long heartbeatIntervalMillis;
+
+  /** The last block ID that an earlier epoch has allocated. */
+  private final long lastInheritedBlockId;
+
+  /** Ordered by {@code dueMillis}. */
+  private final SequencedMap<Long, ScheduledAttempt> attemptsByBlock = new LinkedHashMap<>();
+
+  private final Map<StorageNode, SequencedSet<Long>> blocksByHolder = new HashMap<>();
+  private final BlockRecord block = new BlockRecord();
+  private long nextLogMillis;
+
+  public PendingRecoveries(
+      BlockIndex index, NodeRegistry registry, ServiceClock clock, long heartbeatIntervalMillis) {
+    this.index = index;
+    lastInheritedBlockId = index.getLastBlockId();
+    this.registry = registry;
+    endpoints = new NodeEndpoints(registry);
+    this.clock = clock;
+    this.heartbeatIntervalMillis = heartbeatIntervalMillis;
+  }
+
+  /** Starts the attempt that a committed edit describes. */
+  public synchronized void addAttempt(long blockId, BlockConstruction recovery) {
+    RecoveryAttempt previous = findAttempt(blockId);
+    removeAttempt(blockId);
+    scheduleAtOnce(
+        blockId,
+        previous == null
+            ? new RecoveryAttempt(
+                registry, endpoints, new RecoveryTimer(clock, heartbeatIntervalMillis), recovery)
+            : previous.createSuccessor(recovery));
+  }
+
+  private void removeAttempt(long blockId) {
+    ScheduledAttempt scheduled = attemptsByBlock.remove(blockId);
+    if (scheduled != null) {
+      scheduled.attempt().getHolderNodes().forEach(node -> dequeueBlock(node, blockId));
+    }
+  }
+
+  /** Drops an empty set, whose table would not shrink. */
+  private void dequeueBlock(StorageNode node, long blockId) {
+    blocksByHolder.computeIfPresent(
+        node, (_, blockIds) -> blockIds.remove(blockId) && blockIds.isEmpty() ? null : blockIds);
+  }
+
+  private @Nullable RecoveryAttempt findAttempt(long blockId) {
+    ScheduledAttempt scheduled = attemptsByBlock.get(blockId);
+    return scheduled == null ? null : scheduled.attempt();
+  }
+
+  private void scheduleAtOnce(long blockId, RecoveryAttempt attempt) {
+    attemptsByBlock.putFirst(blockId, new ScheduledAttempt(attempt, 0));
+  }
+
+  private SequencedSet<Long> getQueuedBlocks(StorageNode node) {
+    return blocksByHolder.computeIfAbsent(node, _ -> new LinkedHashSet<>());
+  }
+
+  /** Loads {@code block}. Returns false if it was removed or has another recovery ID. */
+  private boolean loadBlock(long blockId, RecoveryAttempt attempt) {
+    return index.snapshotBlock(blockId, block) && block.recoveryId == attempt.getRecoveryId();
+  }
+
+  /** Returns whether a recovery is waiting to send the node a command. */
+  public synchronized boolean hasQueuedCommands(StorageNode node) {
+    SequencedSet<Long> blockIds = blocksByHolder.get(node);
+    return blockIds != null && !blockIds.isEmpty();
+  }
+
+  public synchronized void collectCommands(
+      StorageNode node, BiConsumer<BlockRecord, StorageNode> commandSink) {
+    // Only the report after a registration shows that the node has restarted.
+    NodeReportState reports = node.getReports();
+    if (!reports.hasReported()
+        || reports.deferredReplicas.getMinBlockId() <= index.getLastBlockId()) {
+      return;
+    }
+    SequencedSet<Long> blockIds = getQueuedBlocks(node);
+    for (int count = 0; count < MAX_RECOVERIES_PER_HEARTBEAT && !blockIds.isEmpty(); count++) {
+      long blockId = blockIds.getFirst();
+      dequeueBlock(node, blockId);
+      RecoveryAttempt attempt = findAttempt(blockId);
+      if (attempt != null && loadBlock(blockId, attempt) && attempt.tryBeginCommand(block, node)) {
+        commandSink.accept(block, node);
+      }
+    }
+  }
+
+  /** Records the result of a command of {@link #collectCommands}. */
+  public synchronized void recordResult(
+      CommitBlockSynchronizationRequestProto result, Caller sender) throws RemoteError {
+    long blockId = result.getBlock().getBlockId();
+    long nodeIndex = result.getBlock().getNumBytes();
+    long length = result.getDeleteBlock() ? 0 : result.getNewLength();
+    RecoveryAttempt attempt = findAttempt(blockId);
+    if (attempt == null
+        || attempt.getRecoveryId() != result.getNewGenStamp()
+        || length < 0
+        || !attempt.tryRecordResult(nodeIndex, sender, length)) {
+      throw new RemoteError(
+          ErrorType.IO,
+          "No recovery command awaits this result: blockId=%d, newGenStamp=%d, newLength=%d"
+              .formatted(blockId, result.getNewGenStamp(), length));
+    }
+    scheduleAtOnce(blockId, attempt);
+  }
+
+  @Override
+  public List<RecoveryDecision> collectDecisions(StoredAddresses storedAddresses) {
+    List<RecoveryDecision> decisions = new ArrayList<>();
+    int count = 0;
+    while (count < MAX_EVALUATIONS_PER_CALL && evaluateNextAttempt(storedAddresses, decisions)) {
+      count++;
+    }
+    return decisions;
+  }
+
+  /** Returns false if none is due. The monitor, which commits need, is held for one attempt. */
+  private synchronized boolean evaluateNextAttempt(
+      StoredAddresses storedAddresses, List<RecoveryDecision> decisions) {
+    long nowMillis = clock.getTimeMillis();
+    Map.Entry<Long, ScheduledAttempt> entry = attemptsByBlock.firstEntry();
+    if (entry == null || entry.getValue().dueMillis() > nowMillis) {
+      return false;
+    }
+    long blockId = entry.getKey();
+    RecoveryAttempt attempt = entry.getValue().attempt();
+    long delayMillis = Math.ceilDiv(heartbeatIntervalMillis, EVALUATIONS_PER_HEARTBEAT);
+    attemptsByBlock.putLast(blockId, new ScheduledAttempt(attempt, nowMillis + delayMillis));
+    if (!index.snapshotBlock(blockId, block) || !block.isUnderRecovery()) {
+      removeAttempt(blockId);
+    } else if (block.recoveryId == attempt.getRecoveryId()) {
+      RecoveryDecision decision =
+          attempt.findDecision(block, blockId <= lastInheritedBlockId, storedAddresses);
+      if (decision == null) {
+        attempt.selectRecipients().forEach(node -> getQueuedBlocks(node).add(blockId));
+        attempt.getHolderNodes().forEach(node -> node.getReports().requireReportIfCopied());
+        logIfOverdue(blockId, attempt);
+      } else {
+        decisions.add(decision);
+      }
+    }
+    return true;
+  }
+
+  private void logIfOverdue(long blockId, RecoveryAttempt attempt) {
+    if (attempt.isOverdue() && clock.getTimeMillis() >= nextLogMillis) {
+      nextLogMillis = clock.getTimeMillis() + LOG_INTERVAL_MILLIS;
+      LOG.warn(
+          "A block recovery is overdue; 'qjfs admin force-recovery /' lists the files:"
+              + " blockId={}, holders=[{}]",
+          blockId,
+          attempt.describeHolders());
+    }
+  }
+
+  @Override
+  public synchronized boolean tryContinueRecovery(long blockId, BlockConstruction recovery) {
+    RecoveryAttempt attempt = findAttempt(blockId);
+    if (attempt != null) {
+      // The caller's view may be older or newer than the attempt, which this epoch has started.
+      return true;
+    }
+    if (index.snapshotBlock(blockId, block)
+        && block.recoveryId == recovery.recoveryId()
+        && block.countReplicas(block::isRecovered) > 0) {
+      addAttempt(blockId, recovery);
+      return true;
+    }
+    return registry.getMembershipVersion() == 0;
+  }
+
+  @Override
+  public synchronized @Nullable String findOverdueReason(long blockId) {
+    RecoveryAttempt attempt = findAttempt(blockId);
+    return attempt != null && attempt.isOverdue() ? attempt.describeHolders() : null;
+  }
+
+  @Override
+  public synchronized void forceRecovery(long blockId) {
+    RecoveryAttempt attempt = findAttempt(blockId);
+    if (attempt != null) {
+      LOG.warn(
+          "Forcing a block recovery: blockId={}, holders=[{}]", blockId, attempt.describeHolders());
+      attempt.acceptDataLoss();
+      scheduleAtOnce(blockId, attempt);
+    }
+  }
+}

@@ -1,0 +1,173 @@
+package io.qjfs.blocks.repair;
+
+import io.qjfs.blocks.format.BlockRecord;
+import io.qjfs.blocks.format.Replica;
+import io.qjfs.blocks.node.NodeRegistry;
+import io.qjfs.blocks.node.NodeRoster;
+import io.qjfs.blocks.node.StorageNode;
+import io.qjfs.blocks.policy.DeletionPolicy;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides from the passes of the index scan which out-of-service nodes are drained, which means
+ * that they may be stopped. Maintenance thread only, except {@link #getCompletedRuleIds}.
+ */
+public final class DrainMonitor {
+  private static final class Progress {
+    final NodeRoster.Rule rule;
+    final boolean wasCompleted;
+    final boolean wasLive;
+    boolean isBlocked;
+
+    Progress(NodeRoster.Rule rule, boolean wasCompleted, boolean wasLive) {
+      this.rule = rule;
+      this.wasCompleted = wasCompleted;
+      this.wasLive = wasLive;
+    }
+  }
+
+  private record Result(long epoch, Map<Long, Long> completedRuleIds) {}
+
+  private final NodeRegistry registry;
+  private final DeletionPolicy deletionPolicy;
+  private final Map<Long, Progress> progressByKey = new HashMap<>();
+
+  /** The rule ID of each node that the previous pass found drained. */
+  private Map<Long, Long> drainedRuleIds = Map.of();
+
+  private long epoch = StorageNode.NO_EPOCH;
+  private long membershipVersion;
+  private boolean hasUnderReplicatedBlock;
+  private volatile Result result = new Result(StorageNode.NO_EPOCH, Map.of());
+
+  public DrainMonitor(NodeRegistry registry, DeletionPolicy deletionPolicy) {
+    this.registry = registry;
+    this.deletionPolicy = deletionPolicy;
+  }
+
+  /** Returns, by node key, the values that {@code currentEpoch} should journal. */
+  public Map<Long, Long> getCompletedRuleIds(long currentEpoch) {
+    Result current = result;
+    return current.epoch() == currentEpoch ? current.completedRuleIds() : Map.of();
+  }
+
+  /** {@code passEpoch} is {@link StorageNode#NO_EPOCH} on a standby, which decides nothing. */
+  void beginPass(long passEpoch) {
+    if (epoch != passEpoch) {
+      drainedRuleIds = Map.of();
+    }
+    epoch = passEpoch;
+    membershipVersion = registry.getMembershipVersion();
+    hasUnderReplicatedBlock = false;
+    progressByKey.clear();
+    NodeRoster roster = registry.getRoster();
+    if (epoch == StorageNode.NO_EPOCH || roster.rules().isEmpty()) {
+      return;
+    }
+    roster
+        .knownNodes()
+        .forEach(
+            (key, known) -> {
+              NodeRoster.Rule rule = roster.findRule(known.info().getId());
+              if (rule != null) {
+                progressByKey.put(
+                    key,
+                    createProgress(
+                        registry.findNode(key), rule, known.completedRuleId() == rule.id()));
+              }
+            });
+  }
+
+  private Progress createProgress(
+      @Nullable StorageNode node, NodeRoster.Rule rule, boolean isCompleted) {
+    var progress = new Progress(rule, isCompleted, node != null && node.isLive());
+    if (node != null
+        && progress.wasLive
+        && !isCompleted
+        && !node.getReports().isVerifiedIn(epoch)) {
+      // The index may lack some of the node's replicas.
+      progress.isBlocked = true;
+      DeletionPolicy.requestVerification(node, epoch);
+    }
+    if (!progress.wasLive && !isCompleted) {
+      // Any outdated location may conceal that the absent node has a block's only replica.
+      for (StorageNode other : registry.getNodes()) {
+        if (other.isLive() && other.isInService() && !other.getReports().isVerifiedIn(epoch)) {
+          progress.isBlocked = true;
+          DeletionPolicy.requestVerification(other, epoch);
+        }
+      }
+    }
+    return progress;
+  }
+
+  /** Call it for each block that is unhealthy or has a replica on an out-of-service node. */
+  void checkBlock(BlockRecord block) {
+    if (progressByKey.isEmpty()) {
+      return;
+    }
+    int liveCount =
+        block.countReplicas(replica -> deletionPolicy.isCountedInService(block, replica));
+    hasUnderReplicatedBlock |= block.isComplete() && liveCount < block.replication;
+    for (Replica replica : block.getReplicas()) {
+      Progress progress = progressByKey.get(replica.node.getKey());
+      if (progress != null && !isRedundant(block, replica, progress, liveCount)) {
+        progress.isBlocked = true;
+      }
+    }
+  }
+
+  private boolean isRedundant(
+      BlockRecord block, Replica replica, Progress progress, int liveCount) {
+    if (!block.isComplete()) {
+      return !block.isValid(replica) || (progress.rule.isMaintenance() && liveCount > 0);
+    }
+    int requiredCount = progress.rule.isMaintenance() ? 1 : block.replication;
+    // Only a lost replica revokes a completion; a failover or a restarted node does not.
+    if (progress.wasCompleted) {
+      return liveCount >= requiredCount;
+    }
+    // A repeated command for an earlier copy may still delete a replica.
+    if (block.countReplicas(
+            other ->
+                deletionPolicy.isSurvivor(block, other, epoch)
+                    && !deletionPolicy.hasRecentDeletion(block, other.node))
+        >= requiredCount) {
+      return true;
+    }
+    block
+        .selectNodes(block::isReadable)
+        .forEach(node -> DeletionPolicy.requestVerification(node, epoch));
+    return false;
+  }
+
+  /** Ends a pass that has covered the whole index. Returns whether a node needs another pass. */
+  boolean finishPass() {
+    if (membershipVersion != registry.getMembershipVersion()) {
+      drainedRuleIds = Map.of();
+      return !progressByKey.isEmpty();
+    }
+    Map<Long, Long> drained = new HashMap<>();
+    Map<Long, Long> completed = new HashMap<>();
+    progressByKey.forEach(
+        (key, progress) -> {
+          // The blocks of an absent node are unknown, so any under-replicated block may be one of
+          // them.
+          boolean isDrained =
+              !progress.isBlocked
+                  && (progress.wasLive || progress.wasCompleted || !hasUnderReplicatedBlock);
+          long ruleId = isDrained ? progress.rule.id() : NodeRoster.NO_RULE_ID;
+          drained.put(key, ruleId);
+          // The second pass covers the blocks that were added during the first.
+          boolean isConfirmed =
+              progress.wasCompleted
+                  || drainedRuleIds.getOrDefault(key, NodeRoster.NO_RULE_ID) == ruleId;
+          completed.put(key, isConfirmed ? ruleId : NodeRoster.NO_RULE_ID);
+        });
+    drainedRuleIds = drained;
+    result = new Result(epoch, completed);
+    return completed.containsValue(NodeRoster.NO_RULE_ID);
+  }
+}

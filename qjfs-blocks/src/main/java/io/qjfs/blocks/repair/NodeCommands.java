@@ -1,0 +1,167 @@
+package io.qjfs.blocks.repair;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.qjfs.blocks.config.BlockPool;
+import io.qjfs.blocks.format.BlockRecord;
+import io.qjfs.blocks.node.StorageNode;
+import io.qjfs.blocks.wire.LocatedBlockEncoder;
+import io.qjfs.protocol.wire.ProtoWriter;
+import io.qjfs.store.inode.BlockConstruction;
+import java.util.Collections;
+import java.util.List;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockCommandProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockRecoveryCommandProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeCommandProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.KeyUpdateCommandProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.BlockProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfosProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageTypesProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageUuidsProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.ExportedBlockKeysProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.RecoveringBlockProto;
+import org.jspecify.annotations.Nullable;
+
+/** The commands of one heartbeat reply, encoded as they are added. Not thread-safe. */
+public final class NodeCommands {
+  private final BlockPool pool;
+  private final ByteBuf deletions = Unpooled.buffer(0);
+  private final ByteBuf recoveries = Unpooled.buffer(0);
+  private final BlockCommandProto.Builder transfers = BlockCommandProto.newBuilder();
+
+  public NodeCommands(BlockPool pool) {
+    this.pool = pool;
+  }
+
+  public boolean isEmpty() {
+    return !deletions.isReadable() && !recoveries.isReadable() && getTransferCount() == 0;
+  }
+
+  int getTransferCount() {
+    return transfers.getBlocksCount();
+  }
+
+  void addDeletion(long blockId, long generationStamp) {
+    writeBlock(deletions, BlockCommandProto.BLOCKS_FIELD_NUMBER, blockId, generationStamp, 0);
+  }
+
+  void addTransfer(BlockRecord block, List<StorageNode> targets) {
+    transfers
+        .addBlocks(
+            BlockProto.newBuilder()
+                .setBlockId(block.blockId)
+                .setGenStamp(block.generationStamp)
+                .setNumBytes(block.length))
+        .addTargets(
+            DatanodeInfosProto.newBuilder()
+                .addAllDatanodes(targets.stream().map(node -> node.getLocation().info()).toList()))
+        .addTargetStorageUuids(
+            StorageUuidsProto.newBuilder()
+                .addAllStorageUuids(Collections.nCopies(targets.size(), "")))
+        .addTargetStorageTypes(
+            StorageTypesProto.newBuilder()
+                .addAllStorageTypes(
+                    targets.stream()
+                        .map(node -> node.getUsage().chooseStorageType(block.length))
+                        .toList()));
+  }
+
+  /**
+   * Makes {@code holder} recover its own replica. A result without a replica names no node, but it
+   * repeats the command's {@code numBytes}, which a DataNode does not use. That field therefore
+   * carries the node's index.
+   */
+  public void addRecovery(BlockRecord block, StorageNode holder) {
+    var encoder = new LocatedBlockEncoder();
+    encoder.resetLocations().add(holder.getLocation().encodedInfo());
+    encoder.encodeBlock(
+        pool.getEncodedId(), block.blockId, block.generationStamp, holder.getIndex(), 0, false);
+    int start = ProtoWriter.beginMessage(recoveries, BlockRecoveryCommandProto.BLOCKS_FIELD_NUMBER);
+    ProtoWriter.writeVarintField(
+        recoveries, RecoveringBlockProto.NEWGENSTAMP_FIELD_NUMBER, block.recoveryId);
+    encoder.writeField(recoveries, RecoveringBlockProto.BLOCK_FIELD_NUMBER);
+    if (block.constructionState == BlockConstruction.State.UNDER_TRUNCATION) {
+      writeBlock(
+          recoveries,
+          RecoveringBlockProto.TRUNCATEBLOCK_FIELD_NUMBER,
+          block.blockId,
+          block.recoveryId,
+          block.length);
+    }
+    ProtoWriter.endMessage(recoveries, start);
+  }
+
+  private static void writeBlock(
+      ByteBuf output, int fieldNumber, long blockId, long generationStamp, long length) {
+    int start = ProtoWriter.beginMessage(output, fieldNumber);
+    ProtoWriter.writeVarintField(output, BlockProto.BLOCKID_FIELD_NUMBER, blockId);
+    ProtoWriter.writeVarintField(output, BlockProto.GENSTAMP_FIELD_NUMBER, generationStamp);
+    if (length != 0) {
+      ProtoWriter.writeVarintField(output, BlockProto.NUMBYTES_FIELD_NUMBER, length);
+    }
+    ProtoWriter.endMessage(output, start);
+  }
+
+  /** Appends the {@code cmds} fields of a {@code HeartbeatResponseProto}. */
+  public void writeCommands(ByteBuf output) {
+    if (recoveries.isReadable()) {
+      writeCommand(
+          output,
+          DatanodeCommandProto.Type.BlockRecoveryCommand,
+          DatanodeCommandProto.RECOVERYCMD_FIELD_NUMBER,
+          recoveries);
+    }
+    if (getTransferCount() > 0) {
+      writeBlockCommand(
+          output,
+          BlockCommandProto.Action.TRANSFER,
+          Unpooled.buffer().writeBytes(transfers.buildPartial().toByteArray()));
+    }
+    if (deletions.isReadable()) {
+      writeBlockCommand(output, BlockCommandProto.Action.INVALIDATE, deletions);
+    }
+  }
+
+  /** Appends the command that makes a node register again and send a full report. */
+  public static void writeRegisterCommand(ByteBuf output) {
+    writeCommand(
+        output,
+        DatanodeCommandProto.Type.RegisterCommand,
+        DatanodeCommandProto.REGISTERCMD_FIELD_NUMBER,
+        Unpooled.EMPTY_BUFFER);
+  }
+
+  /** Appends the command that gives a node the block token keys, unless {@code keys} is null. */
+  public static void writeKeyUpdate(ByteBuf output, @Nullable ExportedBlockKeysProto keys) {
+    if (keys != null) {
+      writeCommand(
+          output,
+          DatanodeCommandProto.Type.KeyUpdateCommand,
+          DatanodeCommandProto.KEYUPDATECMD_FIELD_NUMBER,
+          Unpooled.wrappedBuffer(
+              KeyUpdateCommandProto.newBuilder().setKeys(keys).build().toByteArray()));
+    }
+  }
+
+  private void writeBlockCommand(ByteBuf output, BlockCommandProto.Action action, ByteBuf fields) {
+    ProtoWriter.writeVarintField(fields, BlockCommandProto.ACTION_FIELD_NUMBER, action.getNumber());
+    ProtoWriter.writeBytesField(
+        fields, BlockCommandProto.BLOCKPOOLID_FIELD_NUMBER, pool.getEncodedId());
+    writeCommand(
+        output,
+        DatanodeCommandProto.Type.BlockCommand,
+        DatanodeCommandProto.BLKCMD_FIELD_NUMBER,
+        fields);
+  }
+
+  private static void writeCommand(
+      ByteBuf output, DatanodeCommandProto.Type type, int fieldNumber, ByteBuf fields) {
+    int start = ProtoWriter.beginMessage(output, HeartbeatResponseProto.CMDS_FIELD_NUMBER);
+    ProtoWriter.writeVarintField(
+        output, DatanodeCommandProto.CMDTYPE_FIELD_NUMBER, type.getNumber());
+    ProtoWriter.writeBytesField(output, fieldNumber, ByteBufUtil.getBytes(fields));
+    ProtoWriter.endMessage(output, start);
+  }
+}

@@ -1,0 +1,114 @@
+package io.qjfs.blocks.repair;
+
+import io.qjfs.blocks.config.ServiceClock;
+import io.qjfs.blocks.format.BlockRecord;
+import io.qjfs.blocks.index.BlockIndex;
+import io.qjfs.blocks.node.StorageNode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * The transfer commands of one epoch that may still add a replica, so that no other copy replaces
+ * it. Thread-safe.
+ */
+final class PendingTransfers {
+  private static final int CHECKS_PER_STEP = 1024;
+
+  /** A node between two registrations. A restart ends its transfers. */
+  private record NodeProcess(StorageNode node, int registrationCount) {
+    NodeProcess(StorageNode node) {
+      this(node, node.getReports().getRegistrationCount());
+    }
+
+    boolean isRunning() {
+      return node.isResponsive() && node.getReports().getRegistrationCount() == registrationCount;
+    }
+  }
+
+  private record Transfer(
+      NodeProcess source, NodeProcess target, long generationStamp, long deadlineMillis) {
+    boolean maySucceed(BlockRecord block) {
+      return generationStamp == block.generationStamp
+          && source.isRunning()
+          && target.isRunning()
+          && block.selectNodes(block::isReadable).contains(source.node());
+    }
+  }
+
+  private final BlockIndex index;
+  private final ServiceClock clock;
+  private final long timeoutMillis;
+  private final Map<Long, List<Transfer>> transfersByBlock = new LinkedHashMap<>();
+  private final BlockRecord checkedBlock = new BlockRecord();
+  private Iterator<Long> pass = Collections.emptyIterator();
+
+  PendingTransfers(BlockIndex index, ServiceClock clock, long timeoutMillis) {
+    this.index = index;
+    this.clock = clock;
+    this.timeoutMillis = timeoutMillis;
+  }
+
+  synchronized void addTransfer(BlockRecord block, StorageNode source, StorageNode target) {
+    var transfer =
+        new Transfer(
+            new NodeProcess(source),
+            new NodeProcess(target),
+            block.generationStamp,
+            clock.getTimeMillis() + timeoutMillis);
+    transfersByBlock.computeIfAbsent(block.blockId, _ -> new ArrayList<>(1)).add(transfer);
+  }
+
+  /** Returns the nodes to which the block is being copied. */
+  synchronized List<StorageNode> findTargets(BlockRecord block) {
+    removeTransfers(block.blockId, transfer -> hasEnded(transfer, block));
+    return transfersByBlock.getOrDefault(block.blockId, List.of()).stream()
+        .map(transfer -> transfer.target().node())
+        .toList();
+  }
+
+  /** Removes some ended and overdue transfers. Maintenance thread only. */
+  void runStep() {
+    if (!pass.hasNext()) {
+      pass = getBlockIds().iterator();
+    }
+    for (int i = 0; i < CHECKS_PER_STEP && pass.hasNext(); i++) {
+      checkTransfers(pass.next());
+    }
+  }
+
+  private synchronized List<Long> getBlockIds() {
+    return List.copyOf(transfersByBlock.keySet());
+  }
+
+  private synchronized void checkTransfers(long blockId) {
+    boolean isRemoved = !index.snapshotBlock(blockId, checkedBlock);
+    removeTransfers(
+        blockId,
+        transfer -> isRemoved || hasEnded(transfer, checkedBlock) || tryExpireTransfer(transfer));
+  }
+
+  private static boolean hasEnded(Transfer transfer, BlockRecord block) {
+    return block.findReplica(transfer.target().node()) != null || !transfer.maySucceed(block);
+  }
+
+  private boolean tryExpireTransfer(Transfer transfer) {
+    if (transfer.deadlineMillis() >= clock.getTimeMillis()) {
+      return false;
+    }
+    // A transfer fails if its source has lost the replica or its target has an unreported one.
+    transfer.source().node().getOverdueCommands().recordTimeout();
+    transfer.target().node().getOverdueCommands().recordTimeout();
+    return true;
+  }
+
+  private void removeTransfers(long blockId, Predicate<Transfer> filter) {
+    transfersByBlock.computeIfPresent(
+        blockId,
+        (_, transfers) -> transfers.removeIf(filter) && transfers.isEmpty() ? null : transfers);
+  }
+}

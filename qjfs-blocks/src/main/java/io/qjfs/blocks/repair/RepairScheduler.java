@@ -1,0 +1,290 @@
+package io.qjfs.blocks.repair;
+
+import io.qjfs.blocks.config.BlockOptions;
+import io.qjfs.blocks.config.ServiceClock;
+import io.qjfs.blocks.format.BlockRecord;
+import io.qjfs.blocks.format.Replica;
+import io.qjfs.blocks.index.BlockIndex;
+import io.qjfs.blocks.node.StorageNode;
+import io.qjfs.blocks.policy.DeletionPolicy;
+import io.qjfs.blocks.policy.ExclusionTable;
+import io.qjfs.blocks.policy.OrphanedReplicas;
+import io.qjfs.blocks.policy.ReplicaExclusion;
+import io.qjfs.blocks.policy.ReplicaExclusion.Reason;
+import io.qjfs.blocks.policy.ReplicaPlacement;
+import io.qjfs.blocks.wire.ReplicaState;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.agrona.collections.LongHashSet;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageTypeProto;
+
+/**
+ * The replica commands of one epoch. Thread-safe.
+ *
+ * <p>The index scan proposes blocks to bounded per-node candidate sets; whatever does not fit is
+ * found again by the next scan. Each command is decided when the node's heartbeat arrives, from the
+ * block's state at that time.
+ */
+public final class RepairScheduler {
+  private static final int MAX_TRANSFER_CANDIDATES = 128;
+  private static final int MAX_DELETION_CANDIDATES = 1024;
+  private static final int MAX_ORPHANS_PER_HEARTBEAT = 32_768;
+
+  private static final class Candidates {
+    /** Blocks of which the node has the only readable replica. */
+    final LongHashSet urgentTransfers = new LongHashSet();
+
+    final LongHashSet transfers = new LongHashSet();
+    final LongHashSet deletions = new LongHashSet();
+  }
+
+  private final long epoch;
+  private final BlockOptions options;
+  private final ServiceClock clock;
+  private final Supplier<RandomGenerator> randomSource;
+  private final BlockIndex index;
+  private final ReplicaPlacement placement;
+  private final ExclusionTable exclusions;
+  private final OrphanedReplicas orphans;
+  private final DeletionPolicy deletionPolicy;
+  private final ExclusionScanner exclusionScanner;
+  private final Map<StorageNode, Candidates> candidatesByNode = new HashMap<>();
+
+  private final PendingTransfers transfers;
+
+  private final BlockRecord candidateBlock = new BlockRecord();
+  private volatile boolean isEnabled;
+  private long nextExclusionPassMillis;
+
+  public RepairScheduler(
+      long epoch,
+      BlockOptions options,
+      ServiceClock clock,
+      Supplier<RandomGenerator> randomSource,
+      BlockIndex index,
+      ReplicaPlacement placement,
+      ExclusionTable exclusions,
+      OrphanedReplicas orphans,
+      DeletionPolicy deletionPolicy,
+      ExclusionScanner exclusionScanner) {
+    this.epoch = epoch;
+    this.options = options;
+    this.clock = clock;
+    this.randomSource = randomSource;
+    this.index = index;
+    this.placement = placement;
+    this.exclusions = exclusions;
+    this.orphans = orphans;
+    this.deletionPolicy = deletionPolicy;
+    this.exclusionScanner = exclusionScanner;
+    transfers = new PendingTransfers(index, clock, options.transferTimeoutMillis());
+  }
+
+  /** Commands are enabled once the initial reports and the backlog have been applied. */
+  public void setEnabled(boolean isEnabled) {
+    this.isEnabled = isEnabled;
+  }
+
+  /** Maintenance thread only. */
+  public void runStep() {
+    transfers.runStep();
+    deletionPolicy.expireDeletions();
+    if (clock.getTimeMillis() >= nextExclusionPassMillis) {
+      nextExclusionPassMillis = clock.getTimeMillis() + options.heartbeatIntervalMillis() / 2;
+      exclusionScanner.beginPass();
+    }
+    if (isEnabled) {
+      exclusionScanner.runStep(this::proposeBlock);
+    }
+  }
+
+  /** Proposes a block that needs repair. Returns whether a command could improve it. */
+  synchronized boolean proposeBlock(BlockRecord block) {
+    for (Replica replica : block.getReplicas()) {
+      // The report may have reached this server as a standby, or have found the table full.
+      if (replica.state == ReplicaState.CORRUPT
+          && replica.generationStamp == block.generationStamp
+          && replica.isPresent()) {
+        exclusions.requestAddition(
+            ReplicaExclusion.forReplica(Reason.CORRUPT, block, replica.node));
+      }
+    }
+    List<StorageNode> holders = block.selectNodes(block::isReadable);
+    if (holders.isEmpty()) {
+      return false;
+    }
+    List<StorageNode> counted = selectCountedHolders(block);
+    boolean needsTransfer =
+        countRequiredCopies(block, counted) > 0 && placement.hasSpareNode(block);
+    boolean needsDeletion =
+        block.countReplicas(
+                    replica -> replica.isPresent() && !deletionPolicy.isCounted(block, replica))
+                > 0
+            || counted.stream().filter(StorageNode::isInService).count() > block.replication;
+    if (needsTransfer && countRequiredCopies(block, selectFutureHolders(block)) > 0) {
+      proposeTransfer(block, holders);
+    }
+    if (needsDeletion) {
+      proposeDeletion(block);
+    }
+    return needsTransfer || needsDeletion;
+  }
+
+  /**
+   * A node in maintenance counts only next to one in service, and never toward a decommissioning.
+   */
+  private List<StorageNode> selectCountedHolders(BlockRecord block) {
+    List<StorageNode> holders =
+        block.selectNodes(replica -> deletionPolicy.isCounted(block, replica));
+    if (holders.stream().noneMatch(StorageNode::isInService)
+        || !holders.stream().allMatch(node -> node.isInService() || node.hasMaintenanceRule())) {
+      holders.removeIf(node -> !node.isInService());
+    }
+    return holders;
+  }
+
+  private List<StorageNode> selectFutureHolders(BlockRecord block) {
+    List<StorageNode> nodes = selectCountedHolders(block);
+    nodes.addAll(transfers.findTargets(block));
+    return nodes;
+  }
+
+  private int countRequiredCopies(BlockRecord block, List<StorageNode> counted) {
+    return Math.max(
+        block.replication - counted.size(), placement.needsSecondRack(block, counted) ? 1 : 0);
+  }
+
+  private void proposeTransfer(BlockRecord block, List<StorageNode> holders) {
+    // The first choice varies over time, so that a source that keeps failing is not the only one.
+    int rotation = randomSource.get().nextInt(holders.size());
+    for (int i = 0; i < holders.size(); i++) {
+      StorageNode source = holders.get(Math.floorMod(rotation + i, holders.size()));
+      Candidates candidates = getCandidates(source);
+      LongHashSet blockIds =
+          holders.size() == 1 ? candidates.urgentTransfers : candidates.transfers;
+      if (source.isResponsive()
+          && blockIds.size() < Math.max(MAX_TRANSFER_CANDIDATES, options.maxTransfersPerNode())) {
+        blockIds.add(block.blockId);
+        return;
+      }
+    }
+  }
+
+  private void proposeDeletion(BlockRecord block) {
+    Comparator<Replica> preference =
+        Comparator.<Replica, Boolean>comparing(block::isValid)
+            .thenComparing(replica -> deletionPolicy.isCounted(block, replica))
+            .thenComparing(replica -> !deletionPolicy.hasRecentDeletion(block, replica.node))
+            .thenComparingLong(replica -> replica.node.getUsage().remainingBytes());
+    Optional<Replica> choice =
+        block.getReplicas().stream()
+            .filter(replica -> !deletionPolicy.hasOutstandingDeletion(block, replica.node))
+            .filter(replica -> deletionPolicy.isDeletable(block, replica, epoch))
+            .min(preference);
+    if (choice.isEmpty()) {
+      block
+          .selectNodes(block::isReadable)
+          .forEach(node -> DeletionPolicy.requestVerification(node, epoch));
+      return;
+    }
+    if (choice.get().node.getReports().isRegistrationCopied()) {
+      DeletionPolicy.requestVerification(choice.get().node, epoch);
+      return;
+    }
+    deletionPolicy.prepareDeletion(block, choice.get());
+    LongHashSet blockIds = getCandidates(choice.get().node).deletions;
+    if (blockIds.size() < MAX_DELETION_CANDIDATES) {
+      blockIds.add(block.blockId);
+    }
+  }
+
+  private Candidates getCandidates(StorageNode node) {
+    return candidatesByNode.computeIfAbsent(node, _ -> new Candidates());
+  }
+
+  void collectCommands(StorageNode node, int runningTransferCount, NodeCommands commands) {
+    if (isEnabled) {
+      orphans.drainReplicas(node, MAX_ORPHANS_PER_HEARTBEAT, commands::addDeletion);
+      collectRepairs(
+          node, options.maxTransfersPerNode() - Math.max(0, runningTransferCount), commands);
+    }
+  }
+
+  private synchronized void collectRepairs(
+      StorageNode node, int maxTransferCount, NodeCommands commands) {
+    Candidates candidates = candidatesByNode.get(node);
+    if (candidates == null) {
+      return;
+    }
+    for (LongHashSet blockIds : List.of(candidates.urgentTransfers, candidates.transfers)) {
+      LongHashSet.LongIterator iterator = blockIds.iterator();
+      while (iterator.hasNext() && commands.getTransferCount() < maxTransferCount) {
+        addTransfer(node, iterator.nextValue(), commands);
+        iterator.remove();
+      }
+    }
+    candidates.deletions.forEachLong(blockId -> addDeletion(node, blockId, commands));
+    candidates.deletions.clear();
+    if (candidates.urgentTransfers.isEmpty() && candidates.transfers.isEmpty()) {
+      candidatesByNode.remove(node);
+    }
+  }
+
+  private void addTransfer(StorageNode source, long blockId, NodeCommands commands) {
+    BlockRecord block = candidateBlock;
+    if (!index.snapshotBlock(blockId, block) || !block.isComplete()) {
+      return;
+    }
+    List<StorageNode> targets =
+        block.selectNodes(block::isReadable).contains(source)
+            ? chooseCopyTargets(block)
+            : List.of();
+    if (!targets.isEmpty()) {
+      targets.forEach(target -> transfers.addTransfer(block, source, target));
+      commands.addTransfer(block, targets);
+    }
+  }
+
+  /** Follows the HOT policy: copies go to ARCHIVE storage only if no DISK storage takes them. */
+  private List<StorageNode> chooseCopyTargets(BlockRecord block) {
+    List<StorageNode> nodes = selectFutureHolders(block);
+    int holderCount = nodes.size();
+    int requiredCount = holderCount + countRequiredCopies(block, nodes);
+    Predicate<StorageNode> isExcluded =
+        node ->
+            (holderCount >= block.replication && node.getRack().equals(nodes.getFirst().getRack()))
+                || block.findReplica(node) != null
+                || exclusions.isExcluded(Reason.DELETION, block, node)
+                || exclusions.isExcluded(Reason.CORRUPT, block, node);
+    // If a recent deletion was sent twice, the second command would delete the new replica.
+    Predicate<StorageNode> isAvoided =
+        isExcluded.or(node -> deletionPolicy.hasRecentDeletion(block, node));
+    for (StorageTypeProto type : List.of(StorageTypeProto.DISK, StorageTypeProto.ARCHIVE)) {
+      for (Predicate<StorageNode> filter : List.of(isAvoided, isExcluded)) {
+        placement.addTargets(nodes, requiredCount - nodes.size(), type, block.length, null, filter);
+      }
+    }
+    return List.copyOf(nodes.subList(holderCount, nodes.size()));
+  }
+
+  private void addDeletion(StorageNode node, long blockId, NodeCommands commands) {
+    BlockRecord block = candidateBlock;
+    // The lock keeps a concurrent report from changing what the parities of the replicas mean.
+    if (index.lockBlock(blockId, block)) {
+      try {
+        Replica replica = block.findReplica(node);
+        if (replica != null && deletionPolicy.tryBeginDeletion(block, replica, epoch)) {
+          commands.addDeletion(blockId, replica.generationStamp);
+        }
+      } finally {
+        index.unlockBlock(block);
+      }
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package io.qjfs.blocks.report;
+
+import io.qjfs.blocks.config.BlockOptions;
+import io.qjfs.blocks.config.ServiceClock;
+import io.qjfs.blocks.node.StorageNode;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** Limits the number of concurrent full reports, and the rate of requests for them. Thread-safe. */
+public final class ReportLeases {
+  private static final int LEASE_TIMEOUT_HEARTBEATS = 5;
+  private static final int REQUESTS_PER_HEARTBEAT_INTERVAL = 16;
+
+  /** Longer than the interval at which a waiting call is attempted. */
+  private static final long PRIORITY_MILLIS = 200;
+
+  /** Prioritized nodes may exceed the number of leases by this fraction. */
+  private static final int PRIORITY_LEASE_DIVISOR = 4;
+
+  /** A third of what a core can apply, so that CPUs stay idle (journal/report-pacing.md). */
+  private static final long KNOWN_REPLICAS_PER_IDLE_CORE_MILLI = 10_000;
+
+  /** A saturated server still admits 3 billion replicas within 10 minutes. */
+  private static final double MIN_IDLE_CORES = 0.5;
+
+  private static final long MAX_BURST_REPLICAS = 4_000_000;
+
+  private record Lease(long leaseId, long deadlineMillis) {}
+
+  private final BlockOptions options;
+  private final ServiceClock clock;
+  private final Supplier<RandomGenerator> randomSource;
+  private final Map<StorageNode, Lease> leases = new ConcurrentHashMap<>();
+  private long requestIntervalEndMillis;
+  private int requestCount;
+  private long admittedReplicaCount;
+  private long admissionMillis;
+  private volatile double idleCores;
+
+  public ReportLeases(
+      BlockOptions options, ServiceClock clock, Supplier<RandomGenerator> randomSource) {
+    this.options = options;
+    this.clock = clock;
+    this.randomSource = randomSource;
+    idleCores = options.reportThreadCount();
+  }
+
+  /** Sets the pace of the reports that only repeat known replicas. */
+  public void setIdleCores(double idleCores) {
+    this.idleCores = idleCores;
+  }
+
+  /**
+   * Returns a new lease ID, or 0 if none is available.
+   *
+   * @param epoch the epoch that the same heartbeat reply announces
+   */
+  public synchronized long grantLease(StorageNode node, long epoch) {
+    long nowMillis = clock.getTimeMillis();
+    leases.remove(node);
+    leases.values().removeIf(lease -> lease.deadlineMillis() < nowMillis);
+    int leaseLimit = options.maxReportLeases();
+    boolean isPrioritized = nowMillis < node.getReports().priorityDeadlineMillis;
+    if (isPrioritized) {
+      leaseLimit += Math.ceilDiv(leaseLimit, PRIORITY_LEASE_DIVISOR);
+    }
+    if (leases.size() >= leaseLimit || !(isPrioritized || tryAdmitReplicas(node.getEntryCount()))) {
+      return 0;
+    }
+    long leaseId = randomSource.get().nextLong(1, Long.MAX_VALUE);
+    leases.put(
+        node,
+        new Lease(
+            leaseId, nowMillis + LEASE_TIMEOUT_HEARTBEATS * options.heartbeatIntervalMillis()));
+    node.getReports().recordLease(leaseId, epoch);
+    return leaseId;
+  }
+
+  /** A token bucket, in which a report costs the replicas that the server already knows. */
+  private boolean tryAdmitReplicas(long replicaCount) {
+    long nowMillis = clock.getTimeMillis();
+    long rate = (long) (KNOWN_REPLICAS_PER_IDLE_CORE_MILLI * Math.max(MIN_IDLE_CORES, idleCores));
+    admittedReplicaCount = Math.max(0, admittedReplicaCount - (nowMillis - admissionMillis) * rate);
+    admissionMillis = nowMillis;
+    if (admittedReplicaCount > MAX_BURST_REPLICAS
+        && replicaCount >= options.minChecksumReplicas()) {
+      return false;
+    }
+    admittedReplicaCount += replicaCount;
+    return true;
+  }
+
+  /** Lets the node overtake the others that request a lease, for a short time. */
+  public void prioritizeNode(StorageNode node) {
+    node.getReports().priorityDeadlineMillis = clock.getTimeMillis() + PRIORITY_MILLIS;
+  }
+
+  /** Runs on a low-priority report thread, so it avoids the monitor, which heartbeats need. */
+  void releaseLease(StorageNode node, long leaseId) {
+    Lease lease = leases.get(node);
+    if (lease != null && lease.leaseId() == leaseId) {
+      leases.remove(node, lease);
+    }
+  }
+
+  /** Returns whether one more node may be asked for an unscheduled report now. */
+  public synchronized boolean tryRequestReport() {
+    if (clock.getTimeMillis() >= requestIntervalEndMillis) {
+      requestIntervalEndMillis = clock.getTimeMillis() + options.heartbeatIntervalMillis();
+      requestCount = 0;
+    }
+    return requestCount++ < REQUESTS_PER_HEARTBEAT_INTERVAL;
+  }
+}

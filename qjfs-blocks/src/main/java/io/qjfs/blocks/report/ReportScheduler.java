@@ -1,0 +1,174 @@
+package io.qjfs.blocks.report;
+
+import io.qjfs.blocks.config.BlockPool;
+import io.qjfs.blocks.config.ServiceClock;
+import io.qjfs.blocks.event.CurrentIndex;
+import io.qjfs.blocks.index.IndexLifecycle;
+import io.qjfs.blocks.node.NodeRegistry;
+import io.qjfs.blocks.node.ReportQueue;
+import io.qjfs.blocks.node.StorageNode;
+import io.qjfs.blocks.wire.ReportHeader;
+import io.qjfs.protocol.RpcCall;
+import io.qjfs.protocol.wire.ErrorType;
+import io.qjfs.protocol.wire.MalformedMessageException;
+import io.qjfs.protocol.wire.RemoteError;
+import java.nio.ByteBuffer;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Schedules block reports. Those of one node run in arrival order, those of different nodes in
+ * parallel. Small incremental reports run on the event loop, everything else on the workers.
+ */
+public final class ReportScheduler {
+  private static final int MAX_INLINE_REQUEST_BYTES = 16 * 1024;
+
+  /** Added to the size of a queued request, so that the byte limit also bounds their number. */
+  private static final int CALL_OVERHEAD_BYTES = 512;
+
+  private final long maxQueuedBytes;
+  private final ServiceClock clock;
+  private final BlockPool pool;
+  private final NodeRegistry registry;
+  private final CurrentIndex index;
+  private final IndexLifecycle lifecycle;
+  private final ReportApplier applier;
+  private final Executor workers;
+  private final AtomicLong queuedBytes = new AtomicLong();
+
+  public ReportScheduler(
+      long maxQueuedBytes,
+      ServiceClock clock,
+      BlockPool pool,
+      NodeRegistry registry,
+      CurrentIndex index,
+      IndexLifecycle lifecycle,
+      ReportApplier applier,
+      Executor workers) {
+    this.maxQueuedBytes = maxQueuedBytes;
+    this.clock = clock;
+    this.pool = pool;
+    this.registry = registry;
+    this.index = index;
+    this.lifecycle = lifecycle;
+    this.applier = applier;
+    this.workers = workers;
+  }
+
+  public void submitReport(RpcCall call, Executor eventLoop, boolean isFullReport)
+      throws RemoteError {
+    ByteBuffer request = call.borrowRequest();
+    ReportHeader header = ReportHeader.parseHeader(request);
+    StorageNode node = findReportingNode(call, header);
+    ReportQueue queue = node.getReportQueue();
+    if (!isFullReport
+        && request.remaining() <= MAX_INLINE_REQUEST_BYTES
+        && !applier.hasCollectedEntries(node)
+        && queue.tryLock()) {
+      try {
+        applier.applyIncrementalReport(node, request, true);
+      } finally {
+        startNextTask(queue);
+      }
+      call.sendEmptyReply();
+      return;
+    }
+    // Not on a worker, whose low priority would delay the other users of the queue.
+    index.applyQueuedChanges();
+    long sizeBytes = (long) request.remaining() + CALL_OVERHEAD_BYTES;
+    if (queuedBytes.getAndAdd(sizeBytes) >= maxQueuedBytes) {
+      throw new RemoteError(
+          ErrorType.RETRIABLE,
+          "Too many block reports are queued: queuedBytes=" + queuedBytes.addAndGet(-sizeBytes));
+    }
+    Runnable task =
+        () -> {
+          try {
+            // After a disconnection the node sends a newer report, which this one must not follow.
+            if (!call.isConnectionOpen()) {
+              return;
+            }
+            if (isFullReport) {
+              applier.applyFullReport(node, header, request);
+            } else {
+              applier.applyIncrementalReport(node, request, false);
+            }
+            eventLoop.execute(() -> call.sendEmptyReply());
+          } catch (MalformedMessageException e) {
+            eventLoop.execute(() -> call.sendError(e.toRemoteError()));
+          } finally {
+            queuedBytes.addAndGet(-sizeBytes);
+            node.getHeartbeats().recordFinishedReport(clock.getTimeMillis());
+          }
+        };
+    node.getHeartbeats().recordQueuedReport();
+    if (queue.enqueueTask(task)) {
+      startNextTask(queue);
+    }
+  }
+
+  private StorageNode findReportingNode(RpcCall call, ReportHeader header) throws RemoteError {
+    if (!header.blockPoolId().equals(pool.getId())) {
+      throw new RemoteError(ErrorType.IO, "The report is not for blockPoolId=" + pool.getId());
+    }
+    StorageNode node = registry.findLiveNode(header.nodeUuid(), call.getCaller());
+    if (node == null) {
+      // UnregisteredNodeException would make a DataNode abandon this server until it restarts.
+      throw new RemoteError(ErrorType.IO, "The storage node must register before it reports");
+    }
+    return node;
+  }
+
+  private void startNextTask(ReportQueue queue) {
+    Runnable task = queue.pollTaskOrUnlock();
+    if (task != null) {
+      workers.execute(
+          () ->
+              lifecycle.runIfOpen(
+                  () -> {
+                    try {
+                      task.run();
+                    } finally {
+                      startNextTask(queue);
+                    }
+                  }));
+    }
+  }
+
+  /** Applies deferred replicas whose edits have arrived, and frees idle memory. */
+  public void processBacklog() {
+    applier.releaseIdleMemory();
+    if (!applier.hasDeferredReplicas()) {
+      return;
+    }
+    for (StorageNode node : registry.getNodes()) {
+      processBacklog(node);
+    }
+  }
+
+  /** Applies one node's deferred replicas whose edits have arrived, unless the node is busy. */
+  public void processBacklog(StorageNode node) {
+    long lastBlockId = index.getPossiblyStaleIndex().getLastBlockId();
+    if (node.getReports().deferredReplicas.getMinBlockId() <= lastBlockId) {
+      runIfIdle(node, () -> applier.applyDeferredReplicas(node, lastBlockId));
+    }
+  }
+
+  /** Frees the queues of a dead node. */
+  public void discardQueuedState(StorageNode node) {
+    runIfIdle(
+        node,
+        () -> {
+          if (node.isDead()) {
+            applier.discardQueuedState(node);
+          }
+        });
+  }
+
+  private void runIfIdle(StorageNode node, Runnable task) {
+    if (node.getReportQueue().tryLock()) {
+      task.run();
+      startNextTask(node.getReportQueue());
+    }
+  }
+}

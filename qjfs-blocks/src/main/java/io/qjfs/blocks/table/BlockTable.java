@@ -1,0 +1,329 @@
+package io.qjfs.blocks.table;
+
+import static io.qjfs.blocks.memory.SpinLocks.LOCK_BIT;
+import static io.qjfs.store.inode.NamespaceView.INITIAL_GENERATION_STAMP;
+
+import io.qjfs.blocks.format.BlockIds;
+import io.qjfs.blocks.format.Row;
+import io.qjfs.blocks.format.RowFormat;
+import io.qjfs.blocks.memory.SpinLocks;
+import io.qjfs.common.memory.NativeMemory;
+import io.qjfs.common.memory.NativeRegion;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.LongStream;
+
+/**
+ * Off-heap rows of 85 bits, indexed by slot: a 64-bit word and a 21-bit extension.
+ *
+ * <pre>
+ * 32-byte group: | word 0 | word 1 | word 2 | extension 0 | extension 1 | extension 2 | lock |
+ * bits:          |   64   |   64   |   64   |     21      |     21      |     21      |  1   |
+ * </pre>
+ *
+ * <p>A row and its lock share a cache line. Writers hold the group's lock; readers need none. A
+ * zero word marks a free slot. Thread-safe.
+ */
+public final class BlockTable implements RowTable, AutoCloseable {
+
+  /** Slots that share one occupancy counter. */
+  public static final int PAGE_SLOTS = 1536;
+
+  private static final int GROUP_SLOTS = 3;
+  public static final int GROUP_BYTES = 32;
+  public static final int MIN_ROW_BYTES = GROUP_BYTES / GROUP_SLOTS;
+  public static final int EXTENSIONS_OFFSET = 24;
+  private static final long MIN_PARALLEL_PAGE_COUNT = 1024;
+
+  private static final VarHandle INT = ValueLayout.JAVA_INT.varHandle();
+
+  private final NativeRegion rowRegion =
+      NativeRegion.reserve(getWordOffset(BlockIds.SLOT_COUNT + PAGE_SLOTS));
+  private final NativeRegion pageRegion =
+      NativeRegion.reserve(getPageOffset(BlockIds.SLOT_COUNT + PAGE_SLOTS));
+
+  /** Preceded by one group that stays free. */
+  private final long baseAddress = rowRegion.getAddress() + GROUP_BYTES;
+
+  private final MemorySegment pageCounts = pageRegion.getSegment();
+  private final WrapCountColumn highWrapCounts = new WrapCountColumn();
+  private final AtomicLong slotLimit = new AtomicLong();
+  private final LongAdder usedSlotCount = new LongAdder();
+  private volatile boolean isCounting;
+
+  /** Returns the address of the word of {@code slot}, which identifies its row. */
+  public long getRowAddress(long slot) {
+    return baseAddress + getWordOffset(slot);
+  }
+
+  public static long getWordOffset(long slot) {
+    return (slot + slot / GROUP_SLOTS) * Long.BYTES;
+  }
+
+  private static long getPageOffset(long slot) {
+    return slot / PAGE_SLOTS * Integer.BYTES;
+  }
+
+  private static int getExtensionShift(long rowAddress) {
+    return (((int) rowAddress & (GROUP_BYTES - 1)) >>> 3) * RowFormat.EXTENSION_BITS;
+  }
+
+  public static long getWord(long rowAddress) {
+    long word = NativeMemory.getLong(rowAddress);
+    VarHandle.acquireFence();
+    return word;
+  }
+
+  /** Maps no page for a slot beyond the limit. */
+  public long getWordOrZero(long slot) {
+    return slot < getSlotLimit() ? getWord(getRowAddress(slot)) : 0;
+  }
+
+  /**
+   * Loads the rows of {@code count} blocks and returns an unspecified value. The loop of loads is
+   * minimal, because the processor overlaps only the misses within its instruction window.
+   *
+   * @param rowAddresses receives the addresses; that of a free row for a slot beyond the limit
+   */
+  public long prefetchRows(long[] blockIds, int count, long[] rowAddresses) {
+    long limit = getSlotLimit();
+    for (int i = 0; i < count; i++) {
+      long slot = BlockIds.getSlot(blockIds[i]);
+      rowAddresses[i] = slot < limit ? getRowAddress(slot) : baseAddress - GROUP_BYTES;
+    }
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += NativeMemory.getLong(rowAddresses[i]);
+    }
+    return sum + highWrapCounts.prefetchValues(blockIds, count, limit);
+  }
+
+  public static long getExtension(long rowAddress) {
+    long extensions = NativeMemory.getLong(rowAddress | EXTENSIONS_OFFSET);
+    return (extensions >>> getExtensionShift(rowAddress)) & RowFormat.EXTENSION_MASK;
+  }
+
+  /** Requires the row's lock. */
+  public static void setWord(long rowAddress, long word) {
+    VarHandle.releaseFence();
+    NativeMemory.putLong(rowAddress, word);
+  }
+
+  /** Requires the row's lock. */
+  private static void setExtension(long rowAddress, long extension) {
+    long address = rowAddress | EXTENSIONS_OFFSET;
+    int shift = getExtensionShift(rowAddress);
+    long otherBits = NativeMemory.getLong(address) & ~(RowFormat.EXTENSION_MASK << shift);
+    NativeMemory.putLong(address, otherBits | (extension << shift));
+  }
+
+  /** Stores {@code word} if the row is unlocked and has the expected content. */
+  public static boolean tryReplaceWord(
+      long rowAddress, long expectedWord, long expectedExtension, long word) {
+    long address = rowAddress | EXTENSIONS_OFFSET;
+    long unlocked = NativeMemory.getLong(address) & ~LOCK_BIT;
+    if (((unlocked >>> getExtensionShift(rowAddress)) & RowFormat.EXTENSION_MASK)
+            != expectedExtension
+        || !NativeMemory.compareAndSetLong(address, unlocked, unlocked | LOCK_BIT)) {
+      return false;
+    }
+    boolean isUnchanged = NativeMemory.getLong(rowAddress) == expectedWord;
+    if (isUnchanged) {
+      NativeMemory.putLong(rowAddress, word);
+    }
+    VarHandle.releaseFence();
+    NativeMemory.putLong(address, unlocked);
+    return isUnchanged;
+  }
+
+  public static void lockRow(long rowAddress) {
+    SpinLocks.lockWord(rowAddress | EXTENSIONS_OFFSET);
+  }
+
+  public static void unlockRow(long rowAddress) {
+    SpinLocks.unlockWord(rowAddress | EXTENSIONS_OFFSET);
+  }
+
+  /** Returns the ID of the block in a used slot. Without the lock, it may mix two versions. */
+  public long getBlockId(long slot, long word) {
+    return BlockIds.composeId(
+        (highWrapCounts.getValue(slot) << RowFormat.WRAP_COUNT_BITS)
+            | RowFormat.getLowWrapCount(word),
+        slot);
+  }
+
+  /** Returns whether the slot of {@code blockId}, which has {@code word}, holds that block. */
+  public boolean isRowOf(long blockId, long word) {
+    return word != 0 && getBlockId(BlockIds.getSlot(blockId), word) == blockId;
+  }
+
+  /**
+   * Compares the part of the wrap count that the row does not hold. The slot is below the limit.
+   */
+  public boolean matchesHighWrapCount(long blockId) {
+    return highWrapCounts.getValue(BlockIds.getSlot(blockId))
+        == BlockIds.getWrapCount(blockId) >>> RowFormat.WRAP_COUNT_BITS;
+  }
+
+  /** Returns whether a block with this wrap count needs no memory beyond its slot. */
+  public boolean isKnownWrapCount(long wrapCount) {
+    return highWrapCounts.isKnownValue(wrapCount >>> RowFormat.WRAP_COUNT_BITS);
+  }
+
+  /** The length and the wrap count may mix two versions. */
+  @Override
+  public boolean readRow(long blockId, Row row) {
+    long slot = BlockIds.getSlot(blockId);
+    long word = getWordOrZero(slot);
+    if (!isRowOf(blockId, word)) {
+      return false;
+    }
+    copyRow(blockId, word, row);
+    return true;
+  }
+
+  private void copyRow(long blockId, long word, Row row) {
+    row.blockId = blockId;
+    row.address = getRowAddress(BlockIds.getSlot(blockId));
+    row.word = word;
+    row.extension = getExtension(row.address);
+    row.generationStamp = INITIAL_GENERATION_STAMP;
+  }
+
+  @Override
+  public boolean lockExistingRow(long blockId, Row row) {
+    if (BlockIds.getSlot(blockId) < getSlotLimit() && isRowOf(blockId, lockSlot(blockId, row))) {
+      return true;
+    }
+    row.releaseLock();
+    return false;
+  }
+
+  /** Locks and copies the block's slot, which is below the limit, and returns its word. */
+  public long lockSlot(long blockId, Row row) {
+    long rowAddress = getRowAddress(BlockIds.getSlot(blockId));
+    row.acquireLock(rowAddress | EXTENSIONS_OFFSET, /* isSparse= */ false);
+    copyRow(blockId, getWord(rowAddress), row);
+    return row.word;
+  }
+
+  @Override
+  public long chooseRowStamp(long blockId, long generationStamp) {
+    return INITIAL_GENERATION_STAMP;
+  }
+
+  @Override
+  public void writeRow(Row row, long word, long extension, long rowStamp) {
+    storeRow(row.blockId, row.address, word, extension);
+  }
+
+  /** Stores a locked row. {@code word} lacks the wrap count. */
+  public void storeRow(long blockId, long rowAddress, long word, long extension) {
+    long slot = BlockIds.getSlot(blockId);
+    long wrapCount = BlockIds.getWrapCount(blockId);
+    if (NativeMemory.getLong(rowAddress) == 0) {
+      highWrapCounts.setValue(slot, wrapCount >>> RowFormat.WRAP_COUNT_BITS);
+      if (isCounting) {
+        addUsedSlots(slot, 1);
+      }
+    }
+    setExtension(rowAddress, extension);
+    setWord(rowAddress, word | RowFormat.encodeLowWrapCount(wrapCount));
+  }
+
+  @Override
+  public void removeRow(Row row) {
+    if (isCounting) {
+      addUsedSlots(BlockIds.getSlot(row.blockId), -1);
+    }
+    setWord(row.address, 0);
+  }
+
+  public WrapCountColumn getHighWrapCounts() {
+    return highWrapCounts;
+  }
+
+  /** Replaces {@link #finishLoad} for a table that is still empty. */
+  public void beginCounting() {
+    isCounting = true;
+  }
+
+  /** Computes the occupancy, which the loading threads skip in order to share no cache line. */
+  public void finishLoad() {
+    long pageCount = getSlotLimit() / PAGE_SLOTS;
+    LongStream pages = LongStream.range(0, pageCount);
+    (pageCount < MIN_PARALLEL_PAGE_COUNT ? pages : pages.parallel()).forEach(this::countPage);
+    isCounting = true;
+  }
+
+  private void countPage(long page) {
+    long firstSlot = page * PAGE_SLOTS;
+    int blockCount = 0;
+    for (long slot = firstSlot; slot < firstSlot + PAGE_SLOTS; slot++) {
+      blockCount += getWord(getRowAddress(slot)) == 0 ? 0 : 1;
+    }
+    addUsedSlots(firstSlot, blockCount);
+  }
+
+  /** Returns a page boundary above every slot that has been used. */
+  public long getSlotLimit() {
+    return slotLimit.get();
+  }
+
+  /** Raises the slot limit above {@code slot}. Returns whether it changed. */
+  public boolean includeSlot(long slot) {
+    if (slot < slotLimit.get()) {
+      return false;
+    }
+    slotLimit.accumulateAndGet((slot / PAGE_SLOTS + 1) * PAGE_SLOTS, Math::max);
+    return true;
+  }
+
+  /** Keeps the page faults of further growth off the calling thread. */
+  public void pretouchRows() {
+    rowRegion.pretouchAfter(getWordOffset(getSlotLimit()));
+  }
+
+  /** Adjusts the occupancy of the page that contains {@code slot}. */
+  public void addUsedSlots(long slot, int delta) {
+    int _ = (int) INT.getAndAdd(pageCounts, getPageOffset(slot), delta);
+    usedSlotCount.add(delta);
+  }
+
+  public long getUsedSlotCount() {
+    return usedSlotCount.sum();
+  }
+
+  /** Returns the first free slot at or after {@code firstSlot}, skipping full pages. */
+  public long findFreeSlot(long firstSlot) {
+    long slot = firstSlot;
+    long limit = getSlotLimit();
+    while (slot < limit) {
+      long pageEnd = (slot / PAGE_SLOTS + 1) * PAGE_SLOTS;
+      if ((int) INT.getOpaque(pageCounts, getPageOffset(slot)) < PAGE_SLOTS) {
+        for (; slot < pageEnd; slot++) {
+          if (getWord(getRowAddress(slot)) == 0) {
+            return slot;
+          }
+        }
+      }
+      slot = pageEnd;
+    }
+    return slot;
+  }
+
+  public long getUsedBytes() {
+    long limit = getSlotLimit();
+    return getWordOffset(limit) + getPageOffset(limit) + highWrapCounts.getUsedBytes(limit);
+  }
+
+  @Override
+  public void close() {
+    rowRegion.close();
+    pageRegion.close();
+    highWrapCounts.close();
+  }
+}

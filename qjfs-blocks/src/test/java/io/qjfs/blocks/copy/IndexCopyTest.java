@@ -1,0 +1,220 @@
+package io.qjfs.blocks.copy;
+
+import static io.qjfs.store.inode.NamespaceView.INITIAL_GENERATION_STAMP;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.qjfs.blocks.TestNode;
+import io.qjfs.blocks.TestNode.StoredReplica;
+import io.qjfs.blocks.TestServer;
+import io.qjfs.blocks.format.BlockIds;
+import io.qjfs.blocks.format.BlockRecord;
+import io.qjfs.blocks.node.StoredAddresses;
+import io.qjfs.blocks.wire.ReplicaState;
+import io.qjfs.store.inode.BlockConstruction;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockCommandProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeCommandProto;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class IndexCopyTest {
+  private static final long BLOCK = BlockIds.FIRST_ID;
+
+  @AutoClose private final TestServer source = new TestServer().finishEmptyLoad();
+  @AutoClose private final TestServer receiver = new TestServer();
+  private final List<TestNode> nodes = TestNode.createNodes(20, 1);
+  private final TestNode firstNode = nodes.get(0);
+  private final TestNode secondNode = nodes.get(1);
+
+  @BeforeEach
+  void addBlock() {
+    source.addCompleteBlock(BLOCK, 2);
+    firstNode.storeReplica(BLOCK);
+    secondNode.storeReplica(BLOCK);
+    secondNode.storageCount = 2;
+    source.joinNodes(nodes);
+    source.advanceSeconds(1);
+  }
+
+  private void copyIndex(int blockCount) throws IOException {
+    try (var copy = new TestCopy(source.manager.newExport())) {
+      copy.writeChunks().importInto(receiver, blockCount, BLOCK + blockCount - 1);
+    }
+    receiver.advanceSeconds(1);
+  }
+
+  private List<DatanodeCommandProto> collectCommands(TestNode node) {
+    return receiver.sendHeartbeat(node, false).getCmdsList();
+  }
+
+  private void assertReportRequested(TestNode node) {
+    assertThat(collectCommands(node)).singleElement().matches(DatanodeCommandProto::hasRegisterCmd);
+  }
+
+  @Test
+  void servesCopiedLocationsAndCountsOnlyNodesThatHaveCalled() throws Exception {
+    copyIndex(1);
+    assertThat(receiver.manager.hasInitialReports()).isTrue();
+    assertThat(receiver.getLocations(BLOCK)).containsExactlyInAnyOrder("node-0", "node-1");
+    assertThat(
+            receiver.manager.hasFinalizedReplica(
+                BLOCK, INITIAL_GENERATION_STAMP, TestNode.BLOCK_LENGTH))
+        .isTrue();
+    assertThat(receiver.manager.chooseTargets(3, 1, TestServer.LOOPBACK, new long[0], new long[0]))
+        .hasSize(3);
+    assertThat(receiver.manager.getStorageReach().reportedNodeCount()).isZero();
+
+    assertThat(collectCommands(firstNode)).isEmpty();
+    receiver.sendIncrementalReport(secondNode, secondNode.storeReplica(BLOCK));
+    receiver.advanceSeconds(1);
+    assertThat(receiver.manager.getStorageReach().reportedNodeCount()).isEqualTo(2);
+  }
+
+  @Test
+  void requestsFullReportsOfFewNodesAtATime() throws IOException {
+    copyIndex(1);
+    List<Integer> requestCounts = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      List<TestNode> askedNodes =
+          nodes.stream().filter(node -> !collectCommands(node).isEmpty()).toList();
+      askedNodes.forEach(receiver::registerNode);
+      receiver.advanceSeconds(3);
+      assertThat(receiver.manager.getStorageReach().reportedNodeCount()).isEqualTo(nodes.size());
+      askedNodes.forEach(receiver::sendFullReport);
+      requestCounts.add(askedNodes.size());
+    }
+    assertThat(requestCounts).filteredOn(count -> count > 0).containsExactly(8, 8, 4);
+  }
+
+  @Test
+  void deletesCopiedReplicaOnlyAfterItsNodeHasReportedIt() throws IOException {
+    source.sendIncrementalReport(
+        secondNode,
+        secondNode.storeReplica(new StoredReplica(BLOCK, 1000, 1, ReplicaState.FINALIZED)));
+    copyIndex(1);
+    receiver.becomeActive(1);
+    receiver.joinNodes(List.of(firstNode));
+    receiver.advanceSeconds(5);
+    assertReportRequested(secondNode);
+    receiver.registerNode(secondNode);
+    receiver.advanceSeconds(5);
+    assertThat(collectCommands(secondNode)).isEmpty();
+
+    receiver.sendFullReport(secondNode);
+    receiver.advanceSeconds(5);
+    assertThat(collectCommands(secondNode).getFirst().getBlkCmd().getAction())
+        .isEqualTo(BlockCommandProto.Action.INVALIDATE);
+  }
+
+  @Test
+  void copiedReplicaIsNoSurvivor() throws IOException {
+    copyIndex(1);
+    receiver.becomeActive(1);
+    TestNode lastHolder = nodes.getLast();
+    lastHolder.storeReplica(new StoredReplica(BLOCK, 1000, 1, ReplicaState.FINALIZED));
+    receiver.joinNodes(List.of(lastHolder));
+    receiver.advanceSeconds(5);
+    assertThat(collectCommands(lastHolder)).isEmpty();
+    assertReportRequested(firstNode);
+  }
+
+  @Test
+  void recoversBlockOnlyAfterItsHolderHasReported() throws IOException {
+    copyIndex(1);
+    receiver.becomeActive(1);
+    receiver.listener.onBlockChanged(
+        BLOCK,
+        1001,
+        400,
+        2,
+        new BlockConstruction(
+            BlockConstruction.State.UNDER_TRUNCATION, 1002, new long[] {firstNode.key}));
+    Objects.requireNonNull(receiver.manager.findRecoveries())
+        .collectDecisions(StoredAddresses.NONE);
+    assertReportRequested(firstNode);
+    receiver.joinNodes(List.of(firstNode));
+    assertThat(collectCommands(firstNode))
+        .singleElement()
+        .matches(DatanodeCommandProto::hasRecoveryCmd);
+  }
+
+  @Test
+  void doesNotCopyReplicaThatTheLastReportOmitted() throws IOException {
+    secondNode.replicas.clear();
+    source.sendFullReport(secondNode);
+    copyIndex(1);
+    assertReportRequested(secondNode);
+    receiver.registerNode(secondNode);
+    assertThat(receiver.getLocations(BLOCK)).containsExactly("node-0");
+  }
+
+  @Test
+  void doesNotCopyNodeThatTheSourceNoLongerHears() throws IOException {
+    source.advanceSeconds(5);
+    source.sendHeartbeat(firstNode, false);
+    copyIndex(1);
+    assertThat(receiver.getLocations(BLOCK)).containsExactly("node-0");
+    assertReportRequested(secondNode);
+  }
+
+  @Test
+  void findsDiskThatFailsDuringTheCopy() throws IOException {
+    try (var copy = new TestCopy(source.manager.newExport())) {
+      secondNode.storageCount = 1;
+      secondNode.replicas.clear();
+      source.sendFullReport(secondNode);
+      source.sendFullReport(firstNode);
+      copy.writeChunks().importInto(receiver, 1, BLOCK);
+    }
+    assertReportRequested(secondNode);
+    receiver.joinNodes(List.of(secondNode));
+    assertThat(receiver.getLocations(BLOCK)).containsExactly("node-0");
+  }
+
+  @Test
+  void asksTargetForReportInsteadOfDroppingItsLocation() throws IOException {
+    source.addOpenBlock(BLOCK + 1, List.of(firstNode));
+    source.completeBlock(BLOCK + 1, 1);
+    copyIndex(2);
+    for (int i = 0; i < 15 && collectCommands(firstNode).isEmpty(); i++) {
+      receiver.scans.requestScan();
+      receiver.advanceSeconds(3);
+    }
+    assertThat(receiver.getLocations(BLOCK + 1)).containsExactly("node-0");
+  }
+
+  @Test
+  void refusesIndexThatDiffersFromTheNamespace() {
+    // As many blocks as the namespace has, but not the same ones.
+    source.eventApplier.removeBlock(BLOCK, new BlockRecord());
+    source.eventApplier.addBlock(BLOCK + 1, INITIAL_GENERATION_STAMP, 1, 1, null);
+    assertThatThrownBy(() -> copyIndex(1)).hasMessageContaining("differs from the namespace");
+  }
+
+  @Test
+  void refusesAnotherLayout() throws IOException {
+    try (var copy = new TestCopy(source.manager.newExport())) {
+      copy.writeChunks().header[3]++;
+      assertThatThrownBy(() -> copy.importInto(receiver, 1, BLOCK))
+          .hasMessageContaining("Unsupported block index layout");
+    }
+  }
+
+  @Test
+  void countsUndoLogAndFailsExportWhenItIsFull() {
+    long indexBytes = source.manager.getIndexBytes();
+    try (var copy = new TestCopy(source.manager.newExport(100))) {
+      for (int i = 0; i < 10; i++) {
+        source.completeBlock(BLOCK, 2);
+      }
+      assertThatThrownBy(copy::writeChunks).hasMessageContaining("Too many blocks have changed");
+      assertThat(source.manager.getIndexBytes()).isBetween(indexBytes + 1, indexBytes + 100);
+    }
+    assertThat(source.manager.getIndexBytes()).isEqualTo(indexBytes);
+  }
+}

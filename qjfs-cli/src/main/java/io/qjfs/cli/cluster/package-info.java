@@ -1,5 +1,0 @@
-/** The launcher of a cluster whose nodes are background processes on one machine. */
-@NullMarked
-package io.qjfs.cli.cluster;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,204 @@
+package io.qjfs.cli.config;
+
+import io.netty.util.NetUtil;
+import io.qjfs.blocks.token.BlockTokens;
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.KerberosConfig;
+import io.qjfs.common.config.NamespaceServerConfig;
+import io.qjfs.common.config.ServerConfig;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.ToIntFunction;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * The settings with which unmodified Hadoop clients and DataNodes use a cluster. See
+ * journal/client-failover.md for the timeouts.
+ */
+public final class HadoopSettings {
+  /** Twice the interval at which a server keeps the connection of a held call alive. */
+  static final int FAST_FAILOVER_TIMEOUT_MILLIS = 400;
+
+  /** After a partition, TCP can wait for half of the timeout before it retransmits. */
+  private static final int DATA_NODE_TIMEOUT_HEARTBEATS = 5;
+
+  private static final long DATA_NODE_PING_MILLIS = 5000;
+
+  private HadoopSettings() {}
+
+  /** Changes no timeout, because Hadoop would apply it to other HDFS clusters and to YARN. */
+  public static HadoopSiteFiles createClientFiles(ClusterConfig config) {
+    HadoopSiteFiles files = createCommonFiles(config);
+    putAddresses(
+        files.hdfs(), "dfs.namenode.http-address", config, NamespaceServerConfig::httpPort);
+    // Half of the new clients try the standby first, which warms its code and its group cache.
+    files.hdfs().put("dfs.client.failover.random.order." + config.nameservice(), "true");
+    // Nine attempts with short sleeps precede Hadoop's default sequence, which starts at 1 s.
+    files.hdfs().put("dfs.client.failover.sleep.base.millis", "1");
+    files.hdfs().put("dfs.client.failover.max.attempts", "24");
+    files.hdfs().put("dfs.client.retry.max.attempts", "19");
+    return files;
+  }
+
+  /** For clients that use no other HDFS cluster, because the timeout applies to every HDFS call. */
+  public static HadoopSiteFiles createFastFailoverFiles(ClusterConfig config) {
+    return createFastFailoverFiles(config, FAST_FAILOVER_TIMEOUT_MILLIS);
+  }
+
+  public static HadoopSiteFiles createFastFailoverFiles(ClusterConfig config, int timeoutMillis) {
+    if (timeoutMillis < FAST_FAILOVER_TIMEOUT_MILLIS) {
+      throw new IllegalArgumentException(
+          "--fast-failover must be at least %d ms, but is %d ms"
+              .formatted(FAST_FAILOVER_TIMEOUT_MILLIS, timeoutMillis));
+    }
+    HadoopSiteFiles files = createClientFiles(config);
+    // Without pings, the HDFS client uses the ping interval as its RPC timeout. A short
+    // rpc-timeout.ms would also shorten close(), lease renewal and YARN's calls.
+    files.core().put("ipc.client.rpc-timeout.ms", "0");
+    files.core().put("ipc.client.ping", "false");
+    files.core().put("ipc.ping.interval", Integer.toString(timeoutMillis));
+    files.core().put("ipc.client.connect.timeout", Integer.toString(timeoutMillis));
+    // Short sleeps and many attempts: a call survives about two minutes without an active.
+    files.hdfs().put("dfs.client.failover.sleep.max.millis", "100");
+    files.hdfs().put("dfs.client.failover.max.attempts", "1200");
+    files.hdfs().put("dfs.client.retry.max.attempts", "1200");
+    return files;
+  }
+
+  /** Makes clients read from the standbys, with Hadoop's own provider. */
+  public static void enableStandbyReads(ClusterConfig config, HadoopSiteFiles files) {
+    files
+        .hdfs()
+        .put(
+            "dfs.client.failover.proxy.provider." + config.nameservice(),
+            "org.apache.hadoop.hdfs.server.namenode.ha.ObserverReadProxyProvider");
+    // By default, a client that has found no ready standby uses the active for ten minutes.
+    files.hdfs().put("dfs.client.failover.observer.probe.retry.period", "10s");
+    // Takes effect if the client replaces the provider by that of qjfs.
+    files.hdfs().put("qjfs.client.standby-reads", "true");
+  }
+
+  public static HadoopSiteFiles createDataNodeFiles(ClusterConfig config) {
+    HadoopSiteFiles files = createCommonFiles(config);
+    long heartbeatMillis = config.storage().heartbeatInterval().toMillis();
+    long timeoutMillis =
+        Math.max(DATA_NODE_TIMEOUT_HEARTBEATS * heartbeatMillis, 2 * DATA_NODE_PING_MILLIS);
+    // A rebooted machine answers a ping with a reset. The timeout covers one that stays silent.
+    files.core().put("ipc.client.ping", "true");
+    files.core().put("ipc.ping.interval", Long.toString(DATA_NODE_PING_MILLIS));
+    files.core().put("ipc.client.connect.timeout", Long.toString(DATA_NODE_PING_MILLIS));
+    files.core().put("ipc.client.rpc-timeout.ms", Long.toString(timeoutMillis));
+    putAddresses(
+        files.hdfs(),
+        "dfs.namenode.servicerpc-address",
+        config,
+        NamespaceServerConfig::storagePort);
+    files.hdfs().put("dfs.heartbeat.interval", heartbeatMillis + "ms");
+    // Otherwise a power failure can shorten a finalized replica, whose length readers trust.
+    files.hdfs().put("dfs.datanode.synconclose", "true");
+    config
+        .security()
+        .findStorageKerberos()
+        .ifPresentOrElse(
+            kerberos -> putSecureDataNodeSettings(files, kerberos),
+            () -> files.core().put("hadoop.security.authentication", "simple"));
+    return files;
+  }
+
+  private static void putSecureDataNodeSettings(HadoopSiteFiles files, KerberosConfig kerberos) {
+    // A node cannot log in unless some rule maps its own principal.
+    String serviceAndRealm = kerberos.getDataNodePrincipal().replaceFirst("/.*@", "@");
+    files
+        .core()
+        .merge(
+            "hadoop.security.auth_to_local",
+            " RULE:[2:$1@$0](" + Pattern.quote(serviceAndRealm) + ")s/@.*//",
+            String::concat);
+    // Otherwise any Kerberos user could shorten a replica through a block recovery call.
+    files.core().put("hadoop.security.authorization", "true");
+    files
+        .core()
+        .put("hadoop.security.secret-manager.key-generator.algorithm", BlockTokens.MAC_ALGORITHM);
+    files.hdfs().put("dfs.datanode.keytab.file", kerberos.dataNodeKeytab().toString());
+    files.hdfs().put("dfs.block.access.token.enable", "true");
+    // Lets the node start without HTTPS. qjfs sends no client to its HTTP port, and the data port
+    // demands SASL regardless of this key.
+    files.hdfs().put("ignore.secure.ports.for.testing", "true");
+  }
+
+  private static HadoopSiteFiles createCommonFiles(ClusterConfig config) {
+    String nameservice = config.nameservice();
+    var files = new HadoopSiteFiles(new LinkedHashMap<>(), new LinkedHashMap<>());
+    files.core().put("fs.defaultFS", "hdfs://" + nameservice);
+    files
+        .core()
+        .put("hadoop.security.authentication", formatValue(config.security().authentication()));
+    files.hdfs().put("dfs.nameservices", nameservice);
+    files
+        .hdfs()
+        .put(
+            "dfs.ha.namenodes." + nameservice,
+            config.namespaceServers().stream()
+                .map(ServerConfig::id)
+                .collect(Collectors.joining(",")));
+    putAddresses(
+        files.hdfs(), "dfs.namenode.rpc-address", config, NamespaceServerConfig::clientPort);
+    files
+        .hdfs()
+        .put(
+            "dfs.client.failover.proxy.provider." + nameservice,
+            "org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider");
+    config
+        .security()
+        .kerberos()
+        .ifPresent(kerberos -> putKerberosSettings(files.core(), config, kerberos));
+    config
+        .security()
+        .findStorageKerberos()
+        .ifPresent(kerberos -> putDataTransferSettings(files.hdfs(), kerberos));
+    return files;
+  }
+
+  private static void putAddresses(
+      Map<String, String> properties,
+      String keyPrefix,
+      ClusterConfig config,
+      ToIntFunction<NamespaceServerConfig> port) {
+    for (NamespaceServerConfig server : config.namespaceServers()) {
+      properties.put(
+          String.join(".", keyPrefix, config.nameservice(), server.id()),
+          NetUtil.toSocketAddressString(server.host(), port.applyAsInt(server)));
+    }
+  }
+
+  private static void putKerberosSettings(
+      Map<String, String> properties, ClusterConfig config, KerberosConfig kerberos) {
+    properties.put("hadoop.rpc.protection", formatValue(kerberos.protection()));
+    properties.put("hadoop.security.auth_to_local", String.join(" ", kerberos.principalRules()));
+    properties.put("dfs.namenode.kerberos.principal", kerberos.principal());
+    // Lists the exact principals, so that clients need no reverse DNS lookup to expand _HOST.
+    properties.put(
+        "dfs.namenode.kerberos.principal.pattern",
+        config.namespaceServers().stream()
+            .map(kerberos::getPrincipal)
+            .collect(Collectors.joining(",", "{", "}")));
+  }
+
+  private static void putDataTransferSettings(
+      Map<String, String> properties, KerberosConfig kerberos) {
+    properties.put("dfs.datanode.kerberos.principal", kerberos.getDataNodePrincipal());
+    properties.put(
+        "dfs.datanode.kerberos.principal.pattern",
+        kerberos.getDataNodePrincipal().replace("/_HOST@", "/*@"));
+    properties.put("dfs.data.transfer.protection", formatValue(kerberos.protection()));
+    properties.put("dfs.encrypt.data.transfer", Boolean.toString(kerberos.encryptDataTransfer()));
+    // Encrypted transfers would otherwise use Triple DES.
+    properties.put("dfs.encrypt.data.transfer.cipher.suites", "AES/CTR/NoPadding");
+  }
+
+  private static String formatValue(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,5 @@
+/** Commands that write certificates and Hadoop configuration files. */
+@NullMarked
+package io.qjfs.cli.config;
+
+import org.jspecify.annotations.NullMarked;

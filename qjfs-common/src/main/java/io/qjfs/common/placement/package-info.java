@@ -1,5 +1,0 @@
-/** Assignment of threads to CPUs. */
-@NullMarked
-package io.qjfs.common.placement;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,5 @@
+/** The import-hdfs command. */
+@NullMarked
+package io.qjfs.hdfsimport.command;
+
+import org.jspecify.annotations.NullMarked;

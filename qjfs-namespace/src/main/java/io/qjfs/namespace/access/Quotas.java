@@ -1,0 +1,122 @@
+package io.qjfs.namespace.access;
+
+import io.qjfs.namespace.attribute.InodeExtension;
+import io.qjfs.namespace.attribute.Quota;
+import io.qjfs.namespace.call.CallContext;
+import io.qjfs.protocol.wire.ErrorType;
+import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.store.inode.Inode;
+import io.qjfs.store.inode.NamespaceView;
+import io.qjfs.store.inode.Summary;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that growth stays within the quota of each directory above an inode. */
+public final class Quotas {
+  private record Growth(long removedNames, long addedNames, long addedSpace) {}
+
+  private Quotas() {}
+
+  /** Checks growth at a resolved path. */
+  public static void checkGrowth(
+      CallContext context, PathLookup lookup, long nameDelta, long spaceDelta) throws RemoteError {
+    checkAncestors(context, lookup, 0, new Growth(0, nameDelta, spaceDelta));
+  }
+
+  /** Checks an overwrite, which fails if a name quota is already exceeded. */
+  public static void checkOverwrite(CallContext context, PathLookup lookup) throws RemoteError {
+    checkAncestors(context, lookup, 0, new Growth(1, 1, 0));
+  }
+
+  /** Checks a rename. It changes the usage only of directories below the common ancestor. */
+  public static void checkMove(
+      CallContext context,
+      PathLookup source,
+      Inode moved,
+      PathLookup destination,
+      @Nullable Inode replaced)
+      throws RemoteError {
+    if (!destination.hasQuota()) {
+      return;
+    }
+    int firstDepth = 1;
+    int sharedDepth = Math.min(source.getAncestorDepth(), destination.getAncestorDepth());
+    while (firstDepth <= sharedDepth
+        && source.getDirectory(firstDepth) == destination.getDirectory(firstDepth)) {
+      firstDepth++;
+    }
+    Summary usage = summarizeInode(context.getView(), moved);
+    long nameDelta = countNames(usage) - (replaced == null ? 0 : 1);
+    long spaceDelta = usage.spaceConsumed() - (replaced == null ? 0 : replaced.getSpaceConsumed());
+    checkAncestors(context, destination, firstDepth, new Growth(0, nameDelta, spaceDelta));
+  }
+
+  /** Checks growth of a file that was found by inode ID. */
+  public static void checkFileGrowth(
+      CallContext context, Inode file, Supplier<String> path, long spaceDelta) throws RemoteError {
+    NamespaceView view = context.getView();
+    for (int directory = view.findAncestorWithExtension(file.getParent());
+        directory != NamespaceView.NO_DIRECTORY;
+        directory = view.findAncestorWithExtension(view.getParent(directory))) {
+      checkDirectory(
+          context,
+          directory,
+          new Growth(0, 0, spaceDelta),
+          () -> "a directory above " + path.get());
+    }
+  }
+
+  private static void checkAncestors(
+      CallContext context, PathLookup lookup, int firstDepth, Growth growth) throws RemoteError {
+    if (!lookup.hasQuota()) {
+      return;
+    }
+    for (int depth = lookup.getAncestorDepth(); depth >= firstDepth; depth--) {
+      int prefixDepth = depth;
+      checkDirectory(
+          context,
+          lookup.getDirectory(depth),
+          growth,
+          () -> lookup.getPath().formatPrefix(prefixDepth));
+    }
+  }
+
+  private static void checkDirectory(
+      CallContext context, int directory, Growth growth, Supplier<String> name) throws RemoteError {
+    context.getView().readDirectory(directory, context.scratchInode);
+    byte[] extension = context.scratchInode.getExtension();
+    if (!InodeExtension.hasFlag(extension, InodeExtension.HAS_QUOTA)) {
+      return;
+    }
+    Quota quota = InodeExtension.decodeQuota(extension);
+    Summary usage = context.getView().getSummary(directory);
+    long nameCount = countNames(usage) - growth.removedNames();
+    if (exceedsLimit(quota.nameLimit(), nameCount, growth.addedNames())) {
+      throw new RemoteError(
+          ErrorType.NAME_QUOTA_EXCEEDED,
+          "The name quota of %s is exceeded: quota=%d, nameCount=%d"
+              .formatted(name.get(), quota.nameLimit(), nameCount + growth.addedNames()));
+    }
+    if (exceedsLimit(quota.spaceLimit(), usage.spaceConsumed(), growth.addedSpace())) {
+      throw new RemoteError(
+          ErrorType.SPACE_QUOTA_EXCEEDED,
+          "The space quota of %s is exceeded: quota=%d, spaceConsumed=%d"
+              .formatted(
+                  name.get(), quota.spaceLimit(), usage.spaceConsumed() + growth.addedSpace()));
+    }
+  }
+
+  private static boolean exceedsLimit(long limit, long usage, long delta) {
+    return limit != Quota.UNLIMITED && delta > 0 && usage > limit - delta;
+  }
+
+  public static Summary summarizeInode(NamespaceView view, Inode inode) {
+    return inode.isDirectory()
+        ? view.getSummary(inode.getDirectory())
+        : new Summary(1, 0, inode.getLength(), inode.getSpaceConsumed());
+  }
+
+  public static long countNames(Summary summary) {
+    return summary.fileCount() + summary.directoryCount();
+  }
+}

@@ -1,0 +1,237 @@
+package io.qjfs.namespace.file;
+
+import static io.qjfs.protocol.wire.ProtoMessages.parseMessage;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.qjfs.blocks.BlockService;
+import io.qjfs.blocks.node.NodeKeys;
+import io.qjfs.blocks.node.StoredAddresses;
+import io.qjfs.namespace.call.CallContext;
+import io.qjfs.namespace.call.Change;
+import io.qjfs.namespace.call.MethodTable;
+import io.qjfs.namespace.call.SafeMode;
+import io.qjfs.namespace.request.Limits;
+import io.qjfs.namespace.request.NotReadyException;
+import io.qjfs.namespace.request.Outcomes;
+import io.qjfs.namespace.storage.NodeAddresses;
+import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.wire.ErrorType;
+import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.store.edit.EditBuilder;
+import io.qjfs.store.inode.BlockConstruction;
+import io.qjfs.store.inode.Inode;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AbandonBlockRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.FsyncRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetAdditionalDatanodeRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetAdditionalDatanodeResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.UpdateBlockForPipelineRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.UpdateBlockForPipelineResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.UpdatePipelineRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
+
+/** The methods with which a writer flushes its last block or repairs that block's pipeline. */
+public final class WritePipelineMethods {
+  /** Above the largest planned cluster, since a client may exclude every node. */
+  private static final int MAX_NODE_COUNT = 16_384;
+
+  private final BlockService blocks;
+
+  public WritePipelineMethods(BlockService blocks) {
+    this.blocks = blocks;
+  }
+
+  public void registerMethods(MethodTable methods) {
+    methods.registerChange("fsync", WritePipelineMethods::parseFsync);
+    methods.registerChange("abandonBlock", WritePipelineMethods::parseAbandonBlock);
+    methods.registerRead("getAdditionalDatanode", this::getAdditionalDatanode);
+    methods.registerChange("updateBlockForPipeline", this::parseUpdateBlockForPipeline);
+    methods.registerChange("updatePipeline", this::parseUpdatePipeline);
+  }
+
+  static long[] computeNodeKeys(List<DatanodeInfoProto> nodes) throws RemoteError {
+    Limits.checkRange("nodeCount", nodes.size(), 0, MAX_NODE_COUNT);
+    return computeDistinctKeys(nodes.stream().map(DatanodeInfoProto::getId));
+  }
+
+  static long[] computeTargetKeys(List<DatanodeIDProto> targets) throws RemoteError {
+    Limits.checkRange("targetCount", targets.size(), 0, Limits.MAX_REPLICATION);
+    return computeDistinctKeys(targets.stream());
+  }
+
+  private static long[] computeDistinctKeys(Stream<DatanodeIDProto> nodes) {
+    return nodes
+        .mapToLong(node -> NodeKeys.computeKey(node.getDatanodeUuid()))
+        .distinct()
+        .toArray();
+  }
+
+  private static Change parseFsync(Caller caller, byte[] bytes) throws RemoteError {
+    var request = parseMessage(FsyncRequestProto.parser(), bytes);
+    return new LeasedFileChange(
+        new LeasedFile(
+            caller,
+            bytes,
+            FsyncRequestProto.SRC_FIELD_NUMBER,
+            request.getFileId(),
+            request.getClientBytes().toByteArray())) {
+      @Override
+      public byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit)
+          throws RemoteError {
+        Inode file = leasedFile.getFile(context);
+        int index = file.getBlockCount() - 1;
+        long length = request.getLastBlockLength();
+        BlockConstruction construction = file.getConstruction();
+        // Concurrent flushes of one stream can arrive out of order, so the length only grows.
+        if (construction != null && length > file.getBlockLength(index)) {
+          LeasedFile.checkLastBlockLength(file, length);
+          edit.updateLastBlock(
+              file.getId(),
+              file.getBlockGenerationStamp(index),
+              length,
+              construction.withUnwritten(false));
+        }
+        return Outcomes.EMPTY;
+      }
+    };
+  }
+
+  private static Change parseAbandonBlock(Caller caller, byte[] bytes) throws RemoteError {
+    var request = parseMessage(AbandonBlockRequestProto.parser(), bytes);
+    return new LeasedFileChange(
+        new LeasedFile(
+            caller,
+            bytes,
+            AbandonBlockRequestProto.SRC_FIELD_NUMBER,
+            request.getFileId(),
+            request.getHolderBytes().toByteArray())) {
+      @Override
+      public byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit)
+          throws RemoteError {
+        Inode file = leasedFile.getFile(context);
+        if (file.getConstruction() != null
+            && file.getBlockId(file.getBlockCount() - 1) == request.getB().getBlockId()) {
+          long length = file.getBlockLength(file.getBlockCount() - 1);
+          if (length > 0) {
+            throw new RemoteError(
+                ErrorType.IO,
+                "Cannot abandon a block with synced bytes: length=%d, file=%s"
+                    .formatted(length, leasedFile));
+          }
+          edit.truncateBlocks(file.getId(), file.getBlockCount() - 1);
+        }
+        return Outcomes.EMPTY;
+      }
+    };
+  }
+
+  private void getAdditionalDatanode(
+      CallContext context, Caller caller, byte[] bytes, ByteBuf reply) throws RemoteError {
+    var request = parseMessage(GetAdditionalDatanodeRequestProto.parser(), bytes);
+    SafeMode.checkDisabled(context.getView());
+    Limits.checkRange(
+        "numAdditionalNodes", request.getNumAdditionalNodes(), 0, Limits.MAX_REPLICATION);
+    Inode file =
+        new LeasedFile(
+                caller,
+                bytes,
+                GetAdditionalDatanodeRequestProto.SRC_FIELD_NUMBER,
+                request.getFileId(),
+                request.getClientNameBytes().toByteArray())
+            .getFile(context);
+    ClientBlock block = ClientBlock.fromMessage(request.getBlk());
+    block.checkPool(blocks);
+    if (file.getConstruction() == null
+        || file.getBlockId(file.getBlockCount() - 1) != block.blockId()) {
+      throw new RemoteError(
+          ErrorType.IO, block + " is not the incomplete block of the leased file");
+    }
+    long[] nodeKeys =
+        blocks.chooseTargets(
+            request.getNumAdditionalNodes(),
+            file.getAttributes().getBlockSize(),
+            caller.remoteAddress(),
+            computeNodeKeys(request.getExcludesList()),
+            computeNodeKeys(request.getExistingsList()));
+
+    blocks.writeLocatedBlock(
+        reply,
+        GetAdditionalDatanodeResponseProto.BLOCK_FIELD_NUMBER,
+        block.blockId(),
+        block.generationStamp(),
+        block.length(),
+        -1,
+        nodeKeys,
+        StoredAddresses.NONE);
+  }
+
+  private Change parseUpdateBlockForPipeline(Caller caller, byte[] bytes) throws RemoteError {
+    var request = parseMessage(UpdateBlockForPipelineRequestProto.parser(), bytes);
+    return new LastBlockChange(blocks, request.getBlock()) {
+      @Override
+      byte[] planBlockEdit(CallContext context, Inode file, long timeMillis, EditBuilder edit)
+          throws RemoteError {
+        checkWriter(file, caller, request.getClientNameBytes());
+        long generationStamp = context.getView().getLastGenerationStamp() + 1;
+        edit.raiseCounters(0, 0, generationStamp);
+        ByteBuf response = Unpooled.buffer();
+        blocks.writeLocatedBlock(
+            response,
+            UpdateBlockForPipelineResponseProto.BLOCK_FIELD_NUMBER,
+            block.blockId(),
+            generationStamp,
+            block.length(),
+            -1,
+            new long[0],
+            StoredAddresses.NONE);
+        return ByteBufUtil.getBytes(response);
+      }
+    };
+  }
+
+  private Change parseUpdatePipeline(Caller caller, byte[] bytes) throws RemoteError {
+    var request = parseMessage(UpdatePipelineRequestProto.parser(), bytes);
+    ClientBlock newBlock = ClientBlock.fromMessage(request.getNewBlock());
+    long[] targetKeys = computeTargetKeys(request.getNewNodesList());
+    Limits.checkRange("targetCount", targetKeys.length, 1, Limits.MAX_REPLICATION);
+    // The change must not retain the request's repeated fields.
+    var clientName = request.getClientNameBytes();
+    return new LastBlockChange(blocks, request.getOldBlock()) {
+      @Override
+      public void prepare(CallContext context) throws NotReadyException {
+        // After a restart, storage nodes are still registering.
+        context.waitUntil(
+            blocks.hasInitialReports() || Arrays.stream(targetKeys).allMatch(blocks::isNodeLive));
+      }
+
+      @Override
+      byte[] planBlockEdit(CallContext context, Inode file, long timeMillis, EditBuilder edit)
+          throws RemoteError {
+        checkWriter(file, caller, clientName);
+        Limits.checkRange(
+            "generationStamp",
+            newBlock.generationStamp(),
+            file.getBlockGenerationStamp(file.getBlockCount() - 1) + 1,
+            context.getView().getLastGenerationStamp());
+        LeasedFile.checkLastBlockLength(file, newBlock.length());
+        for (int index = 0; index < targetKeys.length; index++) {
+          if (!NodeAddresses.isKnownNode(blocks, context.getView(), file, targetKeys[index])) {
+            throw new RemoteError(
+                ErrorType.IO, "The storage node newNodes[" + index + "] has not registered");
+          }
+        }
+        edit.updateLastBlock(
+            file.getId(),
+            newBlock.generationStamp(),
+            Math.max(newBlock.length(), file.getBlockLength(file.getBlockCount() - 1)),
+            BlockConstruction.ofTargets(targetKeys));
+        return Outcomes.EMPTY;
+      }
+    };
+  }
+}

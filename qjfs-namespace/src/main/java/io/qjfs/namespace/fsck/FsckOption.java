@@ -1,0 +1,18 @@
+package io.qjfs.namespace.fsck;
+
+import java.util.Locale;
+
+/** The supported options of {@code hdfs fsck}. */
+public enum FsckOption {
+  FILES,
+  BLOCKS,
+  LOCATIONS,
+  RACKS,
+  OPEN_FOR_WRITE,
+  LIST_CORRUPT_FILE_BLOCKS;
+
+  /** Returns the name of the query parameter that Hadoop's client sends. */
+  public String getParameterName() {
+    return name().replace("_", "").toLowerCase(Locale.ROOT);
+  }
+}

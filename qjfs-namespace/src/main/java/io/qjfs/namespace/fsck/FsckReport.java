@@ -1,0 +1,246 @@
+package io.qjfs.namespace.fsck;
+
+import io.qjfs.blocks.health.BlockHealth;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto.AdminState;
+
+/** The totals and the text of a {@link FileSystemCheck}, with the labels that scripts parse. */
+final class FsckReport {
+  private static final int MAX_BUFFERED_CHARACTERS = 1 << 17;
+  private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
+
+  /** Hadoop's client ends the list of corrupt blocks at a line that ends like this. */
+  private static final Pattern END_MARKER = Pattern.compile("(CORRUPT files|does not exist)$");
+
+  private final Set<FsckOption> options;
+  private final boolean listsLostBlocks;
+  private final boolean listsFiles;
+  private final StringBuilder text = new StringBuilder();
+
+  /** The lines of the current file's blocks, which follow its status. */
+  private final StringBuilder blockLines = new StringBuilder();
+
+  private boolean isFileHealthy;
+  private long fileLostCount;
+  private long fileLostBytes;
+  private long directoryCount;
+  private long fileCount;
+  private long skippedFileCount;
+  private long totalBytes;
+  private long blockCount;
+  private long underReplicatedCount;
+  private long overReplicatedCount;
+  private long misreplicatedCount;
+  private long missingCount;
+  private long corruptCount;
+  private long corruptFileCount;
+
+  FsckReport(Set<FsckOption> options) {
+    this.options = options;
+    listsLostBlocks = options.contains(FsckOption.LIST_CORRUPT_FILE_BLOCKS);
+    listsFiles = options.contains(FsckOption.FILES) && !listsLostBlocks;
+  }
+
+  static boolean isLost(BlockHealth health) {
+    return health.isComplete() && health.holders().isEmpty();
+  }
+
+  /** Escapes control characters, so that a name cannot forge a line. */
+  static String escapeText(String value) {
+    return CONTROL_CHARACTER
+        .matcher(value)
+        .replaceAll(match -> "\\\\x%02x".formatted((int) match.group().charAt(0)));
+  }
+
+  boolean listsHealthyBlocks() {
+    return listsFiles && options.contains(FsckOption.BLOCKS);
+  }
+
+  boolean listsOnlyLostBlocks() {
+    return listsLostBlocks;
+  }
+
+  void countHealthyBlock() {
+    blockCount++;
+  }
+
+  boolean isBufferFull() {
+    return Math.max(text.length(), blockLines.length()) >= MAX_BUFFERED_CHARACTERS;
+  }
+
+  /** Block lines that exceed the limit precede their file's status. */
+  String takeText() {
+    if (blockLines.length() >= MAX_BUFFERED_CHARACTERS) {
+      text.append('\n').append(blockLines);
+      blockLines.setLength(0);
+    }
+    String result = text.toString();
+    text.setLength(0);
+    return result;
+  }
+
+  /** Returns whether the entry is a file to check. */
+  boolean beginEntry(FsckEntry entry) {
+    if (entry.isDirectory()) {
+      directoryCount++;
+      if (listsFiles) {
+        text.append(formatPath(entry)).append(" <dir>\n");
+      }
+      return false;
+    }
+    if (entry.isOpen() && !options.contains(FsckOption.OPEN_FOR_WRITE) && !listsLostBlocks) {
+      skippedFileCount++;
+      return false;
+    }
+    fileCount++;
+    totalBytes += entry.length();
+    isFileHealthy = true;
+    fileLostCount = 0;
+    fileLostBytes = 0;
+    if (hasHeading(entry)) {
+      text.append(
+          "%s %d bytes, replicated: replication=%d, %d block(s)%s: "
+              .formatted(
+                  formatPath(entry),
+                  entry.length(),
+                  entry.replication(),
+                  entry.blocks().size(),
+                  entry.isOpen() ? ", OPENFORWRITE" : ""));
+    }
+    return true;
+  }
+
+  private boolean hasHeading(FsckEntry file) {
+    return listsFiles || (file.isOpen() && !listsLostBlocks);
+  }
+
+  void addBlock(FsckEntry file, int index, String poolId, BlockHealth health) {
+    FsckEntry.Block block = file.blocks().get(index);
+    int liveCount = health.countHolders(AdminState.NORMAL);
+    blockCount++;
+    if (isLost(health)) {
+      addLostBlock(file, block, poolId, health);
+    } else if (health.isComplete() && !listsLostBlocks) {
+      checkReplication(file, block, poolId, health);
+    }
+    if (listsHealthyBlocks()) {
+      blockLines
+          .append("%d. %s len=%d ".formatted(index, formatBlock(poolId, block), block.length()))
+          .append(isLost(health) ? "MISSING!" : "Live_repl=" + liveCount);
+      if (!isLost(health)
+          && (options.contains(FsckOption.LOCATIONS) || options.contains(FsckOption.RACKS))) {
+        blockLines.append("  ").append(health.holders().stream().map(this::formatNode).toList());
+      }
+      blockLines.append('\n');
+    }
+  }
+
+  private void addLostBlock(
+      FsckEntry file, FsckEntry.Block block, String poolId, BlockHealth health) {
+    fileLostCount++;
+    fileLostBytes += block.length();
+    if (listsLostBlocks) {
+      text.append("blk_")
+          .append(block.id())
+          .append('\t')
+          .append(END_MARKER.matcher(formatPath(file)).replaceFirst("$1 "))
+          .append('\n');
+    } else if (health.invalidCount() > 0) {
+      corruptCount++;
+      addProblem(file, "CORRUPT blockpool %s block blk_%d".formatted(poolId, block.id()));
+    } else {
+      missingCount++;
+    }
+  }
+
+  private void checkReplication(
+      FsckEntry file, FsckEntry.Block block, String poolId, BlockHealth health) {
+    int liveCount = health.countHolders(AdminState.NORMAL);
+    overReplicatedCount += liveCount > file.replication() ? 1 : 0;
+    if (liveCount + health.countHolders(AdminState.ENTERING_MAINTENANCE, AdminState.IN_MAINTENANCE)
+        < file.replication()) {
+      underReplicatedCount++;
+      addProblem(
+          file,
+          "Under replicated %s. Target Replicas is %d but found %d live replica(s)."
+              .formatted(formatBlock(poolId, block), file.replication(), liveCount));
+    } else if (health.needsSecondRack()) {
+      misreplicatedCount++;
+      addProblem(
+          file,
+          "Replica placement policy is violated for %s. Its replicas share one rack."
+              .formatted(formatBlock(poolId, block)));
+    }
+  }
+
+  private void addProblem(FsckEntry file, String problem) {
+    if (isFileHealthy) {
+      text.append('\n');
+    }
+    isFileHealthy = false;
+    text.append(formatPath(file)).append(": ").append(problem).append('\n');
+  }
+
+  void finishFile(FsckEntry file) {
+    corruptFileCount += fileLostCount > 0 ? 1 : 0;
+    if (fileLostCount > 0 && !listsLostBlocks) {
+      addProblem(
+          file, "MISSING %d blocks of total size %d B.".formatted(fileLostCount, fileLostBytes));
+    }
+    if (isFileHealthy && hasHeading(file)) {
+      text.append(" OK\n");
+    }
+    if (!blockLines.isEmpty()) {
+      text.append(blockLines).append('\n');
+      blockLines.setLength(0);
+    }
+  }
+
+  /** Hadoop's client derives its exit code from the last line. */
+  void addSummary(String path, int liveNodeCount) {
+    String status = corruptFileCount == 0 ? "HEALTHY" : "CORRUPT";
+    if (!listsLostBlocks) {
+      text.append("\nStatus: ").append(status).append('\n');
+      addTotal("Number of data-nodes", liveNodeCount);
+      addTotal("Total dirs", directoryCount);
+      addTotal("Total size", totalBytes + " B");
+      addTotal("Total files", fileCount);
+      addTotal("Open files (not validated)", skippedFileCount);
+      addTotal("Total blocks (validated)", blockCount);
+      addTotal("Over-replicated blocks", overReplicatedCount);
+      addTotal("Under-replicated blocks", underReplicatedCount);
+      addTotal("Mis-replicated blocks", misreplicatedCount);
+      addTotal("Missing blocks", missingCount);
+      addTotal("Corrupt blocks", corruptCount);
+      addTotal("Corrupt files", corruptFileCount);
+    }
+    text.append("\nThe filesystem under path '")
+        .append(escapeText(path))
+        .append(listsLostBlocks ? "' has no more CORRUPT files" : "' is " + status)
+        .append('\n');
+  }
+
+  private void addTotal(String label, Object value) {
+    text.append(' ').append(label).append(":\t").append(value).append('\n');
+  }
+
+  private static String formatPath(FsckEntry entry) {
+    return escapeText(entry.path().get());
+  }
+
+  private static String formatBlock(String poolId, FsckEntry.Block block) {
+    return poolId + ":blk_" + block.id() + "_" + block.generationStamp();
+  }
+
+  /** The storage ID is empty, because the index does not record a replica's disk. */
+  private String formatNode(DatanodeInfoProto node) {
+    String address = node.getId().getIpAddr() + ":" + node.getId().getXferPort();
+    return escapeText(
+            options.contains(FsckOption.RACKS)
+                ? node.getLocation() + "/" + address
+                : "DatanodeInfoWithStorage[" + address + ",,DISK]")
+        + (node.getAdminState() == AdminState.NORMAL ? "" : " (" + node.getAdminState() + ")");
+  }
+}

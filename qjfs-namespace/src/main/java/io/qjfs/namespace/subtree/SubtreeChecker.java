@@ -1,0 +1,85 @@
+package io.qjfs.namespace.subtree;
+
+import io.qjfs.namespace.access.PathLookup;
+import io.qjfs.namespace.access.Quotas;
+import io.qjfs.namespace.call.AccessChangeLog;
+import io.qjfs.namespace.call.BackgroundTask;
+import io.qjfs.namespace.call.CallContext;
+import io.qjfs.namespace.request.NotReadyException;
+import io.qjfs.namespace.subtree.SubtreeAccessCheck.Purpose;
+import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.store.inode.Inode;
+import io.qjfs.store.inode.NamespaceView;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the access to a whole subtree without a long traversal on the sequencer. The event loop
+ * checks a large subtree beforehand, and the sequencer checks what has changed since. See
+ * journal/subtree-permissions.md.
+ */
+public final class SubtreeChecker {
+  private static final int SEQUENCER_WORK_LIMIT = 4 * SuspendedWalks.WORK_PER_SLICE;
+
+  /**
+   * For a smaller subtree, a traversal costs the sequencer no more than reading the log of changes.
+   */
+  private static final int MIN_PREPARED_INODE_COUNT = 256;
+
+  private record Subject(Caller caller, long rootInodeId, Purpose purpose) {}
+
+  private final AccessChangeLog accessChanges;
+  private final SuspendedWalks<Subject, SubtreeAccessCheck> suspendedChecks;
+
+  public SubtreeChecker(AccessChangeLog accessChanges, LongSupplier clockMillis) {
+    this.accessChanges = accessChanges;
+    suspendedChecks = new SuspendedWalks<>(clockMillis);
+  }
+
+  public BackgroundTask getExpiryTask() {
+    return suspendedChecks;
+  }
+
+  /** Runs one slice on an event loop. Returns the check once it has granted or denied access. */
+  public SubtreeAccessCheck finishCheck(
+      CallContext context, PathLookup lookup, Inode root, Purpose purpose)
+      throws NotReadyException {
+    return suspendedChecks.finishWalk(
+        context,
+        lookup.getCaller().user(),
+        Quotas.countNames(context.getView().getSummary(root.getDirectory())),
+        new Subject(lookup.getCaller(), root.getId(), purpose),
+        new SubtreeAccessCheck(accessChanges, lookup, root, purpose),
+        (check, workLimit) -> check.checkCommittedView(context, workLimit));
+  }
+
+  /** Returns the argument for {@link #checkRemoval}. */
+  public @Nullable SubtreeAccessCheck prepareRemoval(
+      CallContext context, PathLookup lookup, @Nullable Inode root) throws NotReadyException {
+    NamespaceView view = context.getView();
+    if (root == null
+        || !SubtreeAccessCheck.isRequired(view, lookup, root)
+        || Quotas.countNames(view.getSummary(root.getDirectory())) < MIN_PREPARED_INODE_COUNT) {
+      return null;
+    }
+    return finishCheck(context, lookup, root, Purpose.REMOVAL);
+  }
+
+  public void checkRemoval(
+      CallContext context,
+      PathLookup lookup,
+      Inode root,
+      @Nullable SubtreeAccessCheck preparedCheck)
+      throws RemoteError {
+    if (!SubtreeAccessCheck.isRequired(context.getView(), lookup, root)
+        || (preparedCheck != null
+            && preparedCheck.hasRoot(root)
+            && preparedCheck.checkLatestView(context, SEQUENCER_WORK_LIMIT))
+        || new SubtreeAccessCheck(accessChanges, lookup, root, Purpose.REMOVAL)
+            .checkLatestView(context, SEQUENCER_WORK_LIMIT)) {
+      return;
+    }
+    throw SubtreeAccessCheck.createUnfinishedError(lookup.getPath());
+  }
+}

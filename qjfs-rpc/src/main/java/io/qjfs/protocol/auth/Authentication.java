@@ -1,0 +1,149 @@
+package io.qjfs.protocol.auth;
+
+import static java.util.Objects.requireNonNull;
+
+import io.qjfs.protocol.wire.ErrorType;
+import io.qjfs.protocol.wire.RemoteError;
+import java.net.InetAddress;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The immutable policy that decides who may connect to an {@code RpcServer}, and as whom. */
+public final class Authentication {
+  private final GroupResolver groupResolver;
+  private final Predicate<InetAddress> trustedNetworks;
+  private final @Nullable SaslAcceptor saslAcceptor;
+  private final Map<String, ImpersonationRule> impersonationRules;
+  private final @Nullable Predicate<String> servicePrincipals;
+
+  /**
+   * Creates a policy.
+   *
+   * @param trustedNetworks the addresses that may use simple authentication
+   * @param saslAcceptor enables Kerberos and delegation tokens, from any address
+   * @param impersonationRules by the short name of the real user
+   */
+  public Authentication(
+      GroupResolver groupResolver,
+      Predicate<InetAddress> trustedNetworks,
+      @Nullable SaslAcceptor saslAcceptor,
+      Map<String, ImpersonationRule> impersonationRules) {
+    this(groupResolver, trustedNetworks, saslAcceptor, impersonationRules, null);
+  }
+
+  private Authentication(
+      GroupResolver groupResolver,
+      Predicate<InetAddress> trustedNetworks,
+      @Nullable SaslAcceptor saslAcceptor,
+      Map<String, ImpersonationRule> impersonationRules,
+      @Nullable Predicate<String> servicePrincipals) {
+    this.servicePrincipals = servicePrincipals;
+    this.groupResolver = groupResolver;
+    this.trustedNetworks = trustedNetworks;
+    this.saslAcceptor = saslAcceptor;
+    this.impersonationRules = Map.copyOf(impersonationRules);
+  }
+
+  /** Accepts simple authentication from loopback addresses only, without impersonation. */
+  public static Authentication createSimple(GroupResolver groupResolver) {
+    return createSimple(groupResolver, InetAddress::isLoopbackAddress);
+  }
+
+  /** Accepts simple authentication from {@code trustedNetworks}, without impersonation. */
+  public static Authentication createSimple(
+      GroupResolver groupResolver, Predicate<InetAddress> trustedNetworks) {
+    return new Authentication(groupResolver, trustedNetworks, null, Map.of());
+  }
+
+  /**
+   * Accepts only Kerberos tickets of {@code servicePrincipals}. A caller's user is its complete
+   * principal, and it has no groups.
+   */
+  public static Authentication createForServices(
+      GroupResolver groupResolver, SaslAcceptor saslAcceptor, Predicate<String> servicePrincipals) {
+    return new Authentication(groupResolver, _ -> false, saslAcceptor, Map.of(), servicePrincipals);
+  }
+
+  public boolean isForServices() {
+    return servicePrincipals != null;
+  }
+
+  /** {@code principal} is null if the client has not used Kerberos. */
+  public Caller authorizeService(@Nullable String principal, InetAddress address)
+      throws RemoteError {
+    if (principal == null || !requireNonNull(servicePrincipals).test(principal)) {
+      throw new RemoteError(
+          ErrorType.ACCESS_CONTROL,
+          "This port accepts only security.kerberos.data-node-principal, not "
+              + (principal == null ? "a delegation token" : "principal=" + principal));
+    }
+    return new Caller(principal, Set.of(), address, AuthenticationMethod.KERBEROS, null);
+  }
+
+  public GroupResolver getGroupResolver() {
+    return groupResolver;
+  }
+
+  public @Nullable SaslAcceptor getSaslAcceptor() {
+    return saslAcceptor;
+  }
+
+  public boolean isSimpleAllowed(InetAddress address) {
+    return trustedNetworks.test(address);
+  }
+
+  /** A Kerberos client that falls back to simple authentication states its full principal. */
+  public UserNames resolveSimpleNames(UserNames statedNames) throws RemoteError {
+    return statedNames.toShortNames(
+        saslAcceptor == null ? PrincipalMapper.FIRST_COMPONENT : saslAcceptor.getPrincipalMapper());
+  }
+
+  /** Applies the rules of simple authentication to a user name that an HTTP request states. */
+  public CompletableFuture<Caller> authenticateStatedUser(String statedUser, InetAddress address)
+      throws RemoteError {
+    if (!isSimpleAllowed(address)) {
+      throw new RemoteError(
+          ErrorType.ACCESS_CONTROL,
+          "Simple authentication is not accepted from address=" + address.getHostAddress());
+    }
+    String user = resolveSimpleNames(new UserNames(statedUser, null)).user();
+    UserNames.checkUserName(user);
+    return groupResolver
+        .resolveGroups(user)
+        .thenApply(groups -> new Caller(user, groups, address, AuthenticationMethod.SIMPLE, null));
+  }
+
+  public void authorizeImpersonation(Caller caller) throws RemoteError {
+    if (caller.realUser() == null) {
+      return;
+    }
+    ImpersonationRule rule = impersonationRules.get(caller.realUser());
+    if (rule == null || !rule.permitsCaller(caller)) {
+      throw new RemoteError(
+          "org.apache.hadoop.security.authorize.AuthorizationException",
+          "User %s may not impersonate user=%s from address=%s"
+              .formatted(
+                  caller.realUser(), caller.user(), caller.remoteAddress().getHostAddress()));
+    }
+  }
+
+  /** Returns {@code caller} itself unless the user's cached groups have changed. */
+  public Caller refreshGroups(Caller caller) {
+    if (isForServices()) {
+      return caller;
+    }
+    Set<String> groups = groupResolver.getCachedGroups(caller.user(), caller.groups());
+    if (groups.equals(caller.groups())) {
+      return caller;
+    }
+    return new Caller(
+        caller.user(),
+        groups,
+        caller.remoteAddress(),
+        caller.authenticationMethod(),
+        caller.realUser());
+  }
+}

@@ -1,0 +1,161 @@
+package io.qjfs.protocol.server;
+
+import io.netty.buffer.ByteBuf;
+import io.qjfs.protocol.RpcCall;
+import io.qjfs.protocol.RpcConnection;
+import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.server.RequestDecoder.MethodHeader;
+import io.qjfs.protocol.wire.PooledRequest;
+import io.qjfs.protocol.wire.RemoteError;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A call received by {@link RpcServer}. */
+final class ServerCall implements RpcCall {
+  private final ServerConnection connection;
+  private final MethodHeader header;
+  private final int callId;
+  private final long clientIdHigh;
+  private final long clientIdLow;
+  private final int retryCount;
+  private final boolean hasStateId;
+  private final Caller caller;
+  private final byte[] request;
+
+  /** Replaces {@code request} if not null. */
+  private final @Nullable PooledRequest pooledRequest;
+
+  private @Nullable PaddedReply paddedReply;
+  private boolean completed;
+
+  ServerCall(
+      ServerConnection connection,
+      MethodHeader header,
+      int callId,
+      long clientIdHigh,
+      long clientIdLow,
+      int retryCount,
+      boolean hasStateId,
+      Caller caller,
+      byte[] request,
+      @Nullable PooledRequest pooledRequest) {
+    this.connection = connection;
+    this.header = header;
+    this.callId = callId;
+    this.clientIdHigh = clientIdHigh;
+    this.clientIdLow = clientIdLow;
+    this.retryCount = retryCount;
+    this.hasStateId = hasStateId;
+    this.caller = caller;
+    this.request = request;
+    this.pooledRequest = pooledRequest;
+  }
+
+  @Override
+  public String getProtocol() {
+    return header.protocol();
+  }
+
+  @Override
+  public String getMethod() {
+    return header.method();
+  }
+
+  @Override
+  public int getCallId() {
+    return callId;
+  }
+
+  @Override
+  public long getClientIdHigh() {
+    return clientIdHigh;
+  }
+
+  @Override
+  public long getClientIdLow() {
+    return clientIdLow;
+  }
+
+  @Override
+  public int getRetryCount() {
+    return retryCount;
+  }
+
+  @Override
+  public boolean permitsStandbyRead() {
+    return hasStateId;
+  }
+
+  @Override
+  public Caller getCaller() {
+    return caller;
+  }
+
+  @Override
+  public byte[] getRequest() {
+    return pooledRequest == null ? request : pooledRequest.getCopy();
+  }
+
+  @Override
+  public ByteBuffer borrowRequest() {
+    return pooledRequest == null ? ByteBuffer.wrap(request) : pooledRequest.borrowMessage();
+  }
+
+  int getRequestLength() {
+    return pooledRequest == null ? request.length : pooledRequest.getLength();
+  }
+
+  @Override
+  public RpcConnection getConnection() {
+    return connection;
+  }
+
+  @Override
+  public ByteBuf beginReply() {
+    return connection.getEncoder().beginBody();
+  }
+
+  @Override
+  public void sendReply() {
+    markCompleted();
+    ByteBuf remainder = stopPadding();
+    connection.completeCall(
+        getRequestLength(),
+        remainder != null ? remainder : connection.getEncoder().encodeSuccess(callId));
+  }
+
+  @Override
+  public void sendError(RemoteError error) {
+    markCompleted();
+    if (stopPadding() == null) {
+      connection.completeCall(
+          getRequestLength(), connection.getEncoder().encodeError(callId, error));
+    } else if (connection.isOpen()) {
+      connection.abortReply(error);
+    }
+  }
+
+  @Override
+  public void keepAliveUntilReply(byte[] response) {
+    paddedReply = connection.startPadding(callId, response);
+  }
+
+  private @Nullable ByteBuf stopPadding() {
+    return paddedReply == null ? null : paddedReply.stopPadding();
+  }
+
+  private void markCompleted() {
+    if (completed) {
+      throw new IllegalStateException("Call completed twice: " + this);
+    }
+    completed = true;
+    if (pooledRequest != null) {
+      pooledRequest.releaseArray();
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "method=" + header.method() + ", callId=" + callId + ", " + connection;
+  }
+}

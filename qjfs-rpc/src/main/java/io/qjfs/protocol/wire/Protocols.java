@@ -1,0 +1,11 @@
+package io.qjfs.protocol.wire;
+
+/** Protocol names as they appear in Hadoop RPC method headers. */
+public final class Protocols {
+  public static final String CLIENT = "org.apache.hadoop.hdfs.protocol.ClientProtocol";
+  public static final String DATANODE = "org.apache.hadoop.hdfs.server.protocol.DatanodeProtocol";
+  public static final String NAMENODE = "org.apache.hadoop.hdfs.server.protocol.NamenodeProtocol";
+  public static final String HA_SERVICE = "org.apache.hadoop.ha.HAServiceProtocol";
+
+  private Protocols() {}
+}

@@ -1,0 +1,106 @@
+package io.qjfs.server.admin;
+
+import io.qjfs.blocks.BlockManager;
+import io.qjfs.blocks.BlockService;
+import io.qjfs.blocks.recovery.BlockRecoveries;
+import io.qjfs.common.ThreadScheduling;
+import io.qjfs.common.admin.AdminException;
+import io.qjfs.common.config.StorageConfig;
+import io.qjfs.namespace.ClientMethods;
+import io.qjfs.namespace.call.ReadMethod;
+import io.qjfs.namespace.fsck.FileSystemCheck;
+import io.qjfs.namespace.lease.BlockedRecovery;
+import io.qjfs.namespace.request.ChangeDescription;
+import io.qjfs.namespace.storage.RosterUpdater;
+import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.wire.ErrorType;
+import io.qjfs.protocol.wire.Protocols;
+import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.server.audit.AuditLog;
+import io.qjfs.server.status.AdminApi;
+import io.qjfs.store.NamespaceStore;
+import io.qjfs.store.inode.NamespaceView;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Runs {@code fsck}, {@code listOpenFiles}, {@code refreshNodes} and {@code force-recovery}. */
+public final class StorageAdministration implements AutoCloseable {
+  private final NamespaceStore store;
+  private final BlockService blocks;
+  private final AdminReader reader;
+  private final RosterUpdater rosterUpdater;
+
+  /** Separate from {@link #reader}, because name resolution may block for long. */
+  private final ExecutorService fileThread =
+      Executors.newSingleThreadExecutor(ThreadScheduling.newAuxiliaryFactory("exclude-file"));
+
+  /** Must precede the start of the pipeline. */
+  public StorageAdministration(
+      NamespaceStore store,
+      ClientMethods methods,
+      BlockManager blocks,
+      StorageConfig config,
+      AuditLog auditLog) {
+    this.blocks = blocks;
+    this.store = store;
+    reader = new AdminReader(store.newReader(), methods.newContext());
+    rosterUpdater = new RosterUpdater(blocks.getNodeAdministration(), InstantSource.system());
+    rosterUpdater.applyRoster(store.getLatestView());
+    methods.addBackgroundTask(rosterUpdater);
+    rosterUpdater.registerRefresh(
+        methods,
+        caller ->
+            AdminReader.callAsync(() -> readExcludeFile(config, auditLog, caller), fileThread));
+    var listOpenFiles =
+        (ReadMethod) Objects.requireNonNull(methods.find(Protocols.CLIENT, "listOpenFiles"));
+    methods.register(Protocols.CLIENT, "listOpenFiles", reader.adaptMethod(listOpenFiles));
+  }
+
+  private static Map<String, Long> readExcludeFile(
+      StorageConfig config, AuditLog auditLog, Caller caller) throws RemoteError {
+    Path file =
+        config
+            .excludeFile()
+            .orElseThrow(
+                () -> new RemoteError(ErrorType.IO, "refreshNodes requires storage.exclude-file"));
+    auditLog.recordCommand(caller, "refreshNodes", new ChangeDescription(file.toString()), null);
+    return ExcludeFile.readFile(file, InetAddress::getAllByName);
+  }
+
+  public void applyRoster(NamespaceView committedView) {
+    rosterUpdater.applyRoster(committedView);
+  }
+
+  public CompletableFuture<String> runCheckSlice(FileSystemCheck check) {
+    return reader.submitRead(context -> check.runSlice(context, blocks));
+  }
+
+  public AdminApi.RecoveryReply forceRecoveries(AdminApi.RecoveryRequest request)
+      throws AdminException {
+    BlockRecoveries recoveries = blocks.findRecoveries();
+    if (recoveries == null) {
+      throw new AdminException(AdminException.UNAVAILABLE, "The server is not active");
+    }
+    try (var reader = store.newReader()) {
+      var files = BlockedRecovery.listRecoveries(reader, recoveries, request.path());
+      if (request.acceptsDataLoss()) {
+        for (BlockedRecovery file : files) {
+          recoveries.forceRecovery(file.blockId());
+        }
+      }
+      return new AdminApi.RecoveryReply(files, files.size() < BlockedRecovery.MAX_LISTED_COUNT);
+    }
+  }
+
+  @Override
+  public void close() {
+    fileThread.shutdownNow();
+    reader.close();
+  }
+}

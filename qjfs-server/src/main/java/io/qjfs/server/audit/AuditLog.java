@@ -1,0 +1,285 @@
+package io.qjfs.server.audit;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.qjfs.common.PrivateFiles;
+import io.qjfs.common.ThreadScheduling;
+import io.qjfs.common.config.AuditConfig;
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.memory.HeapShare;
+import io.qjfs.namespace.call.Change;
+import io.qjfs.namespace.request.ChangeDescription;
+import io.qjfs.protocol.RpcCall;
+import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.wire.ErrorType;
+import io.qjfs.protocol.wire.RemoteError;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Logs changes and denied calls. Any thread appends an entry, without blocking, to a buffer on
+ * tmpfs that outlives the process; one background thread formats and writes it. Entries are dropped
+ * and counted only while that buffer is full, so that a failed disk never stalls a client.
+ */
+public final class AuditLog implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AuditLog.class);
+  private static final int MIN_BUFFER_BYTES = 1 << 20;
+
+  /** Six seconds at 400,000 entries per second and 160 bytes per entry. */
+  private static final int MAX_BUFFER_BYTES = 384 << 20;
+
+  /** Small syncs prevent a burst of write-back from delaying journal syncs on the same disk. */
+  private static final int MIN_SYNC_BYTES = 128 << 10;
+
+  /** A backlog shares one sync, so that the latency of a sync does not limit the throughput. */
+  private static final int MAX_SYNC_BYTES = 8 << 20;
+
+  private static final Duration SYNC_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration IDLE_INTERVAL = Duration.ofMillis(10);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final long UNKNOWN_DROPPED_COUNT = -1;
+
+  private final AuditConfig config;
+  private final Path directory;
+  private final String serverId;
+  private final Path bufferFile;
+
+  /** Exists on disk while {@code bufferFile} should exist on tmpfs. */
+  private final Path markerFile;
+
+  private final AuditBuffer buffer;
+  private final AuditQueue queue;
+  private final int maxFieldLength;
+  private final Thread writerThread;
+  private volatile boolean isOpen;
+  private boolean isFailing;
+
+  private AuditLog(ClusterConfig cluster, String serverId, boolean hasFiles) throws IOException {
+    this.serverId = serverId;
+    config = cluster.audit();
+    isOpen = config.enabled();
+    directory =
+        config.directory().orElse(cluster.getServer(serverId).dataDirectory().resolve("audit"));
+    bufferFile = getBufferFile(cluster, serverId);
+    markerFile = cluster.getServer(serverId).dataDirectory().resolve("audit-buffer-open");
+    boolean isBufferLost = hasFiles && Files.exists(markerFile) && Files.notExists(bufferFile);
+    if (hasFiles) {
+      Files.createDirectories(directory);
+      createMarker();
+    }
+    ByteBuffer memory =
+        hasFiles ? mapBuffer(cluster, bufferFile) : ByteBuffer.allocateDirect(MIN_BUFFER_BYTES);
+    buffer = new AuditBuffer(memory, bufferFile.toString());
+    if (isBufferLost) {
+      LOGGER.warn(
+          "The previous process's last audit entries may be lost: missingFile={}", bufferFile);
+      buffer.offerRecord(
+          AuditRecords.encodeDrop(System.currentTimeMillis(), UNKNOWN_DROPPED_COUNT));
+    }
+    maxFieldLength = Math.min(1 << 20, buffer.getCapacityBytes() / 64);
+    long shortfallBytes = (long) getBufferBytes(config) - memory.capacity();
+    queue =
+        new AuditQueue(buffer, Math.min(shortfallBytes, HeapShare.AUDIT_RECORDS.getLimitBytes()));
+    writerThread =
+        ThreadScheduling.newAuxiliaryFactory("audit-log")
+            .newThread(hasFiles ? this::runWriter : this::formatAndDiscardRecords);
+  }
+
+  /**
+   * Starts the log of namespace server {@code serverId}, whose data directory is already locked. It
+   * first writes the entries that a killed predecessor has left.
+   */
+  public static AuditLog open(ClusterConfig config, String serverId) throws IOException {
+    AuditLog log = new AuditLog(config, serverId, config.audit().enabled());
+    if (config.audit().enabled()) {
+      log.writerThread.start();
+    }
+    return log;
+  }
+
+  /** Starts a log for the warm-up, which formats its entries and discards the text. */
+  public static AuditLog openWithoutFiles(ClusterConfig config, String serverId)
+      throws IOException {
+    AuditLog log = new AuditLog(config, serverId, false);
+    log.writerThread.start();
+    return log;
+  }
+
+  /** Returns the size of a new buffer if tmpfs has enough free space. */
+  public static int getBufferBytes(AuditConfig config) {
+    long memoryBytes =
+        ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
+    long retainedBytes = Math.min(config.maxFileBytes(), MAX_BUFFER_BYTES) * config.maxFiles();
+    return config.enabled() ? roundBufferBytes(Math.min(memoryBytes / 32, retainedBytes)) : 0;
+  }
+
+  /** A full disk must not prevent the start. */
+  private void createMarker() {
+    try {
+      PrivateFiles.writeFile(markerFile, "");
+    } catch (IOException e) {
+      LOGGER.warn("Cannot create {}: {}", markerFile, e.toString());
+    }
+  }
+
+  private static int roundBufferBytes(long sizeBytes) {
+    return Math.clamp(sizeBytes - sizeBytes % MIN_BUFFER_BYTES, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
+  }
+
+  /** The name depends on the data directory, whose lock therefore excludes a second user. */
+  static Path getBufferFile(ClusterConfig config, String serverId) throws IOException {
+    int pathHash =
+        config.getServer(serverId).dataDirectory().toFile().getCanonicalPath().hashCode();
+    return config
+        .journal()
+        .markDirectory()
+        .resolve("qjfs-%s-%s-%08x.audit".formatted(config.clusterId(), serverId, pathHash));
+  }
+
+  private static ByteBuffer mapBuffer(ClusterConfig config, Path file) {
+    int preferredBytes = getBufferBytes(config.audit());
+    try {
+      Path markDirectory = Files.createDirectories(config.journal().markDirectory());
+      // Other servers need the rest of a small tmpfs.
+      long availableBytes = Files.getFileStore(markDirectory).getUsableSpace() / 4;
+      long inheritedBytes = file.toFile().length();
+      int sizeBytes =
+          roundBufferBytes(
+              inheritedBytes > 0 ? inheritedBytes : Math.min(preferredBytes, availableBytes));
+      if (sizeBytes < preferredBytes) {
+        LOGGER.warn(
+            "The audit buffer is small, so a kill during a disk stall can lose entries; enlarge the"
+                + " tmpfs to four times preferredBytes: file={}, sizeBytes={}, preferredBytes={}",
+            file,
+            sizeBytes,
+            preferredBytes);
+      }
+      return PrivateFiles.mapTmpfsFile(file, sizeBytes).load();
+    } catch (IOException e) {
+      LOGGER.warn("No audit buffer file; a kill loses unwritten audit entries: {}", e.toString());
+      return ByteBuffer.allocateDirect(preferredBytes);
+    }
+  }
+
+  /**
+   * Records {@code call} if it is a change or was denied. {@code change} is null for a read. The
+   * entry survives a kill once this method has returned.
+   */
+  public void observeCall(RpcCall call, @Nullable Change change, @Nullable RemoteError error) {
+    if (!isOpen) {
+      return;
+    }
+    if (change != null) {
+      recordCall(call.getCaller(), call.getMethod(), change.getDescription(), error);
+    } else if (error != null && error.hasType(ErrorType.ACCESS_CONTROL)) {
+      // The error message names the path to which access was denied.
+      recordCall(call.getCaller(), call.getMethod(), new ChangeDescription(""), error);
+    }
+  }
+
+  /** Records an administration command that is not a change call. */
+  public void recordCommand(
+      Caller caller, String method, ChangeDescription description, @Nullable RemoteError error) {
+    if (isOpen) {
+      recordCall(caller, method, description, error);
+    }
+  }
+
+  void recordCall(
+      Caller caller, String method, ChangeDescription description, @Nullable RemoteError error) {
+    long timeMillis = System.currentTimeMillis();
+    queue.addRecord(
+        AuditRecords.encodeCall(timeMillis, caller, method, description, error, maxFieldLength));
+  }
+
+  /** Returns the number of lost entries. */
+  public long getDroppedCount() {
+    return queue.getDroppedCount();
+  }
+
+  /** Writes the buffered entries and stops. If the disk fails, they remain for the next start. */
+  @Override
+  public void close() {
+    isOpen = false;
+    LockSupport.unpark(writerThread);
+    try {
+      writerThread.join(CLOSE_TIMEOUT.toMillis());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void formatAndDiscardRecords() {
+    while (isOpen) {
+      queue.refillBuffer();
+      AuditFile.discardRecords(buffer);
+      LockSupport.parkNanos(IDLE_INTERVAL.toNanos());
+    }
+  }
+
+  private void runWriter() {
+    boolean isLastAttempt;
+    do {
+      isLastAttempt = !isOpen;
+      try {
+        writeUntilClosed();
+        Files.deleteIfExists(markerFile);
+        Files.deleteIfExists(bufferFile);
+        return;
+      } catch (IOException | RuntimeException e) {
+        if (!isFailing) {
+          LOGGER.error("Cannot write the audit log; retrying: directory={}", directory, e);
+        }
+        isFailing = true;
+        if (isOpen) {
+          LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+        }
+      }
+    } while (!isLastAttempt);
+  }
+
+  /** Polling spares the producers a system call. */
+  private void writeUntilClosed() throws IOException {
+    while (!isFinished()) {
+      if (buffer.hasUnreadRecord()) {
+        try (AuditFile file = new AuditFile(buffer, directory, serverId, config)) {
+          fillFile(file);
+        }
+      } else {
+        LockSupport.parkNanos(IDLE_INTERVAL.toNanos());
+      }
+      queue.refillBuffer();
+    }
+  }
+
+  private void fillFile(AuditFile file) throws IOException {
+    int maxSyncBytes = Math.min(MAX_SYNC_BYTES, buffer.getCapacityBytes() / 4);
+    long syncNanos = System.nanoTime();
+    while (!file.isFull() && !isFinished()) {
+      queue.refillBuffer();
+      boolean hasBacklog = file.writeRecords();
+      if (file.getUnsyncedBytes() >= (hasBacklog ? maxSyncBytes : MIN_SYNC_BYTES)
+          || System.nanoTime() - syncNanos >= SYNC_INTERVAL.toNanos()) {
+        file.syncRecords();
+        syncNanos = System.nanoTime();
+        isFailing = false;
+      } else if (!hasBacklog && !file.isFull()) {
+        LockSupport.parkNanos(IDLE_INTERVAL.toNanos());
+      }
+    }
+    file.syncRecords();
+  }
+
+  private boolean isFinished() {
+    return !isOpen && !buffer.hasUnreadRecord() && buffer.getMissingCount() == 0;
+  }
+}

@@ -1,0 +1,113 @@
+package io.qjfs.server.audit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.qjfs.namespace.request.ChangeDescription;
+import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.wire.RemoteError;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.io.SerializedString;
+
+/**
+ * Encodes audit entries as binary records, and formats each as one JSON line. A record is the time,
+ * followed by the UTF-8 value and a terminator for each field. A change of the encoding or of the
+ * text needs a new version of {@link AuditBuffer}. An instance is not thread-safe.
+ */
+final class AuditRecords {
+  private static final SerializedString TIME = new SerializedString("time");
+  private static final List<SerializedString> FIELD_NAMES =
+      Stream.of("user realUser auth ip method source destination detail error message".split(" "))
+          .map(SerializedString::new)
+          .toList();
+
+  // Neither byte occurs in UTF-8.
+  private static final byte TERMINATOR = (byte) 0xFF;
+  private static final byte DROP_TAG = (byte) 0xFE;
+
+  private static final byte[] NO_VALUE = {};
+
+  private long formattedTimeMillis = Long.MIN_VALUE;
+  private SerializedString formattedTime = new SerializedString("");
+
+  /** Encodes a call. Values are truncated to {@code maxFieldLength} characters. */
+  static byte[] encodeCall(
+      long timeMillis,
+      Caller caller,
+      String method,
+      ChangeDescription description,
+      @Nullable RemoteError error,
+      int maxFieldLength) {
+    String errorClass = error == null ? "" : error.getClassName();
+    @Nullable String[] values = {
+      caller.user(),
+      caller.realUser(),
+      caller.authenticationMethod().name(),
+      caller.remoteAddress().getHostAddress(),
+      method,
+      description.source(),
+      description.destination(),
+      description.detail(),
+      errorClass.substring(errorClass.lastIndexOf('.') + 1),
+      error == null ? null : error.getMessage()
+    };
+    byte[][] fields = new byte[values.length][];
+    int recordBytes = Long.BYTES;
+    for (int index = 0; index < values.length; index++) {
+      fields[index] = encodeValue(values[index], maxFieldLength);
+      recordBytes += fields[index].length + 1;
+    }
+    ByteBuffer record = ByteBuffer.allocate(recordBytes).putLong(timeMillis);
+    for (byte[] field : fields) {
+      record.put(field).put(TERMINATOR);
+    }
+    return record.array();
+  }
+
+  private static byte[] encodeValue(@Nullable String value, int maxLength) {
+    if (value == null) {
+      return NO_VALUE;
+    }
+    return (value.length() <= maxLength ? value : value.substring(0, maxLength) + "[truncated]")
+        .getBytes(UTF_8);
+  }
+
+  /** Encodes the line that stands for {@code droppedCount} lost entries. */
+  static byte[] encodeDrop(long timeMillis, long droppedCount) {
+    return ByteBuffer.allocate(2 * Long.BYTES + 1)
+        .putLong(timeMillis)
+        .put(DROP_TAG)
+        .putLong(droppedCount)
+        .array();
+  }
+
+  /** Writes the line of the record at the start of {@code bytes}. */
+  void formatRecord(byte[] bytes, JsonGenerator json) {
+    ByteBuffer record = ByteBuffer.wrap(bytes);
+    if (record.getLong(0) != formattedTimeMillis) {
+      formattedTimeMillis = record.getLong(0);
+      formattedTime = new SerializedString(Instant.ofEpochMilli(formattedTimeMillis).toString());
+    }
+    json.writeStartObject().writeName(TIME).writeString(formattedTime);
+    int start = Long.BYTES;
+    if (bytes[start] == DROP_TAG) {
+      json.writeNumberProperty("droppedEntries", record.getLong(start + 1));
+    } else {
+      for (SerializedString name : FIELD_NAMES) {
+        int end = start;
+        while (bytes[end] != TERMINATOR) {
+          end++;
+        }
+        if (end > start) {
+          json.writeName(name).writeUTF8String(bytes, start, end - start);
+        }
+        start = end + 1;
+      }
+    }
+    json.writeEndObject().writeRaw('\n');
+  }
+}

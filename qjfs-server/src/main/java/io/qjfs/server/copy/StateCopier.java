@@ -1,0 +1,175 @@
+package io.qjfs.server.copy;
+
+import io.qjfs.blocks.BlockManager;
+import io.qjfs.common.Failures;
+import io.qjfs.common.JournalId;
+import io.qjfs.common.admin.AdminClient;
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.NamespaceServerConfig;
+import io.qjfs.common.memory.HeapShare;
+import io.qjfs.common.tls.TlsIdentity;
+import io.qjfs.journal.protocol.LogPosition;
+import io.qjfs.server.checkpoint.CheckpointLoader;
+import io.qjfs.server.checkpoint.CheckpointRequirement;
+import io.qjfs.server.checkpoint.JournalIdFile;
+import io.qjfs.server.state.ReplicatedState;
+import io.qjfs.server.status.AdminApi;
+import io.qjfs.server.status.NamespaceServerStatus;
+import io.qjfs.server.status.NamespaceServerStatus.State;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Loads the namespace and the block locations from the memory of another namespace server. */
+public final class StateCopier {
+  /** Each needs about 4 MiB of heap on the source, and 10 MiB on the receiver. */
+  static final int SENDING_THREAD_COUNT =
+      Math.clamp(
+          Math.min(
+              Runtime.getRuntime().availableProcessors() * 3 / 4,
+              HeapShare.MAX_HEAP_BYTES / HeapShare.MIN_HEAP_BYTES),
+          1,
+          16);
+
+  private static final Logger LOG = LoggerFactory.getLogger(StateCopier.class);
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+
+  /** How long a standby may answer after the active, and still be preferred. */
+  private static final long STANDBY_DELAY_MILLIS = 200;
+
+  private final ClusterConfig config;
+  private final String localId;
+  private final TlsIdentity identity;
+  private final AdminClient adminClient;
+  private final CheckpointLoader checkpoints;
+  private final JournalIdFile journalIdFile;
+  private final LoadEnvironment environment;
+  private final Set<String> excludedIds = new HashSet<>();
+  private boolean mayLoadCheckpoint = true;
+
+  public StateCopier(
+      ClusterConfig config,
+      String localId,
+      TlsIdentity identity,
+      AdminClient adminClient,
+      CheckpointLoader checkpoints,
+      JournalIdFile journalIdFile,
+      LoadEnvironment environment) {
+    this.environment = environment;
+    this.journalIdFile = journalIdFile;
+    this.config = config;
+    this.localId = localId;
+    this.identity = identity;
+    this.adminClient = adminClient;
+    this.checkpoints = checkpoints;
+  }
+
+  /** Lets {@link #findSource} return every server again. */
+  public void clearAttempts() {
+    excludedIds.clear();
+    mayLoadCheckpoint = true;
+  }
+
+  /**
+   * Returns a ready standby, or else the active, from which no copy was attempted.
+   *
+   * @param callRateListener receives the active's calls per second, on another thread
+   */
+  public Optional<NamespaceServerConfig> findSource(LongConsumer callRateListener) {
+    var choice = new CompletableFuture<Optional<NamespaceServerConfig>>();
+    CompletableFuture<?>[] requests =
+        config.namespaceServers().stream()
+            .filter(server -> !server.id().equals(localId) && !excludedIds.contains(server.id()))
+            .map(
+                server ->
+                    CompletableFuture.runAsync(
+                        () -> proposeSource(server, choice, callRateListener),
+                        Thread.ofPlatform().name("copy-status").daemon()::start))
+            .toArray(CompletableFuture<?>[]::new);
+    var _ =
+        CompletableFuture.allOf(requests).whenComplete((_, _) -> choice.complete(Optional.empty()));
+    return choice.join();
+  }
+
+  private void proposeSource(
+      NamespaceServerConfig server,
+      CompletableFuture<Optional<NamespaceServerConfig>> choice,
+      LongConsumer callRateListener) {
+    try {
+      NamespaceServerStatus status =
+          adminClient.call(
+              server.getAdminAddress(),
+              AdminApi.STATUS_PATH,
+              NamespaceServerStatus.class,
+              STATUS_TIMEOUT);
+      State state = status.state();
+      if (state == State.ACTIVE) {
+        callRateListener.accept(status.reads().perSecond() + status.changes().perSecond());
+      }
+      if (state == State.ACTIVE && config.namespaceServers().size() > 2) {
+        Thread.sleep(STANDBY_DELAY_MILLIS);
+      }
+      if (state == State.ACTIVE || state == State.STANDBY) {
+        choice.complete(Optional.of(server));
+      }
+    } catch (IOException | InterruptedException e) {
+      LOG.debug("No status from {}: {}", server.id(), Failures.describeFailure(e));
+    }
+  }
+
+  /** Makes one attempt. After a failure, {@code blocks} must be closed. */
+  public CheckpointLoader.Loaded copyState(
+      NamespaceServerConfig source, BlockManager blocks, CheckpointRequirement requirement)
+      throws IOException, InterruptedException {
+    excludedIds.add(source.id());
+    long startNanos = System.nanoTime();
+    var receiver =
+        new ChunkReceiver(
+            identity, source.getAdminAddress(), CopyHeader.PATH, localId, SENDING_THREAD_COUNT);
+    JournalId journalId = checkpoints.findJournalId(journalIdFile);
+    ByteBuffer headerBytes = receiver.readHeader();
+    CopyHeader header = CopyHeader.readFrom(headerBytes);
+    if (!header.identity().journalId().equals(journalId)
+        || !requirement.isMetBy(new LogPosition(header.epoch(), header.version().txid()))) {
+      throw new IOException(
+          "%s does not match journalId=%s and %s".formatted(header, journalId, requirement));
+    }
+    if (checkpoints.hasOtherIncarnation(header.epoch())) {
+      // Only a start from that checkpoint shows whether it has rolled-back edits, and archives it.
+      throw new IOException(
+          "The local checkpoint precedes a forced claim: epoch=" + header.epoch());
+    }
+    long sizeBytes = header.indexBytes() + header.namespaceBytes();
+    LongConsumer progressListener =
+        bytes ->
+            checkpoints.reportProgress(source.id(), startNanos, bytes, Math.max(bytes, sizeBytes));
+    try (var attempt =
+        new CopyAttempt(
+            receiver, header, blocks, environment, mayLoadCheckpoint, progressListener)) {
+      Optional<ReplicatedState> state = attempt.receiveState(headerBytes);
+      if (state.isEmpty()) {
+        mayLoadCheckpoint = false;
+        excludedIds.remove(source.id());
+        throw new IOException("The local checkpoint has failed, so the namespace is needed too");
+      }
+      LOG.info(
+          "Finished the copy: txid={}, source={}, durationMillis={}",
+          header.version().txid(),
+          source.id(),
+          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+      return new CheckpointLoader.Loaded(header.identity(), state.get());
+    } catch (RuntimeException e) {
+      throw new IOException("The copy is invalid: " + e, e);
+    } finally {
+      checkpoints.clearProgress();
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package io.qjfs.server.dispatch;
+
+import io.qjfs.common.memory.HeapShare;
+import io.qjfs.protocol.RpcConnection;
+import io.qjfs.protocol.wire.ErrorType;
+import io.qjfs.protocol.wire.RemoteError;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Calls of one event loop that wait for a takeover or for a replica report. */
+final class DelayedCalls {
+  /** Half of the RPC timeout in the shipped client configuration. */
+  private static final long KEEP_ALIVE_NANOS = 200_000_000;
+
+  /** The RPC server's byte budget does not cover these calls once their connection has closed. */
+  private static final long MAX_RETAINED_BYTES =
+      HeapShare.DELAYED_CALLS.getLimitBytesPerEventLoop();
+
+  /** One delay of a call. Compared by identity, so the timer of an earlier delay has no effect. */
+  private static final class Delay {
+    private final ClientCall call;
+
+    Delay(ClientCall call) {
+      this.call = call;
+    }
+  }
+
+  private final TaskScheduler eventLoop;
+  private final Consumer<ClientCall> timeoutAction;
+  private final Map<RpcConnection, SequencedSet<Delay>> delaysByConnection = new LinkedHashMap<>();
+
+  /** Size of the requests to which a pending timer refers. */
+  private long retainedBytes;
+
+  DelayedCalls(TaskScheduler eventLoop, Consumer<ClientCall> timeoutAction) {
+    this.eventLoop = eventLoop;
+    this.timeoutAction = timeoutAction;
+  }
+
+  /** Passes the call to timeoutAction after delayNanos, unless it is removed earlier. */
+  void addCall(ClientCall call, long delayNanos) {
+    addCall(call, delayNanos, _ -> {});
+  }
+
+  /** Also passes to notifier a callback with which any thread can end the delay early. */
+  void addCall(ClientCall call, long delayNanos, Consumer<Runnable> notifier) {
+    if (retainedBytes >= MAX_RETAINED_BYTES) {
+      call.rpc()
+          .sendError(
+              new RemoteError(
+                  ErrorType.RETRIABLE, "Too many calls are waiting: sizeBytes=" + retainedBytes));
+      return;
+    }
+    int requestBytes = call.rpc().getRequest().length;
+    retainedBytes += requestBytes;
+    Delay delay = new Delay(call);
+    RpcConnection connection = call.rpc().getConnection();
+    SequencedSet<Delay> delays =
+        delaysByConnection.computeIfAbsent(connection, _ -> new LinkedHashSet<>());
+    if (delays.isEmpty() && delayNanos > KEEP_ALIVE_NANOS) {
+      scheduleKeepAlive(connection, delays);
+    }
+    delays.add(delay);
+    // The notifier may keep its callback indefinitely, which must not retain the request.
+    AtomicReference<@Nullable Delay> pending = new AtomicReference<>(delay);
+    Runnable endTask = () -> endDelay(pending.getAndSet(null));
+    eventLoop.scheduleTask(
+        () -> {
+          retainedBytes -= requestBytes;
+          endTask.run();
+        },
+        delayNanos);
+    notifier.accept(() -> eventLoop.execute(endTask));
+  }
+
+  private void endDelay(@Nullable Delay delay) {
+    if (delay != null && removeDelay(delay)) {
+      timeoutAction.accept(delay.call);
+    }
+  }
+
+  /**
+   * Answers one call with an error that makes the client retry on this server. Any reply resets its
+   * RPC timeout, whose expiry would make it reconnect and resend every call. The newest call is
+   * chosen, so that older ones still reach their timeouts.
+   */
+  void sendKeepAlive(RpcConnection connection) {
+    SequencedSet<Delay> delays = delaysByConnection.get(connection);
+    if (delays != null) {
+      Delay delay = delays.getLast();
+      removeDelay(delay);
+      delay
+          .call
+          .rpc()
+          .sendError(
+              new RemoteError(
+                  ErrorType.RETRIABLE,
+                  "The call is waiting for a takeover or for replica reports"));
+    }
+  }
+
+  /** For clients that send no pings. Only a client that counts its retries handles the error. */
+  private void scheduleKeepAlive(RpcConnection connection, SequencedSet<Delay> delays) {
+    eventLoop.scheduleTask(
+        () -> {
+          if (delays.stream().anyMatch(delay -> delay.call.rpc().getRetryCount() > 0)) {
+            sendKeepAlive(connection);
+            scheduleKeepAlive(connection, delays);
+          }
+        },
+        KEEP_ALIVE_NANOS);
+  }
+
+  List<ClientCall> removeAllCalls() {
+    List<ClientCall> calls =
+        delaysByConnection.values().stream()
+            .flatMap(SequencedSet::stream)
+            .map(delay -> delay.call)
+            .toList();
+    delaysByConnection.values().forEach(SequencedSet::clear);
+    delaysByConnection.clear();
+    return calls;
+  }
+
+  private boolean removeDelay(Delay delay) {
+    RpcConnection connection = delay.call.rpc().getConnection();
+    SequencedSet<Delay> delays = delaysByConnection.get(connection);
+    if (delays == null || !delays.remove(delay)) {
+      return false;
+    }
+    if (delays.isEmpty()) {
+      delaysByConnection.remove(connection);
+    }
+    return true;
+  }
+}

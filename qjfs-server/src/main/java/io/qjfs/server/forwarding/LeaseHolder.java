@@ -1,4 +1,0 @@
-package io.qjfs.server.forwarding;
-
-/** The server to which a standby forwards, and the epoch that it holds. */
-record LeaseHolder(String serverId, long epoch) {}

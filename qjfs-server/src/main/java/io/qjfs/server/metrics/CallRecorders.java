@@ -1,0 +1,48 @@
+package io.qjfs.server.metrics;
+
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.server.audit.AuditLog;
+import io.qjfs.server.dispatch.CallObserver;
+import java.io.IOException;
+
+/** The metrics and the audit log, which receive every executed call. */
+public record CallRecorders(
+    CallMetrics reads, CallMetrics changes, CallSampler sampler, AuditLog auditLog)
+    implements AutoCloseable {
+  public CallRecorders(CallMetrics reads, CallMetrics changes, AuditLog auditLog) {
+    this(reads, changes, new CallSampler(), auditLog);
+  }
+
+  public static CallRecorders open(ClusterConfig config, String serverId) throws IOException {
+    return new CallRecorders(new CallMetrics(), new CallMetrics(), AuditLog.open(config, serverId));
+  }
+
+  /** Returns the observer for one event loop. */
+  public CallObserver createObserver(TakeoverHistory takeovers) {
+    CallMetrics.Recorder readRecorder = reads.createRecorder();
+    CallMetrics.Recorder changeRecorder = changes.createRecorder();
+    return (call, change, error, latencyNanos) -> {
+      (change == null ? readRecorder : changeRecorder).recordCall(latencyNanos, error != null);
+      if (call.getRetryCount() > 0) {
+        takeovers.recordRetriedCall(latencyNanos);
+      }
+      sampler.recordCall(call, error != null, latencyNanos);
+      auditLog.observeCall(call, change, error);
+    };
+  }
+
+  public long getCallsPerSecond() {
+    return reads.getCalls().perSecond() + changes.getCalls().perSecond();
+  }
+
+  /** Ends the latency interval. One thread calls it every second. */
+  public void closeInterval() {
+    reads.closeInterval();
+    changes.closeInterval();
+  }
+
+  @Override
+  public void close() {
+    auditLog.close();
+  }
+}

@@ -1,0 +1,65 @@
+package io.qjfs.server.report;
+
+import io.qjfs.server.status.Failover;
+import io.qjfs.server.status.JournalProcessStatus;
+import io.qjfs.server.status.NamespaceServerStatus;
+import java.time.Instant;
+import java.util.List;
+
+/** What {@code qjfs admin status} and the status page show. */
+public record ClusterReport(
+    String clusterId,
+    long timeMillis,
+    ServiceHealth service,
+    FailoverReadiness readiness,
+    List<String> warnings,
+    List<Failover> failovers,
+    List<ServerReport<NamespaceServerStatus>> namespaceServers,
+    List<ServerReport<JournalProcessStatus>> journalServers) {
+
+  /** Returns whether every server is active, is ready to take over, or votes. */
+  public boolean areAllServersReady() {
+    return namespaceServers.stream()
+            .allMatch(server -> FailoverReadiness.findNotReadyReason(server).isEmpty())
+        && journalServers.stream()
+            .allMatch(server -> FailoverReadiness.findNotVotingReason(server).isEmpty());
+  }
+
+  /** A digest is compared only when another server replays the edits. */
+  public String getDigestSummary() {
+    if (!readiness.digestsAgree()) {
+      return "DIFFER";
+    }
+    long loadedCount =
+        ServerReport.getStatuses(namespaceServers).stream()
+            .filter(status -> status.namespace() != null)
+            .count();
+    return loadedCount > 1 ? "agree" : "not compared";
+  }
+
+  static ClusterReport create(
+      String clusterId,
+      Instant time,
+      List<ServerReport<NamespaceServerStatus>> namespaceServers,
+      List<ServerReport<JournalProcessStatus>> journalServers) {
+    List<Failover> failovers =
+        Failover.mergeFailovers(
+            ServerReport.getStatuses(namespaceServers).stream()
+                .flatMap(status -> status.failovers().stream()));
+    FailoverReadiness readiness =
+        FailoverReadiness.evaluateServers(namespaceServers, journalServers);
+    List<String> warnings =
+        ClusterWarnings.findWarnings(time, namespaceServers, journalServers).stream()
+            .filter(warning -> !readiness.obstacles().contains(warning))
+            .toList();
+    return new ClusterReport(
+        clusterId,
+        time.toEpochMilli(),
+        ServiceHealth.evaluateServers(namespaceServers, journalServers, readiness.activeId()),
+        readiness,
+        warnings,
+        failovers,
+        namespaceServers,
+        journalServers);
+  }
+}

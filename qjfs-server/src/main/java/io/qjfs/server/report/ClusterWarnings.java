@@ -1,0 +1,121 @@
+package io.qjfs.server.report;
+
+import io.qjfs.blocks.health.BlockStatistics;
+import io.qjfs.common.Majority;
+import io.qjfs.common.tls.TlsIdentity;
+import io.qjfs.journal.JournalStatus;
+import io.qjfs.journal.protocol.JournalServerStatus;
+import io.qjfs.namespace.memory.MemoryStatistics;
+import io.qjfs.server.status.JournalProcessStatus;
+import io.qjfs.server.status.NamespaceServerStatus;
+import io.qjfs.server.status.ProcessStatus;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Finds conditions that need an operator's attention. The alert rules use the same thresholds. */
+final class ClusterWarnings {
+  private static final long MIN_USABLE_DISK_BYTES = 5L << 30;
+  private static final long MAX_SYNC_LATENCY_MICROS = 50_000;
+  private static final int MAX_MEMORY_PERCENT = 90;
+
+  private final List<String> warnings = new ArrayList<>();
+  private final Instant time;
+
+  private ClusterWarnings(Instant time) {
+    this.time = time;
+  }
+
+  static List<String> findWarnings(
+      Instant time,
+      List<ServerReport<NamespaceServerStatus>> namespaceServers,
+      List<ServerReport<JournalProcessStatus>> journalServers) {
+    ClusterWarnings checker = new ClusterWarnings(time);
+    namespaceServers.forEach(
+        server -> FailoverReadiness.findNotReadyReason(server).ifPresent(checker.warnings::add));
+    journalServers.forEach(
+        server -> FailoverReadiness.findNotVotingReason(server).ifPresent(checker.warnings::add));
+    long voterCount =
+        ServerReport.getStatuses(journalServers).stream().filter(ServerStates::isVoter).count();
+    if (voterCount == Majority.computeSize(journalServers.size())
+        && voterCount < journalServers.size()) {
+      checker.warnings.add("One more journal server failure stops service");
+    }
+    ServerReport.getStatuses(namespaceServers).forEach(checker::checkNamespaceServer);
+    ServerReport.getStatuses(journalServers).forEach(checker::checkJournalServer);
+    return checker.warnings;
+  }
+
+  private void checkNamespaceServer(NamespaceServerStatus status) {
+    checkProcess(status.id(), status.process());
+    if (status.digestMismatchCount() > 0) {
+      warnings.add(
+          "%s has had digest mismatches since it started: %d"
+              .formatted(status.id(), status.digestMismatchCount()));
+    }
+    if (status.droppedAuditEntryCount() > 0) {
+      warnings.add(
+          "%s has dropped audit entries since it started: %d"
+              .formatted(status.id(), status.droppedAuditEntryCount()));
+    }
+    NamespaceServerStatus.Namespace namespace = status.namespace();
+    if (namespace == null) {
+      return;
+    }
+    namespace.journal().servers().stream()
+        .map(JournalStatus.Server::refusal)
+        .filter(Objects::nonNull)
+        .forEach(warnings::add);
+    BlockStatistics blocks = namespace.blocks();
+    long memoryPercent = 100 * namespace.getUsedBytes() / namespace.memoryLimitBytes();
+    if (memoryPercent >= MAX_MEMORY_PERCENT) {
+      warnings.add("%s uses %d%% of its memory limit".formatted(status.id(), memoryPercent));
+    }
+    MemoryStatistics memory = namespace.memory();
+    long openFilePercent =
+        memory == null ? 0 : 100 * memory.openFileBytes() / memory.openFileLimitBytes();
+    if (openFilePercent >= MAX_MEMORY_PERCENT) {
+      warnings.add(
+          "%s uses %d%% of its memory for open files".formatted(status.id(), openFilePercent));
+    }
+    if (status.state() == NamespaceServerStatus.State.ACTIVE) {
+      if (blocks.missingBlockCount() > 0) {
+        warnings.add("Blocks without a live replica: " + blocks.missingBlockCount());
+      }
+      if (namespace.silentNodeCount() > 0) {
+        warnings.add("Storage nodes with an overdue heartbeat: " + namespace.silentNodeCount());
+      }
+      if (namespace.importPending()) {
+        warnings.add("No imported replica is deleted until 'qjfs admin finalize-import'");
+      }
+      if (blocks.deadNodeCount() > 0) {
+        warnings.add("Dead storage nodes: " + blocks.deadNodeCount());
+      }
+    }
+  }
+
+  private void checkJournalServer(JournalProcessStatus status) {
+    checkProcess(status.id(), status.process());
+    JournalServerStatus journal = status.journal();
+    if (journal != null && journal.damagedSegmentCount() > 0) {
+      warnings.add(
+          "%s has damaged segments: %d".formatted(status.id(), journal.damagedSegmentCount()));
+    }
+    if (journal != null && journal.syncLatencyMicros() > MAX_SYNC_LATENCY_MICROS) {
+      warnings.add(
+          "%s needs %d ms per sync".formatted(status.id(), journal.syncLatencyMicros() / 1000));
+    }
+  }
+
+  private void checkProcess(String id, ProcessStatus process) {
+    Instant expiryTime = Instant.ofEpochMilli(process.certificateExpiryMillis());
+    if (expiryTime.isBefore(time.plus(TlsIdentity.EXPIRY_WARNING_PERIOD))) {
+      warnings.add("The certificate of %s expires at %s".formatted(id, expiryTime));
+    }
+    if (process.usableDiskBytes() < MIN_USABLE_DISK_BYTES) {
+      warnings.add(
+          "%s has %d MiB of free disk space".formatted(id, process.usableDiskBytes() >> 20));
+    }
+  }
+}

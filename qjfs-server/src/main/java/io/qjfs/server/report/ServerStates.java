@@ -1,0 +1,30 @@
+package io.qjfs.server.report;
+
+import io.qjfs.server.status.JournalProcessStatus;
+import io.qjfs.server.status.NamespaceServerStatus;
+import java.util.Locale;
+import java.util.Set;
+
+/** The one-word states that the readiness endpoint and the command line print. */
+public final class ServerStates {
+  private ServerStates() {}
+
+  public static String getStateName(NamespaceServerStatus.State state) {
+    return state.name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  public static String getStateName(JournalProcessStatus status) {
+    if (status.diskError() != null) {
+      return "disk-error";
+    }
+    return isVoter(status) ? "up" : "recovering";
+  }
+
+  public static boolean isVoter(JournalProcessStatus status) {
+    return status.diskError() == null && status.journal() != null && status.journal().voter();
+  }
+
+  public static boolean isReady(String stateName) {
+    return Set.of("active", "standby", "up").contains(stateName);
+  }
+}

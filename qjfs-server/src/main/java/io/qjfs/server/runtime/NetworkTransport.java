@@ -1,0 +1,83 @@
+package io.qjfs.server.runtime;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
+import io.qjfs.common.ParallelTask;
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.NamespaceServerConfig;
+import io.qjfs.common.net.EventLoopPool;
+import io.qjfs.common.tls.TlsIdentity;
+import io.qjfs.journal.JournalBinding;
+import io.qjfs.journal.JournalListener;
+import io.qjfs.journal.JournalOptions;
+import io.qjfs.journal.runtime.JournalClientRuntime;
+import io.qjfs.journal.runtime.JournalEndpoint;
+import io.qjfs.protocol.server.RpcServer;
+import io.qjfs.protocol.socket.ListeningPort;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The service's own event loops, TCP ports, and TLS connections to the configured journal servers.
+ */
+public final class NetworkTransport implements ServiceTransport {
+  private final ClusterConfig config;
+  private final NamespaceServerConfig server;
+
+  /** Loading the TLS library takes 0.3 s, which overlap with the load of the namespace. */
+  private final ParallelTask<SslContext> sslContext;
+
+  /** Queues the storage nodes' calls during the first load, which saves a heartbeat interval. */
+  private @Nullable ListeningPort storagePort;
+
+  public NetworkTransport(ClusterConfig config, NamespaceServerConfig server, TlsIdentity identity)
+      throws IOException {
+    this.config = config;
+    this.server = server;
+    sslContext = new ParallelTask<>(() -> createSslContext(identity));
+    sslContext.submitToPool();
+    storagePort =
+        new ListeningPort(
+            server.getBindAddress(server.storagePort()), ServerSettings.STORAGE_THREAD_COUNT);
+  }
+
+  private static SslContext createSslContext(TlsIdentity identity) {
+    try {
+      return identity.newNettyClientContext();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public EventLoopGroup newEventLoopGroup(EventLoopPool pool, int loopCount) {
+    return pool.newGroup(loopCount);
+  }
+
+  @Override
+  public JournalClientRuntime connectJournal(
+      EventLoopPool pool, JournalBinding binding, String clientId, JournalListener listener) {
+    return new JournalClientRuntime(
+        pool.newGroup(1),
+        binding,
+        clientId,
+        config.journalServers().stream()
+            .map(member -> new JournalEndpoint(member.id(), member.host(), member.journalPort()))
+            .toList(),
+        sslContext.getResult(),
+        JournalOptions.fromConfig(config.journal()),
+        listener,
+        FatalErrors::handleFailure);
+  }
+
+  @Override
+  public void bindPort(RpcServer rpcServer, int port) throws IOException {
+    if (storagePort != null && port == server.storagePort()) {
+      rpcServer.servePort(storagePort);
+      storagePort = null;
+    } else {
+      rpcServer.bindAddress(server.getBindAddress(port));
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package io.qjfs.server.runtime;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.qjfs.blocks.config.BlockOptions;
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.NamespaceConfig;
+import io.qjfs.common.config.StorageConfig;
+import io.qjfs.common.memory.HeapShare;
+import io.qjfs.namespace.request.NamespaceOptions;
+import io.qjfs.server.audit.AuditLog;
+import io.qjfs.server.retry.RetryLimits;
+import io.qjfs.store.NamespaceStore;
+import io.qjfs.store.inode.BlockListener;
+import io.qjfs.store.inode.InodeAttributes;
+import java.lang.management.ManagementFactory;
+
+/** Derives each component's options from the configuration file and the machine's size. */
+public final class ServerSettings {
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+
+  /** Memory for the JVM's code and stacks, network buffers and the operating system. */
+  private static final long OVERHEAD_BYTES = 1L << 30;
+
+  /** The default limit is at least this fraction of a machine too small for the maximum heap. */
+  private static final int MIN_LIMIT_DIVISOR = 8;
+
+  public static final int STORAGE_THREAD_COUNT = Math.clamp(CORE_COUNT / 4, 1, 8);
+  public static final int CHECKPOINT_THREAD_COUNT = Math.clamp(CORE_COUNT / 4, 2, 16);
+  public static final int LOAD_THREAD_COUNT = Math.clamp(CORE_COUNT, 2, 32);
+
+  private static final int ROOT_PERMISSION = 0755;
+
+  private ServerSettings() {}
+
+  public static NamespaceStore createEmptyStore(ClusterConfig config, BlockListener listener) {
+    NamespaceConfig namespace = config.namespace();
+    return NamespaceStore.createEmpty(
+        getMemoryLimitBytes(config),
+        listener,
+        new InodeAttributes(
+            namespace.getSuperuser(), namespace.supergroup(), ROOT_PERMISSION, 0, 0));
+  }
+
+  public static int getClientThreadCount(ClusterConfig config) {
+    return config
+        .resources()
+        .clientThreads()
+        .orElse(Math.clamp(Math.ceilDiv(CORE_COUNT * 3, 8), 1, 24));
+  }
+
+  public static long getMemoryLimitBytes(ClusterConfig config) {
+    long totalBytes =
+        ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
+    return getMemoryLimitBytes(
+        config,
+        totalBytes - AuditLog.getBufferBytes(config.audit()),
+        // The limit itself covers the open files.
+        HeapShare.MAX_HEAP_BYTES - HeapShare.OPEN_FILES.getLimitBytes());
+  }
+
+  static long getMemoryLimitBytes(ClusterConfig config, long totalBytes, long maxHeapBytes) {
+    long reservedBytes =
+        maxHeapBytes + getRetryLimits(config).getMaxOutcomeBytes() + OVERHEAD_BYTES;
+    return config
+        .resources()
+        .memoryLimitBytes()
+        .orElse(Math.max(totalBytes / MIN_LIMIT_DIVISOR, totalBytes - reservedBytes));
+  }
+
+  public static RetryLimits getRetryLimits(ClusterConfig config) {
+    return new RetryLimits(
+        config.resources().retryTableOutcomes(),
+        RetryLimits.DEFAULT.maxClientCount(),
+        RetryLimits.DEFAULT.clientExpiryMillis());
+  }
+
+  public static BlockOptions getBlockOptions(ClusterConfig config) {
+    StorageConfig storage = config.storage();
+    return BlockOptions.newBuilder()
+        .setHeartbeatInterval(storage.heartbeatInterval())
+        .setStaleTimeout(storage.staleTimeout())
+        .setDeadTimeout(storage.deadTimeout())
+        .setTransferTimeout(storage.transferTimeout())
+        .setMaxTransfersPerNode(storage.maxTransfersPerNode())
+        .setReportThreadCount(storage.getReportThreadCount())
+        .setMaxReportLeases(storage.maxReportLeases())
+        .setTopology(storage.topology())
+        .setAllowedHosts(config.security()::isAllowedStorageNode)
+        .setMultiNodeHosts(config.security()::isMultiNodeHost)
+        .build();
+  }
+
+  public static NamespaceOptions getNamespaceOptions(ClusterConfig config) {
+    NamespaceConfig namespace = config.namespace();
+    return new NamespaceOptions(
+        namespace.getSuperuser(),
+        namespace.supergroup(),
+        namespace.defaultReplication(),
+        namespace.defaultBlockSize(),
+        namespace.minBlockSize(),
+        namespace.maxDirectoryEntries(),
+        namespace.leaseSoftLimit(),
+        namespace.leaseHardLimit(),
+        namespace.trashInterval(),
+        namespace.closeWaitsForReport());
+  }
+}

@@ -1,0 +1,387 @@
+package io.qjfs.server.service;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutorGroup;
+import io.qjfs.blocks.BlockManager;
+import io.qjfs.blocks.health.BlockStatistics;
+import io.qjfs.blocks.report.ReportedIds;
+import io.qjfs.common.ClusterIdentity;
+import io.qjfs.common.admin.AdminException;
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.memory.HeapShare;
+import io.qjfs.common.net.EventLoopPool;
+import io.qjfs.common.net.Transport;
+import io.qjfs.journal.JournalClient;
+import io.qjfs.journal.JournalStatus;
+import io.qjfs.namespace.ClientMethods;
+import io.qjfs.namespace.call.SafeMode;
+import io.qjfs.namespace.fsck.FileSystemCheck;
+import io.qjfs.namespace.memory.MemoryAdmission;
+import io.qjfs.namespace.memory.MemoryLimits;
+import io.qjfs.namespace.token.StoreTokenVerifier;
+import io.qjfs.protocol.RpcHandler;
+import io.qjfs.protocol.server.RpcServer;
+import io.qjfs.server.admin.ImportControl;
+import io.qjfs.server.admin.StorageAdministration;
+import io.qjfs.server.checkpoint.SnapshotSource;
+import io.qjfs.server.copy.StateCopySource;
+import io.qjfs.server.dispatch.ServerRole;
+import io.qjfs.server.failover.FailoverMonitor;
+import io.qjfs.server.failover.HandoverPolicy;
+import io.qjfs.server.failover.Readiness;
+import io.qjfs.server.forwarding.ForwardingService;
+import io.qjfs.server.pipeline.RequestPipeline;
+import io.qjfs.server.runtime.DescriptorBudget;
+import io.qjfs.server.runtime.NettyScheduler;
+import io.qjfs.server.runtime.ServerSettings;
+import io.qjfs.server.state.ReplicatedState;
+import io.qjfs.server.state.StateVersion;
+import io.qjfs.server.status.NamespaceServerStatus;
+import io.qjfs.server.watchdog.Watchdog.HeartbeatListener;
+import io.qjfs.store.inode.NamespaceView;
+import io.qjfs.store.inode.Summary;
+import io.qjfs.store.version.NamespaceReader;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+
+/** One loaded namespace in service: a {@link ServiceCore} with its threads, sockets and journal. */
+public final class NamespaceService implements ServiceCore.RoleListener, AutoCloseable {
+
+  private final ServerContext context;
+  private final ReplicatedState state;
+  private final BlockManager blocks;
+  private final long memoryLimitBytes;
+  private final MemoryAdmission admission;
+  private final EventLoopPool pool = new EventLoopPool("request");
+  private final List<EventLoopGroup> loopGroups = new ArrayList<>();
+  private final NettyScheduler maintenanceThread;
+  private final ServiceCore core;
+  private final RequestPipeline pipeline;
+  private final FailoverMonitor failoverMonitor;
+  private final ForwardingService forwarding;
+  private final SnapshotSource snapshots;
+  private final ImportControl importControl;
+  private final StorageAdministration storageAdministration;
+  private final JournalSession journal;
+  private final FailoverControl failoverControl;
+  private final RpcServer clientServer;
+  private final RpcServer storageServer;
+  private volatile HeartbeatListener watchdog = HeartbeatListener.NONE;
+  private volatile Summary rootSummary;
+  private volatile boolean isInSafeMode;
+
+  /** Starts the service, which takes ownership of state and blocks. */
+  public NamespaceService(
+      ServerContext context,
+      ClusterIdentity loadedIdentity,
+      ReplicatedState state,
+      BlockManager blocks,
+      BiPredicate<NamespaceService, Long> needsWarmUp,
+      Function<NamespaceService, CompletableFuture<?>> checkpointStarter)
+      throws IOException {
+    this.context = context;
+    this.state = state;
+    this.blocks = blocks;
+    ClusterConfig config = context.config();
+    memoryLimitBytes = ServerSettings.getMemoryLimitBytes(config);
+    admission =
+        new MemoryAdmission(
+            new MemoryLimits(memoryLimitBytes, HeapShare.OPEN_FILES.getLimitBytes()),
+            state.getStore(),
+            blocks::getIndexBytes,
+            state.getRetryTable()::getClientRecordBytes);
+    rootSummary = state.getStore().getLatestView().getSummary(NamespaceView.ROOT_DIRECTORY);
+    maintenanceThread = new NettyScheduler(Transport.newEventLoopGroup("maintenance", 1).next());
+    var methods =
+        new ClientMethods(
+            ServerSettings.getNamespaceOptions(config),
+            blocks,
+            admission,
+            () -> checkpointStarter.apply(this));
+    failoverMonitor =
+        new FailoverMonitor(
+            blocks,
+            this::hasDigestMismatch,
+            context.recorders()::getCallsPerSecond,
+            callsPerSecond -> needsWarmUp.test(this, callsPerSecond),
+            new HandoverPolicy(
+                config.storage().heartbeatInterval(), context.takeovers()::logHandover),
+            System::nanoTime);
+    forwarding = new ForwardingService(context.server().id(), context.forwardingConnector());
+    core =
+        new ServiceCore(
+            state,
+            blocks,
+            methods,
+            failoverMonitor,
+            forwarding,
+            new NettyScheduler(addLoops(1).next()),
+            InstantSource.system(),
+            this,
+            context.rebuildRequests());
+    pipeline = core.getPipeline();
+    importControl = new ImportControl(state.getStore().getLatestView(), pipeline, blocks);
+    storageAdministration =
+        new StorageAdministration(
+            state.getStore(), methods, blocks, config.storage(), context.recorders().auditLog());
+    EventLoopGroup clientLoops = addLoops(ServerSettings.getClientThreadCount(config));
+    EventLoopGroup storageLoops = addLoops(ServerSettings.STORAGE_THREAD_COUNT);
+    context
+        .security()
+        .enableTokens(
+            methods,
+            new StoreTokenVerifier(
+                state.getStore().newReader(), InstantSource.system(), this::confirmActive));
+    context.security().enableBlockTokens(methods, blocks, state.getStore().getLatestView());
+
+    journal =
+        new JournalSession(
+            config.clusterId(),
+            loadedIdentity,
+            blocks::setStorageIdentity,
+            binding ->
+                context.transport().connectJournal(pool, binding, context.server().id(), pipeline));
+    snapshots = new SnapshotSource(pipeline, journal::getIdentity);
+    failoverControl =
+        new FailoverControl(
+            config,
+            context.server().id(),
+            context.adminClient(),
+            core,
+            journal,
+            this::countClientConnections);
+    importControl.start(journal.getRuntime());
+    var descriptors = new DescriptorBudget(Transport.getDescriptorLimit());
+    storageServer =
+        RpcServer.create(
+            storageLoops,
+            this::createStorageHandler,
+            context.security().getStorageAuthentication(),
+            descriptors.getStorageLimits());
+    clientServer =
+        RpcServer.create(
+            clientLoops,
+            this::createClientHandler,
+            context.security().getClientAuthentication(),
+            descriptors.getClientLimits());
+    core.start(
+        journal.getRuntime().getClient(), journal.getRuntime().getExecutor(), maintenanceThread);
+    // Calls arrive at once, and may need the journal.
+    context.transport().bindPort(clientServer, context.server().clientPort());
+    maintenanceThread.execute(() -> refreshStatus(state.getStore().newReader()));
+    // A DataNode that is refused for lack of an identity waits 5 s.
+    journal.awaitStorageIdentity();
+    context.transport().bindPort(storageServer, context.server().storagePort());
+  }
+
+  public void setWatchdog(HeartbeatListener watchdog) {
+    this.watchdog = watchdog;
+  }
+
+  public boolean isActive() {
+    return pipeline.isActive();
+  }
+
+  public long getInodeCount() {
+    Summary summary = rootSummary;
+    return summary.fileCount() + summary.directoryCount();
+  }
+
+  public Set<String> getKnownOwners() {
+    return state.getStore().getKnownOwners();
+  }
+
+  public boolean hasDigestMismatch() {
+    return pipeline.hasDigestMismatch();
+  }
+
+  /** Operator override. Returns whether there was a mismatch. */
+  public boolean ignoreDigestMismatch() {
+    if (!hasDigestMismatch()) {
+      return false;
+    }
+    pipeline.ignoreDigestMismatch();
+    return true;
+  }
+
+  /** Returns the journal client's status, at most FailoverMonitor.PERIOD_NANOS old. */
+  public JournalStatus getJournalStatus() {
+    return journal.getStatus();
+  }
+
+  public Readiness getReadiness() {
+    return core.getReadiness();
+  }
+
+  public NamespaceServerStatus.Namespace getStatus() {
+    StateVersion version = state.getCommittedVersion();
+    BlockStatistics blockStatistics = blocks.getStatistics();
+    return new NamespaceServerStatus.Namespace(
+        version.txid(),
+        version.digest(),
+        rootSummary.fileCount(),
+        rootSummary.directoryCount(),
+        state.getStore().getUsedBytes(),
+        memoryLimitBytes,
+        admission.getStatistics(),
+        journal.getStatus(),
+        blockStatistics,
+        clientServer.getStatistics(),
+        Math.max(
+            0, blockStatistics.liveNodeCount() - blocks.getStorageReach().reachableNodeCount()),
+        isInSafeMode,
+        importControl.isPending());
+  }
+
+  public FailoverControl getFailoverControl() {
+    return failoverControl;
+  }
+
+  public ForwardingService getForwarding() {
+    return forwarding;
+  }
+
+  public StorageAdministration getStorageAdministration() {
+    return storageAdministration;
+  }
+
+  public ImportControl getImportControl() {
+    return importControl;
+  }
+
+  public CompletableFuture<String> runCheckSlice(FileSystemCheck check) {
+    return confirmActive().thenCompose(_ -> storageAdministration.runCheckSlice(check));
+  }
+
+  public StateCopySource getCopySource() throws AdminException {
+    String notReadyReason = core.getReadinessAsCopySource().getNotReadyReason();
+    if (notReadyReason != null) {
+      throw new AdminException(
+          AdminException.UNAVAILABLE, "The server is no source, because " + notReadyReason);
+    }
+    return new StateCopySource(snapshots, state.getStore(), blocks);
+  }
+
+  public SnapshotSource getSnapshots() {
+    return snapshots;
+  }
+
+  /** Runs call on the journal client's thread and waits for its result. */
+  public <T> T callJournal(Function<JournalClient, T> call) {
+    return journal.callClient(call);
+  }
+
+  public void purgeJournal(long txid) {
+    journal.submitCall(client -> client.purge(txid));
+  }
+
+  @Override
+  public void preparePromotion() {
+    context.takeovers().startClientPhases();
+    storageAdministration.applyRoster(state.getStore().getLatestView());
+  }
+
+  @Override
+  public void onRoleChange(ServerRole newRole) {
+    long timeMillis = System.currentTimeMillis();
+    maintenanceThread.execute(() -> recordRoleChange(newRole, timeMillis));
+  }
+
+  @Override
+  public void close() {
+    clientServer.close();
+    storageServer.close();
+    // The maintenance thread waits for the journal, and the journal keeps the sequencer busy.
+    stopMaintenance();
+    journal.close();
+    loopGroups.forEach(NamespaceService::stopLoops);
+    pool.close();
+    storageAdministration.close();
+    snapshots.close();
+    blocks.close();
+    state.close();
+  }
+
+  public void stopMaintenance() {
+    stopLoops(maintenanceThread.executor());
+  }
+
+  /** Has no timeout, because a thread that outlived the store would access unmapped memory. */
+  private static void stopLoops(EventExecutorGroup group) {
+    group.shutdownGracefully(0, 0, SECONDS).awaitUninterruptibly();
+  }
+
+  private EventLoopGroup addLoops(int loopCount) {
+    EventLoopGroup group = context.transport().newEventLoopGroup(pool, loopCount);
+    loopGroups.add(group);
+    return group;
+  }
+
+  private CompletableFuture<?> confirmActive() {
+    return pipeline.getRole() instanceof ServerRole.Active(long epoch)
+        ? pipeline.confirmEpoch(epoch)
+        : CompletableFuture.failedFuture(new IllegalStateException("Not active"));
+  }
+
+  private RpcHandler createClientHandler(EventLoop eventLoop) {
+    var scheduler = new NettyScheduler(eventLoop);
+    return new ClientPortHandler(
+        scheduler,
+        core.createHandler(scheduler, context.recorders().createObserver(context.takeovers())),
+        new HaService(core, failoverControl, ServerSettings.getNamespaceOptions(context.config())));
+  }
+
+  private RpcHandler createStorageHandler(EventLoop eventLoop) {
+    var scheduler = new NettyScheduler(eventLoop);
+    pipeline.watchEventLoop(scheduler);
+    return new StoragePortHandler(scheduler, blocks);
+  }
+
+  private int countClientConnections() {
+    return clientServer.getStatistics().openConnections();
+  }
+
+  private void recordRoleChange(ServerRole newRole, long timeMillis) {
+    JournalStatus journalStatus = journal.callClient(journal::refreshStatus);
+    context.takeovers().recordRoleChange(newRole, journalStatus.eventCounts());
+    if (newRole instanceof ServerRole.Active) {
+      context
+          .takeovers()
+          .addTakeover(
+              timeMillis,
+              Objects.requireNonNull(journalStatus.lastTakeover()),
+              maintenanceThread,
+              this::countClientConnections);
+    }
+  }
+
+  private void refreshStatus(NamespaceReader reader) {
+    if (pipeline.getRole() instanceof ServerRole.Active(long epoch)) {
+      ReportedIds reported = blocks.getReportedIds();
+      pipeline.checkReportedIds(epoch, reported.getBlockId(), reported.getGenerationStamp());
+    }
+    journal.submitCall(
+        client -> {
+          core.updateReadiness(client, journal.refreshStatus(client));
+          watchdog.recordHeartbeat(failoverMonitor.getReplacement());
+        });
+    NamespaceView view = reader.begin();
+    rootSummary = view.getSummary(NamespaceView.ROOT_DIRECTORY);
+    context.security().refreshBlockKeys(view);
+    isInSafeMode = SafeMode.isEnabled(view);
+    importControl.refreshRetention(view);
+    storageAdministration.applyRoster(view);
+    reader.end();
+    maintenanceThread.scheduleTask(() -> refreshStatus(reader), FailoverMonitor.PERIOD_NANOS);
+  }
+}

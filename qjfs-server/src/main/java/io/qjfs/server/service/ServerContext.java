@@ -1,0 +1,47 @@
+package io.qjfs.server.service;
+
+import io.qjfs.common.admin.AdminClient;
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.NamespaceServerConfig;
+import io.qjfs.common.tls.TlsIdentity;
+import io.qjfs.server.checkpoint.RebuildRequests;
+import io.qjfs.server.forwarding.AdminPortConnector;
+import io.qjfs.server.forwarding.ForwardingChannel;
+import io.qjfs.server.metrics.CallRecorders;
+import io.qjfs.server.metrics.TakeoverHistory;
+import io.qjfs.server.runtime.NetworkTransport;
+import io.qjfs.server.runtime.ServiceTransport;
+import java.io.IOException;
+
+/** The parts of a namespace server that outlive a rebuild of its {@link NamespaceService}. */
+public record ServerContext(
+    ClusterConfig config,
+    NamespaceServerConfig server,
+    ServiceTransport transport,
+    ClientSecurity security,
+    AdminClient adminClient,
+    ForwardingChannel.Connector forwardingConnector,
+    RebuildRequests rebuildRequests,
+    TakeoverHistory takeovers,
+    CallRecorders recorders)
+    implements AutoCloseable {
+
+  public static ServerContext open(
+      ClusterConfig config, NamespaceServerConfig server, TlsIdentity identity) throws IOException {
+    return new ServerContext(
+        config,
+        server,
+        new NetworkTransport(config, server, identity),
+        new ClientSecurity(config.security(), server),
+        new AdminClient(identity),
+        new AdminPortConnector(identity, id -> config.getNamespaceServer(id).getAdminAddress()),
+        new RebuildRequests(),
+        new TakeoverHistory(),
+        CallRecorders.open(config, server.id()));
+  }
+
+  @Override
+  public void close() {
+    recorders.close();
+  }
+}

@@ -1,0 +1,34 @@
+package io.qjfs.server.status;
+
+import io.qjfs.journal.JournalStatus;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * A promotion of server {@code id}.
+ *
+ * @param timeMillis when service resumed, in milliseconds since 1970
+ * @param outageMillis the time for which no server could serve before it
+ * @param isUpperBound whether no server observed the start of that time
+ */
+public record Failover(
+    String id,
+    long timeMillis,
+    String cause,
+    long outageMillis,
+    boolean isUpperBound,
+    JournalStatus.Takeover phases) {
+  private static final int MAX_RETAINED_COUNT = 32;
+
+  /** Why a server ended its own epoch. */
+  public record StepDown(long epoch, String reason) {}
+
+  /** Returns the latest failovers, newest first, with the first one given for each epoch. */
+  public static List<Failover> mergeFailovers(Stream<Failover> failovers) {
+    var failoversByEpoch = new TreeMap<Long, Failover>();
+    failovers.forEach(
+        failover -> failoversByEpoch.putIfAbsent(failover.phases().epoch(), failover));
+    return failoversByEpoch.reversed().values().stream().limit(MAX_RETAINED_COUNT).toList();
+  }
+}

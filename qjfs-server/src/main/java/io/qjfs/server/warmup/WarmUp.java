@@ -1,0 +1,151 @@
+package io.qjfs.server.warmup;
+
+import io.qjfs.blocks.BlockManager;
+import io.qjfs.common.Failures;
+import io.qjfs.journal.JournalClient;
+import io.qjfs.namespace.ClientMethods;
+import io.qjfs.protocol.server.RpcServer;
+import io.qjfs.server.runtime.FailureDomain;
+import io.qjfs.store.NamespaceStore;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.IntSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a {@link ScratchCluster} in the background, so that a real takeover or step-down runs
+ * compiled code. A failure costs only speed. Thread-safe. See journal/standby-warm-up.md.
+ */
+public final class WarmUp implements AutoCloseable {
+  /** Messages of these threads describe the scratch cluster, so only their errors are logged. */
+  public static final String THREAD_GROUP_NAME = "warm-up";
+
+  private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+
+  /** Links every call site, and brings the request path to the first compiler's threshold. */
+  static final int MIN_CALL_COUNT = 3000;
+
+  /** Brings the request path to the optimizing compiler's threshold. */
+  public static final int FULL_CALL_COUNT = 180_000;
+
+  /** Not a duration, which on a busy machine could leave no time for calls. */
+  private static final int CALLS_PER_HANDOVER = 1000;
+
+  private static final long POLL_INTERVAL_MILLIS = 20;
+
+  /** A minute, not counting pauses of the process. */
+  private static final int MAX_POLL_COUNT = 3000;
+
+  private static final long TARGET_CHECK_INTERVAL_MILLIS = 500;
+
+  private final Runnable finalTask;
+  private volatile IntSupplier targetCallCount = () -> MIN_CALL_COUNT;
+  private final Thread thread = Thread.ofPlatform().name("warm-up").daemon().unstarted(this::run);
+  private volatile int callCount;
+  private volatile boolean hasRunSucceeded;
+
+  private WarmUp(Runnable finalTask) {
+    this.finalTask = finalTask;
+  }
+
+  public static WarmUp start() {
+    return start(() -> {});
+  }
+
+  /** {@code finalTask} follows the last call. Readiness does not wait for it. */
+  public static WarmUp start(Runnable finalTask) {
+    var warmUp = new WarmUp(finalTask);
+    warmUp.thread.start();
+    return warmUp;
+  }
+
+  /** The warm-up stops at the target, and starts again if the target rises. */
+  public void setTarget(IntSupplier targetCallCount) {
+    this.targetCallCount = targetCallCount;
+  }
+
+  /** Also true after a failure or a timeout. */
+  public boolean hasReached(int expectedCallCount) {
+    return callCount >= expectedCallCount || !thread.isAlive();
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+
+  private void run() {
+    try {
+      while (callCount < FULL_CALL_COUNT) {
+        if (!needsMoreCalls()) {
+          Thread.sleep(TARGET_CHECK_INTERVAL_MILLIS);
+        } else if (!tryReachTarget()) {
+          return;
+        }
+      }
+      FailureDomain.runIsolated(THREAD_GROUP_NAME, finalTask);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private boolean tryReachTarget() throws InterruptedException {
+    long startNanos = System.nanoTime();
+    hasRunSucceeded = false;
+    FailureDomain.runIsolated(THREAD_GROUP_NAME, this::runScratchCluster);
+    LOG.info(
+        "Ended the warm-up: callCount={}, durationMillis={}",
+        callCount,
+        (System.nanoTime() - startNanos) / 1_000_000);
+    return hasRunSucceeded;
+  }
+
+  private void runScratchCluster() {
+    try (var cluster = new ScratchCluster()) {
+      hasRunSucceeded = runCalls(cluster);
+    } catch (IOException e) {
+      LOG.error(
+          "The warm-up failed, so a takeover will be slower: {}", Failures.describeFailure(e));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Returns false after a timeout. */
+  private boolean runCalls(ScratchCluster cluster) throws IOException, InterruptedException {
+    cluster.start();
+    preloadClasses();
+    int earlierCallCount = callCount;
+    int handoverCallCount = callCount;
+    for (int count = 0; needsMoreCalls(); count++) {
+      if (count == MAX_POLL_COUNT) {
+        return false;
+      }
+      Thread.sleep(POLL_INTERVAL_MILLIS);
+      callCount = earlierCallCount + cluster.getCallCount();
+      if (callCount - handoverCallCount >= CALLS_PER_HANDOVER) {
+        handoverCallCount = callCount;
+        cluster.handOver();
+      }
+    }
+    return true;
+  }
+
+  private boolean needsMoreCalls() {
+    return callCount < targetCallCount.getAsInt();
+  }
+
+  private static void preloadClasses() throws IOException {
+    for (Class<?> member :
+        List.of(
+            RpcServer.class,
+            JournalClient.class,
+            NamespaceStore.class,
+            BlockManager.class,
+            ClientMethods.class,
+            WarmUp.class)) {
+      ClassPreloader.loadModule(member);
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package io.qjfs.server.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.qjfs.common.config.ClusterConfig;
+import java.nio.file.Path;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ServerSettingsTest {
+  @ParameterizedTest
+  @CsvSource({
+    "'', 48, 6, 40",
+    "'', 32, 3, 27",
+    "'', 8, 6, 1",
+    "'retry-table-outcomes: 33554432', 48, 6, 39",
+    "'memory-limit-bytes: 7516192768', 8, 6, 7"
+  })
+  void memoryLimitLeavesRoomForMaximumHeapAndRetryTable(
+      String resources, long totalGib, long maxHeapGib, long expectedGib) {
+    String yaml =
+        """
+        cluster-id: test
+        namespace-servers: [{id: ns1, host: 127.0.0.1}]
+        journal-servers: [{id: jn1, host: 127.0.0.1}]
+        resources: {%s}
+        """
+            .formatted(resources);
+    ClusterConfig config = ClusterConfig.parse(yaml, Path.of("."));
+    assertThat(ServerSettings.getMemoryLimitBytes(config, totalGib << 30, maxHeapGib << 30))
+        .isEqualTo(expectedGib << 30);
+  }
+}

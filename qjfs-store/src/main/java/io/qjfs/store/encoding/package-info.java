@@ -1,0 +1,5 @@
+/** Bytes, names, hashes and primitive collections. */
+@NullMarked
+package io.qjfs.store.encoding;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,281 @@
+package io.qjfs.store.heap;
+
+import io.qjfs.common.memory.NativeMemory;
+import io.qjfs.common.memory.NativeRegion;
+import io.qjfs.store.encoding.StoreFormatException;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * Off-heap allocator for tree nodes. A node reference is an unsigned 32-bit count of granules.
+ *
+ * <p>Most allocations and frees only touch a small on-heap stack per size. Behind the stacks is a
+ * best-fit allocator that coalesces neighbors, so memory moves between sizes as the workload
+ * changes. A free extent holds its size and list links at its start and its size again at its end;
+ * a side bitmap marks its first and last granule, so allocated nodes need no allocator header.
+ *
+ * <p>{@link #getAddress} is thread-safe; the other methods are not.
+ */
+public final class NodeHeap implements AutoCloseable {
+  public static final int NULL = 0;
+
+  private static final int GRANULE_SHIFT = 4;
+
+  /** What a node reference can address: 64 GiB. */
+  public static final long MAX_CAPACITY_BYTES = Integer.toUnsignedLong(-1) << GRANULE_SHIFT;
+
+  private static final int EXACT_BIN_COUNT = 128;
+  private static final int MAX_CACHED_NODES_PER_SIZE = 1024;
+
+  /**
+   * In a fragmented heap, one free in this many bypasses the stacks. Otherwise the neighbors of a
+   * free extent would be reused in place for ever, and it could never grow. Prime, because the
+   * frees of an edit repeat in a short cycle.
+   */
+  private static final int COALESCING_INTERVAL = 13;
+
+  /** The heap is fragmented if more than one granule in this many is free. */
+  private static final int FRAGMENTATION_DIVISOR = 50;
+
+  /** Readers load whole words and prefetch beyond the end of a node. */
+  private static final int GUARD_BYTES = 4096;
+
+  private static final int NEXT_OFFSET = 4;
+  private static final int PREVIOUS_OFFSET = 8;
+  private static final int[] NO_NODES = new int[0];
+
+  /** Each reader has its own copy, because the sequencer writes the heap's cache line. */
+  public record Addresses(long baseAddress) {
+    public long getAddress(int node) {
+      return baseAddress + (Integer.toUnsignedLong(node) << GRANULE_SHIFT);
+    }
+  }
+
+  private final NativeRegion region;
+  private final NativeRegion boundaryBitmap;
+  private final Addresses addresses;
+
+  private final long granuleLimit;
+  private final int[][] cachedNodes = new int[EXACT_BIN_COUNT][];
+  private final int[] cachedNodeCounts = new int[EXACT_BIN_COUNT];
+  private final int[] binHeads = new int[EXACT_BIN_COUNT + Long.SIZE];
+  private final BitSet nonEmptyBins = new BitSet(binHeads.length);
+  private long topGranule = 1;
+  private long usedGranules;
+  private int freeCount;
+
+  public NodeHeap(long capacityBytes) {
+    granuleLimit = Math.min(capacityBytes, MAX_CAPACITY_BYTES) >>> GRANULE_SHIFT;
+    region = NativeRegion.reserve((granuleLimit << GRANULE_SHIFT) + GUARD_BYTES);
+    boundaryBitmap = NativeRegion.reserve(granuleLimit / Byte.SIZE + Long.BYTES);
+    addresses = newAddresses();
+    Arrays.fill(cachedNodes, NO_NODES);
+  }
+
+  public long getAddress(int node) {
+    return addresses.getAddress(node);
+  }
+
+  public Addresses newAddresses() {
+    return new Addresses(region.getAddress());
+  }
+
+  public long getUsedBytes() {
+    return usedGranules << GRANULE_SHIFT;
+  }
+
+  public long getResidentBytes() {
+    return (topGranule << GRANULE_SHIFT) + topGranule / Byte.SIZE;
+  }
+
+  public static int toGranules(int sizeBytes) {
+    return (sizeBytes + (1 << GRANULE_SHIFT) - 1) >>> GRANULE_SHIFT;
+  }
+
+  public static int toBytes(int granules) {
+    return granules << GRANULE_SHIFT;
+  }
+
+  public int allocateBytes(int sizeBytes) {
+    int granules = toGranules(sizeBytes);
+    int node =
+        granules < EXACT_BIN_COUNT && cachedNodeCounts[granules] > 0
+            ? cachedNodes[granules][--cachedNodeCounts[granules]]
+            : allocateExtent(granules);
+    usedGranules += granules;
+    return node;
+  }
+
+  /** Frees an allocation, or any whole number of granules within one. */
+  void freeBytes(int node, int sizeBytes) {
+    int granules = toGranules(sizeBytes);
+    usedGranules -= granules;
+    if (granules >= EXACT_BIN_COUNT
+        || cachedNodeCounts[granules] == MAX_CACHED_NODES_PER_SIZE
+        || (++freeCount % COALESCING_INTERVAL == 0 && isFragmented())) {
+      freeExtent(Integer.toUnsignedLong(node), granules);
+      return;
+    }
+    int index = cachedNodeCounts[granules]++;
+    if (index == cachedNodes[granules].length) {
+      cachedNodes[granules] = Arrays.copyOf(cachedNodes[granules], Math.max(4, 2 * index));
+    }
+    cachedNodes[granules][index] = node;
+  }
+
+  /**
+   * Copies adjacent nodes of another heap to the same references, and returns their end granule.
+   * Thread-safe. Until {@link #finishImport}, a bit of the bitmap marks each granule at which used
+   * and free space alternate.
+   */
+  public long importNodes(int firstNode, byte[] source, int offset, int sizeBytes) {
+    long start = Integer.toUnsignedLong(firstNode);
+    long end = start + toGranules(sizeBytes);
+    if (start == NULL || end > granuleLimit) {
+      throw new StoreFormatException(
+          "The memory image exceeds this server's memory limit: endGranule=%d, granuleLimit=%d"
+              .formatted(end, granuleLimit));
+    }
+    NativeMemory.putBytes(getAddress(firstNode), source, offset, sizeBytes);
+    toggleBoundaryAtomically(start);
+    toggleBoundaryAtomically(end);
+    return end;
+  }
+
+  private void toggleBoundaryAtomically(long granule) {
+    long address = boundaryBitmap.getAddress() + granule / Long.SIZE * Long.BYTES;
+    long word;
+    do {
+      word = NativeMemory.getLong(address);
+    } while (!NativeMemory.compareAndSetLong(address, word, word ^ (1L << granule)));
+  }
+
+  /** Frees the gaps between the imported nodes, the last of which ends at {@code endGranule}. */
+  public void finishImport(long endGranule) {
+    boolean isUsed = false;
+    for (long wordIndex = 0; wordIndex <= endGranule / Long.SIZE; wordIndex++) {
+      long address = boundaryBitmap.getAddress() + wordIndex * Long.BYTES;
+      long word = NativeMemory.getLong(address);
+      NativeMemory.putLong(address, 0);
+      for (; word != 0; word &= word - 1, isUsed = !isUsed) {
+        long granule = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word);
+        if (isUsed) {
+          usedGranules += granule - topGranule;
+        } else if (granule > topGranule) {
+          linkExtent(topGranule, granule - topGranule);
+        }
+        topGranule = granule;
+      }
+    }
+  }
+
+  private boolean isFragmented() {
+    return topGranule - usedGranules > topGranule / FRAGMENTATION_DIVISOR;
+  }
+
+  private int allocateExtent(int granules) {
+    // Every extent in the bin after that of (granules - 1) is large enough.
+    int bin = nonEmptyBins.nextSetBit(getBin(granules - 1) + 1);
+    if (bin < 0) {
+      return allocateAtTop(granules);
+    }
+    long start = Integer.toUnsignedLong(binHeads[bin]);
+    long extentGranules = unlinkExtent(start);
+    if (extentGranules > granules) {
+      linkExtent(start + granules, extentGranules - granules);
+    }
+    return (int) start;
+  }
+
+  private int allocateAtTop(int granules) {
+    if (topGranule + granules > granuleLimit) {
+      throw new IllegalStateException(
+          "Namespace address space is exhausted; raise the memory limit: capacityBytes=%d"
+              .formatted(granuleLimit << GRANULE_SHIFT));
+    }
+    int node = (int) topGranule;
+    topGranule += granules;
+    region.pretouchAfter(topGranule << GRANULE_SHIFT);
+    boundaryBitmap.pretouchAfter(topGranule / Byte.SIZE);
+    return node;
+  }
+
+  private void freeExtent(long firstGranule, int granules) {
+    long start = firstGranule;
+    long end = firstGranule + granules;
+    if (isBoundary(start - 1)) {
+      start -= Integer.toUnsignedLong(NativeMemory.getInt(getAddress((int) start) - Integer.BYTES));
+      unlinkExtent(start);
+    }
+    if (isBoundary(end)) {
+      end += unlinkExtent(end);
+    }
+    linkExtent(start, end - start);
+  }
+
+  private void linkExtent(long start, long granules) {
+    int bin = getBin(granules);
+    int next = binHeads[bin];
+    long address = getAddress((int) start);
+    NativeMemory.putInt(address, (int) granules);
+    NativeMemory.putInt(address + NEXT_OFFSET, next);
+    NativeMemory.putInt(address + PREVIOUS_OFFSET, NULL);
+    NativeMemory.putInt(address + (granules << GRANULE_SHIFT) - Integer.BYTES, (int) granules);
+    if (next != NULL) {
+      NativeMemory.putInt(getAddress(next) + PREVIOUS_OFFSET, (int) start);
+    }
+    binHeads[bin] = (int) start;
+    nonEmptyBins.set(bin);
+    toggleBoundaries(start, granules);
+  }
+
+  /** Removes a free extent from its bin and returns its size in granules. */
+  private long unlinkExtent(long start) {
+    long address = getAddress((int) start);
+    long granules = Integer.toUnsignedLong(NativeMemory.getInt(address));
+    int next = NativeMemory.getInt(address + NEXT_OFFSET);
+    int previous = NativeMemory.getInt(address + PREVIOUS_OFFSET);
+    int bin = getBin(granules);
+    // The previous link of a bin's first extent is never read, which saves a cache miss here.
+    if (binHeads[bin] == (int) start) {
+      binHeads[bin] = next;
+      nonEmptyBins.set(bin, next != NULL);
+    } else {
+      NativeMemory.putInt(getAddress(previous) + NEXT_OFFSET, next);
+      if (next != NULL) {
+        NativeMemory.putInt(getAddress(next) + PREVIOUS_OFFSET, previous);
+      }
+    }
+    toggleBoundaries(start, granules);
+    return granules;
+  }
+
+  private boolean isBoundary(long granule) {
+    int bits = NativeMemory.getUnsignedByte(boundaryBitmap.getAddress() + (granule >>> 3));
+    return ((bits >>> (granule & 7)) & 1) != 0;
+  }
+
+  private void toggleBoundaries(long start, long granules) {
+    toggleBoundary(start);
+    if (granules > 1) {
+      toggleBoundary(start + granules - 1);
+    }
+  }
+
+  private void toggleBoundary(long granule) {
+    long address = boundaryBitmap.getAddress() + (granule >>> 3);
+    NativeMemory.putByte(address, NativeMemory.getUnsignedByte(address) ^ (1 << (granule & 7)));
+  }
+
+  private static int getBin(long granules) {
+    return granules < EXACT_BIN_COUNT
+        ? (int) granules
+        : EXACT_BIN_COUNT + Long.SIZE - Long.numberOfLeadingZeros(granules);
+  }
+
+  @Override
+  public void close() {
+    region.close();
+    boundaryBitmap.close();
+  }
+}

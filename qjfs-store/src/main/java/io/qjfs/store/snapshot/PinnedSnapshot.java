@@ -1,0 +1,197 @@
+package io.qjfs.store.snapshot;
+
+import io.qjfs.common.ChunkSink;
+import io.qjfs.store.chunk.NamespaceChunkWriter;
+import io.qjfs.store.encoding.ByteWriter;
+import io.qjfs.store.encoding.ParallelRanges;
+import io.qjfs.store.inode.Counters;
+import io.qjfs.store.inode.Inode;
+import io.qjfs.store.inode.MemoryAccounts;
+import io.qjfs.store.inode.OpenFile;
+import io.qjfs.store.table.DirectoryRow;
+import io.qjfs.store.table.PinnedRows;
+import io.qjfs.store.table.Tables;
+import io.qjfs.store.tree.DirectoryReader;
+import io.qjfs.store.tree.TreeCursor;
+import io.qjfs.store.version.ReaderRegistry;
+import io.qjfs.store.version.Version;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Writes a pinned version as checkpoint chunks or as a memory image. Thread-safe. */
+public final class PinnedSnapshot implements NamespaceSnapshot {
+  final Version version;
+  final PinnedRows rows;
+
+  private final Tables tables;
+  private final ReaderRegistry registry;
+  private final MemoryAccounts accounts;
+  private final List<OpenFile> openFiles = new ArrayList<>();
+  private volatile boolean isClosed;
+  private volatile boolean isReleased;
+  private int activeScanCount;
+
+  /** Pins the published version. Sequencer only. */
+  public PinnedSnapshot(
+      Tables tables, ReaderRegistry registry, int directoryLimit, MemoryAccounts accounts) {
+    this.accounts = accounts;
+    registry.addSnapshot();
+    this.tables = tables;
+    this.registry = registry;
+    version = registry.getPublished();
+    rows = tables.directories.pinRows(version.undoLimit(), directoryLimit);
+    tables.openFiles.forEachCandidateId(
+        inodeId -> {
+          OpenFile file = tables.openFiles.findFile(inodeId, version.number());
+          if (file != null) {
+            openFiles.add(file);
+          }
+          return true;
+        });
+  }
+
+  @Override
+  public long getTxid() {
+    return version.txid();
+  }
+
+  @Override
+  public long getDigest() {
+    return version.counters().computeDigest();
+  }
+
+  @Override
+  public long writeChunks(ChunkSink sink, int threadCount) throws IOException {
+    return writeChunks(sink, threadCount, NamespaceChunkWriter.DEFAULT_CHUNK_BYTES);
+  }
+
+  public long writeChunks(ChunkSink sink, int threadCount, int chunkBytes) throws IOException {
+    List<DirectoryScanner> scanners = new ArrayList<>();
+    for (int i = 0; i < threadCount; i++) {
+      scanners.add(new DirectoryScanner(new NamespaceChunkWriter(sink, chunkBytes, tables)));
+    }
+    scanDirectories(scanners);
+    Inode inode = new Inode();
+    for (OpenFile file : openFiles) {
+      file.copyTo(inode);
+      scanners.getFirst().writer.writeOpenFile(inode);
+    }
+    Counters recomputed = new Counters().copyFrom(version.counters());
+    recomputed.recordDigest = 0;
+    for (DirectoryScanner scanner : scanners) {
+      recomputed.recordDigest += scanner.writer.finishChunks().recordDigest();
+    }
+    return NamespaceChunkWriter.writeHeader(sink, recomputed);
+  }
+
+  @Override
+  public void writeImage(ChunkSink sink, int threadCount) throws IOException {
+    writeImage(sink, threadCount, ImageFormat.DEFAULT_CHUNK_BYTES);
+  }
+
+  public void writeImage(ChunkSink sink, int threadCount, int chunkBytes) throws IOException {
+    List<ImageWriter> writers = new ArrayList<>();
+    for (int i = 0; i < threadCount; i++) {
+      writers.add(new ImageWriter(tables, rows, sink, chunkBytes));
+    }
+    beginScan();
+    try {
+      scanDirectories(writers);
+      long chunkCount = 0;
+      for (ImageWriter writer : writers) {
+        chunkCount += writer.finishChunks();
+      }
+      ByteWriter state =
+          new ImageState(tables).encodeState(version.counters(), accounts, openFiles);
+      writers.getFirst().writeState(state, chunkCount);
+    } finally {
+      endScan();
+    }
+  }
+
+  private void scanDirectories(List<? extends ParallelRanges.Worker> workers) throws IOException {
+    List<ParallelRanges.Worker> checkedWorkers = new ArrayList<>();
+    for (ParallelRanges.Worker worker : workers) {
+      checkedWorkers.add(
+          directory -> {
+            checkOpen();
+            worker.processDirectory(directory);
+          });
+    }
+    beginScan();
+    try {
+      ParallelRanges.runWorkers(checkedWorkers, rows.getDirectoryLimit());
+    } finally {
+      endScan();
+    }
+  }
+
+  /** Returns whether the snapshot is closed and no thread reads its memory any more. */
+  boolean isReleased() {
+    return isReleased;
+  }
+
+  /** A concurrent {@link #writeChunks} fails soon afterwards. */
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    releaseIfUnused();
+  }
+
+  private synchronized void beginScan() throws IOException {
+    checkOpen();
+    activeScanCount++;
+  }
+
+  private synchronized void endScan() {
+    activeScanCount--;
+    releaseIfUnused();
+  }
+
+  private void releaseIfUnused() {
+    if (isClosed && activeScanCount == 0 && !isReleased) {
+      isReleased = true;
+      registry.removeSnapshot();
+    }
+  }
+
+  private void checkOpen() throws IOException {
+    if (isClosed) {
+      throw new IOException("Snapshot is closed: txid=" + version.txid());
+    }
+  }
+
+  /** The state of one scanning thread. */
+  private final class DirectoryScanner implements ParallelRanges.Worker {
+    private final NamespaceChunkWriter writer;
+    private final DirectoryReader directoryReader = new DirectoryReader(tables);
+    private final TreeCursor cursor = new TreeCursor(tables);
+    private final Inode inode = new Inode();
+
+    DirectoryScanner(NamespaceChunkWriter writer) {
+      this.writer = writer;
+    }
+
+    @Override
+    public void processDirectory(int directory) throws IOException {
+      long links = rows.getField(directory, DirectoryRow.LINKS);
+      long identity = rows.getField(directory, DirectoryRow.IDENTITY);
+      if (identity != 0) {
+        long modificationTime = rows.getField(directory, DirectoryRow.MODIFICATION_TIME);
+        directoryReader.readDirectory(directory, links, identity, modificationTime, inode);
+        writer.writeDirectory(inode);
+      } else if (directory == DirectoryRow.RECORDS_DIRECTORY) {
+        writer.continueDirectory(directory);
+      }
+      int root = DirectoryRow.getRoot(links);
+      for (boolean hasEntry = cursor.seekHigher(root, DirectoryReader.EMPTY_NAME);
+          hasEntry;
+          hasEntry = cursor.moveToNext()) {
+        cursor.readName(inode.name);
+        cursor.readValue(inode);
+        writer.writeEntry(inode);
+      }
+    }
+  }
+}

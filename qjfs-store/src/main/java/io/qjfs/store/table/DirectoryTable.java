@@ -1,0 +1,170 @@
+package io.qjfs.store.table;
+
+import static io.qjfs.store.table.DirectoryRow.FIELD_COUNT;
+import static io.qjfs.store.table.DirectoryRow.HISTORY;
+import static io.qjfs.store.table.DirectoryRow.IDENTITY;
+import static io.qjfs.store.table.DirectoryRow.LINKS;
+
+import io.qjfs.common.memory.NativeMemory;
+import io.qjfs.common.memory.NativeRegion;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
+
+/**
+ * The {@link DirectoryRow rows} of all directories, indexed by directory number.
+ *
+ * <p>The sequencer updates rows in place. Before the first update of a row in a version it copies
+ * the row to the undo log and stores that position in the row. A version is a log position: a
+ * reader whose version precedes a row's position follows the chain of images back. Positions only
+ * increase, even on rollback, so a reader never has to retry.
+ */
+public final class DirectoryTable implements AutoCloseable {
+  private static final VarHandle LONG = ValueLayout.JAVA_LONG.varHandle();
+
+  public final UndoLog undoLog = new UndoLog();
+
+  private final NativeRegion region;
+  private final RowReader rows;
+  private final int maxDirectory;
+  private final List<PinnedRows> pinnedRows = new ArrayList<>();
+  private long latestVersionStart = undoLog.getTailPosition();
+
+  DirectoryTable(long capacityBytes) {
+    maxDirectory = (int) Math.min(capacityBytes / DirectoryRow.SIZE_BYTES, Integer.MAX_VALUE - 1);
+    region = NativeRegion.reserve((maxDirectory + 1L) * DirectoryRow.SIZE_BYTES);
+    rows = newReader();
+  }
+
+  public int getMaxDirectory() {
+    return maxDirectory;
+  }
+
+  /** Returns a field of the latest version. */
+  public long getField(int directory, int field) {
+    return NativeMemory.getLong(rows.getAddress(directory, field));
+  }
+
+  public RowReader newReader() {
+    return new RowReader(region.getAddress(), maxDirectory, undoLog);
+  }
+
+  public boolean isInUse(int directory) {
+    return getField(directory, IDENTITY) != 0;
+  }
+
+  public int getParent(int directory) {
+    return DirectoryRow.getParent(getField(directory, LINKS));
+  }
+
+  public int getRoot(int directory) {
+    return DirectoryRow.getRoot(getField(directory, LINKS));
+  }
+
+  /** Makes a row writable in the latest version. Not needed while a checkpoint loads. */
+  public void beginUpdate(int directory) {
+    beginSummaryUpdate(directory);
+    long position = DirectoryRow.getUndoPosition(getField(directory, HISTORY));
+    publishHistory(directory, position, position);
+  }
+
+  /** Like {@link #beginUpdate}, for the summary fields only. */
+  void beginSummaryUpdate(int directory) {
+    long history = getField(directory, HISTORY);
+    long position = DirectoryRow.getUndoPosition(history);
+    if (position >= latestVersionStart) {
+      return;
+    }
+    long rowAddress = rows.getAddress(directory, 0);
+    for (int i = 0; i < pinnedRows.size(); i++) {
+      pinnedRows.get(i).saveIfVisible(directory, position, rowAddress);
+    }
+    publishHistory(
+        directory,
+        undoLog.appendRow(directory, rowAddress),
+        DirectoryRow.getLastChangeBound(history, LINKS));
+  }
+
+  /** Writes a row's history word after all earlier stores and before all later ones. */
+  private void publishHistory(int directory, long undoPosition, long lastChangeBound) {
+    VarHandle.releaseFence();
+    setField(directory, HISTORY, DirectoryRow.packHistory(undoPosition, lastChangeBound));
+    VarHandle.releaseFence();
+  }
+
+  public void setField(int directory, int field, long value) {
+    NativeMemory.putLong(rows.getAddress(directory, field), value);
+  }
+
+  void addToField(int directory, int field, long delta) {
+    setField(directory, field, getField(directory, field) + delta);
+  }
+
+  /** Returns the previous value. For the threads that load a checkpoint. */
+  public long addToFieldAtomically(int directory, int field, long delta) {
+    return (long)
+        LONG.getAndAdd(
+            region.getSegment(), rows.getAddress(directory, field) - region.getAddress(), delta);
+  }
+
+  // Each writes only its half of the word, because different loading threads may own the halves.
+  public void setRoot(int directory, int root) {
+    NativeMemory.putInt(rows.getAddress(directory, LINKS), root);
+  }
+
+  public void setParent(int directory, int parent) {
+    NativeMemory.putInt(rows.getAddress(directory, LINKS) + Integer.BYTES, parent);
+  }
+
+  /** Synchronized for the loading threads. Flags are added rarely. */
+  public synchronized void addDescendantFlags(int directory, long flags) {
+    setField(directory, IDENTITY, getField(directory, IDENTITY) | flags);
+  }
+
+  public void pretouchAfter(int directory) {
+    region.pretouchAfter((long) directory * DirectoryRow.SIZE_BYTES);
+  }
+
+  /** Ends the latest version and returns its undo limit. */
+  public long sealVersion() {
+    latestVersionStart = undoLog.getTailPosition();
+    return latestVersionStart;
+  }
+
+  /** Restores every row updated since {@code undoLimit}, except for its undo position. */
+  public void rollBackTo(long undoLimit, IntConsumer restoredRowConsumer) {
+    for (long position = undoLimit; position < undoLog.getTailPosition(); position++) {
+      if (undoLog.getPreviousPosition(position) < undoLimit) {
+        int directory = undoLog.getDirectory(position);
+        for (int field = LINKS; field < FIELD_COUNT; field++) {
+          setField(directory, field, undoLog.getField(position, field));
+        }
+        restoredRowConsumer.accept(directory);
+      }
+    }
+  }
+
+  /** Preserves the rows of a version independently of the undo log, until {@link #unpinRows}. */
+  public PinnedRows pinRows(long undoLimit, int directoryLimit) {
+    PinnedRows pinned = new PinnedRows(newReader(), undoLimit, directoryLimit);
+    for (long position = undoLimit; position < undoLog.getTailPosition(); position++) {
+      pinned.saveIfVisible(undoLog, position);
+    }
+    pinnedRows.add(pinned);
+    return pinned;
+  }
+
+  public void unpinRows(PinnedRows pinned) {
+    if (pinnedRows.remove(pinned)) {
+      pinned.close();
+    }
+  }
+
+  @Override
+  public void close() {
+    pinnedRows.forEach(PinnedRows::close);
+    region.close();
+  }
+}

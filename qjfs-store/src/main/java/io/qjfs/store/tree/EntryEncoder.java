@@ -1,0 +1,72 @@
+package io.qjfs.store.tree;
+
+import io.qjfs.common.memory.NativeMemory;
+import io.qjfs.store.encoding.AdmissionFilter;
+import io.qjfs.store.encoding.ByteWriter;
+import io.qjfs.store.encoding.Dictionary;
+import io.qjfs.store.encoding.NameCodec;
+import io.qjfs.store.encoding.SharedExtensions;
+import io.qjfs.store.heap.LeafNode;
+import io.qjfs.store.heap.NodeAllocator;
+import io.qjfs.store.heap.NodeHeader;
+import io.qjfs.store.heap.NodeHeap;
+import io.qjfs.store.inode.EntryType;
+import io.qjfs.store.inode.Inode;
+import io.qjfs.store.inode.ValueCodec;
+import io.qjfs.store.table.Tables;
+
+/**
+ * Encodes one {@link LeafNode} entry, moving it to an overflow node if need be. Not thread-safe.
+ */
+final class EntryEncoder {
+  private final NodeHeap heap;
+  private final NameCodec names;
+  private final SharedExtensions extensions;
+  private final AdmissionFilter filter;
+  private final NodeAllocator allocator;
+  private final ValueCodec codec;
+  private final ByteWriter output = new ByteWriter();
+
+  EntryEncoder(Tables tables, NodeAllocator allocator) {
+    heap = tables.heap;
+    codec = new ValueCodec(tables.rangeBases);
+    filter = tables.admissionFilter;
+    names = new NameCodec(tables.nameTemplates, filter);
+    extensions = tables.extensions;
+    this.allocator = allocator;
+  }
+
+  /** Returns the entry's bytes, valid until the next call. May initialize {@code base}. */
+  ByteWriter encodeEntry(Inode entry, LeafBase base) {
+    base.initializeFrom(entry);
+    base.configureCodec(codec);
+    writeNameAndValue(entry);
+    if (output.getSize() == LeafNode.OVERFLOW_ENTRY_BYTES) {
+      output.writeByte(0);
+    } else if (output.getSize() > LeafNode.MAX_ENTRY_BYTES) {
+      writeOverflowEntry(entry);
+    }
+    return output;
+  }
+
+  private void writeOverflowEntry(Inode entry) {
+    codec.clearBase();
+    writeNameAndValue(entry);
+    int length = output.getSize();
+    int node = allocator.allocateNode(NodeHeader.OVERFLOW_SIZE_BYTES + length, 0, false);
+    NativeMemory.putBytes(
+        heap.getAddress(node) + NodeHeader.OVERFLOW_SIZE_BYTES, output.getArray(), 0, length);
+    output.clear();
+    output.writeLowBytes(node, LeafNode.OVERFLOW_ENTRY_BYTES);
+  }
+
+  private void writeNameAndValue(Inode entry) {
+    output.clear();
+    names.encodeName(entry.name, output);
+    int extensionIndex =
+        entry.type == EntryType.FILE
+            ? extensions.findOrAdmit(entry.extension, filter)
+            : Dictionary.ABSENT;
+    codec.writeValue(entry, entry.attributesIndex, extensionIndex, output);
+  }
+}

@@ -1,0 +1,22 @@
+package io.qjfs.store.version;
+
+import io.qjfs.store.inode.Counters;
+
+/**
+ * A sealed version: its scalar state, and the position at which each log ended when it was sealed.
+ *
+ * @param number local to this store; increases with every seal and rollback
+ * @param counters never modified
+ */
+public record Version(
+    long number,
+    long txid,
+    Counters counters,
+    long undoLimit,
+    long allocationPosition,
+    long retirementPosition,
+    long blockEventPosition,
+    long accountsPosition,
+    long openFileBytes,
+    long blockIndexBytes,
+    long residentBytes) {}

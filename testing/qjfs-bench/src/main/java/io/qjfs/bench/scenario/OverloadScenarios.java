@@ -1,0 +1,225 @@
+package io.qjfs.bench.scenario;
+
+import io.qjfs.bench.driver.Connections;
+import io.qjfs.bench.driver.Measurement;
+import io.qjfs.bench.report.ScenarioResult;
+import io.qjfs.bench.scenario.ServerFaults.Action;
+import io.qjfs.bench.workload.LoadSample;
+import io.qjfs.bench.workload.SiteLoad;
+import io.qjfs.storagesim.site.SiteModel;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
+/** Scenarios in which heavy users offer more than the cluster can serve, beside light users. */
+final class OverloadScenarios {
+  private static final int LOAD_FACTOR = 4;
+  private static final double PROBE_FACTOR = 1.5;
+  private static final double MIN_PROBE_GAIN = 1.05;
+
+  /** With more clients, even one call of each can be an overload. */
+  private static final int MAX_SATURATION_CLIENT_COUNT = 1000;
+
+  /** The stock clients have the first owners, and the light users the last. */
+  private static final int FIRST_HEAVY_OWNER = 100;
+
+  private static final int HEAVY_OWNER_COUNT = 5000;
+  private static final int LIGHT_USER_COUNT = 256;
+
+  /** A light user's rate, as a fraction of the saturation rate divided among the heavy users. */
+  private static final double LIGHT_RATE_FRACTION = 0.05;
+
+  private static final double MIN_LIGHT_OPERATIONS_PER_SECOND = 500;
+  private static final double CONNECTION_SECONDS = 3;
+  private static final double RECOVERY_SECONDS = 2;
+  private static final int FLOOD_DEPTH = 10_000;
+  private static final int LISTING_CLIENT_COUNT = 2000;
+  private static final int SUMMARY_CLIENT_COUNT = 40;
+
+  private OverloadScenarios() {}
+
+  static LoadSample runPipelined(ScenarioRun run) throws IOException {
+    return ThroughputScenarios.runWithPipelining(run, _ -> runOverload(run, true, false));
+  }
+
+  static LoadSample runUnpipelined(ScenarioRun run) throws IOException {
+    try {
+      return runOverload(run, false, false);
+    } finally {
+      run.getLoad().setPipelined(false);
+    }
+  }
+
+  static LoadSample runWithKill(ScenarioRun run) throws IOException {
+    return ThroughputScenarios.runWithPipelining(run, _ -> runOverload(run, true, true));
+  }
+
+  /** Returns the calls of the light users, after a kill from one second after it. */
+  private static LoadSample runOverload(ScenarioRun run, boolean pipelined, boolean killsActive)
+      throws IOException {
+    SiteLoad load = run.getLoad();
+    ScenarioResult result = run.getResult();
+    String activeId = killsActive ? run.findActive() : "";
+    String standbyId = killsActive ? run.findStandby() : "";
+    Connections heavyClients = createHeavyClients(load.getClientCount(), pipelined);
+    load.stopLoad();
+    load.setClients(
+        createHeavyClients(Math.min(heavyClients.count(), MAX_SATURATION_CLIENT_COUNT), pipelined));
+    LoadSample closedLoop = ThroughputScenarios.measureSaturation(run);
+    double callsPerOperation = getCallsPerSecond(closedLoop) / closedLoop.getOperationsPerSecond();
+    double saturationRate =
+        raiseSaturationRate(run, closedLoop.getOperationsPerSecond(), callsPerOperation);
+    result.putFigure("saturationOperationsPerSecond", saturationRate);
+
+    load.setClients(heavyClients);
+    load.startOpenLoop(run.getMix(), saturationRate / 4);
+    startLightUsers(run, saturationRate / heavyClients.count());
+    run.markFault("Offering %d times the saturation rate".formatted(LOAD_FACTOR));
+    load.startOpenLoop(run.getMix(), LOAD_FACTOR * saturationRate);
+    if (killsActive) {
+      ScenarioRun.sleepSeconds(run.getSeconds() / 4);
+      run.getCluster().recordFinalFigures(List.of(activeId));
+      run.resetFaultTime();
+      run.applyAction(Action.KILL, activeId);
+      run.getCluster().confineSuccessor(standbyId);
+      ScenarioRun.sleepSeconds(1);
+      result.putFigure("lightStallMs", load.takeTaskMeasurement().getMaximumMillis());
+    }
+    try {
+      LoadSample heavy = run.measureLoad(0);
+      var lightCalls = new Measurement();
+      while (heavy.seconds() < run.getSeconds()) {
+        LoadSample period = run.measureLoad(Math.min(1, run.getSeconds()));
+        Measurement periodCalls = load.takeTaskMeasurement();
+        run.printEvent(
+            "Heavy users: %,.0f calls/s, %,d retries; light users: p99 %.1f ms"
+                .formatted(
+                    getCallsPerSecond(period),
+                    period.site().getRetryCount(),
+                    periodCalls.getP99Millis()));
+        heavy = heavy.appendSample(period);
+        lightCalls.addMeasurement(periodCalls);
+      }
+      var light = new LoadSample(heavy.seconds(), lightCalls);
+      ThroughputScenarios.printSample(run, "Heavy users", heavy);
+      ThroughputScenarios.printSample(run, "Light users", light);
+      LoadScenarios.printCallTypes(run, light);
+      double servedRate = getCallsPerSecond(heavy) + getCallsPerSecond(light);
+      double servedFraction = servedRate / callsPerOperation / saturationRate;
+      result.putFigure("servedFraction", servedFraction);
+      // A machine can become faster after the measurement of its saturation rate.
+      result.putFigure("loadFactor", LOAD_FACTOR / Math.max(1, servedFraction));
+      result.putFigure("lightP99Ms", light.site().getP99Millis());
+      result.putValue("heavyRetries", heavy.site().getRetryCount());
+      result.putFigure("recoveryMs", measureRecovery(run, saturationRate / 2));
+      return light;
+    } finally {
+      if (killsActive) {
+        run.applyAction(Action.START, activeId);
+      }
+    }
+  }
+
+  /**
+   * Offers more than {@code closedLoopRate} until the served rate stops rising, and returns the
+   * highest. A closed loop is too low an estimate: its batches are smaller, and its code may not be
+   * compiled yet.
+   */
+  private static double raiseSaturationRate(
+      ScenarioRun run, double closedLoopRate, double callsPerOperation) {
+    double rate = closedLoopRate;
+    double previousRate;
+    do {
+      previousRate = rate;
+      ThroughputScenarios.startRate(run, PROBE_FACTOR * rate);
+      double servedRate =
+          getCallsPerSecond(run.measureLoad(run.getSeconds() / 3)) / callsPerOperation;
+      run.printEvent(
+          "Served %,.0f of %,.0f operations/s".formatted(servedRate, PROBE_FACTOR * rate));
+      rate = Math.max(rate, servedRate);
+    } while (rate > MIN_PROBE_GAIN * previousRate);
+    run.getLoad().stopLoad();
+    return rate;
+  }
+
+  /** Operations would undercount: each call of a file's write joins its client's backlog anew. */
+  private static double getCallsPerSecond(LoadSample sample) {
+    return (double) sample.site().getCallCount() / sample.seconds();
+  }
+
+  private static Connections createHeavyClients(int count, boolean pipelined) {
+    return new Connections(
+        count,
+        index -> SiteModel.getOwnerName(FIRST_HEAVY_OWNER + index % HEAVY_OWNER_COUNT),
+        pipelined,
+        0);
+  }
+
+  private static void startLightUsers(ScenarioRun run, double ratePerHeavyClient) {
+    run.getLoad()
+        .startTaskLoad(
+            new Connections(
+                LIGHT_USER_COUNT,
+                index -> SiteModel.getOwnerName(FIRST_HEAVY_OWNER + HEAVY_OWNER_COUNT + index),
+                false,
+                0),
+            run.getMix(),
+            Math.max(
+                MIN_LIGHT_OPERATIONS_PER_SECOND,
+                LIGHT_USER_COUNT * LIGHT_RATE_FRACTION * ratePerHeavyClient));
+    ScenarioRun.sleepSeconds(CONNECTION_SECONDS);
+    run.getLoad().takeTaskMeasurement();
+    ScenarioRun.sleepSeconds(run.getSeconds() / 4);
+    run.getResult()
+        .putFigure("quarterLoadLightP99Ms", run.getLoad().takeTaskMeasurement().getP99Millis());
+  }
+
+  /**
+   * The heavy clients close their connections with calls pending, and new clients of their users
+   * offer {@code rate}. Returns the slowest call of those, in milliseconds.
+   */
+  private static double measureRecovery(ScenarioRun run, double rate) {
+    SiteLoad load = run.getLoad();
+    load.pauseClients(Duration.ofSeconds((long) (2 * RECOVERY_SECONDS)));
+    load.startTaskLoad(
+        createHeavyClients(SiteLoad.PIPELINED_CONNECTION_COUNT, true), run.getMix(), rate);
+    ScenarioRun.sleepSeconds(RECOVERY_SECONDS);
+    double millis = load.stopTaskLoad().getMaximumMillis();
+    run.printEvent("The heavy clients resend their pending calls");
+    load.stopLoad();
+    return millis;
+  }
+
+  /** Returns the calls of the site load. */
+  static LoadSample runFlood(ScenarioRun run) {
+    SiteLoad load = run.getLoad();
+    load.writeLargeFiles();
+    run.resetFaultTime();
+    return measureFlood(run, "calls", () -> load.startFlood(run.getMix(), FLOOD_DEPTH))
+        .appendSample(
+            measureFlood(
+                run,
+                "listings",
+                () -> load.startListingFlood(createHeavyClients(LISTING_CLIENT_COUNT, false))))
+        .appendSample(
+            measureFlood(
+                run,
+                "summaries",
+                () -> load.startSummaryFlood(createHeavyClients(SUMMARY_CLIENT_COUNT, false))));
+  }
+
+  private static LoadSample measureFlood(ScenarioRun run, String name, Runnable starter) {
+    run.getLoad().takeSample();
+    starter.run();
+    ScenarioRun.sleepSeconds(run.getSeconds());
+    Measurement floodCalls = run.getLoad().stopTaskLoad();
+    LoadSample others = run.getLoad().takeSample();
+    var flood = new LoadSample(others.seconds(), floodCalls);
+    ThroughputScenarios.printSample(run, "Flood of " + name, flood);
+    ThroughputScenarios.printSample(run, "Other clients", others);
+    run.getResult().putFigure(name + "FloodOperationsPerSecond", flood.getOperationsPerSecond());
+    run.getResult().putValue(name + "FloodRetries", floodCalls.getRetryCount());
+    run.getResult().putFigure(name + "OthersP99Ms", others.site().getP99Millis());
+    return others;
+  }
+}

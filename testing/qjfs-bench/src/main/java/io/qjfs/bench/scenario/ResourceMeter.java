@@ -1,0 +1,135 @@
+package io.qjfs.bench.scenario;
+
+import io.qjfs.bench.report.ScenarioResult;
+import io.qjfs.bench.workload.LoadSample;
+import io.qjfs.harness.ClusterStatus;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures the CPU time and allocation of the cluster and the driver since its creation. The roles
+ * "active" and "standby" are those that the servers had at its creation.
+ */
+final class ResourceMeter {
+  private static final String ACTIVE = "active";
+  private static final double MINIMUM_LISTED_CORES = 0.02;
+
+  // The first line of /proc/stat; see proc_stat(5).
+  private static final int IDLE_COLUMN = 4;
+  private static final int IO_WAIT_COLUMN = 5;
+  private static final int STEAL_COLUMN = 8;
+  static final double TICKS_PER_SECOND = 100;
+
+  private final ScenarioRun run;
+  private final TargetCluster cluster;
+  private final @Nullable String activeId;
+  private final long startAllocatedBytes;
+  private final Map<String, Double> startCpuSeconds;
+  private final long[] startThreadCpuNanos;
+  private final long activePid;
+  private final ThreadTimes startThreadTimes;
+  private final long startNanos;
+
+  ResourceMeter(ScenarioRun run) throws IOException {
+    this.run = run;
+    cluster = run.getCluster();
+    activeId = cluster.isLocal() ? run.findActive() : null;
+    startAllocatedBytes = getAllocatedBytes();
+    activePid = activeId == null ? 0 : cluster.getLocal().getPid(activeId);
+    startThreadTimes = ThreadTimes.readProcess(activePid);
+    startCpuSeconds = getCpuSecondsByRole(cluster, activeId);
+    startThreadCpuNanos = run.getLoad().getThreadCpuNanos();
+    startNanos = System.nanoTime();
+  }
+
+  static Map<String, Double> getCpuSecondsByRole(TargetCluster cluster, @Nullable String activeId)
+      throws IOException {
+    Map<String, Double> seconds = new LinkedHashMap<>();
+    for (String role :
+        List.of(
+            ClusterStatus.NAMESPACE_ROLE, ClusterStatus.JOURNAL_ROLE, ClusterStatus.STORAGE_ROLE)) {
+      for (String id : cluster.getNodeIds(role)) {
+        String inactiveName = role.equals(ClusterStatus.NAMESPACE_ROLE) ? "standby" : role;
+        seconds.merge(
+            id.equals(activeId) ? ACTIVE : inactiveName, cluster.updateCpuSeconds(id), Double::sum);
+      }
+    }
+    seconds.put("driver", TargetCluster.getCpuSeconds(ProcessHandle.current()));
+    String[] ticks = Files.readAllLines(Path.of("/proc/stat")).getFirst().split(" +", -1);
+    long idleTicks = Long.parseLong(ticks[IDLE_COLUMN]) + Long.parseLong(ticks[IO_WAIT_COLUMN]);
+    seconds.put("idle", (double) idleTicks / TICKS_PER_SECOND);
+    seconds.put("steal", Double.parseDouble(ticks[STEAL_COLUMN]) / TICKS_PER_SECOND);
+    return seconds;
+  }
+
+  private long getAllocatedBytes() throws IOException {
+    return activeId != null && cluster.hasAdmin()
+        ? cluster.getAdmin().getStatus(activeId).process().allocatedBytes()
+        : 0;
+  }
+
+  /** Adds the mean cores of each role, unless a meter of a shorter period has added them. */
+  void putCoresIfAbsent(ScenarioResult result) throws IOException {
+    if (result.getValue("driverCores") == null) {
+      putCores(result);
+    }
+  }
+
+  private void putCores(ScenarioResult result) throws IOException {
+    long[] threadCpuNanos = run.getLoad().getThreadCpuNanos();
+    double seconds = ScenarioRun.getSecondsSince(startNanos);
+    getCpuSecondsByRole(cluster, activeId)
+        .forEach(
+            (role, cpuSeconds) ->
+                result.putFigure(
+                    role + "Cores",
+                    (cpuSeconds - startCpuSeconds.getOrDefault(role, 0.0)) / seconds));
+    long busiestNanos =
+        IntStream.range(0, threadCpuNanos.length)
+            .mapToLong(index -> threadCpuNanos[index] - startThreadCpuNanos[index])
+            .max()
+            .orElseThrow();
+    result.putFigure("driverBusyShare", (double) busiestNanos / 1e9 / seconds);
+  }
+
+  private void putThreadCores(ScenarioResult result) {
+    double seconds = ScenarioRun.getSecondsSince(startNanos);
+    Map<String, BigDecimal> coresByGroup = new LinkedHashMap<>();
+    ThreadTimes.Seconds total = ThreadTimes.Seconds.ZERO;
+    for (var group :
+        ThreadTimes.readProcess(activePid).getSecondsSince(startThreadTimes).entrySet()) {
+      total = total.plus(group.getValue());
+      double cores = group.getValue().cpu() / seconds;
+      if (cores >= MINIMUM_LISTED_CORES) {
+        coresByGroup.put(group.getKey(), ScenarioResult.roundFigure(cores));
+      }
+    }
+    result.putValue("activeThreadCores", coresByGroup);
+    result.putFigure("activeKernelCores", total.kernel() / seconds);
+    result.putFigure("activeRunQueueCores", total.runQueue() / seconds);
+  }
+
+  /** Adds the cores and the active's cost per operation, for a period without a failover. */
+  void putFigures(LoadSample sample, ScenarioResult result) throws IOException {
+    putCores(result);
+    double operationCount = (double) sample.site().getOperationCount();
+    if (activeId != null) {
+      double cpuSeconds =
+          cluster.updateCpuSeconds(activeId) - startCpuSeconds.getOrDefault(ACTIVE, 0.0);
+      result.putFigure("activeCpuMicrosPerOperation", cpuSeconds * 1e6 / operationCount);
+      putThreadCores(result);
+    }
+    if (startAllocatedBytes > 0) {
+      result.putFigure(
+          "activeAllocatedBytesPerOperation",
+          (double) (getAllocatedBytes() - startAllocatedBytes) / operationCount);
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package io.qjfs.bench.scenario;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** The scheduler's statistics of a process's threads at one time; see proc_pid_stat(5). */
+final class ThreadTimes {
+  /** The index of stime among the fields after the thread's name. */
+  private static final int KERNEL_TICKS_INDEX = 12;
+
+  /** Times in seconds. {@code cpu} includes {@code kernel}. */
+  record Seconds(double cpu, double kernel, double runQueue) {
+    static final Seconds ZERO = new Seconds(0, 0, 0);
+
+    Seconds plus(Seconds other) {
+      return new Seconds(cpu + other.cpu, kernel + other.kernel, runQueue + other.runQueue);
+    }
+
+    Seconds minus(Seconds other) {
+      return new Seconds(cpu - other.cpu, kernel - other.kernel, runQueue - other.runQueue);
+    }
+  }
+
+  private record ThreadKey(String threadId, String groupName) {}
+
+  private final Map<ThreadKey, Seconds> secondsByThread = new HashMap<>();
+
+  private ThreadTimes() {}
+
+  /** Omits the threads that end meanwhile, and all of a process that has ended. */
+  static ThreadTimes readProcess(long pid) {
+    var times = new ThreadTimes();
+    Path directory = Path.of("/proc/" + pid + "/task");
+    for (String threadId : Objects.requireNonNullElse(directory.toFile().list(), new String[0])) {
+      try {
+        times.readThread(directory.resolve(threadId), threadId);
+      } catch (IOException ignored) {
+        // The thread has ended, or the kernel keeps no scheduler statistics.
+      }
+    }
+    return times;
+  }
+
+  private void readThread(Path directory, String threadId) throws IOException {
+    String stat = Files.readString(directory.resolve("stat"));
+    int nameEnd = stat.lastIndexOf(')');
+    String groupName = stat.substring(stat.indexOf('(') + 1, nameEnd).replaceAll("[-#]\\d*$", "");
+    String kernelTicks = stat.substring(nameEnd + 2).split(" ", -1)[KERNEL_TICKS_INDEX];
+    String[] nanos = Files.readString(directory.resolve("schedstat")).split(" ", -1);
+    secondsByThread.put(
+        new ThreadKey(threadId, groupName),
+        new Seconds(
+            Double.parseDouble(nanos[0]) / 1e9,
+            Double.parseDouble(kernelTicks) / ResourceMeter.TICKS_PER_SECOND,
+            Double.parseDouble(nanos[1]) / 1e9));
+  }
+
+  /** Returns the times since {@code start}, by thread name without its number. */
+  Map<String, Seconds> getSecondsSince(ThreadTimes start) {
+    Map<String, Seconds> secondsByGroup = new TreeMap<>();
+    secondsByThread.forEach(
+        (key, seconds) ->
+            secondsByGroup.merge(
+                key.groupName(),
+                seconds.minus(start.secondsByThread.getOrDefault(key, Seconds.ZERO)),
+                Seconds::plus));
+    return secondsByGroup;
+  }
+}

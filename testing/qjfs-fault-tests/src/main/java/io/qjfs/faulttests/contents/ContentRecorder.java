@@ -1,0 +1,100 @@
+package io.qjfs.faulttests.contents;
+
+import io.qjfs.faulttests.timeline.CallKind;
+import io.qjfs.faulttests.timeline.CallObserver;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.util.functional.CallableRaisingIOE;
+import org.apache.hadoop.util.functional.InvocationRaisingIOE;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Times and counts the calls on file data, and collects the violations. Thread-safe. */
+final class ContentRecorder {
+  private static final Logger LOG = LoggerFactory.getLogger(ContentRecorder.class);
+  private static final int MAXIMUM_DESCRIBED_VIOLATIONS = 20;
+
+  private final CallObserver observer;
+  private final Map<String, Long> operationCounts = new TreeMap<>();
+  private final List<String> violations = new ArrayList<>();
+  private long failedCalls;
+  private long violationCount;
+
+  ContentRecorder(CallObserver observer) {
+    this.observer = observer;
+  }
+
+  /** Returns the result of {@code call}. An exception counts as a failed call. */
+  <T> T timeCall(CallKind kind, String name, FileHistory file, CallableRaisingIOE<T> call)
+      throws IOException {
+    long startNanos = System.nanoTime();
+    try {
+      T result = call.apply();
+      observer.recordCall(kind, startNanos, false);
+      countOperation(name);
+      return result;
+    } catch (IOException e) {
+      recordFailure(
+          kind, startNanos, name + " " + file.describeVersions(file.getVersionIndex()), e);
+      throw e;
+    }
+  }
+
+  void timeWrite(String name, FileHistory file, InvocationRaisingIOE call) throws IOException {
+    timeCall(
+        CallKind.WRITE,
+        name,
+        file,
+        () -> {
+          call.apply();
+          return true;
+        });
+  }
+
+  /** Reads the whole file and checks the bytes against its history. */
+  void verifyFile(CallKind kind, FileSystem fileSystem, FileHistory file) {
+    int startIndex = file.getVersionIndex();
+    long startNanos = System.nanoTime();
+    try (InputStream input = fileSystem.open(new Path(file.getPath()))) {
+      byte[] bytes = input.readAllBytes();
+      if (!file.overlapsRemoval(startIndex)) {
+        observer.recordCall(kind, startNanos, false);
+        countOperation(kind == CallKind.READ ? "read" : "standbyRead");
+        file.checkRead(startIndex, bytes).ifPresent(text -> addViolation(kind + ": " + text));
+      }
+    } catch (IOException e) {
+      if (!file.overlapsRemoval(startIndex)) {
+        recordFailure(kind, startNanos, file.describeVersions(startIndex), e);
+      }
+    }
+  }
+
+  synchronized void countOperation(String name) {
+    operationCounts.merge(name, 1L, Long::sum);
+  }
+
+  synchronized void addViolation(String description) {
+    if (++violationCount <= MAXIMUM_DESCRIBED_VIOLATIONS) {
+      violations.add(description);
+      LOG.error("Violation: {}", description);
+    }
+  }
+
+  synchronized ContentReport createReport() {
+    return new ContentReport(
+        new TreeMap<>(operationCounts), failedCalls, violationCount, List.copyOf(violations));
+  }
+
+  private synchronized void recordFailure(
+      CallKind kind, long startNanos, String description, IOException cause) {
+    observer.recordCall(kind, startNanos, true);
+    failedCalls++;
+    LOG.warn("Call failed: kind={}, cause={}, {}", kind, cause.toString(), description);
+  }
+}

@@ -1,0 +1,272 @@
+package io.qjfs.faulttests.contents;
+
+import io.qjfs.faulttests.timeline.CallKind;
+import io.qjfs.faulttests.workload.ClusterEndpoints;
+import io.qjfs.harness.Polling;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.random.RandomGenerator;
+import org.apache.hadoop.fs.CreateFlag;
+import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+
+/** One sequential client that changes its own files. Only {@link #getFiles} is thread-safe. */
+final class ContentWriter implements Closeable {
+  private static final int BLOCK_BYTES = 1 << 20;
+  private static final int BUFFER_BYTES = 4096;
+  private static final int SMALL_WRITE_BYTES = 20_000;
+  private static final int MAXIMUM_FILE_COUNT = 40;
+  private static final int MAXIMUM_FLUSH_COUNT = 8;
+  private static final int MAXIMUM_WRITE_DELAY_MILLIS = 200;
+  private static final short REPLICATION = 3;
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
+
+  private final ContentRecorder recorder;
+  private final ContentOptions options;
+  private final RandomGenerator random;
+  private final String directory;
+  private final DistributedFileSystem fileSystem;
+
+  /** Another lease holder, which takes over the files that {@link #fileSystem} left open. */
+  private final DistributedFileSystem recoveryFileSystem;
+
+  private final List<FileHistory> files = new CopyOnWriteArrayList<>();
+  private long createdFileCount;
+
+  ContentWriter(
+      ClusterEndpoints endpoints,
+      ContentRecorder recorder,
+      ContentOptions options,
+      RandomGenerator random,
+      String directory)
+      throws IOException {
+    this.recorder = recorder;
+    this.options = options;
+    this.random = random;
+    this.directory = directory;
+    fileSystem = endpoints.openFileSystem();
+    recoveryFileSystem = endpoints.openFileSystem();
+  }
+
+  /** Returns the existing files, with the one that is being changed last. */
+  List<FileHistory> getFiles() {
+    return List.copyOf(files);
+  }
+
+  /** Verifies a file of an earlier run, and then changes it like any other. */
+  void adoptFile(FileHistory file) {
+    recorder.verifyFile(CallKind.READ, fileSystem, file);
+    recorder.countOperation("adopt");
+    files.add(file);
+  }
+
+  void verifyFiles() {
+    files.forEach(file -> recorder.verifyFile(CallKind.READ, fileSystem, file));
+  }
+
+  /** Creates, changes or deletes one file, and leaves it closed. */
+  void runOperation() {
+    boolean isNew = files.isEmpty() || random.nextInt(4) == 0;
+    FileHistory file =
+        isNew
+            ? new FileHistory(directory + "/" + createdFileCount++, Content.EMPTY)
+            : files.remove(random.nextInt(files.size()));
+    try {
+      if (isNew) {
+        createFile(file);
+      } else if (files.size() >= MAXIMUM_FILE_COUNT) {
+        deleteFile(file);
+      } else {
+        files.add(file);
+        changeFile(file);
+      }
+    } catch (IOException _) {
+      // The recorder has counted the failure, which leaves the file's state unknown.
+      files.remove(file);
+      file.recordRemoval("failure");
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (recoveryFileSystem) {
+      fileSystem.close();
+    }
+  }
+
+  private void createFile(FileHistory file) throws IOException {
+    FSDataOutputStream stream =
+        recorder.timeCall(
+            CallKind.WRITE,
+            "create",
+            file,
+            () ->
+                fileSystem.create(
+                    toPath(file),
+                    FsPermission.getFileDefault(),
+                    createFlags(CreateFlag.CREATE),
+                    BUFFER_BYTES,
+                    REPLICATION,
+                    BLOCK_BYTES,
+                    null));
+    files.add(file);
+    writeStream(file, stream);
+  }
+
+  private void deleteFile(FileHistory file) throws IOException {
+    recorder.verifyFile(CallKind.READ, fileSystem, file);
+    file.recordRemoval("delete");
+    recorder.timeWrite("delete", file, () -> fileSystem.delete(toPath(file), false));
+  }
+
+  private void changeFile(FileHistory file) throws IOException {
+    switch (random.nextInt(options.noTruncation ? 1 : 0, 10)) {
+      case 0 -> truncateFile(file);
+      case 1, 2 -> {
+        short replication = (short) (REPLICATION - random.nextInt(2));
+        file.recordEvent("setReplication=" + replication);
+        recorder.timeWrite(
+            "setReplication", file, () -> fileSystem.setReplication(toPath(file), replication));
+      }
+      default -> {
+        EnumSet<CreateFlag> flags = createFlags(CreateFlag.APPEND);
+        if (random.nextInt(4) == 0) {
+          flags.add(CreateFlag.NEW_BLOCK);
+        }
+        file.recordEvent(flags.toString());
+        writeStream(
+            file,
+            recorder.timeCall(
+                CallKind.WRITE,
+                "append",
+                file,
+                () -> fileSystem.append(toPath(file), flags, BUFFER_BYTES, null)));
+      }
+    }
+  }
+
+  private void truncateFile(FileHistory file) throws IOException {
+    int length = random.nextInt(file.getContent().computeLength() + 1);
+    file.recordRemoval("truncate");
+    recorder.timeWrite("truncate", file, () -> fileSystem.truncate(toPath(file), length));
+    file.recordTruncation(length);
+    recorder
+        .timeCall(
+            CallKind.RECOVERY,
+            "truncateRecovery",
+            file,
+            () -> file.recordClosedLength(waitForClosedLength(file)))
+        .ifPresent(recorder::addViolation);
+  }
+
+  private void writeStream(FileHistory file, FSDataOutputStream stream) throws IOException {
+    int ending = random.nextInt(12);
+    try {
+      for (int count = random.nextInt(MAXIMUM_FLUSH_COUNT + 1); count > 0; count--) {
+        writeSegment(file, stream);
+        boolean isSync = options.syncAllWrites || random.nextBoolean();
+        String method = isSync ? "hsync" : "hflush";
+        recorder.timeWrite(method, file, isSync ? stream::hsync : stream::hflush);
+        file.recordAcknowledgement(method);
+        Polling.sleepFor(Duration.ofMillis(random.nextInt(MAXIMUM_WRITE_DELAY_MILLIS)));
+      }
+      if (random.nextBoolean()) {
+        writeSegment(file, stream);
+      }
+      if (ending > 1) {
+        recorder.timeWrite("close", file, stream::close);
+        file.recordAcknowledgement("close");
+        return;
+      }
+    } catch (IOException _) {
+      // The recorder has counted the failure. The acknowledged bytes must still survive.
+      killWriter(file);
+      return;
+    }
+    if (ending == 0) {
+      killWriter(file);
+    } else {
+      fenceWriter(file, stream);
+    }
+  }
+
+  private void writeSegment(FileHistory file, FSDataOutputStream stream) throws IOException {
+    int length =
+        switch (random.nextInt(32)) {
+          case 0 -> BLOCK_BYTES - file.getContent().computeLength() % BLOCK_BYTES;
+          case 1 -> random.nextInt(1, BLOCK_BYTES);
+          default -> random.nextInt(1, SMALL_WRITE_BYTES);
+        };
+    var segment = new Content.Segment(random.nextLong(), length);
+    file.recordWrite(segment);
+    recorder.timeWrite("write", file, () -> stream.write(segment.generateBytes()));
+  }
+
+  /** Closes the pipeline without a last packet or a complete, as the death of the process does. */
+  private void killWriter(FileHistory file) throws IOException {
+    fileSystem.getClient().closeAllFilesBeingWritten(true);
+    recoverLease("killedWriter", file);
+  }
+
+  /** Takes the lease from a writer that is still connected, whose next flush must then fail. */
+  private void fenceWriter(FileHistory file, FSDataOutputStream stream) throws IOException {
+    try {
+      recoverLease("fencedWriter", file);
+      if (canFlush(stream)) {
+        recorder.addViolation(
+            "A flush succeeded after the lease recovery: "
+                + file.describeVersions(file.getVersionIndex()));
+      }
+    } finally {
+      fileSystem.getClient().closeAllFilesBeingWritten(true);
+    }
+  }
+
+  private static boolean canFlush(FSDataOutputStream stream) {
+    try {
+      stream.write(0);
+      stream.hsync();
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private void recoverLease(String cause, FileHistory file) throws IOException {
+    file.recordEvent(cause);
+    long length =
+        recorder.timeCall(
+            CallKind.RECOVERY,
+            cause,
+            file,
+            () -> {
+              recoveryFileSystem.recoverLease(toPath(file));
+              return waitForClosedLength(file);
+            });
+    file.recordClosedLength(length).ifPresent(recorder::addViolation);
+  }
+
+  private long waitForClosedLength(FileHistory file) throws IOException {
+    try {
+      Polling.waitUntil(
+          "the recovery", RECOVERY_TIMEOUT, () -> recoveryFileSystem.isFileClosed(toPath(file)));
+    } catch (IllegalStateException e) {
+      throw new IOException(e);
+    }
+    return recoveryFileSystem.getFileStatus(toPath(file)).getLen();
+  }
+
+  private EnumSet<CreateFlag> createFlags(CreateFlag mode) {
+    return options.syncAllWrites ? EnumSet.of(mode, CreateFlag.SYNC_BLOCK) : EnumSet.of(mode);
+  }
+
+  private static Path toPath(FileHistory file) {
+    return new Path(file.getPath());
+  }
+}

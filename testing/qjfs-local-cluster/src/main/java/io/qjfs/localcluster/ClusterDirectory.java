@@ -1,0 +1,101 @@
+package io.qjfs.localcluster;
+
+import io.qjfs.cli.config.HadoopSettings;
+import io.qjfs.cli.support.ConfigOptions;
+import io.qjfs.common.PrivateFiles;
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.ConfigException;
+import io.qjfs.common.config.JournalServerConfig;
+import io.qjfs.journal.runtime.JournalServerRuntime;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The files of a local cluster. {@code path} is absolute. */
+record ClusterDirectory(Path path) {
+  /** A local cluster loses no machine, and its cold servers share a few cores. */
+  private static final int CLIENT_TIMEOUT_MILLIS = 1000;
+
+  /** Starts the generated cluster ID, after which the default mark directory is named. */
+  static final String CLUSTER_ID_PREFIX = "local-";
+
+  private static final String LOCK_FILE = "launcher.lock";
+
+  Path getConfigFile() {
+    return path.resolve(ConfigOptions.FILE_NAME);
+  }
+
+  /** Returns the file that formatting writes last. */
+  Path getSettingsFile() {
+    return path.resolve("launcher.properties");
+  }
+
+  Path getClientDirectory() {
+    return path.resolve("client");
+  }
+
+  NodeProcess getProcess(String id) {
+    return new NodeProcess(path.resolve(id));
+  }
+
+  List<NodeProcess> listProcesses() throws IOException {
+    try (Stream<Path> entries = Files.list(path)) {
+      return entries.filter(Files::isDirectory).map(NodeProcess::new).toList();
+    }
+  }
+
+  boolean isFormatted() {
+    return Files.exists(getSettingsFile());
+  }
+
+  void checkFormatted() {
+    if (!isFormatted()) {
+      throw new ConfigException(path + " holds no local cluster; 'qjfs cluster start' creates one");
+    }
+  }
+
+  ClusterConfig loadConfig() {
+    return ClusterConfig.load(getConfigFile());
+  }
+
+  /** Writes the configuration of the servers and, derived from it, that of the clients. */
+  ClusterConfig writeConfig(String yaml, List<String> overrides) throws IOException {
+    PrivateFiles.writeFile(getConfigFile(), ClusterConfig.applyOverrides(yaml, overrides));
+    ClusterConfig config = loadConfig();
+    HadoopSettings.createFastFailoverFiles(config, CLIENT_TIMEOUT_MILLIS)
+        .writeFiles(getClientDirectory());
+    return config;
+  }
+
+  /** Waits until no other launcher starts or stops nodes of this cluster. */
+  Closeable acquireLock() throws IOException {
+    FileChannel channel =
+        FileChannel.open(
+            path.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    channel.lock();
+    return channel;
+  }
+
+  static Path getMarkDirectory(String clusterId) {
+    return Path.of("/dev/shm/qjfs-" + clusterId);
+  }
+
+  /** Deletes the journal servers' marks, as a reboot would, so that nothing stays on tmpfs. */
+  void deleteMarks() throws IOException {
+    ClusterConfig config = loadConfig();
+    Path markDirectory = config.journal().markDirectory();
+    for (JournalServerConfig server : config.journalServers()) {
+      Files.deleteIfExists(
+          JournalServerRuntime.getMarkFile(markDirectory, config.clusterId(), server.id()));
+    }
+    // A directory that the user has chosen may hold other files.
+    if (markDirectory.toString().startsWith(getMarkDirectory(CLUSTER_ID_PREFIX).toString())) {
+      PrivateFiles.deleteTree(markDirectory);
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package io.qjfs.localcluster;
+
+import io.qjfs.common.config.ConfigException;
+import io.qjfs.harness.TopologyOptions;
+import io.qjfs.storagesim.site.SiteAge;
+import io.qjfs.storagesim.site.SiteParameters;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options of {@code qjfs cluster start}. Only {@code --set} affects an existing cluster. */
+final class StartOptions {
+  @Option(
+      names = "--base-port",
+      paramLabel = "P",
+      description = "Use the ports P to P+99 (default: 9000).")
+  int basePort = 9000;
+
+  @Mixin TopologyOptions topology = new TopologyOptions();
+  @Mixin ImportOptions importOptions = new ImportOptions();
+
+  @Option(
+      names = "--storage-nodes",
+      paramLabel = "N",
+      description =
+          "Number of simulated storage nodes (default: 4,000 times the scale, at least 8).")
+  @Nullable Integer storageNodeCount;
+
+  @Option(
+      names = "--data-nodes",
+      paramLabel = "N",
+      description = "Run N Apache DataNodes, which store file data, instead of simulated nodes.")
+  int dataNodeCount;
+
+  @Option(
+      names = "--generate-scale",
+      paramLabel = "F",
+      description = "Start with a generated namespace; 1 is 400 million inodes.")
+  double scale;
+
+  @Option(
+      names = "--generate-seed",
+      paramLabel = "N",
+      description = "Seed of the generated namespace (default: 1).")
+  long seed = 1;
+
+  @Option(
+      names = "--site",
+      paramLabel = "AGE",
+      description = "Variant of the generated namespace: aged, imported or fresh (default: aged).")
+  SiteAge siteAge = SiteAge.AGED;
+
+  @Option(names = "--generate-empty-files", description = "Generate files without blocks.")
+  boolean emptyFiles;
+
+  /** Validates the options and returns those that the configuration file does not hold. */
+  LauncherSettings createSettings() {
+    int nodeCount =
+        Objects.requireNonNullElse(
+            storageNodeCount, dataNodeCount > 0 ? 0 : SiteParameters.getDefaultNodeCount(scale));
+    checkRange("--data-nodes", dataNodeCount, 0, LocalPorts.MAX_DATA_NODES);
+    if (dataNodeCount > 0 && (nodeCount > 0 || scale > 0)) {
+      throw new ConfigException(
+          "--data-nodes cannot be combined with --storage-nodes or --generate-scale");
+    }
+    checkRange("--base-port", basePort, 1, 65_436);
+    checkRange("--journal-servers", topology.journalServerCount, 1, LocalPorts.MAX_JOURNAL_SERVERS);
+    checkRange(
+        "--namespace-servers", topology.namespaceServerCount, 1, LocalPorts.MAX_NAMESPACE_SERVERS);
+    int nodesPerProcess = LocalTopology.MAX_SIMULATOR_CONNECTIONS / topology.namespaceServerCount;
+    checkRange("--storage-nodes", nodeCount, 0, nodesPerProcess * LocalPorts.MAX_SIMULATORS);
+    if (topology.journalServerCount % 2 == 0) {
+      throw new ConfigException("--journal-servers must be odd: " + topology.journalServerCount);
+    }
+    return new LauncherSettings(
+        basePort,
+        nodeCount,
+        Math.ceilDiv(nodeCount, nodesPerProcess),
+        dataNodeCount,
+        scale == 0 ? null : new SiteParameters(scale, seed, nodeCount, emptyFiles, siteAge));
+  }
+
+  private static void checkRange(String option, int value, int minimum, int maximum) {
+    if (value < minimum || value > maximum) {
+      throw new ConfigException(
+          "%s must be between %d and %d: %d".formatted(option, minimum, maximum, value));
+    }
+  }
+}

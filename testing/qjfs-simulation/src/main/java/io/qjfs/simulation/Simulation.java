@@ -1,0 +1,86 @@
+package io.qjfs.simulation;
+
+import io.qjfs.simulation.cluster.ClusterSettings;
+import io.qjfs.simulation.cluster.SimulatedCluster;
+import io.qjfs.simulation.environment.World;
+import io.qjfs.simulation.fault.FaultSchedule;
+import io.qjfs.simulation.fault.QuorumLoss;
+import io.qjfs.simulation.invariant.Invariants;
+import io.qjfs.simulation.invariant.Progress;
+import io.qjfs.simulation.journal.JournalWorkload;
+import io.qjfs.simulation.namespace.NamespaceWorkload;
+import java.io.PrintStream;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One run: a seed determines the topology, the workload, the faults and every delay. */
+public final class Simulation {
+  private Simulation() {}
+
+  /**
+   * Runs one seed, and returns how often each rare path was reached.
+   *
+   * @param traceOutput receives every message and fault, unless it is null
+   * @throws AssertionError naming the seed, if an invariant is violated or production code throws
+   */
+  public static Map<String, Long> runSeed(long seed, @Nullable PrintStream traceOutput) {
+    World world = new World(seed, traceOutput);
+    ClusterSettings settings = ClusterSettings.drawSettings(world);
+    world.countPath("run.journal_servers_" + settings.journalServerCount());
+    world.countPath("run.namespace_servers_" + settings.namespaceServerCount());
+    try (var cluster = new SimulatedCluster(world, settings)) {
+      Invariants invariants = Invariants.install(cluster);
+      boolean journalOnly = seed % 2 == 0;
+      world.countPath(journalOnly ? "run.journal_workload" : "run.namespace_workload");
+      cluster.startNodes(
+          journalOnly
+              ? new JournalWorkload(cluster, invariants)
+              : NamespaceWorkload.start(cluster, invariants));
+      FaultSchedule.runWithFaults(
+          cluster, world.getRandom().nextLong(3 * World.SECOND, 20 * World.SECOND));
+      if (world.drawBoolean(0.3)) {
+        loseQuorum(cluster, invariants);
+      }
+      Progress.checkRecovery(cluster);
+      return collectCounts(cluster);
+    } catch (Error | RuntimeException e) {
+      throw new AssertionError(
+          "Seed %d failed at %d ms: %s"
+              .formatted(seed, world.getTimeNanos() / World.MILLISECOND, e.getMessage()),
+          e);
+    }
+  }
+
+  /** The clients of the namespace workload assume that no acknowledged change is lost. */
+  private static void loseQuorum(SimulatedCluster cluster, Invariants invariants) {
+    var loss = new QuorumLoss(cluster, invariants.durability());
+    if (cluster.getWorkload() instanceof JournalWorkload workload) {
+      if (cluster.getWorld().drawBoolean(0.4)) {
+        loss.runWithForgottenRollback(workload);
+      } else {
+        loss.runWithDataLoss(workload::writeCheckpoint);
+      }
+    }
+    if (cluster.getWorld().drawBoolean(0.3)) {
+      loss.runWithSurvivingLog();
+    }
+  }
+
+  private static Map<String, Long> collectCounts(SimulatedCluster cluster) {
+    World world = cluster.getWorld();
+    Map<String, Long> counts = new HashMap<>(world.getPathCounts());
+    cluster
+        .getCounters()
+        .getCounts()
+        .forEach(
+            (event, count) ->
+                counts.put("journal." + event.name().toLowerCase(Locale.ROOT), count));
+    counts.put("run.seeds", 1L);
+    counts.put("run.events", world.getEventCount());
+    counts.put("run.simulated_milliseconds", world.getTimeNanos() / World.MILLISECOND);
+    counts.put("run.acknowledged_changes", cluster.getWorkload().getAcknowledgedCount());
+    return counts;
+  }
+}

@@ -1,0 +1,150 @@
+package io.qjfs.simulation.cluster;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.qjfs.journal.JournalCounters;
+import io.qjfs.journal.JournalOptions;
+import io.qjfs.journal.protocol.Message;
+import io.qjfs.journal.protocol.MessageCodec;
+import io.qjfs.simulation.environment.SimulatedNetwork;
+import io.qjfs.simulation.environment.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Journal servers and namespace servers on one simulated network. */
+public final class SimulatedCluster implements AutoCloseable {
+  public static final String CLUSTER_ID = "simulation";
+
+  private static final long POLL_NANOS = 50 * World.MILLISECOND;
+  private static final long PROGRESS_TIMEOUT_NANOS = 60 * World.SECOND;
+
+  private final World world;
+  private final SimulatedNetwork network;
+  private final JournalOptions options;
+  private final JournalCounters counters = new JournalCounters();
+  private final List<JournalNode> journalNodes = new ArrayList<>();
+  private final List<NamespaceNode> namespaceNodes = new ArrayList<>();
+  private final List<ClusterObserver> observers = new ArrayList<>();
+  private final boolean usesCodec;
+  private @Nullable Workload workload;
+
+  /** Creates stopped, formatted nodes. */
+  public SimulatedCluster(World world, ClusterSettings settings) {
+    this.world = world;
+    network = new SimulatedNetwork(world, settings.maxNetworkLatencyNanos());
+    usesCodec = world.drawBoolean(0.1);
+    options = settings.options();
+    for (int index = 1; index <= settings.journalServerCount(); index++) {
+      journalNodes.add(
+          new JournalNode(
+              "jn" + index,
+              this,
+              world.drawLogUniform(200 * World.MICROSECOND, settings.maxDiskLatencyNanos())));
+    }
+    for (int index = 1; index <= settings.namespaceServerCount(); index++) {
+      namespaceNodes.add(new NamespaceNode("ns" + index, this));
+    }
+  }
+
+  /** Starts every node under {@code newWorkload}. */
+  public void startNodes(Workload newWorkload) {
+    workload = newWorkload;
+    getNodes().forEach(Node::start);
+  }
+
+  /**
+   * Runs until {@code findUnmetCondition} returns null, and fails with its result after a minute.
+   */
+  public void runUntil(Supplier<@Nullable String> findUnmetCondition) {
+    long deadlineNanos = world.getTimeNanos() + PROGRESS_TIMEOUT_NANOS;
+    for (String unmetCondition = findUnmetCondition.get();
+        unmetCondition != null;
+        unmetCondition = findUnmetCondition.get()) {
+      if (world.getTimeNanos() >= deadlineNanos) {
+        throw new AssertionError("Progress: " + unmetCondition);
+      }
+      world.runFor(POLL_NANOS);
+    }
+  }
+
+  public void addObserver(ClusterObserver observer) {
+    observers.add(observer);
+  }
+
+  /** Tells the invariants that later epochs need not exceed those of past rollbacks. */
+  public void forgetIncarnations() {
+    notifyObservers(ClusterObserver::onIncarnationsForgotten);
+  }
+
+  /** Removes the invariants and interceptors, whose records a format or restore invalidates. */
+  public void clearObservers() {
+    observers.clear();
+  }
+
+  void notifyObservers(Consumer<ClusterObserver> notification) {
+    observers.forEach(notification);
+  }
+
+  /** Passes the message through its wire encoding in one run of ten; the others run faster. */
+  Message transcodeMessage(Message message) {
+    if (!usesCodec) {
+      return message;
+    }
+    ByteBuf encoding = Unpooled.buffer();
+    MessageCodec.encodeMessage(message, encoding);
+    return MessageCodec.decodeMessage(encoding);
+  }
+
+  public World getWorld() {
+    return world;
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  public JournalOptions getOptions() {
+    return options;
+  }
+
+  public JournalCounters getCounters() {
+    return counters;
+  }
+
+  public Workload getWorkload() {
+    return Objects.requireNonNull(workload);
+  }
+
+  public int getMajority() {
+    return journalNodes.size() / 2 + 1;
+  }
+
+  public List<JournalNode> getJournalNodes() {
+    return journalNodes;
+  }
+
+  public List<NamespaceNode> getNamespaceNodes() {
+    return namespaceNodes;
+  }
+
+  /** Returns the journal servers followed by the namespace servers. */
+  public List<Node> getNodes() {
+    List<Node> nodes = new ArrayList<>(journalNodes);
+    nodes.addAll(namespaceNodes);
+    return nodes;
+  }
+
+  JournalNode getJournalNode(String id) {
+    return journalNodes.stream().filter(node -> node.getId().equals(id)).findFirst().orElseThrow();
+  }
+
+  /** Kills every process, which releases its native memory. */
+  @Override
+  public void close() {
+    getNodes().forEach(Node::kill);
+  }
+}

@@ -1,0 +1,108 @@
+package io.qjfs.simulation.environment;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+
+/** Latency and one-way partitions between named hosts. */
+public final class SimulatedNetwork {
+  private static final long RETRANSMISSION_NANOS = 200 * World.MILLISECOND;
+
+  /** The state of one direction between two hosts. */
+  private static final class Route {
+    long blockedUntilNanos;
+  }
+
+  private record Delay(long delayNanos, long untilNanos) {}
+
+  private final World world;
+  private final long maxLatencyNanos;
+  private final Map<List<String>, Route> routes = new HashMap<>();
+  private final Map<String, Delay> hostDelays = new HashMap<>();
+
+  public SimulatedNetwork(World world, long maxLatencyNanos) {
+    this.world = world;
+    this.maxLatencyNanos = maxLatencyNanos;
+  }
+
+  /** Holds back what {@code source} sends to {@code target}, as TCP does while it retransmits. */
+  public void blockRoute(String source, String target, long untilNanos) {
+    Route route = getRoute(source, target);
+    route.blockedUntilNanos = Math.max(route.blockedUntilNanos, untilNanos);
+  }
+
+  /** Ends {@link #blockRoute} early. Held packets arrive at their next retransmission. */
+  public void unblockRoute(String source, String target) {
+    getRoute(source, target).blockedUntilNanos = 0;
+  }
+
+  /** Returns whether packets pass in both directions. */
+  public boolean isConnected(String host, String otherHost) {
+    return getRoute(host, otherHost).blockedUntilNanos <= world.getTimeNanos()
+        && getRoute(otherHost, host).blockedUntilNanos <= world.getTimeNanos();
+  }
+
+  /** Adds {@code delayNanos} to the latency of everything that {@code source} sends. */
+  public void delayHost(String source, long delayNanos, long untilNanos) {
+    hostDelays.put(source, new Delay(delayNanos, untilNanos));
+  }
+
+  /** Creates one direction of a connection, which delivers on {@code receiver}. */
+  public Executor createPipe(String source, String target, SimulatedThread receiver) {
+    return new Pipe(source, getRoute(source, target), receiver);
+  }
+
+  private Route getRoute(String source, String target) {
+    return routes.computeIfAbsent(List.of(source, target), _ -> new Route());
+  }
+
+  private record Packet(long arrivalNanos, Runnable delivery) {}
+
+  /** Ordered within itself, but not relative to other pipes on the same route. */
+  private final class Pipe implements Executor {
+    private final String source;
+    private final Route route;
+    private final SimulatedThread receiver;
+    private final Deque<Packet> packets = new ArrayDeque<>();
+
+    Pipe(String source, Route route, SimulatedThread receiver) {
+      this.source = source;
+      this.route = route;
+      this.receiver = receiver;
+    }
+
+    @Override
+    public void execute(Runnable delivery) {
+      long latencyNanos = world.getRandom().nextLong(maxLatencyNanos / 4, maxLatencyNanos);
+      Delay delay = hostDelays.get(source);
+      if (delay != null && world.getTimeNanos() < delay.untilNanos()) {
+        latencyNanos += delay.delayNanos();
+      }
+      packets.add(new Packet(world.getTimeNanos() + latencyNanos, delivery));
+      if (packets.size() == 1) {
+        world.schedule(latencyNanos, this::deliverPacket);
+      }
+    }
+
+    private void deliverPacket() {
+      long blockedNanos = route.blockedUntilNanos - world.getTimeNanos();
+      if (blockedNanos > 0) {
+        world.schedule(
+            Math.min(blockedNanos, RETRANSMISSION_NANOS)
+                + world.getRandom().nextLong(10 * maxLatencyNanos),
+            this::deliverPacket);
+        return;
+      }
+      Packet packet = packets.remove();
+      if (!packets.isEmpty()) {
+        world.schedule(
+            Math.max(0, packets.element().arrivalNanos() - world.getTimeNanos()),
+            this::deliverPacket);
+      }
+      receiver.dispatchEvent(packet.delivery());
+    }
+  }
+}

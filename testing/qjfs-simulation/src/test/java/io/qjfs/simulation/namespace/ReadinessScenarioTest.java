@@ -1,0 +1,264 @@
+package io.qjfs.simulation.namespace;
+
+import static io.qjfs.journal.JournalOptions.DEFAULTS;
+import static io.qjfs.simulation.environment.World.MICROSECOND;
+import static io.qjfs.simulation.environment.World.MILLISECOND;
+import static io.qjfs.simulation.environment.World.SECOND;
+import static io.qjfs.simulation.fault.FaultInjector.CLIENT_HOSTS;
+import static io.qjfs.simulation.fault.FaultInjector.STORAGE_HOSTS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.qjfs.journal.JournalOptions;
+import io.qjfs.server.failover.Readiness;
+import io.qjfs.simulation.cluster.ClusterSettings;
+import io.qjfs.simulation.cluster.NamespaceNode;
+import io.qjfs.simulation.cluster.Node;
+import io.qjfs.simulation.cluster.SimulatedCluster;
+import io.qjfs.simulation.environment.World;
+import io.qjfs.simulation.invariant.Invariants;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFileInfoRequestProto;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Readiness and automatic handovers of three loaded namespace servers, in simulated time. */
+class ReadinessScenarioTest {
+  private static final JournalOptions OPTIONS =
+      new JournalOptions(
+          DEFAULTS.leaseTimeout(),
+          DEFAULTS.confirmTimeout(),
+          DEFAULTS.commitTimeout(),
+          DEFAULTS.progressTimeout(),
+          DEFAULTS.clientContactTimeout(),
+          DEFAULTS.scrubInterval(),
+          8192,
+          DEFAULTS.cacheBytes(),
+          DEFAULTS.windowBytes(),
+          DEFAULTS.readBytes());
+
+  private final World world = new World(1, null);
+
+  @AutoClose
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          world, new ClusterSettings(3, 3, OPTIONS, 200 * MICROSECOND, 400 * MICROSECOND));
+
+  private NamespaceWorkload workload;
+  private NamespaceNode active;
+  private NamespaceNode standby;
+  private NamespaceNode lastStandby;
+
+  @BeforeEach
+  void startCluster() {
+    workload = (NamespaceWorkload) NamespaceWorkload.start(cluster, Invariants.install(cluster));
+    cluster.startNodes(workload);
+    world.runFor(5 * SECOND);
+    List<NamespaceNode> servers = new ArrayList<>(cluster.getNamespaceNodes());
+    runUntil(() -> servers.stream().allMatch(this::isReady));
+    active = servers.stream().filter(NamespaceNode::isActive).findFirst().orElseThrow();
+    servers.remove(active);
+    standby = servers.getFirst();
+    lastStandby = servers.getLast();
+  }
+
+  @Test
+  void standbyIsNotReadyWhileItMissesANodeOfTheActive() {
+    disconnect(standby, STORAGE_HOSTS.subList(0, 1), 8 * SECOND);
+    world.runFor(2 * SECOND);
+    // Simulated nodes pause at random, and the active then misses them too.
+    List<Readiness> samples = new ArrayList<>();
+    int completeMillis = 0;
+    for (int elapsedMillis = 0; elapsedMillis < 5_500; elapsedMillis += 10) {
+      world.runFor(10 * MILLISECOND);
+      long nodeCount =
+          workload.findServer(active).getBlocks().getStorageReach().reportedNodeCount();
+      completeMillis = nodeCount == STORAGE_HOSTS.size() ? completeMillis + 10 : 0;
+      if (completeMillis >= 500) {
+        samples.add(getReadiness(standby));
+      }
+    }
+    assertThat(samples).isNotEmpty().allMatch(Readiness.MissingNodes.class::isInstance);
+    runUntil(() -> isReady(standby));
+  }
+
+  @Test
+  void standbyThatNoStorageNodeReachesIsNeverReady() {
+    disconnect(standby, STORAGE_HOSTS, 30 * SECOND);
+    standby.kill();
+    standby.start();
+    assertNeverReady(standby, 10 * SECOND);
+  }
+
+  @Test
+  void restartedStandbyIsNotReadyBeforeItHasReplayedAFewEdits() {
+    workload.allowsCopies = false;
+    standby.kill();
+    world.runFor(SECOND);
+    standby.start();
+    standby.stallSequencerUntil(world.getTimeNanos() + 4 * SECOND);
+    assertNeverReady(standby, 4 * SECOND);
+    runUntil(() -> isReady(standby));
+  }
+
+  @Test
+  void standbyIsNotReadyWhenItWakesFromAPause() {
+    standby.getProcess().pauseUntil(world.getTimeNanos() + 1500 * MILLISECOND);
+    standby.stallSequencerUntil(world.getTimeNanos() + 3 * SECOND);
+    world.runFor(1500 * MILLISECOND);
+    assertNeverReady(standby, SECOND);
+  }
+
+  @Test
+  void readyStandbyClaimsFirst() {
+    disconnect(standby, STORAGE_HOSTS, 30 * SECOND);
+    world.runFor(5 * SECOND);
+    runUntil(() -> isReady(lastStandby));
+    active.kill();
+    world.runFor(150 * MILLISECOND);
+    assertThat(lastStandby.isActive()).isTrue();
+  }
+
+  @Test
+  void activeWithoutStorageNodesHandsOverOnceAnotherServerIsBack() {
+    lastStandby.kill();
+    disconnect(standby, STORAGE_HOSTS, 100 * SECOND);
+    active.kill();
+    world.runFor(5 * SECOND);
+    assertThat(standby.isActive()).isTrue();
+    active.start();
+    world.runFor(5 * SECOND);
+    assertThat(active.isActive()).isTrue();
+  }
+
+  @Test
+  void activeKeepsItsRoleIfNoServerReachesTheStorageNodes() {
+    long epoch = active.getStatus().epoch();
+    cluster.getNamespaceNodes().forEach(server -> disconnect(server, STORAGE_HOSTS, 30 * SECOND));
+    world.runFor(10 * SECOND);
+    assertThat(active.getStatus().epoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  void activeWithDelayedPacketsHandsOver() {
+    long epoch = active.getStatus().epoch();
+    delayPackets(active);
+    world.runFor(3 * SECOND);
+    assertThat(active.isActive()).isFalse();
+    world.runFor(10 * SECOND);
+    assertThat(standby.getStatus().epoch()).isEqualTo(epoch + 1);
+  }
+
+  @Test
+  void standbyWithDelayedPacketsIsNotReady() {
+    delayPackets(standby);
+    world.runFor(2 * SECOND);
+    assertThat(getReadiness(standby)).isInstanceOf(Readiness.SlowNetwork.class);
+    assertNeverReady(standby, 5 * SECOND);
+    cluster.getNetwork().delayHost(standby.getId(), 0, 0);
+    runUntil(() -> isReady(standby));
+  }
+
+  @Test
+  void activeWithoutStorageNodesHandsOverToASlowerStandby() {
+    lastStandby.kill();
+    cluster.getNetwork().delayHost(standby.getId(), 120 * MILLISECOND, Long.MAX_VALUE);
+    disconnect(active, STORAGE_HOSTS, 30 * SECOND);
+    world.runFor(10 * SECOND);
+    assertThat(standby.isActive()).isTrue();
+  }
+
+  @Test
+  void earlierFaultsDoNotDelayTheHandoverOfAnActiveThatWasHealthy() {
+    lastStandby.kill();
+    for (int faultCount = 1; faultCount <= 3; faultCount++) {
+      runUntil(() -> isReady(standby));
+      delayPackets(active);
+      world.runFor(3 * SECOND);
+      assertThat(active.isActive()).as("faultCount=%d", faultCount).isFalse();
+      cluster.getNetwork().delayHost(active.getId(), 0, 0);
+      runUntil(() -> standby.isActive() && isReady(active));
+      standby.callClient(client -> client.handOver(active.getId()));
+      world.runFor(11 * SECOND);
+      assertThat(active.isActive()).isTrue();
+    }
+  }
+
+  @Test
+  void standbyThatWasCutFromTheStorageNodesHasTheirReportsBeforeItTakesOver() {
+    lastStandby.kill();
+    disconnect(standby, STORAGE_HOSTS, 35 * SECOND);
+    world.runFor(35 * SECOND);
+    assertThat(isReady(standby)).isFalse();
+    long healedNanos = world.getTimeNanos();
+    runUntil(() -> isReady(standby));
+    assertThat(world.getTimeNanos() - healedNanos).isLessThan(3 * SECOND);
+    active.kill();
+    runUntil(standby::isActive);
+    assertThat(workload.findServer(standby).getBlocks().hasInitialReports()).isTrue();
+  }
+
+  @Test
+  void activeKeepsItsRoleIfTheJournalIsSlowForEveryServer() {
+    long epoch = active.getStatus().epoch();
+    cluster.getJournalNodes().forEach(this::delayPackets);
+    world.runFor(10 * SECOND);
+    assertThat(active.getStatus().epoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  void clientsThatAreCutFromTheActiveAreServedThroughAStandby() {
+    long epoch = active.getStatus().epoch();
+    disconnect(active, CLIENT_HOSTS.subList(0, 1), 30 * SECOND);
+    var client = new RetryingClient(workload, 0, SECOND, false);
+    List<Reply> replies = new ArrayList<>();
+    for (int callCount = 1; callCount <= 50; callCount++) {
+      client.sendRead(
+          "getFileInfo", GetFileInfoRequestProto.newBuilder().setSrc("/"), replies::add);
+      world.runFor(callCount == 1 ? 3 * SECOND : 100 * MILLISECOND);
+      assertThat(replies).hasSize(callCount).allMatch(reply -> reply.error() == null);
+    }
+    assertThat(active.getStatus().epoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  void activeThatReceivesOnlyForwardedCallsHandsOver() {
+    disconnect(active, CLIENT_HOSTS, 30 * SECOND);
+    world.runFor(5 * SECOND);
+    assertThat(workload.findServer(active).getForwarding().getReceivedCallCount()).isPositive();
+    assertThat(active.isActive()).isFalse();
+  }
+
+  private void delayPackets(Node source) {
+    cluster
+        .getNetwork()
+        .delayHost(source.getId(), 300 * MILLISECOND, world.getTimeNanos() + 30 * SECOND);
+  }
+
+  private void disconnect(NamespaceNode server, List<String> hosts, long durationNanos) {
+    for (String host : hosts) {
+      cluster.getNetwork().blockRoute(host, server.getId(), world.getTimeNanos() + durationNanos);
+    }
+  }
+
+  private void assertNeverReady(NamespaceNode server, long durationNanos) {
+    for (long elapsedNanos = 0; elapsedNanos < durationNanos; elapsedNanos += 5 * MILLISECOND) {
+      assertThat(isReady(server)).as("elapsedNanos=%d", elapsedNanos).isFalse();
+      world.runFor(5 * MILLISECOND);
+    }
+  }
+
+  private void runUntil(BooleanSupplier condition) {
+    cluster.runUntil(() -> condition.getAsBoolean() ? null : "the condition is not reached");
+  }
+
+  private boolean isReady(NamespaceNode server) {
+    return workload.findServer(server) != null && getReadiness(server) instanceof Readiness.Ready;
+  }
+
+  private Readiness getReadiness(NamespaceNode server) {
+    return workload.findServer(server).getReadiness();
+  }
+}

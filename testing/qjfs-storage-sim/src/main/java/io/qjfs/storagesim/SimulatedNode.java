@@ -1,0 +1,218 @@
+package io.qjfs.storagesim;
+
+import io.qjfs.protocol.client.ClientConnection;
+import io.qjfs.protocol.client.RpcClient;
+import io.qjfs.protocol.wire.Protocols;
+import io.qjfs.storagesim.site.NodeTopology;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockCommandProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.CommitBlockSynchronizationRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeCommandProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ReceivedDeletedBlockInfoProto.BlockStatus;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.BlockProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.NNHAStatusHeartbeatProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.RecoveringBlockProto;
+import org.jspecify.annotations.Nullable;
+
+/** One storage node: its replicas, its choice of the active, and command execution. */
+final class SimulatedNode {
+  private static final String USER = System.getProperty("user.name");
+  private static final int HOSTS_PER_SUBNET = 250;
+
+  private final SimulatorContext context;
+  private final NodeShard shard;
+  private final int index;
+  private final NodeReplicas replicas;
+  private final DatanodeIDProto nodeId;
+
+  /** Empty while the node is stopped. */
+  private final List<ServerSession> sessions = new ArrayList<>();
+
+  private @Nullable ServerSession activeSession;
+  private long lastActiveTxid;
+
+  SimulatedNode(SimulatorContext context, NodeShard shard, int index) {
+    this.context = context;
+    this.shard = shard;
+    this.index = index;
+    replicas = new NodeReplicas(index, context.site);
+    SimulatorOptions.Addresses addresses = context.options.addresses();
+    String ipAddress =
+        addresses.distinctSources()
+            ? "127.1." + index / HOSTS_PER_SUBNET + "." + (1 + index % HOSTS_PER_SUBNET)
+            : addresses.control().getAddress().getHostAddress();
+    nodeId =
+        DatanodeIDProto.newBuilder()
+            .setIpAddr(ipAddress)
+            .setHostName(new NodeTopology(context.options.nodes().totalCount()).getHostName(index))
+            .setDatanodeUuid(NodeTopology.getUuid(index))
+            .setXferPort(context.dataPort)
+            .setInfoPort(context.dataPort)
+            .setIpcPort(context.dataPort)
+            .build();
+  }
+
+  int getIndex() {
+    return index;
+  }
+
+  DatanodeIDProto getNodeId() {
+    return nodeId;
+  }
+
+  NodeReplicas getReplicas() {
+    return replicas;
+  }
+
+  List<ServerSession> getSessions() {
+    return sessions;
+  }
+
+  boolean isRunning() {
+    return !sessions.isEmpty();
+  }
+
+  boolean isActiveSession(ServerSession session) {
+    return session.equals(activeSession);
+  }
+
+  void startNode() {
+    if (isRunning()) {
+      return;
+    }
+    lastActiveTxid = -1;
+    RpcClient client = shard.getRpcClient();
+    for (InetSocketAddress server : context.options.addresses().namespaceServers()) {
+      ClientConnection connection = createConnection(client, server);
+      ReportBufferPool bufferPool = context.reportBufferPools.get(sessions.size());
+      sessions.add(new ServerSession(context, this, client.getEventLoop(), connection, bufferPool));
+    }
+    sendDueCalls();
+  }
+
+  ClientConnection createConnection(RpcClient client, InetSocketAddress server) {
+    ClientConnection connection = client.newConnection(server, Protocols.DATANODE, USER);
+    if (context.options.addresses().distinctSources()) {
+      connection.setLocalAddress(new InetSocketAddress(nodeId.getIpAddr(), 0));
+    }
+    return connection;
+  }
+
+  void stopNode() {
+    sessions.forEach(ServerSession::close);
+    sessions.clear();
+    activeSession = null;
+  }
+
+  void reregisterNode() {
+    sessions.forEach(ServerSession::registerAfterHeartbeat);
+    sendDueCalls();
+  }
+
+  void sendDueCalls() {
+    sessions.forEach(ServerSession::sendNextCall);
+  }
+
+  /** Stores and logs a replica. The caller flushes the log, then calls {@link #sendDueCalls}. */
+  void storeReplica(Replica replica) {
+    Replica existing = replicas.findReplica(replica.blockId());
+    if (isRunning() && (existing == null || replica.canReplace(existing))) {
+      replicas.putReplica(replica);
+      shard.getLog().appendPut(index, replica);
+      boolean finalized = replica.state() == ReplicaState.FINALIZED;
+      addChange(replica, finalized ? BlockStatus.RECEIVED : BlockStatus.RECEIVING);
+    }
+  }
+
+  void handleHandshake(ServerSession session, NNHAStatusHeartbeatProto.State state) {
+    if (activeSession == null && state == NNHAStatusHeartbeatProto.State.ACTIVE) {
+      activeSession = session;
+    }
+  }
+
+  /** Switches to another server only if it claims to be active at a strictly higher txid. */
+  void handleHaStatus(ServerSession session, NNHAStatusHeartbeatProto status) {
+    if (status.getState() != NNHAStatusHeartbeatProto.State.ACTIVE) {
+      if (isActiveSession(session)) {
+        activeSession = null;
+      }
+    } else if (isActiveSession(session) || status.getTxid() > lastActiveTxid) {
+      activeSession = session;
+      lastActiveTxid = status.getTxid();
+    }
+  }
+
+  void executeCommand(ServerSession source, DatanodeCommandProto command) {
+    if (command.getCmdType() == DatanodeCommandProto.Type.RegisterCommand) {
+      source.resetRegistration();
+    } else if (!isActiveSession(source)) {
+      context.ignoredCommandCount.increment();
+    } else if (command.hasBlkCmd()) {
+      switch (command.getBlkCmd().getAction()) {
+        case INVALIDATE -> deleteReplicas(command.getBlkCmd());
+        case TRANSFER -> transferReplicas(command.getBlkCmd());
+        case SHUTDOWN -> {} // A stock DataNode does not implement it either.
+      }
+    } else if (command.hasRecoveryCmd()) {
+      for (RecoveringBlockProto block : command.getRecoveryCmd().getBlocksList()) {
+        shard
+            .getPeers()
+            .thenCompose(peers -> peers.recoverBlock(block))
+            .thenAcceptAsync(this::commitRecovery, shard.getRpcClient().getEventLoop());
+      }
+    }
+  }
+
+  private void commitRecovery(CommitBlockSynchronizationRequestProto request) {
+    if (activeSession != null) {
+      activeSession.commitRecovery(request).thenRun(context.recoveredBlockCount::increment);
+    }
+  }
+
+  private void deleteReplicas(BlockCommandProto command) {
+    int deletedCount = 0;
+    for (BlockProto block : command.getBlocksList()) {
+      Replica replica = findReplica(block);
+      if (replica != null) {
+        replicas.removeReplica(replica.blockId());
+        shard.getLog().appendRemove(index, replica.blockId());
+        addChange(replica, BlockStatus.DELETED);
+        deletedCount++;
+      }
+    }
+    shard.flushLog();
+    context.deletedReplicaCount.add(deletedCount);
+  }
+
+  private void transferReplicas(BlockCommandProto command) {
+    for (int position = 0; position < command.getBlocksCount(); position++) {
+      BlockProto block = command.getBlocks(position);
+      Replica replica = findReplica(block);
+      if (replica != null
+          && replica.state() == ReplicaState.FINALIZED
+          && replica.length() >= block.getNumBytes()) {
+        int[] targets =
+            command.getTargets(position).getDatanodesList().stream()
+                .mapToInt(target -> NodeTopology.parseNodeIndex(target.getId().getDatanodeUuid()))
+                .toArray();
+        shard.getPeers().thenAccept(peers -> peers.transferReplica(replica, targets));
+        context.transferredReplicaCount.add(targets.length);
+      }
+    }
+  }
+
+  /** Returns the replica with the ID and the generation stamp of {@code block}. */
+  private @Nullable Replica findReplica(BlockProto block) {
+    Replica replica = replicas.findReplica(block.getBlockId());
+    return replica != null && replica.generationStamp() == block.getGenStamp() ? replica : null;
+  }
+
+  private void addChange(Replica replica, BlockStatus status) {
+    for (ServerSession session : sessions) {
+      session.addChange(replica, status);
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package io.qjfs.storagesim.site;
+
+import java.util.Locale;
+
+/** The variants of the site, which docs/testing/benchmarks.md describes. */
+public enum SiteAge {
+  /** The site after six years of service. */
+  AGED,
+
+  /** The aged site as Apache HDFS leaves it: sparse block IDs, and one stamp for each block. */
+  IMPORTED,
+  /** Dense IDs, uniform blocks, no access restrictions and sorted reports. */
+  FRESH;
+
+  private static final int AGED_STORAGE_COUNT = 12;
+
+  /** Returns the number of storages of each node. */
+  public int getStorageCount() {
+    return this == FRESH ? 1 : AGED_STORAGE_COUNT;
+  }
+
+  /** Returns the name on the command line. */
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,36 @@
+package io.qjfs.systemtests.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.qjfs.faulttests.workload.WorkloadReport;
+import io.qjfs.harness.Commands;
+import io.qjfs.harness.LocalCluster;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
+
+class FaultTestCommandTest {
+  @Test
+  void keepsEveryPromiseUnderRandomFaults(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
+    String output =
+        Commands.runCommand(
+                List.of(
+                    LocalCluster.findQjfsScript().toString(),
+                    "fault-test",
+                    "--seed=1",
+                    "--seconds=15",
+                    "--json",
+                    "--dir=" + directory),
+                Workloads.PRODUCTION_ENVIRONMENT)
+            .getOutputOrThrow();
+
+    WorkloadReport report = JsonMapper.shared().readValue(output, WorkloadReport.class);
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.standbyReads()).isPositive();
+    assertThat(report.checkedCalls()).isPositive().isEqualTo(report.recordedCalls());
+  }
+}
