@@ -3,6 +3,7 @@ package io.qjfs.checkpoint;
 import static java.util.Objects.requireNonNull;
 
 import io.qjfs.common.ClusterIdentity;
+import io.qjfs.common.DataDirectory;
 import io.qjfs.common.Epochs;
 import io.qjfs.common.JournalId;
 import io.qjfs.common.PrivateFiles;
@@ -20,7 +21,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+<<<<<<< HEAD
 import java.util.concurrent.ConcurrentHashMap;
+||||||| 988b1ed
+=======
+>>>>>>> unreleased
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -42,7 +47,6 @@ public final class CheckpointRepository {
   private static final String PREFIX = "checkpoint-";
   private static final Pattern FILE_NAME = Pattern.compile(PREFIX + "(0|[1-9][0-9]{0,17})");
   private static final String DAMAGED_FILE_NAME = "damaged-checkpoint";
-  private static final String ROLLBACK_PREFIX = "before-rollback-";
 
   private final Path directory;
   private final String clusterId;
@@ -266,9 +270,10 @@ public final class CheckpointRepository {
   }
 
   /**
-   * Renames the checkpoints whose last edit was rolled back, given that {@code txid} is committed
-   * in {@code epoch}. They may be the only copy of the lost changes.
+   * Renames the checkpoints that the log of {@code epoch} has rolled back. They may be the only
+   * copy of the lost changes.
    */
+<<<<<<< HEAD
   public void archiveRolledBack(long epoch, long txid) throws IOException {
     archiveCheckpoints(
         epoch, checkpoint -> precedesIncarnation(checkpoint, epoch) && checkpoint.txid() >= txid);
@@ -277,6 +282,10 @@ public final class CheckpointRepository {
   /**
    * Renames the checkpoints that match {@code isRolledBack}, with {@code epoch} in the new name.
    */
+||||||| 988b1ed
+  public synchronized void archiveRolledBack(long epoch, long txid) throws IOException {
+=======
+>>>>>>> unreleased
   public synchronized void archiveCheckpoints(long epoch, Predicate<CheckpointInfo> isRolledBack)
       throws IOException {
     for (CheckpointInfo checkpoint : listCheckpoints()) {
@@ -286,6 +295,7 @@ public final class CheckpointRepository {
     }
   }
 
+<<<<<<< HEAD
   /** Renames every checkpoint durably, with {@code epoch} in the new name. */
   public void archiveAllCheckpoints(long epoch) throws IOException {
     archiveCheckpoints(epoch, _ -> true);
@@ -293,11 +303,18 @@ public final class CheckpointRepository {
   }
 
   private static boolean precedesIncarnation(CheckpointInfo checkpoint, long epoch) {
+||||||| 988b1ed
+  private static boolean precedesIncarnation(CheckpointInfo checkpoint, long epoch) {
+=======
+  static boolean precedesIncarnation(CheckpointInfo checkpoint, long epoch) {
+>>>>>>> unreleased
     return Epochs.getIncarnation(checkpoint.epoch()) < Epochs.getIncarnation(epoch);
   }
 
   private void archiveCheckpoint(CheckpointInfo checkpoint, long epoch) throws IOException {
-    Path copy = directory.resolve(ROLLBACK_PREFIX + epoch + "-" + PREFIX + checkpoint.txid());
+    Path copy =
+        directory.resolve(
+            DataDirectory.ROLLBACK_COPY_PREFIX + epoch + "-" + PREFIX + checkpoint.txid());
     LOG.warn("Keeping a checkpoint from before a rollback as {}", copy);
     Files.move(getPath(checkpoint.txid()), copy, StandardCopyOption.ATOMIC_MOVE);
   }

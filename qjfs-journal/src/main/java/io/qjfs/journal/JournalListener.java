@@ -22,8 +22,19 @@ public interface JournalListener {
   /** Batches through {@code txid} are synced on a majority. */
   void onCommit(long epoch, long txid);
 
-  /** A majority has confirmed {@code epoch} for every ticket through {@code ticket}. */
-  void onConfirm(long epoch, long ticket);
+  /**
+   * A majority has confirmed {@code epoch} for every request sequence through {@code
+   * requestSequence}.
+   */
+  void onConfirm(long epoch, long requestSequence);
+
+  /**
+   * Answers the open {@link JournalClient#confirmStandby} request sequences through {@code
+   * requestSequence}.
+   *
+   * @param isCurrent false if this server lags, reaches no majority of voters, or does not tail
+   */
+  default void onStandbyConfirm(long requestSequence, boolean isCurrent) {}
 
   /** Precedes the {@link #onStepDown} of an active that has passed its lease to a successor. */
   default void onHandover() {}

@@ -1,10 +1,10 @@
 package io.qjfs.namespace;
 
-import static io.qjfs.protocol.ProtoWriter.writeBytesField;
+import static io.qjfs.protocol.wire.ProtoWriter.writeBytesField;
 
 import io.netty.buffer.ByteBuf;
-import io.qjfs.blocks.BlockRecoveries;
 import io.qjfs.blocks.BlockService;
+<<<<<<< HEAD
 import io.qjfs.blocks.BlockStatistics;
 import io.qjfs.blocks.ExclusionTable;
 import io.qjfs.blocks.GenerationStamps;
@@ -13,14 +13,38 @@ import io.qjfs.blocks.ReplicaExclusion;
 import io.qjfs.blocks.StoredAddresses;
 import io.qjfs.blocks.StoredProcesses;
 import io.qjfs.store.BlockConstruction;
+||||||| 988b1ed
+import io.qjfs.blocks.BlockStatistics;
+import io.qjfs.blocks.ExclusionTable;
+import io.qjfs.blocks.ReplicaExclusion;
+import io.qjfs.blocks.StoredAddresses;
+=======
+import io.qjfs.blocks.health.BlockHealth;
+import io.qjfs.blocks.health.BlockStatistics;
+import io.qjfs.blocks.health.UnhealthyBlockCounts;
+import io.qjfs.blocks.node.StoredAddresses;
+import io.qjfs.blocks.policy.ExclusionTable;
+import io.qjfs.blocks.policy.ReplicaExclusion;
+import io.qjfs.blocks.query.NodeReport;
+import io.qjfs.blocks.query.StorageTotals;
+import io.qjfs.blocks.recovery.BlockRecoveries;
+>>>>>>> unreleased
 import java.net.InetAddress;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+<<<<<<< HEAD
 import java.util.UUID;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DatanodeStorageReportProto;
+||||||| 988b1ed
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DatanodeStorageReportProto;
+=======
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto.AdminState;
+>>>>>>> unreleased
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
 import org.apache.hadoop.security.proto.SecurityProtos.TokenProto;
@@ -28,9 +52,10 @@ import org.apache.hadoop.thirdparty.protobuf.ByteString;
 
 /** A block service with one storage node, which holds every block except the unreported ones. */
 public final class FakeBlockService implements BlockService {
-  static final String POOL_ID = "BP-test";
+  public static final String POOL_ID = "BP-test";
   private static final long[] NODE_KEYS = {-7};
 
+<<<<<<< HEAD
   final Set<Long> unreportedBlockIds = new HashSet<>();
   final Set<Long> badBlockIds = new HashSet<>();
   final FakeRecoveries recoveries = new FakeRecoveries();
@@ -42,6 +67,27 @@ public final class FakeBlockService implements BlockService {
   boolean areCountsKnown = true;
   final List<ReplicaExclusion> suspects = new ArrayList<>();
   private volatile GenerationStamps stamps = GenerationStamps.forIncarnation(0);
+||||||| 988b1ed
+  final Set<Long> unreportedBlockIds = new HashSet<>();
+  final Set<Long> badBlockIds = new HashSet<>();
+  final FakeRecoveries recoveries = new FakeRecoveries();
+  Runnable reportCallback = () -> {};
+  boolean isAwaitingReports;
+  final Set<Long> unregisteredNodeKeys = new HashSet<>();
+  boolean areCountsKnown = true;
+  final List<ReplicaExclusion> suspects = new ArrayList<>();
+=======
+  public final Set<Long> unreportedBlockIds = new HashSet<>();
+  public final Set<Long> badBlockIds = new HashSet<>();
+  public final Set<Long> drainingBlockIds = new HashSet<>();
+  public final FakeRecoveries recoveries = new FakeRecoveries();
+  public Runnable reportCallback = () -> {};
+  public boolean isAwaitingReports;
+  public final Set<Long> unregisteredNodeKeys = new HashSet<>();
+  public final Set<Long> healthyBlockIds = new HashSet<>();
+  public boolean areCountsKnown = true;
+  public final List<ReplicaExclusion> suspects = new ArrayList<>();
+>>>>>>> unreleased
 
   @Override
   public void reportSuspectedReplica(String reporter, ReplicaExclusion replica) {
@@ -217,12 +263,18 @@ public final class FakeBlockService implements BlockService {
   }
 
   @Override
+<<<<<<< HEAD
   public OpenBlockHolders findOpenBlockHolders(
       long blockId,
       long generationStamp,
       long journaledLength,
       BlockConstruction construction,
       StoredProcesses storedProcesses) {
+||||||| 988b1ed
+  public long[] findHoldersIncludingAbsent(long blockId) {
+=======
+  public long[] findOpenBlockLocations(long blockId, long minLength, long maxLength) {
+>>>>>>> unreleased
     return null;
   }
 
@@ -232,8 +284,34 @@ public final class FakeBlockService implements BlockService {
   }
 
   @Override
+  public BitSet findHealthyBlocks(long[] blockIds) {
+    var indexes = new BitSet();
+    for (int index = 0; index < blockIds.length; index++) {
+      indexes.set(index, healthyBlockIds.contains(blockIds[index]));
+    }
+    return indexes;
+  }
+
+  @Override
   public boolean isMissing(long blockId) {
     return unreportedBlockIds.contains(blockId) || badBlockIds.contains(blockId);
+  }
+
+  @Override
+  public BlockHealth findBlockHealth(long blockId) {
+    var node =
+        DatanodeInfoProto.newBuilder()
+            .setLocation("/rack")
+            .setAdminState(
+                drainingBlockIds.contains(blockId)
+                    ? AdminState.DECOMMISSION_INPROGRESS
+                    : AdminState.NORMAL);
+    node.getIdBuilder().setIpAddr("10.0.0.1").setXferPort(9866);
+    return new BlockHealth(
+        true,
+        isMissing(blockId) ? List.of() : List.of(node.buildPartial()),
+        badBlockIds.contains(blockId) ? 1 : 0,
+        false);
   }
 
   @Override
@@ -252,34 +330,25 @@ public final class FakeBlockService implements BlockService {
   }
 
   @Override
-  public boolean isWarm() {
+  public boolean hasInitialReports() {
     return true;
+  }
+
+  @Override
+  public StorageTotals getTotals() {
+    long missingCount = areCountsKnown ? badBlockIds.size() : BlockStatistics.UNKNOWN_COUNT;
+    return new StorageTotals(
+        0, 0, 0, new UnhealthyBlockCounts.Snapshot(missingCount, 0, 0, areCountsKnown), 0);
   }
 
   @Override
   public BlockStatistics getStatistics() {
     return new BlockStatistics(
-        0,
-        0,
-        areCountsKnown ? badBlockIds.size() : BlockStatistics.UNKNOWN_COUNT,
-        0,
-        0,
-        0,
-        0,
-        0,
-        0,
-        0,
-        0,
-        0,
-        0,
-        0,
-        0,
-        0,
-        0);
+        0, 0, getTotals().blockCounts().missingCount(), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
   }
 
   @Override
-  public List<DatanodeStorageReportProto> getNodeReports(boolean isLive) {
+  public List<NodeReport> getNodeReports(boolean isLive) {
     return List.of();
   }
 }

@@ -1,20 +1,31 @@
 package io.qjfs.namespace;
 
+<<<<<<< HEAD
 import io.qjfs.blocks.BlockRecoveries;
 import io.qjfs.blocks.RecoveryDecision;
 import io.qjfs.blocks.StoredAddresses;
 import io.qjfs.blocks.StoredProcesses;
+||||||| 988b1ed
+import io.qjfs.blocks.BlockRecoveries;
+import io.qjfs.blocks.RecoveryDecision;
+import io.qjfs.blocks.StoredAddresses;
+=======
+import io.qjfs.blocks.node.StoredAddresses;
+import io.qjfs.blocks.recovery.BlockRecoveries;
+import io.qjfs.blocks.recovery.RecoveryDecision;
+import io.qjfs.store.inode.BlockConstruction;
+>>>>>>> unreleased
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
 /** Recoveries that stay pending until the test adds a decision. */
-final class FakeRecoveries implements BlockRecoveries {
-  final List<RecoveryDecision> decisions = new ArrayList<>();
+public final class FakeRecoveries implements BlockRecoveries {
+  public final List<RecoveryDecision> decisions = new ArrayList<>();
 
   @Override
-  public boolean needsNewId(long blockId, long recoveryId) {
-    return false;
+  public boolean tryContinueRecovery(long blockId, BlockConstruction recovery) {
+    return true;
   }
 
   @Override
@@ -26,7 +37,7 @@ final class FakeRecoveries implements BlockRecoveries {
   }
 
   @Override
-  public String findObstacle(long blockId) {
+  public String findOverdueReason(long blockId) {
     return null;
   }
 

@@ -10,7 +10,6 @@ import io.qjfs.common.admin.AdminServer;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.JournalServerConfig;
 import io.qjfs.common.config.ServerConfig;
-import io.qjfs.common.placement.CpuPlacement;
 import io.qjfs.common.tls.MemberRole;
 import io.qjfs.common.tls.TlsIdentity;
 import io.qjfs.server.checkpoint.CheckpointPeers;
@@ -52,9 +51,6 @@ public record ServerResources(
 
   private static ServerResources tryOpen(ClusterConfig config, ServerConfig server)
       throws IOException {
-    if (!config.resources().cpuPlacement()) {
-      CpuPlacement.disablePolicy();
-    }
     TlsIdentity identity = TlsIdentity.load(config, server.id());
     DataDirectory directory =
         DataDirectory.open(server.dataDirectory(), config.clusterId(), server.id());
@@ -67,9 +63,15 @@ public record ServerResources(
       adminServer.grantAccess(
           AdminApi.STATUS_PATH, MemberRole.NAMESPACE_SERVER, MemberRole.JOURNAL_SERVER);
       adminServer.grantAccess(AdminApi.FAILOVER_PATH, MemberRole.NAMESPACE_SERVER);
+<<<<<<< HEAD
       adminServer.grantAccess(AdminApi.PRECONNECT_PATH, MemberRole.NAMESPACE_SERVER);
       transfer.setJournalFilter(_ -> false);
       transfer.setLegacyListingCondition(() -> !(server instanceof JournalServerConfig));
+||||||| 988b1ed
+      adminServer.grantAccess(AdminApi.PRECONNECT_PATH, MemberRole.NAMESPACE_SERVER);
+=======
+      adminServer.grantAccess(AdminApi.HANDOVER_NOTICE_PATH, MemberRole.NAMESPACE_SERVER);
+>>>>>>> unreleased
       transfer.addHandlers(adminServer, CheckpointPeers.RETAINED_CHECKPOINT_COUNT);
       // A namespace server verifies its checkpoint by loading it.
       var scrubber = new CheckpointScrubber(repository, server instanceof JournalServerConfig);

@@ -34,7 +34,7 @@ class ForcedClaimPlanTest {
   @Test
   void continuesFromTheLogWithTheHighestEpochUnlessTheClaimantHasAppliedMore() {
     assertThat(createPlan().sourceId()).isEqualTo("jn3");
-    assertThat(createPlan().obstacles()).isEmpty();
+    assertThat(createPlan().refusalReasons()).isEmpty();
     claimant = new LogPosition(3, 85);
     assertThat(createPlan().position()).isEqualTo(claimant);
   }
@@ -47,6 +47,7 @@ class ForcedClaimPlanTest {
     logEnds = new LogPosition[] {logEnd, logEnd, EMPTY};
     claimant = logEnd;
     peer = state;
+<<<<<<< HEAD
     assertThat(createPlan().obstacles())
         .singleElement()
         .asString()
@@ -64,17 +65,43 @@ class ForcedClaimPlanTest {
     logEnds = new LogPosition[] {EMPTY, EMPTY, EMPTY};
     assertThat(createPlan().obstacles()).singleElement().asString().contains("[ns1]", "[ns2]");
     assertThat(createPlan("ns2").obstacles()).isEmpty();
+||||||| 988b1ed
+=======
+    assertThat(createPlan().refusalReasons())
+        .singleElement()
+        .asString()
+        .contains("[jn1, jn2, ns1]", "[ns2]")
+        .doesNotContain("--id ns2");
+    assertThat(createPlan("ns2").refusalReasons()).isEmpty();
+
+    claimant = state;
+    peer = logEnd;
+    assertThat(createPlan("ns1", "ns2").refusalReasons())
+        .singleElement()
+        .asString()
+        .contains("[jn1, jn2]", "[ns1]");
+
+    logEnds = new LogPosition[] {EMPTY, EMPTY, EMPTY};
+    assertThat(createPlan().refusalReasons()).singleElement().asString().contains("[ns1]", "[ns2]");
+    assertThat(createPlan("ns2").refusalReasons()).isEmpty();
+>>>>>>> unreleased
   }
 
   @Test
   void requiresTheExclusionOfEveryUnreachableServer() {
     logEnds[2] = null;
     peer = null;
-    assertThat(createPlan("ns2").obstacles()).singleElement().asString().contains("--exclude jn3");
-    assertThat(createPlan("jn3").obstacles()).singleElement().asString().contains("--exclude ns2");
-    assertThat(createPlan("jn3", "ns2").obstacles()).isEmpty();
+    assertThat(createPlan("ns2").refusalReasons())
+        .singleElement()
+        .asString()
+        .contains("--exclude jn3");
+    assertThat(createPlan("jn3").refusalReasons())
+        .singleElement()
+        .asString()
+        .contains("--exclude ns2");
+    assertThat(createPlan("jn3", "ns2").refusalReasons()).isEmpty();
     logEnds[1] = null;
-    assertThat(createPlan("jn2", "jn3", "ns2").obstacles())
+    assertThat(createPlan("jn2", "jn3", "ns2").refusalReasons())
         .singleElement()
         .asString()
         .contains("no majority");
@@ -83,8 +110,8 @@ class ForcedClaimPlanTest {
   @Test
   void refusesWhileAnotherNamespaceServerHasAppliedMoreOfThisIncarnation() {
     peer = new LogPosition(3, 85);
-    assertThat(createPlan().obstacles()).singleElement().asString().contains("--id ns2");
+    assertThat(createPlan().refusalReasons()).singleElement().asString().contains("--id ns2");
     logEnds = new LogPosition[] {EMPTY, EMPTY, new LogPosition(Epochs.getFirstEpoch(1), 10)};
-    assertThat(createPlan().obstacles()).isEmpty();
+    assertThat(createPlan().refusalReasons()).isEmpty();
   }
 }

@@ -3,6 +3,7 @@ package io.qjfs.cli.admin;
 import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.checkpoint.CheckpointRepository;
 import io.qjfs.checkpoint.CheckpointTransfer;
+<<<<<<< HEAD
 import io.qjfs.cli.ConfigOptions;
 import io.qjfs.cli.ExitCodes;
 import io.qjfs.cli.OutputOptions;
@@ -10,6 +11,19 @@ import io.qjfs.cli.ProgressReporter;
 import io.qjfs.cli.Units;
 import io.qjfs.common.PrivateFiles;
 import io.qjfs.journal.protocol.LogPosition;
+||||||| 988b1ed
+import io.qjfs.cli.ConfigOptions;
+import io.qjfs.cli.ExitCodes;
+import io.qjfs.cli.OutputOptions;
+import io.qjfs.cli.ProgressReporter;
+import io.qjfs.cli.Units;
+=======
+import io.qjfs.cli.support.ConfigOptions;
+import io.qjfs.cli.support.ExitCodes;
+import io.qjfs.cli.support.OutputOptions;
+import io.qjfs.cli.support.ProgressReporter;
+import io.qjfs.cli.support.Units;
+>>>>>>> unreleased
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;

@@ -1,10 +1,14 @@
 package io.qjfs.journal.client;
 
 import io.qjfs.journal.JournalOptions;
-import io.qjfs.journal.JournalServerStatus;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.journal.Lineage;
 import io.qjfs.journal.io.TickClock;
+<<<<<<< HEAD
+||||||| 988b1ed
+=======
+import io.qjfs.journal.protocol.JournalServerStatus;
+>>>>>>> unreleased
 import io.qjfs.journal.protocol.LogPosition;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -123,13 +127,21 @@ final class ClaimPolicy {
     if (override == null) {
       return;
     }
+<<<<<<< HEAD
+||||||| 988b1ed
+    Map<ServerLink, JournalServerStatus> reachable = new LinkedHashMap<>();
+    links.getOpenLinks().forEach(link -> reachable.put(link, link.getStatus()));
+    if (isSafe(getReachableServers()) || !isSufficient(reachable)) {
+=======
+
+>>>>>>> unreleased
     if (isSafe(getReachableServers()) || !isSufficient(links.getLinkStatuses(0))) {
       override = null;
     }
   }
 
   /** Describes why the reachable servers form no claim quorum, or returns null if they do. */
-  @Nullable String describeObstacle(boolean leaseHeld) {
+  @Nullable String findNoClaimReason(boolean leaseHeld) {
     List<JournalServerStatus> reachable = getReachableServers();
     // Under a writer, statuses lag behind the received edits.
     if (leaseHeld ? quorums.isClaimQuorum(reachable) : isSafe(reachable)) {
@@ -146,11 +158,15 @@ final class ClaimPolicy {
     if (Lineage.findLineages(reachable).size() > 1) {
       return Lineage.CONFLICT_DESCRIPTION;
     }
+<<<<<<< HEAD
     if (quorums.findUpgradeNonce(reachable).isEmpty() && quorums.hasVoterMajority(reachable)) {
       return "a journal server has missed the upgrade of this journal, and its log may be from"
           + " another format, so all must be running; unreachable: "
           + unreachable;
     }
+||||||| 988b1ed
+=======
+>>>>>>> unreleased
     if (quorums.hasLostMajority(reachable) || quorums.isClaimQuorum(reachable)) {
       return "a majority of journal servers has lost data; restore their disks, or force a claim,"
           + " which may lose acknowledged changes";
@@ -181,7 +197,31 @@ final class ClaimPolicy {
 
   /** Returns whether to claim a lease that has been free since {@code freeSinceNanos}. */
   boolean isClaimDue(long freeSinceNanos) {
-    return clock.getNanos() >= retryNanos && clock.hasElapsed(freeSinceNanos, getDelayNanos());
+    return clock.getNanos() >= retryNanos
+        && clock.hasElapsed(freeSinceNanos, getDelayNanos())
+        && !isHolderRetransmitting();
+  }
+
+  /**
+   * Returns whether some servers have ended the lease early while another still hears the holder.
+   * Its machine is then not lost, and a TCP retransmission takes longer than the early timeout.
+   */
+  private boolean isHolderRetransmitting() {
+    long thresholdNanos = 2 * options.getHeartbeatNanos();
+    long minFreeSilenceNanos = Long.MAX_VALUE;
+    boolean isHeard = false;
+    for (ServerLink link : links.getOpenLinks()) {
+      long silenceNanos = clock.getNanos() - link.getHolderContactNanos();
+      String holderId = link.getStatus().leaseHolderId();
+      if (holderId == null || holderId.equals(clientId)) {
+        minFreeSilenceNanos = Math.min(minFreeSilenceNanos, silenceNanos);
+      } else {
+        isHeard |= silenceNanos < thresholdNanos;
+      }
+    }
+    return isHeard
+        && minFreeSilenceNanos > thresholdNanos
+        && minFreeSilenceNanos < options.leaseTimeout().toNanos();
   }
 
   /** Lets the most caught-up standby claim first, and breaks ties by ID. */
@@ -208,7 +248,7 @@ final class ClaimPolicy {
       backoffNanos = 0;
     }
     backoffNanos =
-        Math.clamp(2 * backoffNanos, 4 * options.getTickNanos(), options.leaseTimeout().toNanos());
+        Math.clamp(2 * backoffNanos, 4 * options.getTickNanos(), options.getResponseTimeoutNanos());
     retryNanos = clock.getNanos() + random.nextLong(backoffNanos);
   }
 }

@@ -39,6 +39,7 @@ final class QuorumWriter {
     this.context = context;
     clock = context.clock();
     log = new WriterLog(epoch, adopted);
+<<<<<<< HEAD
     admissions =
         new AdmissionRounds(
             log,
@@ -47,12 +48,17 @@ final class QuorumWriter {
             assignUpgradeNonce(context, adopted.supersessions()));
     isNonceAgreed = adopted.isNonceAgreed();
     epochStartTxid = log.getLastTxid();
+||||||| 988b1ed
+=======
+    admissions = new AdmissionRounds(log, context.quorums(), claimMembers, adopted.supersessions());
+>>>>>>> unreleased
     serverValues = new long[context.quorums().serverCount()];
     streamProgressNanos = clock.getNanos();
     context.links().assignJournalId();
     context.links().getOpenLinks().forEach(this::openStream);
   }
 
+<<<<<<< HEAD
   /** Every format by release 0.1.0 or 0.2.0 has the same journal ID, and needs another identity. */
   private static Supersessions assignUpgradeNonce(ClientContext context, Supersessions adopted) {
     return adopted.upgradeNonce() == 0 && context.links().getJournalId().equals(JournalId.LEGACY)
@@ -80,6 +86,26 @@ final class QuorumWriter {
             log.getPurgedTxid(),
             admissions.getSupersessions(),
             requiresNonce));
+||||||| 988b1ed
+  private ServerStream openStream(ServerLink link) {
+    ServerStream stream = new ServerStream(context, link, log, streams);
+    streams.add(stream);
+    return stream;
+=======
+  private void openStream(ServerLink link) {
+    if (admissions.getSupersessions().omitsIncarnation(link.getIncarnation(), log.getEpoch())) {
+      // Either lineage may be the abandoned one, so a majority must first confirm this one.
+      long round = lineageRounds.computeIfAbsent(link.getIncarnation(), _ -> rounds.requestRound());
+      if (rounds.getConfirmedRound() < round) {
+        return;
+      }
+      admissions.addIncarnation(link.getIncarnation());
+    }
+    streams.add(new ServerStream(context, link, log, streams));
+    link.connection.send(
+        new Message.OpenStream(
+            log.getEpoch(), log.getHistory(), log.getPurgedTxid(), admissions.getSupersessions()));
+>>>>>>> unreleased
   }
 
   void appendBatch(Batch batch) {
@@ -93,8 +119,8 @@ final class QuorumWriter {
     announcedCommitTxid = log.getCommitTxid();
   }
 
-  void requestConfirmation(long ticket) {
-    rounds.requestTicket(ticket);
+  void requestConfirmation(long requestSequence) {
+    rounds.addRequest(requestSequence);
     startRoundIfDue();
   }
 
@@ -149,6 +175,9 @@ final class QuorumWriter {
     admissions.handleSynced(stream.link, synced.voter());
     if (log.advanceCommit(findMajorityValue(ServerStream::getVotedTxid))) {
       commitNanos = clock.getNanos();
+      if (context.peers().hasReadingPeer()) {
+        rounds.requestRound();
+      }
     }
     stream.sendConfirm(rounds.getLastRound());
     stream.sendBatches();
@@ -265,7 +294,7 @@ final class QuorumWriter {
     return log.getCommitTxid();
   }
 
-  long getConfirmedTicket() {
-    return rounds.getConfirmedTicket();
+  long getConfirmedSequence() {
+    return rounds.getConfirmedSequence();
   }
 }

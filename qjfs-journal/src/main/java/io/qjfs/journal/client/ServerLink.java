@@ -1,8 +1,14 @@
 package io.qjfs.journal.client;
 
 import io.qjfs.common.Epochs;
+<<<<<<< HEAD
 import io.qjfs.journal.JournalServerStatus;
+||||||| 988b1ed
+import io.qjfs.journal.JournalServerStatus;
+=======
+>>>>>>> unreleased
 import io.qjfs.journal.io.Connection;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.Message;
 
 /**

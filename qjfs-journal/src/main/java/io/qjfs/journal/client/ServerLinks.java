@@ -10,6 +10,7 @@ import io.qjfs.journal.io.ConnectionHandler;
 import io.qjfs.journal.io.Connector;
 import io.qjfs.journal.io.TickClock;
 import io.qjfs.journal.protocol.JournalIdentity;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.Message;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -96,10 +97,14 @@ final class ServerLinks {
     return statuses;
   }
 
+<<<<<<< HEAD
   HolderContacts getHolderContacts() {
     return holderContacts;
   }
 
+||||||| 988b1ed
+=======
+>>>>>>> unreleased
   boolean isJournalIdFinal() {
     return selector.isFinal();
   }

@@ -1,10 +1,8 @@
 package io.qjfs.journal.protocol;
 
-import io.qjfs.journal.JournalServerStatus;
-import io.qjfs.journal.PeerReport;
 import java.util.List;
 
-/** The journal protocol. docs/journal-protocol.md describes the exchanges. */
+/** The journal protocol. docs/internals/journal-protocol.md describes the exchanges. */
 public sealed interface Message {
 
   /** A request that is valid only on the connection that holds {@code epoch}. */
@@ -110,6 +108,7 @@ public sealed interface Message {
    *
    * @param purgedTxid the highest purge point that the writer's checkpoints cover
    * @param supersessions those of the claim quorum, and the writer's own admissions
+<<<<<<< HEAD
    * @param requiresNonce a majority has the writer's upgrade nonce, and any other log is set aside
    */
   record OpenStream(
@@ -118,6 +117,13 @@ public sealed interface Message {
       long purgedTxid,
       Supersessions supersessions,
       boolean requiresNonce)
+||||||| 988b1ed
+  /** Opens the stream of a writer that has won {@code epoch}. Answered by {@link Synced}. */
+  record OpenStream(long epoch, EpochHistory history) implements Message {}
+=======
+   */
+  record OpenStream(long epoch, EpochHistory history, long purgedTxid, Supersessions supersessions)
+>>>>>>> unreleased
       implements Message {}
 
   /** Appends the next batch, and announces the commit txid. */
@@ -164,9 +170,15 @@ public sealed interface Message {
 
   /** Answers a {@link Tail} from a state that is no prefix of the committed log. */
   record RolledBack(Rollback rollback) implements Message {}
+<<<<<<< HEAD
 
   /** {@link RolledBack} in protocol version 2; {@code start} is the first replacing record. */
   record LegacyRolledBack(LogPosition start) implements Message {}
+||||||| 988b1ed
+  /** Answers a {@link Tail} from a state that the committed record at {@code rollback} replaces. */
+  record RolledBack(LogPosition rollback) implements Message {}
+=======
+>>>>>>> unreleased
 
   /**
    * Committed batches after {@code afterTxid}; empty if they are purged or damaged.

@@ -1,10 +1,17 @@
 package io.qjfs.journal.protocol;
 
 import io.netty.buffer.ByteBuf;
+<<<<<<< HEAD
 import io.qjfs.common.Epochs;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalServerStatus;
 import io.qjfs.journal.PeerReport;
+||||||| 988b1ed
+import io.qjfs.journal.JournalClient;
+import io.qjfs.journal.JournalServerStatus;
+import io.qjfs.journal.PeerReport;
+=======
+>>>>>>> unreleased
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -19,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MessageCodec {
   /** Largest encoded message: a full read plus the largest batch fit with room to spare. */
-  public static final int MAX_MESSAGE_BYTES = 2 * JournalClient.MAX_PAYLOAD_BYTES;
+  public static final int MAX_MESSAGE_BYTES = 2 * Batch.MAX_PAYLOAD_BYTES;
 
   /** Releases 0.1.0 and 0.2.0: no identity in {@link Message.Hello}, and no answer to it. */
   private static final int LEGACY_VERSION = 1;
@@ -56,13 +63,25 @@ public final class MessageCodec {
   private static final int TAIL = 41;
   private static final int STORE_ADMISSIONS = 42;
   private static final int ADMISSIONS_STORED = 43;
+<<<<<<< HEAD
   private static final int ROLLED_BACK = 44;
+||||||| 988b1ed
+=======
+>>>>>>> unreleased
 
   // Sent only after a rollback, so a server that predates incarnations stops instead of
   // misapplying.
   private static final int INCARNATION_PROBE = 45;
+<<<<<<< HEAD
   private static final int LEGACY_INCARNATION_TAIL = 46;
   private static final int LEGACY_ROLLED_BACK = 47;
+||||||| 988b1ed
+  private static final int INCARNATION_TAIL = 46;
+  private static final int ROLLED_BACK = 47;
+=======
+
+  private static final int ROLLED_BACK = 47;
+>>>>>>> unreleased
   private static final int PUBLISH = 50;
   private static final int PUBLISHED = 51;
   private static final int OPEN_STREAM_REQUIRING_NONCE = 52;
@@ -74,7 +93,27 @@ public final class MessageCodec {
     switch (message) {
       case Message.Hello hello -> writeHello(output, hello);
       case Message.Identity notice -> notice.identity().encode(output.writeByte(IDENTITY));
+<<<<<<< HEAD
       case Message.Probe probe -> writeProbe(output, probe);
+||||||| 988b1ed
+      case Message.Probe probe -> {
+        writeType(output, PROBE, INCARNATION_PROBE, probe.incarnation());
+        output.writeLong(probe.probeId()).writeBoolean(probe.eligible());
+        output.writeLong(probe.appliedTxid()).writeBoolean(probe.hasRetriedCalls());
+        output.writeLong(probe.purgeTxid());
+      }
+=======
+      case Message.Probe probe -> {
+        if (probe.incarnation() == 0) {
+          output.writeByte(PROBE);
+        } else {
+          output.writeByte(INCARNATION_PROBE).writeLong(probe.incarnation());
+        }
+        output.writeLong(probe.probeId()).writeBoolean(probe.eligible());
+        output.writeLong(probe.appliedTxid()).writeBoolean(probe.hasRetriedCalls());
+        output.writeLong(probe.purgeTxid());
+      }
+>>>>>>> unreleased
       case Message.Status status -> {
         output.writeByte(STATUS).writeLong(status.probeId()).writeLong(status.holderSilenceNanos());
         writeServerStatus(output, status.server());
@@ -96,8 +135,15 @@ public final class MessageCodec {
         output.writeLong(confirmed.round()).writeBoolean(confirmed.voter());
       }
       case Message.OpenStream open -> {
+<<<<<<< HEAD
         output.writeByte(open.requiresNonce() ? OPEN_STREAM_REQUIRING_NONCE : OPEN_STREAM);
         open.history().encode(output.writeLong(open.epoch()));
+||||||| 988b1ed
+      case Message.OpenStream open ->
+          open.history().encode(output.writeByte(OPEN_STREAM).writeLong(open.epoch()));
+=======
+        open.history().encode(output.writeByte(OPEN_STREAM).writeLong(open.epoch()));
+>>>>>>> unreleased
         open.supersessions().encode(output.writeLong(open.purgedTxid()));
       }
       case Message.Append append -> {
@@ -150,8 +196,16 @@ public final class MessageCodec {
       case Message.Tail(LogPosition state) ->
           output.writeByte(TAIL).writeLong(state.epoch()).writeLong(state.txid());
       case Message.RolledBack(Rollback rollback) -> rollback.encode(output.writeByte(ROLLED_BACK));
+<<<<<<< HEAD
       case Message.LegacyRolledBack(LogPosition start) ->
           output.writeByte(LEGACY_ROLLED_BACK).writeLong(start.epoch()).writeLong(start.txid());
+||||||| 988b1ed
+      case Message.Tail tail ->
+          writeType(output, TAIL, INCARNATION_TAIL, tail.incarnation()).writeLong(tail.afterTxid());
+      case Message.RolledBack(LogPosition rollback) ->
+          output.writeByte(ROLLED_BACK).writeLong(rollback.epoch()).writeLong(rollback.txid());
+=======
+>>>>>>> unreleased
       case Message.Edits edits -> {
         output.writeByte(EDITS).writeLong(edits.afterTxid()).writeLong(edits.commitTxid());
         writeBatches(output.writeBoolean(edits.continued()), edits.batches());
@@ -159,6 +213,7 @@ public final class MessageCodec {
     }
   }
 
+<<<<<<< HEAD
   private static void writeHello(ByteBuf output, Message.Hello hello) {
     output.writeByte(HELLO).writeInt(hello.version());
     writeString(output, hello.clusterId());
@@ -183,6 +238,16 @@ public final class MessageCodec {
     output.writeLong(probe.purgeTxid());
   }
 
+||||||| 988b1ed
+  private static ByteBuf writeType(
+      ByteBuf output, int type, int incarnationType, long incarnation) {
+    return incarnation == 0
+        ? output.writeByte(type)
+        : output.writeByte(incarnationType).writeLong(incarnation);
+  }
+
+=======
+>>>>>>> unreleased
   /**
    * Decodes all readable bytes of {@code input} as one message.
    *
@@ -219,6 +284,7 @@ public final class MessageCodec {
       case CONFIRM -> new Message.Confirm(input.readLong(), input.readLong(), input.readLong());
       case CONFIRMED ->
           new Message.Confirmed(input.readLong(), input.readLong(), input.readBoolean());
+<<<<<<< HEAD
       case OPEN_STREAM, OPEN_STREAM_REQUIRING_NONCE ->
           new Message.OpenStream(
               input.readLong(),
@@ -227,6 +293,17 @@ public final class MessageCodec {
               input.isReadable() ? input.readLong() : Long.MAX_VALUE,
               Supersessions.decode(input),
               type == OPEN_STREAM_REQUIRING_NONCE);
+||||||| 988b1ed
+      case OPEN_STREAM -> new Message.OpenStream(input.readLong(), EpochHistory.decode(input));
+=======
+      case OPEN_STREAM ->
+          new Message.OpenStream(
+              input.readLong(),
+              EpochHistory.decode(input),
+              // Version 1 ends here.
+              input.isReadable() ? input.readLong() : Long.MAX_VALUE,
+              Supersessions.decode(input));
+>>>>>>> unreleased
       case APPEND -> new Message.Append(input.readLong(), input.readLong(), readBatch(input));
       case SYNCED ->
           new Message.Synced(
@@ -251,11 +328,19 @@ public final class MessageCodec {
       case LEGACY_TAIL -> new Message.Tail(new LogPosition(0, input.readLong()));
       case TAIL -> new Message.Tail(new LogPosition(input.readLong(), input.readLong()));
       case ROLLED_BACK -> new Message.RolledBack(Rollback.decode(input));
+<<<<<<< HEAD
       case LEGACY_INCARNATION_TAIL ->
           new Message.Tail(
               new LogPosition(Epochs.getFirstEpoch(input.readLong()), input.readLong()));
       case LEGACY_ROLLED_BACK ->
           new Message.LegacyRolledBack(new LogPosition(input.readLong(), input.readLong()));
+||||||| 988b1ed
+      case TAIL -> readTail(input, 0);
+      case INCARNATION_TAIL -> readTail(input, input.readLong());
+      case ROLLED_BACK ->
+          new Message.RolledBack(new LogPosition(input.readLong(), input.readLong()));
+=======
+>>>>>>> unreleased
       case EDITS ->
           new Message.Edits(
               input.readLong(), input.readLong(), input.readBoolean(), readBatches(input));
@@ -336,7 +421,8 @@ public final class MessageCodec {
 
   private static void writeReport(ByteBuf output, PeerReport report) {
     writeString(output, report.id());
-    output.writeBoolean(report.isPreferred()).writeLong(report.roundTripNanos());
+    output.writeBoolean(report.isPreferred()).writeBoolean(report.servesReads());
+    output.writeLong(report.roundTripNanos());
     output.writeShort(report.values().size());
     report.values().forEach(output::writeLong);
   }
@@ -344,6 +430,7 @@ public final class MessageCodec {
   private static PeerReport readReport(ByteBuf input) {
     return new PeerReport(
         readString(input),
+        input.readBoolean(),
         input.readBoolean(),
         input.readLong(),
         readList(input, ByteBuf::readLong));

@@ -6,16 +6,21 @@ import io.qjfs.journal.JournalCounters;
 import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.JournalMember;
 import io.qjfs.journal.JournalOptions;
-import io.qjfs.journal.JournalServerStatus;
-import io.qjfs.journal.PeerReport;
+import io.qjfs.journal.LeaseEnd;
 import io.qjfs.journal.io.Connection;
 import io.qjfs.journal.io.TickClock;
 import io.qjfs.journal.log.JournalLog;
 import io.qjfs.journal.log.LogEnvironment;
 import io.qjfs.journal.protocol.Batch;
 import io.qjfs.journal.protocol.JournalIdentity;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Message;
+<<<<<<< HEAD
+||||||| 988b1ed
+=======
+import io.qjfs.journal.protocol.PeerReport;
+>>>>>>> unreleased
 import io.qjfs.journal.protocol.Rollback;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -65,16 +70,28 @@ final class LogService {
     this.clock = clock;
     this.options = environment.options();
     this.counters = environment.counters();
+<<<<<<< HEAD
     this.lease = new Lease(clock);
+||||||| 988b1ed
+    this.lease = new Lease(clock, options.leaseTimeout());
+=======
+    this.lease = new Lease(clock, options, counters);
+>>>>>>> unreleased
   }
 
   void addPeer(Connection connection, Message.Hello hello) {
+<<<<<<< HEAD
     if (hello.isIdAgreed() && identityGuard.isInterruptedFirstStart(hello.identity())) {
       List.copyOf(peers.values()).forEach(this::closePeer);
       voterState.revokeVote();
       identityGuard.discardIdentity();
     }
     Peer peer = new Peer(connection, hello, clock.getNanos(), options.leaseTimeout().toNanos());
+||||||| 988b1ed
+    Peer peer = new Peer(connection, hello.clientId(), clock.getNanos());
+=======
+    Peer peer = new Peer(connection, hello, clock.getNanos());
+>>>>>>> unreleased
     if (peers.putIfAbsent(connection, peer) == null) {
       handleIdentity(peer, hello.identity());
     }
@@ -83,7 +100,7 @@ final class LogService {
   /** Answers also a refused client, so that it can report the reason. */
   private void handleIdentity(Peer peer, JournalIdentity client) {
     boolean accepted = identityGuard.acceptClient(peer.clientId, client);
-    if (!client.equals(JournalIdentity.LEGACY)) {
+    if (!peer.isLegacy) {
       peer.connection.send(new Message.Identity(getIdentity()));
     }
     if (accepted) {
@@ -105,10 +122,19 @@ final class LogService {
     }
     peer.lastMessageNanos = clock.getNanos();
     if (isWriter(peer)) {
+<<<<<<< HEAD
       if (lease.getHolderId() != null) {
         counters.recordLeaseSilence(lease.getSilenceNanos());
       }
       lease.grantTo(peer.clientId, peer.leaseTimeoutNanos);
+||||||| 988b1ed
+      if (lease.getHolderId() != null) {
+        counters.recordLeaseSilence(lease.getSilenceNanos());
+      }
+      lease.grantTo(peer.clientId);
+=======
+      lease.renewFor(peer.clientId);
+>>>>>>> unreleased
     }
     switch (message) {
       case Message.WriterRequest request -> handleWriterRequest(peer, request);
@@ -144,7 +170,13 @@ final class LogService {
   }
 
   private boolean isSilent(Peer peer) {
+<<<<<<< HEAD
     return clock.hasElapsed(peer.lastMessageNanos, peer.leaseTimeoutNanos);
+||||||| 988b1ed
+    return clock.hasElapsed(peer.lastMessageNanos, options.leaseTimeout());
+=======
+    return clock.hasElapsed(peer.lastMessageNanos, options.getResponseTimeoutNanos());
+>>>>>>> unreleased
   }
 
   private void handleProbe(Peer peer, Message.Probe probe) {
@@ -154,7 +186,13 @@ final class LogService {
     boolean coversLog = probe.incarnation() == log.getSyncedPosition().getIncarnation();
     // A rollback reuses segment names, so a purge's deletions must not overlap it.
     boolean isRollbackPending = Epochs.getIncarnation(log.getPromisedEpoch()) > probe.incarnation();
+<<<<<<< HEAD
     if (coversLog && !isRollbackPending && deferredStreamCount == 0) {
+||||||| 988b1ed
+    if (probe.incarnation() == log.getSyncedPosition().getIncarnation()) {
+=======
+    if (coversLog && !isRollbackPending) {
+>>>>>>> unreleased
       log.purgeSegments(probe.purgeTxid());
     }
     sendStatus(eligibilityChanged ? peers.values() : List.of(peer));
@@ -169,7 +207,14 @@ final class LogService {
         peer,
         epoch,
         _ -> {
+<<<<<<< HEAD
           voterState.recordMark(log.getSyncedPosition());
+||||||| 988b1ed
+          voterState.recordMark(log.getSyncedPosition());
+          peer.connection.send(new Message.Promise(epoch, getStatus(), log.getHistory()));
+=======
+          voterState.recordDurability(log.getSyncedPosition());
+>>>>>>> unreleased
           peer.connection.send(
               new Message.Promise(epoch, peer.adaptStatus(getStatus()), log.getHistory()));
         });
@@ -183,8 +228,14 @@ final class LogService {
     }
     long logIncarnation = Epochs.getIncarnation(log.getHistory().entries().getLast().epoch());
     if (!peer.journalId.hasNonce()
+<<<<<<< HEAD
         || (peer.supportsLineage
             && request.supersessions().omitsIncarnation(logIncarnation, request.epoch()))) {
+||||||| 988b1ed
+    if (!peer.journalId.hasNonce()) {
+=======
+        || request.supersessions().omitsIncarnation(logIncarnation, request.epoch())) {
+>>>>>>> unreleased
       rejectMessage(peer, request);
       return;
     }
@@ -202,7 +253,15 @@ final class LogService {
   }
 
   private void openStream(WriterSession started, Message.OpenStream request) {
+<<<<<<< HEAD
     if (!started.startsIncarnation() && !started.lacksRequiredNonce(request)) {
+||||||| 988b1ed
+  private void openStream(WriterSession started, EpochHistory writerHistory) {
+    if (!started.startsIncarnation()) {
+      started.openStream(writerHistory);
+=======
+    if (!started.startsIncarnation()) {
+>>>>>>> unreleased
       started.openStream(request);
       return;
     }
@@ -249,7 +308,14 @@ final class LogService {
       rejectMessage(peer, request);
     } else if (request instanceof Message.Release release) {
       session = null;
+<<<<<<< HEAD
       lease.grantTo(release.successorId(), peer.leaseTimeoutNanos);
+||||||| 988b1ed
+      lease.grantTo(release.successorId());
+=======
+      lease.reserveFor(release.successorId());
+      recordLeaseEnd(peer, LeaseEnd.Reason.HANDOVER);
+>>>>>>> unreleased
       sendStatus(peers.values());
     }
   }
@@ -268,11 +334,26 @@ final class LogService {
       if (tail == null) {
         continue;
       }
+<<<<<<< HEAD
       Message refusal =
           peer.supportsLineage ? findRollback(tail.state()) : findLegacyRollback(tail.state());
       if (refusal != null) {
+||||||| 988b1ed
+      LogPosition rollback = log.getHistory().findRollbackAfter(tail.incarnation());
+      if (rollback != null && rollback.txid() <= Math.min(tail.afterTxid(), commitTxid)) {
+=======
+      Rollback rollback = findRollback(tail.state());
+      if (rollback != null) {
+>>>>>>> unreleased
         peer.pendingTail = null;
+<<<<<<< HEAD
         peer.connection.send(refusal);
+||||||| 988b1ed
+        peer.connection.send(new Message.RolledBack(rollback));
+      } else if (tail.afterTxid() < commitTxid) {
+=======
+        peer.connection.send(new Message.RolledBack(rollback));
+>>>>>>> unreleased
       } else if (tail.state().txid() < commitTxid) {
         peer.pendingTail = null;
         sendEdits(peer.connection, tail.state().txid(), commitTxid, MESSAGES_PER_TAIL_REQUEST);
@@ -281,6 +362,7 @@ final class LogService {
   }
 
   /** Returns null unless the committed log contradicts {@code state}. */
+<<<<<<< HEAD
   private @Nullable Message findRollback(LogPosition state) {
     if (state.epoch() == log.getHistory().entries().getLast().epoch()
         && log.getCommitTxid() <= state.txid()) {
@@ -302,6 +384,20 @@ final class LogService {
     return start != null && start.txid() <= Math.min(state.txid(), log.getCommitTxid())
         ? new Message.LegacyRolledBack(start)
         : null;
+||||||| 988b1ed
+=======
+  private @Nullable Rollback findRollback(LogPosition state) {
+    if (state.epoch() == log.getHistory().entries().getLast().epoch()
+        && log.getCommitTxid() <= state.txid()) {
+      return null;
+    }
+    long purgedTxid = log.getPurgedTxid();
+    long commitTxid = log.getCommitTxid();
+    var rollback =
+        new Rollback(
+            state, purgedTxid, commitTxid, log.getHistory().selectRange(purgedTxid, commitTxid));
+    return rollback.dropsPosition(state) ? rollback : null;
+>>>>>>> unreleased
   }
 
   private void sendEdits(Connection connection, long afterTxid, long limitTxid, int messageLimit) {
@@ -332,9 +428,25 @@ final class LogService {
   }
 
   void handleTick() {
+    if (session != null && lease.checkMachine(session.peer.connection)) {
+      sendStatus(List.of(session.peer));
+    }
     if (lease.isExpired()) {
-      LOG.warn("The lease has expired: holderId={}", lease.getHolderId());
+      LOG.warn(
+          "The lease has expired: holderId={}, isMachineSilent={}",
+          lease.getHolderId(),
+          lease.isMachineSilent());
+      if (lease.isMachineSilent()) {
+        counters.countEvent(JournalEvent.HOLDER_MACHINE_SILENT);
+      }
       counters.countEvent(JournalEvent.LEASE_EXPIRED);
+      if (session != null) {
+        recordLeaseEnd(
+            session.peer,
+            lease.isMachineSilent()
+                ? LeaseEnd.Reason.MACHINE_SILENT
+                : LeaseEnd.Reason.PROCESS_SILENT);
+      }
       endLease();
     }
     long idleTimeoutNanos = IDLE_TIMEOUT_FACTOR * options.confirmTimeout().toNanos();
@@ -358,6 +470,9 @@ final class LogService {
     Peer peer = peers.remove(connection);
     if (peer != null && isWriter(peer)) {
       session = null;
+      if (lease.getHolderId() != null) {
+        recordLeaseEnd(peer, LeaseEnd.Reason.CONNECTION_CLOSED);
+      }
       endLease();
     }
   }
@@ -370,6 +485,13 @@ final class LogService {
 
   private boolean isWriter(Peer peer) {
     return session != null && session.peer.equals(peer);
+  }
+
+  /** Ignores a failed candidate, which has written nothing. */
+  private void recordLeaseEnd(Peer writer, LeaseEnd.Reason reason) {
+    if (log.getSyncedPosition().epoch() == log.getPromisedEpoch()) {
+      counters.recordLeaseEnd(new LeaseEnd(log.getPromisedEpoch(), writer.clientId, reason));
+    }
   }
 
   private void endLease() {

@@ -50,6 +50,7 @@ final class WriterSession {
 
   /** Truncates the records that contradict the writer's history. The log must be synced. */
   void openStream(Message.OpenStream request) {
+<<<<<<< HEAD
     writerNonce = request.supersessions().upgradeNonce();
     if (lacksRequiredNonce(request)) {
       // The log may be from another format, in which equal epochs denote other edits.
@@ -59,6 +60,10 @@ final class WriterSession {
       rollBackAfter(-1);
       log.setUpgradeNonce(writerNonce, () -> {});
     }
+||||||| 988b1ed
+  void openStream(EpochHistory writerHistory) {
+=======
+>>>>>>> unreleased
     EpochHistory writerHistory = request.history();
     long matchTxid = log.getHistory().findMatchTxid(log.getLastTxid(), writerHistory);
     if (startsIncarnation()) {
@@ -71,17 +76,26 @@ final class WriterSession {
     } else {
       truncateAfter(matchTxid);
     }
+<<<<<<< HEAD
     if (peer.supportsLineage) {
+||||||| 988b1ed
+=======
+    if (!peer.isLegacy) {
+>>>>>>> unreleased
       adoptSupersessions(request.supersessions(), () -> {});
     }
     streaming = true;
   }
 
+<<<<<<< HEAD
   boolean lacksRequiredNonce(Message.OpenStream request) {
     return request.requiresNonce()
         && request.supersessions().upgradeNonce() != log.getSupersessions().upgradeNonce();
   }
 
+||||||| 988b1ed
+=======
+>>>>>>> unreleased
   private void adoptSupersessions(Supersessions writer, Runnable onDurable) {
     if (!writer
         .getAdmission(peer.serverId)
@@ -102,7 +116,7 @@ final class WriterSession {
             ? LogPosition.ORIGIN
             : log.getHistory().getPositionAt(matchTxid);
     if (end.txid() < log.getLastTxid()) {
-      voterState.recordMark(end);
+      voterState.recordDurability(end);
       log.rollBackTo(end);
     }
   }
@@ -114,7 +128,7 @@ final class WriterSession {
               .formatted(epoch, matchTxid, log.getCommitTxid()));
     }
     if (matchTxid < log.getLastTxid()) {
-      voterState.recordMark(log.getHistory().getPositionAt(matchTxid));
+      voterState.recordDurability(log.getHistory().getPositionAt(matchTxid));
       log.truncateAfter(matchTxid);
     }
   }
@@ -186,7 +200,7 @@ final class WriterSession {
         new Message.Synced(epoch, position.txid(), log.getPurgedTxid(), voterState.isVoter());
     if (!report.equals(lastReport)) {
       lastReport = report;
-      voterState.recordMark(position);
+      voterState.recordDurability(position);
       peer.connection.send(report);
     }
   }
@@ -197,7 +211,7 @@ final class WriterSession {
     if (streaming
         && repairTxid.isPresent()
         && (repairTxid.getAsLong() != requestedRepairTxid
-            || clock.hasElapsed(repairRequestNanos, options.leaseTimeout()))) {
+            || clock.hasElapsed(repairRequestNanos, options.getResponseTimeoutNanos()))) {
       requestedRepairTxid = repairTxid.getAsLong();
       repairRequestNanos = clock.getNanos();
       peer.connection.send(new Message.RepairNeeded(epoch, requestedRepairTxid));

@@ -7,8 +7,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.qjfs.common.JournalId;
-import io.qjfs.journal.JournalServerStatus;
-import io.qjfs.journal.PeerReport;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -22,7 +20,7 @@ class MessageCodecTest {
 
   private static final JournalIdentity IDENTITY =
       new JournalIdentity(new JournalId(1, 2, 3), List.of("jn1", "jn2"));
-  private static final PeerReport REPORT = new PeerReport("ns1", true, 1, List.of(2L, 3L));
+  private static final PeerReport REPORT = new PeerReport("ns1", true, false, 1, List.of(2L, 3L));
   private static final List<Message> SAMPLES =
       List.of(
           new Message.Hello("cluster", "jn1", "ns\u00e9", IDENTITY, true, 4),
@@ -37,8 +35,14 @@ class MessageCodecTest {
           new Message.Rejected(1),
           new Message.Confirm(1, 2, 3),
           new Message.Confirmed(1, 2, true),
+<<<<<<< HEAD
           new Message.OpenStream(1, HISTORY, 2, Supersessions.NONE, false),
           new Message.OpenStream(1, HISTORY, 2, Supersessions.NONE.withUpgradeNonce(3), true),
+||||||| 988b1ed
+          new Message.OpenStream(1, HISTORY),
+=======
+          new Message.OpenStream(1, HISTORY, 2, Supersessions.NONE),
+>>>>>>> unreleased
           new Message.Append(1, 2, BATCH),
           new Message.Synced(1, 2, 3, true),
           new Message.StoreAdmissions(

@@ -1,6 +1,7 @@
 package io.qjfs.journal.runtime;
 
 import io.netty.handler.ssl.SslContext;
+import io.qjfs.common.net.Transport;
 import io.qjfs.journal.JournalBinding;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalListener;
@@ -23,7 +24,7 @@ final class RecordingClient implements JournalListener, AutoCloseable {
 
   volatile long activeEpoch;
   volatile long commitTxid;
-  volatile long confirmedTicket;
+  volatile long confirmedSequence;
   volatile long purgedTxid;
   volatile long tailedBytes;
   volatile LongConsumer commitObserver = _ -> {};
@@ -35,6 +36,7 @@ final class RecordingClient implements JournalListener, AutoCloseable {
       List<JournalEndpoint> targets) {
     runtime =
         new JournalClientRuntime(
+            Transport.newEventLoopGroup("journal-client", 1),
             new JournalBinding(cluster.clusterId, cluster.checkpointJournalId, _ -> {}),
             clientId,
             targets,
@@ -108,8 +110,8 @@ final class RecordingClient implements JournalListener, AutoCloseable {
   }
 
   @Override
-  public void onConfirm(long epoch, long ticket) {
-    confirmedTicket = ticket;
+  public void onConfirm(long epoch, long requestSequence) {
+    confirmedSequence = requestSequence;
   }
 
   @Override

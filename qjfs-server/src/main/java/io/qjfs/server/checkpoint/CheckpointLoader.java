@@ -8,6 +8,7 @@ import io.qjfs.checkpoint.DiskPriority;
 import io.qjfs.checkpoint.ProgressListener;
 import io.qjfs.checkpoint.UnreadableCheckpointException;
 import io.qjfs.common.ClusterIdentity;
+import io.qjfs.common.Epochs;
 import io.qjfs.common.Failures;
 import io.qjfs.common.JournalId;
 import io.qjfs.common.config.ServerConfig;
@@ -47,7 +48,7 @@ public final class CheckpointLoader {
   private final Supplier<List<JournalId>> journalIdSource;
   private final int threadCount;
   private volatile @Nullable LoadProgress progress;
-  private long lastLogNanos;
+  private long lastLogNanos = System.nanoTime();
 
   /** Failed attempts since the last load, by source. */
   private final Map<ServerConfig, Integer> failureCounts = new HashMap<>();
@@ -78,9 +79,9 @@ public final class CheckpointLoader {
     Source source = findSource(requirement);
     long txid = source.checkpoint().txid();
     long startNanos = System.nanoTime();
-    lastLogNanos = startNanos;
+
     ProgressListener listener =
-        (completed, total) -> reportProgress(source, startNanos, completed, total);
+        (completed, total) -> reportProgress(source.server().id(), startNanos, completed, total);
     try {
       readCheckpoint(source, loader, listener);
       long readNanos = System.nanoTime() - startNanos;
@@ -204,6 +205,29 @@ public final class CheckpointLoader {
     return new LogPosition(checkpoint.epoch(), checkpoint.txid());
   }
 
+  /** Returns whether a rollback separates the local checkpoint from {@code epoch}. */
+  public boolean hasOtherIncarnation(long epoch) throws IOException {
+    return peers
+        .repository()
+        .findLatest()
+        .filter(local -> Epochs.getIncarnation(local.epoch()) != Epochs.getIncarnation(epoch))
+        .isPresent();
+  }
+
+  public void clearProgress() {
+    progress = null;
+  }
+
+  /** Returns the journal whose state this server may copy. */
+  public JournalId findJournalId(JournalIdFile idFile) throws IOException {
+    Optional<CheckpointInfo> local = peers.repository().findLatest();
+    JournalId storedId =
+        local.isPresent()
+            ? idFile.completeIdentity(local.get().identity()).journalId()
+            : JournalId.UNKNOWN;
+    return storedId.hasNonce() ? storedId : findJournalId(local);
+  }
+
   /** Returns the journal whose checkpoints this server may download. */
   private JournalId findJournalId(Optional<CheckpointInfo> local) throws IOException {
     JournalId localId = local.map(info -> info.identity().journalId()).orElse(JournalId.UNKNOWN);
@@ -231,8 +255,9 @@ public final class CheckpointLoader {
                         + answers));
   }
 
-  private void reportProgress(
-      Source source, long startNanos, long completedBytes, long totalBytes) {
+  /** Sets the result of {@link #getProgress}. Any thread. */
+  public synchronized void reportProgress(
+      String sourceId, long startNanos, long completedBytes, long totalBytes) {
     long nowNanos = System.nanoTime();
     double remainingNanos =
         (double) (nowNanos - startNanos)
@@ -240,13 +265,10 @@ public final class CheckpointLoader {
             / Math.max(completedBytes, 1);
     progress =
         new LoadProgress(
-            source.server().id(),
-            completedBytes,
-            totalBytes,
-            (long) Math.ceil(remainingNanos / 1e9));
-    if (nowNanos - lastLogNanos >= LOG_INTERVAL_NANOS) {
+            sourceId, completedBytes, totalBytes, (long) Math.ceil(remainingNanos / 1e9));
+    if (Math.min(nowNanos - lastLogNanos, nowNanos - startNanos) >= LOG_INTERVAL_NANOS) {
       lastLogNanos = nowNanos;
-      LOG.info("Loading the checkpoint: {}", progress);
+      LOG.info("Loading the namespace: {}", progress);
     }
   }
 }

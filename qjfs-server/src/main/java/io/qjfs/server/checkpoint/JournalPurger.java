@@ -3,6 +3,13 @@ package io.qjfs.server.checkpoint;
 import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.common.Epochs;
 import io.qjfs.journal.JournalStatus;
+<<<<<<< HEAD
+||||||| 988b1ed
+import java.util.Objects;
+=======
+import io.qjfs.journal.protocol.JournalServerStatus;
+import java.util.Objects;
+>>>>>>> unreleased
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -140,7 +147,7 @@ public final class JournalPurger {
     return checkpoint.sizeBytes() <= SMALL_CHECKPOINT_BYTES;
   }
 
-  private static boolean isInIncarnation(long epoch, JournalStatus journal) {
+  static boolean isInIncarnation(long epoch, JournalStatus journal) {
     return Epochs.getIncarnation(epoch) == Epochs.getIncarnation(journal.epoch());
   }
 
@@ -150,4 +157,28 @@ public final class JournalPurger {
     }
     return Math.min(checkpoint.txid(), journal.commitTxid() - retainedEdits);
   }
+<<<<<<< HEAD
+||||||| 988b1ed
+
+  private static long getPurgedTxid(JournalStatus journal) {
+    return journal.servers().stream()
+        .map(JournalStatus.Server::status)
+        .filter(Objects::nonNull)
+        .filter(status -> isInIncarnation(status.lastLogEpoch(), journal))
+        .mapToLong(JournalServerStatus::purgedTxid)
+        .max()
+        .orElse(0);
+  }
+=======
+
+  static long getPurgedTxid(JournalStatus journal) {
+    return journal.servers().stream()
+        .map(JournalStatus.Server::status)
+        .filter(Objects::nonNull)
+        .filter(status -> isInIncarnation(status.lastLogEpoch(), journal))
+        .mapToLong(JournalServerStatus::purgedTxid)
+        .max()
+        .orElse(0);
+  }
+>>>>>>> unreleased
 }

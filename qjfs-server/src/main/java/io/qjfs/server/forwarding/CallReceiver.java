@@ -3,15 +3,27 @@ package io.qjfs.server.forwarding;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.Protocols;
-import io.qjfs.protocol.RemoteError;
 import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.RpcConnection;
 import io.qjfs.protocol.RpcHandler;
+<<<<<<< HEAD
 import io.qjfs.server.pipeline.TaskScheduler;
 import java.util.concurrent.CompletableFuture;
+||||||| 988b1ed
+import io.qjfs.server.pipeline.TaskScheduler;
+=======
+import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.server.ReplyBuffer;
+import io.qjfs.protocol.wire.ErrorType;
+import io.qjfs.protocol.wire.Protocols;
+import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.server.dispatch.RequestHandler;
+import io.qjfs.server.dispatch.TaskScheduler;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+>>>>>>> unreleased
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
@@ -20,6 +32,13 @@ import org.apache.hadoop.thirdparty.protobuf.ByteString;
 final class CallReceiver implements ForwardingChannel.Listener {
   private static final long WRITABLE_POLL_NANOS = MILLISECONDS.toNanos(5);
 
+  /** The active does not learn that the client of a forwarded call has left. */
+  private static final long WRITABLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(1000);
+
+  private static final long DIRECT_CONTACT_NANOS = MILLISECONDS.toNanos(1000);
+
+  private record DeferredRead(ForwardedCall call, Runnable task) {}
+
   private final TaskScheduler eventLoop;
   private final RpcHandler handler;
   private final CallerAuthorizer authorizer;
@@ -27,7 +46,9 @@ final class CallReceiver implements ForwardingChannel.Listener {
   private final RecentCalls directRetries;
   private final ForwardedAttempts attempts;
   private final LongAdder callCount;
-  private final ByteBuf response = Unpooled.buffer();
+  private final ReplyBuffer response;
+  private final Map<Long, RpcCall> pendingCalls = new HashMap<>();
+  private final ArrayDeque<DeferredRead> deferredReads = new ArrayDeque<>();
   private volatile boolean isChannelOpen = true;
   private boolean isReadCompleteScheduled;
 
@@ -46,6 +67,7 @@ final class CallReceiver implements ForwardingChannel.Listener {
     this.directRetries = directRetries;
     this.attempts = attempts;
     this.callCount = callCount;
+    response = new ReplyBuffer(eventLoop);
   }
 
   @Override
@@ -55,15 +77,37 @@ final class CallReceiver implements ForwardingChannel.Listener {
 
   @Override
   public void handleMessage(ForwardingMessage message) {
+    if (message instanceof ForwardingMessage.Disconnect(long sequence)) {
+      Optional.ofNullable(pendingCalls.get(sequence)).ifPresent(RpcCall::closeConnection);
+      return;
+    }
     if (!isChannelOpen || !(message instanceof ForwardingMessage.Call header)) {
       channel.close();
       return;
     }
+<<<<<<< HEAD
     var call = new ForwardedCall(header);
+||||||| 988b1ed
+    RpcCall call = new ForwardedCall(header);
+=======
+    RpcCall call = new ForwardedCall(header);
+    pendingCalls.put(header.sequence(), call);
+>>>>>>> unreleased
     callCount.increment();
+<<<<<<< HEAD
     attempts.addAttempt(call, eventLoop);
     if (directRetries.removeCall(call, 0, 0) != RecentCalls.ABSENT) {
+||||||| 988b1ed
+    if (directRetries.removeCall(call, 0, 0) != RecentCalls.ABSENT) {
+=======
+    if (directRetries.removeCall(call, 0, 0) != RecentCalls.ABSENT
+        || (handler.isOverloaded() && hasDirectContact(call))) {
+>>>>>>> unreleased
       channel.sendMessage(new ForwardingMessage.DirectContact(header.sequence()));
+      if (handler.isOverloaded()) {
+        RequestHandler.rejectCall(call);
+        return;
+      }
     }
     CompletableFuture<Caller> authorization = authorizer.authorizeCaller(header.caller());
     if (authorization.isDone()) {
@@ -98,17 +142,49 @@ final class CallReceiver implements ForwardingChannel.Listener {
     }
   }
 
+  /**
+   * Most calls of a pipelining client time out in its socket, where the active has not read them.
+   */
+  private boolean hasDirectContact(RpcCall call) {
+    long ageNanos = directRetries.getClientAge(call, eventLoop.getTimeNanos());
+    return ageNanos != RecentCalls.ABSENT && ageNanos < DIRECT_CONTACT_NANOS;
+  }
+
   @Override
   public void handleClose() {
     isChannelOpen = false;
     attempts.removeClosedAttempts();
   }
 
+  private void resumeDeferredReads() {
+    long nowNanos = eventLoop.getTimeNanos();
+    for (int count = deferredReads.size(); count > 0; count--) {
+      DeferredRead read = deferredReads.remove();
+      if (nowNanos - read.call().arrivalNanos > WRITABLE_TIMEOUT_NANOS) {
+        read.call()
+            .sendError(
+                new RemoteError(ErrorType.RETRIABLE, "Too many forwarded replies are pending"));
+      } else if (read.call().isWritable()) {
+        eventLoop.execute(read.task());
+      } else {
+        deferredReads.add(read);
+      }
+    }
+    if (!deferredReads.isEmpty()) {
+      eventLoop.scheduleTask(this::resumeDeferredReads, WRITABLE_POLL_NANOS);
+    }
+  }
+
   /** A call that also stands for its client's connection to the standby. */
   private final class ForwardedCall implements RpcCall, RpcConnection {
     private final ForwardingMessage.Call message;
     private final byte[] request;
+<<<<<<< HEAD
     private Caller caller;
+||||||| 988b1ed
+=======
+    private final long arrivalNanos = eventLoop.getTimeNanos();
+>>>>>>> unreleased
     private volatile boolean isCompleted;
 
     ForwardedCall(ForwardingMessage.Call message) {
@@ -169,7 +245,7 @@ final class CallReceiver implements ForwardingChannel.Listener {
 
     @Override
     public ByteBuf beginReply() {
-      return response.clear();
+      return response.beginResponse();
     }
 
     @Override
@@ -203,17 +279,21 @@ final class CallReceiver implements ForwardingChannel.Listener {
 
     @Override
     public void runWhenWritable(Runnable task) {
-      if (isWritable()) {
-        task.run();
-      } else {
-        eventLoop.scheduleTask(() -> runWhenWritable(task), WRITABLE_POLL_NANOS);
+      if (deferredReads.isEmpty()) {
+        eventLoop.scheduleTask(CallReceiver.this::resumeDeferredReads, WRITABLE_POLL_NANOS);
       }
+      deferredReads.add(new DeferredRead(this, task));
     }
 
     private void completeCall(ForwardingMessage completion) {
       if (isOpen()) {
         isCompleted = true;
+<<<<<<< HEAD
         attempts.removeAttempt(this);
+||||||| 988b1ed
+=======
+        pendingCalls.remove(message.sequence());
+>>>>>>> unreleased
         channel.sendMessage(completion);
       }
     }

@@ -1,8 +1,12 @@
 package io.qjfs.server.status;
 
-import io.qjfs.journal.JournalServerStatus;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.journal.Lineage;
+<<<<<<< HEAD
+||||||| 988b1ed
+=======
+import io.qjfs.journal.protocol.JournalServerStatus;
+>>>>>>> unreleased
 import io.qjfs.journal.protocol.LogPosition;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,10 +25,10 @@ import org.jspecify.annotations.Nullable;
  * @param copies the log or state of every server, starting with the journal servers
  * @param sourceId the server from whose log or state the journal would continue
  * @param position the end of that log or state
- * @param obstacles why the claim must not be forced; empty if it may
+ * @param refusalReasons why the claim must not be forced; empty if it may
  */
 public record ForcedClaimPlan(
-    List<Copy> copies, String sourceId, LogPosition position, List<String> obstacles) {
+    List<Copy> copies, String sourceId, LogPosition position, List<String> refusalReasons) {
   /** One server's data; {@code position} is null if the server does not report one. */
   public record Copy(String id, @Nullable LogPosition position, boolean dataLost) {}
 
@@ -56,9 +60,9 @@ public record ForcedClaimPlan(
       sourceId = claimantId;
       best = state;
     }
-    List<String> obstacles = new ArrayList<>();
+    List<String> refusalReasons = new ArrayList<>();
     if (2 * copies.stream().filter(copy -> copy.position() != null).count() <= copies.size()) {
-      obstacles.add(
+      refusalReasons.add(
           claimantId
               + " reaches no majority of the journal servers. Start them, if need be with empty"
               + " disks.");
@@ -77,6 +81,7 @@ public record ForcedClaimPlan(
     Collection<List<String>> sides =
         findSides(copies, lineages, id -> peers.containsKey(id) && excludedIds.contains(id));
     if (sides.size() > 1) {
+<<<<<<< HEAD
       obstacles.add(
           ("These groups hold the results of different forced claims, and their data does not show"
                + " which is current: %s. Use --id with a server of the current group, exclude the"
@@ -93,13 +98,33 @@ public record ForcedClaimPlan(
                     && server.getLogEnd().getIncarnation() == adoptedIncarnation)) {
       // Its checkpoint may be the only one that the adopted log continues.
       obstacles.add(claimantId + " is behind a log's purge point. Wait until it has caught up.");
+||||||| 988b1ed
+=======
+      refusalReasons.add(
+          ("These groups hold the results of different forced claims, and their data does not show"
+               + " which is current: %s. Use --id with a server of the current group, exclude the"
+               + " other namespace servers, and start the other journal servers with empty"
+               + " directories.")
+              .formatted(sides));
+      return new ForcedClaimPlan(copies, sourceId, best, refusalReasons);
+    }
+    long adoptedIncarnation = best.getIncarnation();
+    if (reachable.stream()
+        .anyMatch(
+            server ->
+                server.purgedTxid() > state.txid()
+                    && server.getLogEnd().getIncarnation() == adoptedIncarnation)) {
+      // Its checkpoint may be the only one that the adopted log continues.
+      refusalReasons.add(
+          claimantId + " is behind a log's purge point. Wait until it has caught up.");
+>>>>>>> unreleased
     }
     for (Copy copy : copies) {
       if (!excludedIds.contains(copy.id())) {
-        findObstacle(copy, peers.containsKey(copy.id()), best).ifPresent(obstacles::add);
+        findRefusalReason(copy, peers.containsKey(copy.id()), best).ifPresent(refusalReasons::add);
       }
     }
-    return new ForcedClaimPlan(copies, sourceId, best, obstacles);
+    return new ForcedClaimPlan(copies, sourceId, best, refusalReasons);
   }
 
   /** Groups the IDs by incarnation, without the copies that a reachable log supersedes. */
@@ -121,7 +146,14 @@ public record ForcedClaimPlan(
     return idsByIncarnation.values();
   }
 
+<<<<<<< HEAD
   private static Optional<String> findObstacle(Copy copy, boolean isPeer, LogPosition adopted) {
+||||||| 988b1ed
+  private static Optional<String> findObstacle(Copy copy, boolean isPeer, LogPosition adopted) {
+=======
+  private static Optional<String> findRefusalReason(
+      Copy copy, boolean isPeer, LogPosition adopted) {
+>>>>>>> unreleased
     if (copy.position() == null) {
       return Optional.of(
           "%1$s reports no position and may hold more. Start it or wait for it, or give up its data with --exclude %1$s."

@@ -2,12 +2,18 @@ package io.qjfs.server.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.qjfs.blocks.BlockIds;
+import io.qjfs.blocks.format.BlockIds;
 import io.qjfs.common.Epochs;
+<<<<<<< HEAD
 import io.qjfs.store.EditBuilder;
 import io.qjfs.store.NamespaceStore;
 import io.qjfs.store.NamespaceView;
 import java.nio.ByteBuffer;
+||||||| 988b1ed
+import io.qjfs.store.NamespaceView;
+=======
+import io.qjfs.store.inode.NamespaceView;
+>>>>>>> unreleased
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -22,7 +28,7 @@ class IdFloorsTest {
 
   private void confirmEpoch(long epoch) {
     server.runTasks();
-    server.pipeline.onConfirm(epoch, server.lastTicket);
+    server.pipeline.onConfirm(epoch, server.lastSequence);
     server.runTasks();
   }
 

@@ -1,19 +1,35 @@
 package io.qjfs.server.pipeline;
 
 import io.qjfs.blocks.BlockManager;
-import io.qjfs.blocks.BlockOptions;
+import io.qjfs.blocks.config.BlockOptions;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.protocol.Batch;
 import io.qjfs.journal.protocol.Rollback;
 import io.qjfs.namespace.ClientMethods;
+<<<<<<< HEAD
 import io.qjfs.namespace.MemoryAdmission;
 import io.qjfs.namespace.MemoryLimits;
 import io.qjfs.namespace.NamespaceOptions;
 import io.qjfs.namespace.ServerAction;
+||||||| 988b1ed
+import io.qjfs.namespace.MemoryAdmission;
+import io.qjfs.namespace.MemoryLimits;
+import io.qjfs.namespace.NamespaceOptions;
+=======
+import io.qjfs.namespace.memory.MemoryAdmission;
+import io.qjfs.namespace.memory.MemoryLimits;
+import io.qjfs.namespace.request.NamespaceOptions;
+>>>>>>> unreleased
 import io.qjfs.protocol.FakeCall;
 import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.RpcHandler;
+<<<<<<< HEAD
 import io.qjfs.server.forwarding.CallerAuthorizer;
+||||||| 988b1ed
+=======
+import io.qjfs.server.dispatch.ServerRole;
+import io.qjfs.server.dispatch.TaskScheduler;
+>>>>>>> unreleased
 import io.qjfs.server.forwarding.ForwardingChannel;
 import io.qjfs.server.forwarding.ForwardingService;
 import io.qjfs.server.retry.RetryLimits;
@@ -21,8 +37,8 @@ import io.qjfs.server.retry.RetryTable;
 import io.qjfs.server.state.EditBatch;
 import io.qjfs.server.state.ReplicatedState;
 import io.qjfs.server.state.StateVersion;
-import io.qjfs.store.InodeAttributes;
 import io.qjfs.store.NamespaceStore;
+import io.qjfs.store.inode.InodeAttributes;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -34,6 +50,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 
 /** One request pipeline on the test's thread. The test acts as the journal. */
+<<<<<<< HEAD
 final class PipelineFixture implements TaskScheduler, PipelineListener, AutoCloseable {
   /** The defaults, except for a trash interval of one second. */
   private static final NamespaceOptions OPTIONS =
@@ -49,16 +66,39 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
           Duration.ofSeconds(1),
           true);
 
+||||||| 988b1ed
+final class PipelineFixture implements TaskScheduler, PipelineListener, AutoCloseable {
+=======
+public final class PipelineFixture implements TaskScheduler, RebuildListener, AutoCloseable {
+>>>>>>> unreleased
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private final List<Runnable> pausedSequencerTasks = new ArrayList<>();
+  private boolean isSequencerPaused;
   private final List<Runnable> timers = new ArrayList<>();
+<<<<<<< HEAD
   final BlockManager blocks =
       new BlockManager(BlockOptions.newBuilder("test").build(), () -> 0, this, Random::new);
+||||||| 988b1ed
+  private final BlockManager blocks =
+      new BlockManager(BlockOptions.newBuilder("test").build(), () -> 0, this, Random::new);
+=======
+  private final BlockManager blocks =
+      new BlockManager(BlockOptions.newBuilder().build(), () -> 0, this, Random::new);
+>>>>>>> unreleased
   final ReplicatedState state =
       new ReplicatedState(
           NamespaceStore.createEmpty(
               1 << 26, blocks.getBlockListener(), new InodeAttributes("root", "root", 0755, 0, 0)),
+<<<<<<< HEAD
           new RetryTable(new RetryLimits(4, 100, 1000, 2)));
   final ClientMethods methods =
+||||||| 988b1ed
+          new RetryTable(new RetryLimits(4, 100, 1000)));
+  final ClientMethods methods =
+=======
+          new RetryTable(new RetryLimits(4, 100, 1000)));
+  public final ClientMethods methods =
+>>>>>>> unreleased
       new ClientMethods(
           OPTIONS,
           blocks,
@@ -68,31 +108,63 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
               blocks::getIndexBytes,
               state.getRetryTable()::getClientRecordBytes),
           () -> null);
-  final RequestPipeline pipeline =
-      new RequestPipeline(state, methods, this, InstantSource.system(), this);
+  public final RequestPipeline pipeline =
+      new RequestPipeline(
+          state,
+          methods,
+          new SequencerThread(),
+          InstantSource.system(),
+          newRole -> this.role = newRole,
+          this);
   ForwardingChannel.Connector connector = ForwardingChannel.Connector.DISCONNECTED;
   CallerAuthorizer authorizer = CompletableFuture::completedFuture;
   final ForwardingService forwarding =
       new ForwardingService(
+<<<<<<< HEAD
           "local",
           (serverId, listener) -> connector.openChannel(serverId, listener),
           caller -> authorizer.authorizeCaller(caller));
   final List<ServerAction> observedActions = new ArrayList<>();
   final List<RpcCall> observedCalls = new ArrayList<>();
   final RpcHandler handler =
+||||||| 988b1ed
+          "local", (serverId, listener) -> connector.openChannel(serverId, listener));
+  final List<RpcCall> observedCalls = new ArrayList<>();
+  final RpcHandler handler =
+=======
+          "local", (serverId, listener) -> connector.openChannel(serverId, listener));
+  public final List<RpcCall> observedCalls = new ArrayList<>();
+  public final RpcHandler handler =
+>>>>>>> unreleased
       forwarding.createHandler(
           this,
           forwarder ->
+<<<<<<< HEAD
               pipeline.createHandler(this, (call, _, _, _) -> observeCall(call), forwarder));
   final List<EditBatch> appendedBatches = new ArrayList<>();
   long lastTicket;
+||||||| 988b1ed
+              pipeline.createHandler(this, (call, _, _, _) -> observedCalls.add(call), forwarder));
+  final List<EditBatch> appendedBatches = new ArrayList<>();
+  long lastTicket;
+=======
+              pipeline.createHandler(this, (call, _, _, _) -> observedCalls.add(call), forwarder));
+  public final List<EditBatch> appendedBatches = new ArrayList<>();
+  public long lastSequence;
+>>>>>>> unreleased
   long usedIncarnation;
   long endedEpoch;
+<<<<<<< HEAD
   long timeNanos;
 
   /** The time by which each executed call advances the clock. */
   long callDurationNanos;
 
+||||||| 988b1ed
+  long timeNanos;
+=======
+  public long timeNanos;
+>>>>>>> unreleased
   boolean isEligible;
   int mismatchCount;
   int handoverCount;
@@ -100,7 +172,7 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
   int retriedCallReportCount;
   ServerRole role = new ServerRole.Standby();
 
-  PipelineFixture() {
+  public PipelineFixture() {
     Object journal =
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
@@ -111,7 +183,8 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
                     appendedBatches.add(
                         new EditBatch(
                             (long) arguments[1], (int) arguments[2], (ByteBuffer) arguments[3]));
-                case "confirm" -> lastTicket = (long) arguments[1];
+                case "confirmStandby" -> lastSequence = (long) arguments[0];
+                case "confirm" -> lastSequence = (long) arguments[1];
                 case "reportUsedIncarnation" ->
                     usedIncarnation = Math.max(usedIncarnation, (long) arguments[0]);
                 case "endIncarnation" -> endedEpoch = (long) arguments[0];
@@ -136,27 +209,27 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
   }
 
   /** Delivers an epoch-start record and the promotion. */
-  void becomeActive(long epoch) {
+  public void becomeActive(long epoch) {
     long txid = state.getCommittedVersion().txid() + 1;
     pipeline.onEdits(List.of(Batch.encode(epoch, txid, 1, ByteBuffer.allocate(0))));
     pipeline.onActive(epoch, txid);
     runTasks();
   }
 
-  FakeCall sendCall(FakeCall call) {
+  public FakeCall sendCall(FakeCall call) {
     handler.handleCall(call);
     handler.handleReadComplete();
     runTasks();
     return call;
   }
 
-  void commitAppendedBatches() {
+  public void commitAppendedBatches() {
     pipeline.onCommit(((ServerRole.Active) role).epoch(), appendedBatches.getLast().getLastTxid());
     runTasks();
   }
 
   /** Replays the first epoch of writer. */
-  void replayBatches(PipelineFixture writer) {
+  public void replayBatches(PipelineFixture writer) {
     pipeline.onEdits(List.of(Batch.encode(1, 1, 1, ByteBuffer.allocate(0))));
     pipeline.onEdits(
         writer.appendedBatches.stream()
@@ -165,14 +238,25 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
     runTasks();
   }
 
+  public void pauseSequencer() {
+    isSequencerPaused = true;
+  }
+
+  public void resumeSequencer() {
+    isSequencerPaused = false;
+    tasks.addAll(pausedSequencerTasks);
+    pausedSequencerTasks.clear();
+    runTasks();
+  }
+
   /** Fires every pending timer once. */
-  void runTimers() {
+  public void runTimers() {
     tasks.addAll(timers);
     timers.clear();
     runTasks();
   }
 
-  void runTasks() {
+  public void runTasks() {
     while (!tasks.isEmpty()) {
       tasks.remove().run();
     }
@@ -191,11 +275,6 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
   @Override
   public void execute(Runnable task) {
     tasks.add(task);
-  }
-
-  @Override
-  public void onRoleChange(ServerRole newRole) {
-    role = newRole;
   }
 
   @Override
@@ -222,5 +301,22 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
   public void close() {
     state.close();
     blocks.close();
+  }
+
+  private final class SequencerThread implements TaskScheduler {
+    @Override
+    public long getTimeNanos() {
+      return timeNanos;
+    }
+
+    @Override
+    public void scheduleTask(Runnable task, long delayNanos) {
+      timers.add(task);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      (isSequencerPaused ? pausedSequencerTasks : tasks).add(task);
+    }
   }
 }

@@ -1,0 +1,346 @@
+package io.qjfs.blocks.recovery;
+
+import io.qjfs.blocks.config.ServiceClock;
+import io.qjfs.blocks.format.BlockRecord;
+import io.qjfs.blocks.index.BlockIndex;
+import io.qjfs.blocks.node.NodeRegistry;
+import io.qjfs.blocks.node.NodeReportState;
+import io.qjfs.blocks.node.StorageNode;
+import io.qjfs.blocks.node.StoredAddresses;
+import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.wire.ErrorType;
+import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.store.inode.BlockConstruction;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/PendingRecoveries.java
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.agrona.collections.LongHashSet;
+||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/PendingRecoveries.java
+=======
+import java.util.function.BiConsumer;
+>>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/PendingRecoveries.java
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.CommitBlockSynchronizationRequestProto;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Routes the commands and results of each {@link RecoveryAttempt}, and paces its evaluation. */
+public final class PendingRecoveries implements BlockRecoveries {
+  private static final Logger LOG = LoggerFactory.getLogger(PendingRecoveries.class);
+  private static final long LOG_INTERVAL_MILLIS = 60_000;
+  private static final int MAX_RECOVERIES_PER_HEARTBEAT = 1024;
+  private static final int MAX_EVALUATIONS_PER_CALL = 1000;
+  private static final int EVALUATIONS_PER_HEARTBEAT = 4;
+
+  private record ScheduledAttempt(RecoveryAttempt attempt, long dueMillis) {}
+
+  private final BlockIndex index;
+  private final NodeRegistry registry;
+  private final ServiceClock clock;
+  private final long heartbeatIntervalMillis;
+
+  /** The last block ID that an earlier epoch has allocated. */
+  private final long lastInheritedBlockId;
+
+  /** Ordered by {@code dueMillis}. */
+  private final SequencedMap<Long, ScheduledAttempt> attemptsByBlock = new LinkedHashMap<>();
+
+  private final Map<StorageNode, SequencedSet<Long>> blocksByHolder = new HashMap<>();
+
+  /** The blocks whose recovery an earlier epoch has begun, and may have found overdue. */
+  private final LongHashSet resumedBlockIds = new LongHashSet();
+
+  /** The blocks whose recovery was forced before this epoch has resumed it. */
+  private final LongHashSet forcedBlockIds = new LongHashSet();
+
+  private final BlockRecord block = new BlockRecord();
+  private final AtomicBoolean hasLostAppends = new AtomicBoolean();
+  private volatile Set<Long> unrepairableBlockIds = Set.of();
+  private long nextLogMillis;
+
+  public PendingRecoveries(
+      BlockIndex index, NodeRegistry registry, ServiceClock clock, long heartbeatIntervalMillis) {
+    this.index = index;
+    lastInheritedBlockId = index.getLastBlockId();
+    this.registry = registry;
+    this.clock = clock;
+    this.heartbeatIntervalMillis = heartbeatIntervalMillis;
+  }
+
+<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/PendingRecoveries.java
+  /** Starts the attempt that a committed edit of this epoch describes. */
+  synchronized void addAttempt(
+      long blockId, long recoveryId, long[] targetKeys, boolean wasUnderRecovery) {
+    // The attempt of a finished recovery remains until its next evaluation.
+    RecoveryAttempt previous = wasUnderRecovery ? findAttempt(blockId) : null;
+||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/PendingRecoveries.java
+  /** Starts the attempt that a committed edit of this epoch describes. */
+  synchronized void addAttempt(long blockId, long recoveryId, long[] targetKeys) {
+    RecoveryAttempt previous = findAttempt(blockId);
+=======
+  /** Starts the attempt that a committed edit describes. */
+  public synchronized void addAttempt(long blockId, BlockConstruction recovery) {
+    RecoveryAttempt previous = findAttempt(blockId);
+>>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/PendingRecoveries.java
+    removeAttempt(blockId);
+    scheduleAtOnce(
+        blockId,
+        previous == null
+            ? new RecoveryAttempt(
+<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/PendingRecoveries.java
+                registry, new RecoveryTimer(clock, heartbeatIntervalMillis), recoveryId, targetKeys)
+            : previous.createSuccessor(recoveryId, targetKeys));
+    if (!wasUnderRecovery) {
+      resumedBlockIds.remove(blockId);
+    } else if (previous == null) {
+      resumedBlockIds.add(blockId);
+    }
+    if (forcedBlockIds.remove(blockId) && wasUnderRecovery) {
+      forceRecovery(blockId);
+    }
+||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/PendingRecoveries.java
+                registry,
+                endpoints,
+                new RecoveryTimer(clock, heartbeatIntervalMillis),
+                recoveryId,
+                targetKeys)
+            : previous.createSuccessor(recoveryId, targetKeys));
+=======
+                registry, endpoints, new RecoveryTimer(clock, heartbeatIntervalMillis), recovery)
+            : previous.createSuccessor(recovery));
+>>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/PendingRecoveries.java
+  }
+
+  private void removeAttempt(long blockId) {
+    ScheduledAttempt scheduled = attemptsByBlock.remove(blockId);
+    if (scheduled != null) {
+      scheduled.attempt().getHolderNodes().forEach(node -> dequeueBlock(node, blockId));
+    }
+  }
+
+  /** Drops an empty set, whose table would not shrink. */
+  private void dequeueBlock(StorageNode node, long blockId) {
+    blocksByHolder.computeIfPresent(
+        node, (_, blockIds) -> blockIds.remove(blockId) && blockIds.isEmpty() ? null : blockIds);
+  }
+
+  private @Nullable RecoveryAttempt findAttempt(long blockId) {
+    ScheduledAttempt scheduled = attemptsByBlock.get(blockId);
+    return scheduled == null ? null : scheduled.attempt();
+  }
+
+  private void scheduleAtOnce(long blockId, RecoveryAttempt attempt) {
+    attemptsByBlock.putFirst(blockId, new ScheduledAttempt(attempt, 0));
+  }
+
+  private SequencedSet<Long> getQueuedBlocks(StorageNode node) {
+    return blocksByHolder.computeIfAbsent(node, _ -> new LinkedHashSet<>());
+  }
+
+  /** Loads {@code block}. Returns false if it was removed or has another recovery ID. */
+  private boolean loadBlock(long blockId, RecoveryAttempt attempt) {
+    return index.snapshotBlock(blockId, block) && block.recoveryId == attempt.getRecoveryId();
+  }
+
+<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/PendingRecoveries.java
+  synchronized void collectCommands(StorageNode node, NodeCommands commands) {
+    // Only the first report of a process shows what the restart has done to its replicas.
+||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/PendingRecoveries.java
+  synchronized void collectCommands(StorageNode node, NodeCommands commands) {
+    // Only the report after a registration shows that the node has restarted.
+=======
+  /** Returns whether a recovery is waiting to send the node a command. */
+  public synchronized boolean hasQueuedCommands(StorageNode node) {
+    SequencedSet<Long> blockIds = blocksByHolder.get(node);
+    return blockIds != null && !blockIds.isEmpty();
+  }
+
+  public synchronized void collectCommands(
+      StorageNode node, BiConsumer<BlockRecord, StorageNode> commandSink) {
+    // Only the report after a registration shows that the node has restarted.
+>>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/PendingRecoveries.java
+    NodeReportState reports = node.getReports();
+    if (!reports.getProcess().hasReported()
+        || reports.deferredReplicas.getMinBlockId() <= index.getLastBlockId()) {
+      return;
+    }
+    SequencedSet<Long> blockIds = getQueuedBlocks(node);
+    for (int count = 0; count < MAX_RECOVERIES_PER_HEARTBEAT && !blockIds.isEmpty(); count++) {
+      long blockId = blockIds.getFirst();
+      dequeueBlock(node, blockId);
+      RecoveryAttempt attempt = findAttempt(blockId);
+      if (attempt != null && loadBlock(blockId, attempt) && attempt.tryBeginCommand(block, node)) {
+        commandSink.accept(block, node);
+      }
+    }
+  }
+
+  /** Records the result of a command of {@link #collectCommands}. */
+  public synchronized void recordResult(
+      CommitBlockSynchronizationRequestProto result, Caller sender) throws RemoteError {
+    long blockId = result.getBlock().getBlockId();
+    long nodeIndex = result.getBlock().getNumBytes();
+    long length = result.getDeleteBlock() ? 0 : result.getNewLength();
+    RecoveryAttempt attempt = findAttempt(blockId);
+    if (attempt == null
+        || attempt.getRecoveryId() != result.getNewGenStamp()
+        || length < 0
+        || !attempt.tryRecordResult(nodeIndex, sender, length)) {
+      throw new RemoteError(
+          ErrorType.IO,
+          "No recovery command awaits this result: blockId=%d, newGenStamp=%d, newLength=%d"
+              .formatted(blockId, result.getNewGenStamp(), length));
+    }
+    scheduleAtOnce(blockId, attempt);
+  }
+
+  @Override
+  public List<RecoveryDecision> collectDecisions(
+      StoredAddresses storedAddresses, StoredProcesses storedProcesses) {
+    List<RecoveryDecision> decisions = new ArrayList<>();
+    int count = 0;
+    while (count < MAX_EVALUATIONS_PER_CALL
+        && evaluateNextAttempt(storedAddresses, storedProcesses, decisions)) {
+      count++;
+    }
+    return decisions;
+  }
+
+  /** Returns false if none is due. The monitor, which commits need, is held for one attempt. */
+  private synchronized boolean evaluateNextAttempt(
+      StoredAddresses storedAddresses,
+      StoredProcesses storedProcesses,
+      List<RecoveryDecision> decisions) {
+    long nowMillis = clock.getTimeMillis();
+    Map.Entry<Long, ScheduledAttempt> entry = attemptsByBlock.firstEntry();
+    if (entry == null || entry.getValue().dueMillis() > nowMillis) {
+      return false;
+    }
+    long blockId = entry.getKey();
+    RecoveryAttempt attempt = entry.getValue().attempt();
+    long delayMillis = Math.ceilDiv(heartbeatIntervalMillis, EVALUATIONS_PER_HEARTBEAT);
+    attemptsByBlock.putLast(blockId, new ScheduledAttempt(attempt, nowMillis + delayMillis));
+    if (!index.snapshotBlock(blockId, block) || !block.isUnderRecovery()) {
+      removeAttempt(blockId);
+      resumedBlockIds.remove(blockId);
+    } else if (block.recoveryId == attempt.getRecoveryId()) {
+      RecoveryDecision decision =
+          attempt.findDecision(
+              block, blockId <= lastInheritedBlockId, storedAddresses, storedProcesses);
+      if (decision == null) {
+        attempt.selectRecipients().forEach(node -> getQueuedBlocks(node).add(blockId));
+        attempt.getHolderNodes().forEach(node -> node.getReports().requireReportIfCopied());
+        logIfOverdue(blockId, attempt);
+      } else {
+        decisions.add(decision);
+      }
+    }
+    return true;
+  }
+
+  private void logIfOverdue(long blockId, RecoveryAttempt attempt) {
+    if (attempt.isOverdue() && clock.getTimeMillis() >= nextLogMillis) {
+      nextLogMillis = clock.getTimeMillis() + LOG_INTERVAL_MILLIS;
+      LOG.warn(
+          "A block recovery is overdue; 'qjfs admin force-recovery /' lists the files:"
+              + " blockId={}, holders=[{}]",
+          blockId,
+          attempt.describeHolders());
+    }
+  }
+
+  @Override
+  public synchronized boolean tryContinueRecovery(long blockId, BlockConstruction recovery) {
+    RecoveryAttempt attempt = findAttempt(blockId);
+    if (attempt != null) {
+      // The caller's view may be older or newer than the attempt, which this epoch has started.
+      return true;
+    }
+    if (index.snapshotBlock(blockId, block)
+        && block.recoveryId == recovery.recoveryId()
+        && block.countReplicas(block::isRecovered) > 0) {
+      addAttempt(blockId, recovery);
+      return true;
+    }
+    return registry.getMembershipVersion() == 0;
+  }
+
+  @Override
+  public synchronized @Nullable String findOverdueReason(long blockId) {
+    RecoveryAttempt attempt = findAttempt(blockId);
+    if (attempt == null) {
+      return "this active has not resumed the recovery yet";
+    }
+    return attempt.isOverdue() || resumedBlockIds.contains(blockId)
+        ? attempt.describeHolders()
+        : null;
+  }
+
+  @Override
+  public synchronized int getAttemptCount() {
+    return attemptsByBlock.size();
+  }
+
+  void recordLostAppend() {
+    hasLostAppends.set(true);
+  }
+
+  boolean isUnrepairable(long blockId) {
+    return unrepairableBlockIds.contains(blockId);
+  }
+
+  @Override
+  public void setUnrepairableBlocks(Set<Long> blockIds) {
+    unrepairableBlockIds = new HashSet<>(blockIds);
+  }
+
+  @Override
+  public boolean pollLostAppends() {
+    return hasLostAppends.getAndSet(false);
+  }
+
+  synchronized boolean isOverdue(long blockId) {
+    RecoveryAttempt attempt = findAttempt(blockId);
+    return attempt != null && attempt.isOverdue();
+  }
+
+  @Override
+  public synchronized boolean hasOnlyUnverifiedReplicas(long blockId) {
+    return index.snapshotBlock(blockId, block)
+        && block.isComplete()
+        && block.selectTruncationTargets().isEmpty()
+        && block.countReplicas(
+                replica ->
+                    replica.isPresent()
+                        && replica.length >= block.length
+                        && block.mayBeRewritten(replica))
+            > 0;
+  }
+
+  @Override
+  public synchronized void forceRecovery(long blockId) {
+    if (hasOnlyUnverifiedReplicas(blockId)) {
+      index.forcedBlockIds.add(blockId);
+      recordLostAppend();
+      return;
+    }
+    RecoveryAttempt attempt = findAttempt(blockId);
+    if (attempt == null) {
+      forcedBlockIds.add(blockId);
+    } else {
+      LOG.warn(
+          "Forcing a block recovery: blockId={}, holders=[{}]", blockId, attempt.describeHolders());
+      attempt.acceptDataLoss();
+      scheduleAtOnce(blockId, attempt);
+    }
+  }
+}

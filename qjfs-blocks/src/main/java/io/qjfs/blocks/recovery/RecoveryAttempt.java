@@ -1,0 +1,433 @@
+package io.qjfs.blocks.recovery;
+
+import io.qjfs.blocks.format.BlockRecord;
+import io.qjfs.blocks.format.Replica;
+import io.qjfs.blocks.node.NodeRegistry;
+import io.qjfs.blocks.node.StorageNode;
+import io.qjfs.blocks.node.StoredAddresses;
+import io.qjfs.blocks.recovery.RecoveryDecision.Action;
+import io.qjfs.blocks.recovery.RecoveryHolder.Condition;
+import io.qjfs.blocks.wire.ReplicaState;
+import io.qjfs.protocol.auth.Caller;
+import io.qjfs.store.inode.BlockConstruction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The recovery of one block under one recovery ID. Not thread-safe.
+ *
+ * <p>Each holder finalizes only its own replica, and the server compares the lengths. A DataNode
+ * that coordinated several would wait a minute for each silent one, and would truncate the others
+ * before the server could refuse the result. See journal/block-recovery.md.
+ *
+<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
+ * <p>The attempt ends without an absent holder only if a result provably has all synced bytes. A
+ * command changes what later attempts see of a replica, so one that is known to be restarted or
+ * outside the pipeline gets none until no holder can have more.
+||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
+ * <p>A finalized replica counts as intact in every later attempt, on any server. A replica that may
+ * lack synced bytes therefore gets no command until no holder can have more.
+=======
+ * <p>A replica that a command has finalized counts as intact in later attempts, on any server. One
+ * that may lack synced bytes therefore gets no command until no holder can have more.
+>>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryAttempt.java
+ */
+final class RecoveryAttempt {
+  private final NodeRegistry registry;
+  private final RecoveryTimer timer;
+  private final BlockConstruction recovery;
+  private final List<RecoveryHolder> holders = new ArrayList<>(BlockRecord.INLINE_REPLICA_COUNT);
+
+  /** The length from which a replica that is restarted or outside the pipeline gets a command. */
+  private long minRestartedLength = Long.MAX_VALUE;
+
+  private boolean usesCorruptReplicas;
+  private boolean isForced;
+
+<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
+  RecoveryAttempt(NodeRegistry registry, RecoveryTimer timer, long recoveryId, long[] targetKeys) {
+||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
+  RecoveryAttempt(
+      NodeRegistry registry,
+      NodeEndpoints endpoints,
+      RecoveryTimer timer,
+      long recoveryId,
+      long[] targetKeys) {
+=======
+  RecoveryAttempt(
+      NodeRegistry registry,
+      NodeEndpoints endpoints,
+      RecoveryTimer timer,
+      BlockConstruction recovery) {
+>>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryAttempt.java
+    this.registry = registry;
+    this.timer = timer;
+    this.recovery = recovery;
+  }
+
+  long getRecoveryId() {
+    return recovery.recoveryId();
+  }
+
+  RecoveryAttempt createSuccessor(BlockConstruction newRecovery) {
+    timer.doubleTimeout();
+<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
+    var successor = new RecoveryAttempt(registry, timer, newRecoveryId, newTargetKeys);
+||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
+    var successor = new RecoveryAttempt(registry, endpoints, timer, newRecoveryId, newTargetKeys);
+=======
+    var successor = new RecoveryAttempt(registry, endpoints, timer, newRecovery);
+>>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryAttempt.java
+    successor.isForced = isForced;
+    return successor;
+  }
+
+  boolean isOverdue() {
+    return timer.isOverdue();
+  }
+
+  List<StorageNode> getHolderNodes() {
+    return holders.stream().map(RecoveryHolder::getNode).toList();
+  }
+
+  String describeHolders() {
+    return holders.stream().map(RecoveryHolder::toString).collect(Collectors.joining(", "))
+        + (recovery.targetKeys().length == 0
+            ? " (an imported block may have further holders)"
+            : "");
+  }
+
+  /** Gives up the unreachable holders and the journaled length. */
+  void acceptDataLoss() {
+    isForced = true;
+  }
+
+  /** Returns the nodes that are due a command. */
+  List<StorageNode> selectRecipients() {
+    return holders.stream().filter(this::needsCommand).map(RecoveryHolder::getNode).toList();
+  }
+
+  /** Records a command. Returns false if the node must not get one now. */
+  boolean tryBeginCommand(BlockRecord block, StorageNode node) {
+    RecoveryHolder holder = findOrAddHolder(node);
+<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
+    holder.updateCondition(block);
+||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
+    holder.updateCondition(block, endpoints);
+=======
+    holder.updateCondition(block, endpoints, isLengthFinal(block));
+>>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryAttempt.java
+    if (!needsCommand(holder)) {
+      return false;
+    }
+    holder.recordCommand(block);
+    return true;
+  }
+
+  boolean tryRecordResult(long nodeIndex, Caller sender, long length) {
+    for (RecoveryHolder holder : selectHolders(RecoveryHolder::hasCommand)) {
+      StorageNode node = holder.getNode();
+      if (node.getIndex() == nodeIndex && node.getLocation().isRegisteredBy(sender)) {
+        holder.recordResult(length);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A DataNode refuses a recovery ID that it has seen, so each gets one command per attempt. */
+  private boolean needsCommand(RecoveryHolder holder) {
+    return isEligible(holder) && !holder.hasCommand();
+  }
+
+  private boolean isEligible(RecoveryHolder holder) {
+    return switch (holder.getCondition()) {
+      case INTACT -> true;
+      case RESTARTED, OUTSIDE_PIPELINE -> holder.getLength() >= minRestartedLength;
+      case CORRUPT -> usesCorruptReplicas;
+      case LOST, REWRITTEN, EMPTY, RECOVERED -> false;
+    };
+  }
+
+  /** Returns whether a command, sent or still to be sent, is likely to be answered. */
+  private boolean isAvailable(RecoveryHolder holder) {
+    return holder.isResponsive() && !holder.isTimedOut();
+  }
+
+  private boolean isGivenUp(RecoveryHolder holder) {
+    // The nodes may still be registering with a new active.
+    return isForced && holder.isUnreachable() && isOverdue();
+  }
+
+  /**
+   * Returns null while the attempt waits for a result, a node or the operator.
+   *
+   * @param isInherited whether an earlier epoch has allocated the block
+   */
+  @Nullable RecoveryDecision findDecision(
+      BlockRecord block,
+      boolean isInherited,
+      StoredAddresses storedAddresses,
+      StoredProcesses storedProcesses) {
+    if (!tryUpdateHolders(block, storedAddresses, storedProcesses)) {
+      return null;
+    }
+    List<RecoveryHolder> awaited =
+        selectHolders(holder -> isEligible(holder) && isAvailable(holder));
+<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
+||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
+    boolean expectsResult = selectHolders(this::isEligible).stream().anyMatch(this::isAvailable);
+=======
+    boolean expectsResult = !awaited.isEmpty();
+>>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryAttempt.java
+    List<RecoveryHolder> results =
+        selectHolders(Condition.RECOVERED).stream()
+            .filter(holder -> holder.getLength() >= block.length)
+            .toList();
+<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
+    if (results.stream().anyMatch(holder -> isTruncation(block) || holder.hasAllSyncedBytes())) {
+      // Further results only save re-replication, so they get one heartbeat.
+      return awaited.stream().anyMatch(holder -> holder.getNode().isAmong(targetKeys))
+              && results.stream().allMatch(holder -> timer.isWithinWindow(holder.getResultMillis()))
+          ? null
+          : chooseLength(block, results);
+||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
+    if (!results.isEmpty()) {
+      // Further results only save re-replication, so they get one heartbeat.
+      return expectsResult
+              && results.stream().allMatch(holder -> timer.isWithinWindow(holder.getResultMillis()))
+          ? null
+          : chooseLength(block, results);
+=======
+    if (!results.isEmpty()) {
+      // A holder that takes no part loses its replica, so each gets one heartbeat for its result.
+      boolean isEarly =
+          results.stream().allMatch(holder -> timer.isWithinWindow(holder.getResultMillis()))
+              || awaited.stream().anyMatch(RecoveryHolder::needsMoreTime);
+      return expectsResult && isEarly ? null : chooseLength(block, results);
+>>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryAttempt.java
+    }
+    if (!awaited.isEmpty()) {
+      return null;
+    }
+    RecoveryDecision decision = decideWithoutIntactReplica(block, isInherited);
+    return decision != null ? decision : retryTimedOutCommands(block);
+  }
+
+  /** Returns false if the registry has no index for a target. */
+<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
+  private boolean tryUpdateHolders(
+      BlockRecord block, StoredAddresses storedAddresses, StoredProcesses storedProcesses) {
+    for (long targetKey : targetKeys) {
+||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
+  private boolean tryUpdateHolders(BlockRecord block, StoredAddresses storedAddresses) {
+    for (long targetKey : targetKeys) {
+=======
+  private boolean tryUpdateHolders(BlockRecord block, StoredAddresses storedAddresses) {
+    for (long targetKey : recovery.targetKeys()) {
+>>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryAttempt.java
+      StorageNode node = registry.findOrAddNode(targetKey);
+      if (node != null) {
+        findOrAddHolder(node);
+      } else if (!isForced) {
+        return false;
+      }
+    }
+    block.selectNodes(replica -> mayHaveContent(block, replica)).forEach(this::findOrAddHolder);
+    for (RecoveryHolder holder : holders) {
+<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
+      holder.updateEndpoint(storedAddresses);
+      holder.setOpeningProcessId(holder.getNode().findOpeningProcessId(block, storedProcesses));
+      holder.updateCondition(block);
+||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
+      holder.setEndpoint(NodeEndpoints.findEndpoint(holder.getNode(), storedAddresses));
+      holder.updateCondition(block, endpoints);
+=======
+      holder.setEndpoint(NodeEndpoints.findEndpoint(holder.getNode(), storedAddresses));
+      holder.updateCondition(block, endpoints, isLengthFinal(block));
+>>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryAttempt.java
+    }
+    return true;
+  }
+
+  /** Selects the replicas on nodes that the journal does not name as targets. */
+  private static boolean mayHaveContent(BlockRecord block, Replica replica) {
+    if (isTruncation(block)) {
+      return replica.generationStamp >= block.generationStamp;
+    }
+    // A node that executed the last recovery late has that recovery's stamp but its own length.
+    boolean missedLastRecovery =
+        replica.state == ReplicaState.FINALIZED
+            && replica.generationStamp == block.generationStamp
+            && replica.length > block.length;
+    return block.isValid(replica) && !missedLastRecovery;
+  }
+
+  private RecoveryHolder findOrAddHolder(StorageNode node) {
+    for (RecoveryHolder holder : holders) {
+      if (holder.getNode().equals(node)) {
+        return holder;
+      }
+    }
+    holders.add(new RecoveryHolder(node, timer, targetKeys));
+    return holders.getLast();
+  }
+
+  /**
+   * Replicas that were being written differ only in bytes that no writer saw acknowledged, so all
+   * are kept at the shortest length. Any other may have lost its tail in a power failure.
+   */
+  private RecoveryDecision chooseLength(BlockRecord block, List<RecoveryHolder> results) {
+    long minLength = results.stream().mapToLong(RecoveryHolder::getLength).min().orElseThrow();
+    long maxLength = findMaxLength(results);
+    if (minLength < maxLength && results.stream().allMatch(RecoveryHolder::wasBeingWritten)) {
+      return createDecision(block, Action.TRUNCATE, minLength, results);
+    }
+    List<RecoveryHolder> longest =
+        results.stream().filter(holder -> holder.getLength() == maxLength).toList();
+    // A late holder would get the block's new stamp with other bytes than a later append writes.
+    boolean needsNewStamp =
+        !isTruncation(block)
+            && selectHolders(this::isEligible).stream().anyMatch(RecoveryHolder::hasCommand);
+    // An append will replace the lost bytes, so a rollback must find a truncation in the stamp.
+    needsNewStamp |= isForced && maxLength < block.length;
+    return createDecision(
+        block, needsNewStamp ? Action.TRUNCATE : Action.CLOSE, maxLength, longest);
+  }
+
+  private @Nullable RecoveryDecision decideWithoutIntactReplica(
+      BlockRecord block, boolean isInherited) {
+    minRestartedLength = Long.MAX_VALUE;
+    usesCorruptReplicas = false;
+<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
+    int unknownCount = selectCandidates(Condition.INTACT).size();
+    long restartedLength =
+        Math.max(
+            findMaxLength(selectCandidates(Condition.RESTARTED)),
+            findMaxLength(selectCandidates(Condition.OUTSIDE_PIPELINE)));
+||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
+    int unknownCount = selectCandidates(Condition.INTACT).size();
+    long restartedLength = findMaxLength(selectCandidates(Condition.RESTARTED));
+=======
+    int unknownCount = selectCandidates(Condition.INTACT).size() + countUnnamedHolders(block);
+    long restartedLength = findMaxLength(selectCandidates(Condition.RESTARTED));
+>>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryAttempt.java
+    boolean hasCorruptReplica = !selectCandidates(Condition.CORRUPT).isEmpty();
+    List<RecoveryHolder> results = selectHolders(Condition.RECOVERED);
+    if (restartedLength == 0 && !hasCorruptReplica && results.isEmpty()) {
+      // A sync needs every target, but one that has restarted may have lost its replica. Only the
+      // allocating server can order a registration against the allocation, because a standby lags.
+      boolean isUnsynced =
+          !isInherited
+              && selectHolders(Condition.EMPTY).stream()
+                  .anyMatch(holder -> holder.hasRunSinceAllocation(block));
+      return mayCloseWithoutReplica(block, isUnsynced, unknownCount)
+          ? createDecision(block, Action.CLOSE, block.length, List.of())
+          : null;
+    }
+    // No absent holder can add to a replica that has every byte that a truncation keeps.
+    boolean hasTruncationSource =
+        isTruncation(block)
+            && selectCandidates(Condition.OUTSIDE_PIPELINE).isEmpty()
+            && selectCandidates(Condition.RESTARTED).stream()
+                .anyMatch(holder -> holder.getLength() >= block.length);
+    if (unknownCount > 0 && !hasTruncationSource) {
+      return null;
+    }
+    if (restartedLength > findMaxLength(results) && (restartedLength >= block.length || isForced)) {
+      minRestartedLength = restartedLength;
+      // A replica outside the pipeline may have grown since its report.
+      boolean isLengthFixed =
+          isTruncation(block) || selectCandidates(Condition.OUTSIDE_PIPELINE).isEmpty();
+      return isLengthFixed && restartedLength < block.length
+          ? createDecision(block, Action.TRUNCATE, restartedLength, selectHolders(this::isEligible))
+          : null;
+    }
+    // An fsync names no block, so a delayed one can have journaled the length of the previous one.
+    if (!results.isEmpty()
+        && (isForced
+            || findMaxLength(results) >= block.length
+            || results.stream().anyMatch(RecoveryHolder::wasBeingWritten))) {
+      return chooseLength(block, results);
+    }
+    usesCorruptReplicas = true;
+    return null;
+  }
+
+<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
+  private boolean mayCloseWithoutReplica(BlockRecord block, boolean isUnsynced, int unknownCount) {
+||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
+  private boolean mayCloseWithoutReplica(BlockRecord block, boolean isInherited, int unknownCount) {
+=======
+  /** An imported block has no targets, so each replica that nobody has reported may still exist. */
+  private int countUnnamedHolders(BlockRecord block) {
+    return recovery.targetKeys().length == 0 && !isForced
+        ? Math.max(0, block.replication - holders.size())
+        : 0;
+  }
+
+  private boolean mayCloseWithoutReplica(BlockRecord block, boolean isInherited, int unknownCount) {
+>>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryAttempt.java
+    if (block.length == 0) {
+      if (!isForced && !selectHolders(Condition.REWRITTEN).isEmpty()) {
+        // Without the block, readers would miss its synced bytes and get no error.
+        return false;
+      }
+      List<RecoveryHolder> empty = selectHolders(Condition.EMPTY);
+      return unknownCount == 0 || (isUnsynced && empty.size() >= unknownCount);
+    }
+    // The truncated length would invalidate every replica that returns.
+    return unknownCount == 0 && (!isTruncation(block) || isForced);
+  }
+
+  /** A writer that appends calls updatePipeline or fsync before its first sync returns. */
+  private boolean isLengthFinal(BlockRecord block) {
+    return recovery.isUnwritten() || isTruncation(block);
+  }
+
+  private static boolean isTruncation(BlockRecord block) {
+    return block.constructionState == BlockConstruction.State.UNDER_TRUNCATION;
+  }
+
+  private @Nullable RecoveryDecision retryTimedOutCommands(BlockRecord block) {
+    List<RecoveryHolder> timedOut =
+        selectHolders(
+            holder ->
+                isEligible(holder)
+                    && holder.isResponsive()
+                    && holder.isTimedOut()
+                    && !isGivenUp(holder));
+    if (timedOut.isEmpty()) {
+      return null;
+    }
+    // Only a report shows that the replica has an outdated stamp.
+    timedOut.forEach(holder -> holder.getNode().getReports().requireReport());
+    return createDecision(block, Action.RETRY, block.length, List.of());
+  }
+
+  /** Omits the holders that the operator has given up. */
+  private List<RecoveryHolder> selectCandidates(Condition condition) {
+    return selectHolders(holder -> holder.getCondition() == condition && !isGivenUp(holder));
+  }
+
+  private List<RecoveryHolder> selectHolders(Condition condition) {
+    return selectHolders(holder -> holder.getCondition() == condition);
+  }
+
+  private List<RecoveryHolder> selectHolders(Predicate<RecoveryHolder> filter) {
+    return holders.stream().filter(filter).toList();
+  }
+
+  private static long findMaxLength(List<RecoveryHolder> candidates) {
+    return candidates.stream().mapToLong(RecoveryHolder::getLength).max().orElse(0);
+  }
+
+  private RecoveryDecision createDecision(
+      BlockRecord block, Action action, long length, List<RecoveryHolder> results) {
+    long[] holderKeys = results.stream().mapToLong(holder -> holder.getNode().getKey()).toArray();
+    return new RecoveryDecision(block.blockId, getRecoveryId(), action, length, holderKeys);
+  }
+}

@@ -1,0 +1,273 @@
+package io.qjfs.blocks.recovery;
+
+<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
+import io.qjfs.store.BlockConstruction;
+import java.util.UUID;
+||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
+import io.qjfs.store.BlockConstruction;
+=======
+import io.qjfs.blocks.format.BlockRecord;
+import io.qjfs.blocks.format.Replica;
+import io.qjfs.blocks.node.StorageNode;
+import io.qjfs.blocks.wire.ReplicaState;
+>>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryHolder.java
+import org.jspecify.annotations.Nullable;
+
+/** What one {@link RecoveryAttempt} knows about one node's replica. Not thread-safe. */
+final class RecoveryHolder {
+  enum Condition {
+<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
+    /** The replica may have every synced byte, and only a command yields its length. */
+||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
+    /** The replica has every synced byte if it exists: it is finalized, or its process is alive. */
+=======
+    /** The replica has every synced byte if it exists. */
+>>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryHolder.java
+    INTACT,
+    /** The node may have restarted while the block was open, so the tail may be lost. */
+    RESTARTED,
+    /**
+     * The node is no journaled target, so it may have missed synced bytes. Its stamp proves
+     * nothing: some clients append without a new one, and a late copy adopts that of its source.
+     */
+    OUTSIDE_PIPELINE,
+    CORRUPT,
+    /** The replica has an outdated stamp. */
+    LOST,
+    /** An edit that a rollback has lost may have replaced bytes of the replica. */
+    REWRITTEN,
+    /** The node has answered that it has no byte of the block. */
+    EMPTY,
+    /** The node has finalized its replica with the attempt's recovery ID. */
+    RECOVERED
+  }
+
+  private static final long NO_COMMAND = -1;
+  private static final long NOT_FINALIZED = -1;
+
+  private final StorageNode node;
+  private final RecoveryTimer timer;
+  private final long[] targetKeys;
+  private Condition condition = Condition.INTACT;
+  private @Nullable String endpoint;
+  private @Nullable UUID openingProcessId;
+  private long length;
+  private long commandMillis = NO_COMMAND;
+  private long resultMillis;
+
+  // The state of the replica when the command was sent.
+  private boolean wasIntact;
+  private boolean hadRunSinceOpening;
+  private long finalizedLength;
+
+  RecoveryHolder(StorageNode node, RecoveryTimer timer, long[] targetKeys) {
+    this.node = node;
+    this.timer = timer;
+    this.targetKeys = targetKeys;
+  }
+
+  StorageNode getNode() {
+    return node;
+  }
+
+  Condition getCondition() {
+    return condition;
+  }
+
+  /** Valid in the conditions RESTARTED, OUTSIDE_PIPELINE and RECOVERED. */
+  long getLength() {
+    return length;
+  }
+
+  long getResultMillis() {
+    return resultMillis;
+  }
+
+  /** Returns whether the replica was still open for its writer when the command was sent. */
+  boolean wasBeingWritten() {
+    // After an append that keeps the stamp, the index still has the earlier finalized length.
+    return wasIntact && length > finalizedLength;
+  }
+
+  /** Returns whether the result proves that no other holder has more synced bytes. */
+  boolean hasAllSyncedBytes() {
+    return wasBeingWritten() || (wasIntact && hadRunSinceOpening);
+  }
+
+  boolean hasCommand() {
+    return commandMillis != NO_COMMAND;
+  }
+
+  boolean isResponsive() {
+    return timer.isResponsive(node);
+  }
+
+  /** Returns whether the node has had no time yet to receive and execute its command. */
+  boolean needsMoreTime() {
+    return hasCommand() ? timer.isWithinWindow(commandMillis) : timer.mayAwaitReport();
+  }
+
+  boolean isTimedOut() {
+    return hasCommand() && timer.isTimedOut(node, commandMillis);
+  }
+
+<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
+  /** A late heartbeat or a few unanswered commands do not make a replica unreachable. */
+  boolean isUnreachable() {
+    return (!isResponsive() && !node.isResponsive()) || (isTimedOut() && timer.hasMaxTimeout());
+  }
+
+  /** Only for {@link #toString}. Another UUID at that endpoint proves nothing about the replica. */
+  void updateEndpoint(StoredAddresses storedAddresses) {
+    endpoint =
+        node.isLive() || node.isDead()
+            ? node.getLocation().getEndpoint()
+            : storedAddresses.findEndpoint(node.getKey());
+  }
+
+  void setOpeningProcessId(@Nullable UUID openingProcessId) {
+    this.openingProcessId = openingProcessId;
+||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
+  void setEndpoint(@Nullable String endpoint) {
+    this.endpoint = endpoint;
+=======
+  void setEndpoint(@Nullable String endpoint) {
+    // One copy for all blocks of the node.
+    this.endpoint = endpoint == null ? null : endpoint.intern();
+>>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryHolder.java
+  }
+
+  /** Derives the condition from the node's reports, unless it has answered. */
+<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
+  void updateCondition(BlockRecord block) {
+||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
+  void updateCondition(BlockRecord block, NodeEndpoints endpoints) {
+=======
+  void updateCondition(BlockRecord block, NodeEndpoints endpoints, boolean isLengthFinal) {
+>>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryHolder.java
+    if (condition == Condition.EMPTY || condition == Condition.RECOVERED) {
+      return;
+    }
+    Replica replica = block.findReplica(node);
+<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
+    if (replica == null) {
+||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
+    if (endpoint != null && endpoints.isReplaced(node, endpoint)) {
+      condition = Condition.LOST;
+    } else if (replica == null) {
+=======
+    if (endpoint != null && endpoints.isReplaced(node, endpoint)) {
+      condition = Condition.LOST;
+    } else if (replica == null || !node.getReports().hasEverReported()) {
+      // An entry that was copied from another server may be outdated.
+>>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryHolder.java
+      condition = Condition.INTACT;
+<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
+    } else if (block.mayBeRewritten(replica)) {
+      condition = Condition.REWRITTEN;
+||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
+=======
+    } else if (block.isRecovered(replica)) {
+      // The result may be lost, or have reached the previous active.
+      recordResult(replica.length);
+>>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryHolder.java
+    } else if (replica.generationStamp < block.generationStamp) {
+      // A DataNode does not answer for such a replica. The report alone may predate the pipeline.
+      boolean isConfirmed = isTimedOut() && node.getReports().hasSentLaterChanges();
+      condition = isConfirmed ? Condition.LOST : Condition.INTACT;
+<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
+    } else if (isOutsidePipeline(block, replica)) {
+      condition = Condition.OUTSIDE_PIPELINE;
+      // An open replica may have grown since its report, so it never counts as empty.
+      length = Math.max(1, replica.length);
+    } else if (replica.state == ReplicaState.AWAITING_RECOVERY || hasLostTail(block, replica)) {
+||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
+    } else if (replica.state == ReplicaState.AWAITING_RECOVERY || hasLostTail(block, replica)) {
+=======
+    } else if (mayLackSyncedBytes(block, replica, isLengthFinal)) {
+>>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryHolder.java
+      condition = Condition.RESTARTED;
+      length = replica.length;
+    } else {
+      condition = replica.state == ReplicaState.CORRUPT ? Condition.CORRUPT : Condition.INTACT;
+    }
+  }
+
+<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
+  /** A truncation has a fixed length, so the late holders of a lease recovery can still join it. */
+  private boolean isOutsidePipeline(BlockRecord block, Replica replica) {
+    return !node.isAmong(targetKeys)
+        && (block.constructionState == BlockConstruction.State.UNDER_TRUNCATION
+            ? replica.state == ReplicaState.FINALIZED
+                && replica.generationStamp == block.generationStamp
+            : replica.state != ReplicaState.CORRUPT);
+  }
+
+  /** A DataNode does not answer a command to truncate a replica that is already shorter. */
+  private static boolean hasLostTail(BlockRecord block, Replica replica) {
+    return block.constructionState == BlockConstruction.State.UNDER_TRUNCATION
+        && replica.state == ReplicaState.FINALIZED
+        && replica.length < block.length;
+||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
+  /** A writer finalizes a replica only with all bytes, so a longer replica proves a loss. */
+  private static boolean hasLostTail(BlockRecord block, Replica replica) {
+    return block.constructionState == BlockConstruction.State.UNDER_RECOVERY
+        && replica.state == ReplicaState.FINALIZED
+        && replica.generationStamp == block.generationStamp
+        && block.getReplicas().stream()
+            .filter(
+                other ->
+                    other.state == ReplicaState.FINALIZED
+                        || other.state == ReplicaState.AWAITING_RECOVERY)
+            .anyMatch(other -> block.isValid(other) && other.length > replica.length);
+=======
+  private static boolean mayLackSyncedBytes(
+      BlockRecord block, Replica replica, boolean isLengthFinal) {
+    // Such a replica may get a command, because only a result of the journaled length is accepted.
+    boolean isCheckedByJournal = isLengthFinal || replica.length < block.length;
+    return replica.state == ReplicaState.AWAITING_RECOVERY
+        || (!isCheckedByJournal && block.mayHaveLostTail(replica));
+>>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryHolder.java
+  }
+
+  /** Valid only for a block that this server has allocated in its current epoch. */
+  boolean hasRunSinceAllocation(BlockRecord block) {
+    return node.getReports().getProcess().hasRunSinceAllocation(block.blockId);
+  }
+
+  void recordCommand(BlockRecord block) {
+    Replica replica = block.findReplica(node);
+    commandMillis = timer.getTimeMillis();
+    wasIntact = condition == Condition.INTACT && node.isAmong(targetKeys);
+    hadRunSinceOpening = node.getReports().getProcess().hasRunSinceOpening(block);
+    hadRunSinceOpening |=
+        openingProcessId != null && openingProcessId.equals(node.getReports().findProcessId());
+    finalizedLength =
+        replica != null && replica.state == ReplicaState.FINALIZED ? replica.length : NOT_FINALIZED;
+  }
+
+  void recordResult(long recoveredLength) {
+    condition = recoveredLength == 0 ? Condition.EMPTY : Condition.RECOVERED;
+    length = recoveredLength;
+    resultMillis = timer.getTimeMillis();
+  }
+
+  @Override
+  public String toString() {
+    String content =
+        switch (condition) {
+          case INTACT ->
+              isResponsive() && !node.getReports().getProcess().hasReported()
+                  ? "has not reported"
+                  : "has not answered";
+          case RESTARTED -> "has " + length + " bytes after a restart";
+          case OUTSIDE_PIPELINE -> "has " + length + " bytes outside the pipeline";
+          case CORRUPT -> "has a corrupt replica";
+          case LOST, EMPTY -> "has no replica";
+          case REWRITTEN -> "has a replica that may have been rewritten before a rollback";
+          case RECOVERED -> "has " + length + " bytes";
+        };
+    return "%s%s %s"
+        .formatted(endpoint == null ? node : endpoint, isResponsive() ? "" : " (absent)", content);
+  }
+}

@@ -1,0 +1,127 @@
+package io.qjfs.namespace.subtree;
+
+import static io.qjfs.namespace.NamespaceFixture.ALICE;
+import static io.qjfs.namespace.NamespaceFixture.BOB;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.assertj.core.api.Assertions.fail;
+
+import io.qjfs.namespace.NamespaceFixture;
+import io.qjfs.namespace.call.CallContext;
+import io.qjfs.namespace.request.NotReadyException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class SuspendedWalksTest {
+  private static final int INODE_COUNT = 100_000;
+
+  @AutoClose private final NamespaceFixture namespace = new NamespaceFixture();
+  private final CallContext context = namespace.methods.newContext();
+  private final SuspendedWalks<String, String> walks = new SuspendedWalks<>(() -> 0);
+  private long size = 1_000_000;
+
+  /** A nested slice stands for one that runs on another event loop at the same time. */
+  @Test
+  void equalCallDoesNotReplaceRunningWalk() throws NotReadyException {
+    runUnfinishedSlice("alice", "key", "first", () -> {});
+    runUnfinishedSlice(
+        "alice",
+        "key",
+        "second",
+        () -> runUnfinishedSlice("alice", "key", "third", () -> fail("Concurrent slice")));
+
+<<<<<<< HEAD:qjfs-namespace/src/test/java/io/qjfs/namespace/SuspendedWalksTest.java
+    assertThat(walks.finishWalk(context, "alice", INODE_COUNT, "key", "fourth", (_, _) -> true))
+||||||| 988b1ed:qjfs-namespace/src/test/java/io/qjfs/namespace/SuspendedWalksTest.java
+    assertThat(walks.finishWalk(context, "alice", "key", "fourth", (_, _) -> true))
+=======
+    assertThat(walks.finishWalk(context, "alice", size, "key", "fourth", (_, _) -> true))
+>>>>>>> unreleased:qjfs-namespace/src/test/java/io/qjfs/namespace/subtree/SuspendedWalksTest.java
+        .isEqualTo("first");
+  }
+
+  @Test
+  void oneUserCannotOccupyAllWalks() throws NotReadyException {
+    for (int index = 0; index < 100; index++) {
+      assertThat(runUnfinishedSlice("alice", "key" + index, "", () -> {})).isEqualTo(index < 4);
+    }
+    assertThat(runUnfinishedSlice("bob", "other", "", () -> {})).isTrue();
+
+<<<<<<< HEAD:qjfs-namespace/src/test/java/io/qjfs/namespace/SuspendedWalksTest.java
+    walks.finishWalk(context, "alice", INODE_COUNT, "key0", "", (_, _) -> true);
+||||||| 988b1ed:qjfs-namespace/src/test/java/io/qjfs/namespace/SuspendedWalksTest.java
+    walks.finishWalk(context, "alice", "key0", "", (_, _) -> true);
+=======
+    walks.finishWalk(context, "alice", size, "key0", "", (_, _) -> true);
+>>>>>>> unreleased:qjfs-namespace/src/test/java/io/qjfs/namespace/subtree/SuspendedWalksTest.java
+    assertThat(runUnfinishedSlice("alice", "key4", "", () -> {})).isTrue();
+  }
+
+  @Test
+<<<<<<< HEAD:qjfs-namespace/src/test/java/io/qjfs/namespace/SuspendedWalksTest.java
+  void walkSurvivesTheLongestBackoffOfItsClient() throws Exception {
+    namespace.makeDirectory(ALICE, "/tree", 0777);
+    for (int index = 0; index < 1500; index++) {
+      namespace.makeDirectory(ALICE, "/tree/" + index, 0777);
+    }
+    Change delete = namespace.parseChange(BOB, "delete", "src: '/tree' recursive: true");
+    assertThatThrownBy(() -> namespace.prepareChange(delete, true))
+        .isInstanceOf(NotReadyException.class);
+    namespace.advanceSeconds(45);
+    namespace.prepareChange(delete, true);
+    assertThat(namespace.commitChange("delete", delete)).isEqualTo(Outcomes.TRUE);
+  }
+
+  @Test
+  void smallWalkDoesNotWaitForLargeOnes() {
+    fillTable();
+    assertThatThrownBy(() -> walks.finishWalk(context, "bob", 500, "small", "", (_, _) -> false))
+        .isInstanceOfSatisfying(NotReadyException.class, e -> assertThat(e.hasProgress()).isTrue());
+  }
+
+  @Test
+  void walksWithoutAWaitingCallBlockNoOther() throws Exception {
+    for (int round = 0; round < 10; round++) {
+      fillTable();
+      namespace.advanceSeconds(2);
+    }
+  }
+
+  private void fillTable() {
+    for (int index = 0; index < 40; index++) {
+      String key = context.leaseTimers.getTimeMillis() + "/" + index;
+      assertThat(runUnfinishedSlice("user" + index, key, "", () -> {})).isEqualTo(index < 32);
+    }
+||||||| 988b1ed:qjfs-namespace/src/test/java/io/qjfs/namespace/SuspendedWalksTest.java
+=======
+  void smallWalkDoesNotWaitForLargeOnes() {
+    for (int index = 0; index < 40; index++) {
+      assertThat(runUnfinishedSlice("user" + index, "key" + index, "", () -> {}))
+          .isEqualTo(index < 32);
+    }
+    size = 500;
+    assertThat(runUnfinishedSlice("bob", "other", "", () -> {})).isTrue();
+>>>>>>> unreleased:qjfs-namespace/src/test/java/io/qjfs/namespace/subtree/SuspendedWalksTest.java
+  }
+
+  /** Returns whether the walk is admitted. */
+  private boolean runUnfinishedSlice(
+      String user, String key, String initialState, Runnable action) {
+    SuspendedWalks.Slice<String> slice =
+        (_, _) -> {
+          action.run();
+          return false;
+        };
+    return catchThrowableOfType(
+            NotReadyException.class,
+<<<<<<< HEAD:qjfs-namespace/src/test/java/io/qjfs/namespace/SuspendedWalksTest.java
+            () -> walks.finishWalk(context, user, INODE_COUNT, key, initialState, slice))
+||||||| 988b1ed:qjfs-namespace/src/test/java/io/qjfs/namespace/SuspendedWalksTest.java
+            () -> walks.finishWalk(context, user, key, initialState, slice))
+=======
+            () -> walks.finishWalk(context, user, size, key, initialState, slice))
+>>>>>>> unreleased:qjfs-namespace/src/test/java/io/qjfs/namespace/subtree/SuspendedWalksTest.java
+        .hasProgress();
+  }
+}

@@ -1,0 +1,132 @@
+package io.qjfs.server.report;
+
+import io.qjfs.common.Failures;
+import io.qjfs.common.admin.AdminClient;
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.ServerConfig;
+import io.qjfs.server.status.AdminApi;
+import io.qjfs.server.status.JournalProcessStatus;
+import io.qjfs.server.status.NamespaceServerStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** Requests the status of every server concurrently. Thread-safe. */
+public final class ClusterReporter {
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration MAX_STATUS_AGE = Duration.ofSeconds(1);
+
+  private final ClusterConfig config;
+  private final AdminClient client;
+
+  public ClusterReporter(ClusterConfig config, AdminClient client) {
+    this.config = config;
+    this.client = client;
+  }
+
+  public ClusterReport collectReport() {
+    long startNanos = System.nanoTime();
+    ClusterReport report = requestReport(List.of(), List.of());
+    // A takeover can happen during the wait for a frozen server, so ask the others again.
+    return System.nanoTime() - startNanos < MAX_STATUS_AGE.toNanos()
+        ? report
+        : requestReport(report.namespaceServers(), report.journalServers());
+  }
+
+  /** Does not repeat the requests that failed in the given earlier reports. */
+  private ClusterReport requestReport(
+      List<ServerReport<NamespaceServerStatus>> earlierNamespaceServers,
+      List<ServerReport<JournalProcessStatus>> earlierJournalServers) {
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      long startNanos = System.nanoTime();
+      var namespaceServers =
+          requestStatuses(
+              config.namespaceServers(),
+              earlierNamespaceServers,
+              NamespaceServerStatus.class,
+              executor);
+      var journalServers =
+<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/monitor/ClusterReporter.java
+          requestStatuses(
+              config.journalServers(), earlierJournalServers, JournalProcessStatus.class, executor);
+      var namespaceReports = namespaceServers.stream().map(CompletableFuture::join).toList();
+      var journalReports = journalServers.stream().map(CompletableFuture::join).toList();
+||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/monitor/ClusterReporter.java
+          requestStatuses(config.journalServers(), JournalProcessStatus.class, executor);
+=======
+          requestStatuses(config.journalServers(), JournalProcessStatus.class, executor);
+      Stream.concat(namespaceServers.stream(), journalServers.stream())
+          .forEach(CompletableFuture::join);
+      // The answers can predate the failover that a silent server has caused meanwhile.
+      if (System.nanoTime() - startNanos >= TIMEOUT.toNanos()) {
+        namespaceServers = refreshStatuses(namespaceServers, NamespaceServerStatus.class, executor);
+        journalServers = refreshStatuses(journalServers, JournalProcessStatus.class, executor);
+      }
+>>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/report/ClusterReporter.java
+      return ClusterReport.create(
+          config.clusterId(), Instant.now(), namespaceReports, journalReports);
+    }
+  }
+
+  public List<ServerReport<JournalProcessStatus>> collectJournalServers() {
+    return requestStatuses(
+            config.journalServers(),
+            List.of(),
+            JournalProcessStatus.class,
+            Thread::startVirtualThread)
+        .stream()
+        .map(CompletableFuture::join)
+        .toList();
+  }
+
+  private <T> List<CompletableFuture<ServerReport<T>>> requestStatuses(
+      List<? extends ServerConfig> servers,
+      List<ServerReport<T>> earlierReports,
+      Class<T> statusType,
+      Executor executor) {
+    return servers.stream()
+        .map(
+            server ->
+                earlierReports.stream()
+                    .filter(report -> report.id().equals(server.id()) && report.status() == null)
+                    .findAny()
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(
+                        () ->
+                            CompletableFuture.supplyAsync(
+                                () -> requestStatus(server, statusType), executor)))
+        .toList();
+  }
+
+  /** Asks the servers that have answered again. */
+  private <T> List<CompletableFuture<ServerReport<T>>> refreshStatuses(
+      List<CompletableFuture<ServerReport<T>>> reports, Class<T> statusType, Executor executor) {
+    UnaryOperator<ServerReport<T>> refresh =
+        report ->
+            report.status() == null
+                ? report
+                : requestStatus(config.getServer(report.id()), statusType);
+    return reports.stream().map(report -> report.thenApplyAsync(refresh, executor)).toList();
+  }
+
+  private <T> ServerReport<T> requestStatus(ServerConfig server, Class<T> statusType) {
+    try {
+      return new ServerReport<>(
+          server.id(),
+          server.host(),
+          server.httpPort(),
+          client.call(server.getAdminAddress(), AdminApi.STATUS_PATH, statusType, TIMEOUT),
+          null);
+    } catch (IOException e) {
+      return new ServerReport<T>(
+          server.id(), server.host(), server.httpPort(), null, Failures.describeFailure(e));
+    }
+  }
+}

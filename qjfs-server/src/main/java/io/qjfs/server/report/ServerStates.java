@@ -1,0 +1,41 @@
+package io.qjfs.server.report;
+
+import io.qjfs.server.status.JournalProcessStatus;
+import io.qjfs.server.status.NamespaceServerStatus;
+import java.util.Locale;
+import java.util.Set;
+
+/** The one-word states that the readiness endpoint and the command line print. */
+public final class ServerStates {
+  private ServerStates() {}
+
+  public static String getStateName(NamespaceServerStatus.State state) {
+    return state.name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  public static String getStateName(JournalProcessStatus status) {
+    if (status.diskError() != null) {
+      return "disk-error";
+    }
+    return isVoter(status) ? "up" : "recovering";
+  }
+
+<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/monitor/ServerStates.java
+  static boolean isVoter(JournalProcessStatus status) {
+    return status.diskError() == null
+        && status.journal() != null
+        && status.journal().voter()
+        && status.obstacle() == null;
+||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/monitor/ServerStates.java
+  static boolean isVoter(JournalProcessStatus status) {
+    return status.diskError() == null && status.journal() != null && status.journal().voter();
+=======
+  public static boolean isVoter(JournalProcessStatus status) {
+    return status.diskError() == null && status.journal() != null && status.journal().voter();
+>>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/report/ServerStates.java
+  }
+
+  public static boolean isReady(String stateName) {
+    return Set.of("active", "standby", "up").contains(stateName);
+  }
+}

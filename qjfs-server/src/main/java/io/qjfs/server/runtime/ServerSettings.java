@@ -1,0 +1,151 @@
+package io.qjfs.server.runtime;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.qjfs.blocks.config.BlockOptions;
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.NamespaceConfig;
+import io.qjfs.common.config.StorageConfig;
+import io.qjfs.common.memory.HeapShare;
+import io.qjfs.namespace.request.NamespaceOptions;
+import io.qjfs.server.audit.AuditLog;
+import io.qjfs.server.retry.RetryLimits;
+<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/ServerSettings.java
+import io.qjfs.server.retry.RetryTable;
+import io.qjfs.store.BlockListener;
+import io.qjfs.store.InodeAttributes;
+||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/ServerSettings.java
+import io.qjfs.store.BlockListener;
+import io.qjfs.store.InodeAttributes;
+=======
+>>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/runtime/ServerSettings.java
+import io.qjfs.store.NamespaceStore;
+import io.qjfs.store.inode.BlockListener;
+import io.qjfs.store.inode.InodeAttributes;
+import java.lang.management.ManagementFactory;
+
+/** Derives each component's options from the configuration file and the machine's size. */
+public final class ServerSettings {
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+
+  /** Memory for the JVM's code and stacks, network buffers and the operating system. */
+  private static final long OVERHEAD_BYTES = 1L << 30;
+
+  /** The default limit is at least this fraction of a machine too small for the maximum heap. */
+  private static final int MIN_LIMIT_DIVISOR = 8;
+
+<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/ServerSettings.java
+  /** No client record expires while all of them fit this fraction of the memory limit. */
+  private static final int RETAINED_CLIENTS_DIVISOR = 256;
+
+  private static final int MAX_RETAINED_CLIENT_COUNT = 1 << 22;
+
+  static final int STORAGE_THREAD_COUNT = Math.clamp(CORE_COUNT / 4, 1, 8);
+  static final int CHECKPOINT_THREAD_COUNT = Math.clamp(CORE_COUNT / 4, 2, 16);
+  static final int LOAD_THREAD_COUNT = Math.clamp(CORE_COUNT, 2, 32);
+
+  /** Storage loops are sized for full reports, and lightly loaded otherwise. */
+  static final int STORAGE_THREADS_PER_CPU = 4;
+||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/ServerSettings.java
+  static final int STORAGE_THREAD_COUNT = Math.clamp(CORE_COUNT / 4, 1, 8);
+  static final int CHECKPOINT_THREAD_COUNT = Math.clamp(CORE_COUNT / 4, 2, 16);
+  static final int LOAD_THREAD_COUNT = Math.clamp(CORE_COUNT, 2, 32);
+
+  /** Storage loops are sized for full reports, and lightly loaded otherwise. */
+  static final int STORAGE_THREADS_PER_CPU = 4;
+=======
+  public static final int STORAGE_THREAD_COUNT = Math.clamp(CORE_COUNT / 4, 1, 8);
+  public static final int CHECKPOINT_THREAD_COUNT = Math.clamp(CORE_COUNT / 4, 2, 16);
+  public static final int LOAD_THREAD_COUNT = Math.clamp(CORE_COUNT, 2, 32);
+>>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/runtime/ServerSettings.java
+
+  private static final int ROOT_PERMISSION = 0755;
+
+  private ServerSettings() {}
+
+  public static NamespaceStore createEmptyStore(ClusterConfig config, BlockListener listener) {
+    NamespaceConfig namespace = config.namespace();
+    return NamespaceStore.createEmpty(
+        getMemoryLimitBytes(config),
+        listener,
+        new InodeAttributes(
+            namespace.getSuperuser(), namespace.supergroup(), ROOT_PERMISSION, 0, 0));
+  }
+
+  public static int getClientThreadCount(ClusterConfig config) {
+    return config
+        .resources()
+        .clientThreads()
+        .orElse(Math.clamp(Math.ceilDiv(CORE_COUNT * 3, 8), 1, 24));
+  }
+
+  public static long getMemoryLimitBytes(ClusterConfig config) {
+    long totalBytes =
+        ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
+    return getMemoryLimitBytes(
+        config,
+        totalBytes - AuditLog.getBufferBytes(config.audit()),
+        // The limit itself covers the open files.
+        HeapShare.MAX_HEAP_BYTES - HeapShare.OPEN_FILES.getLimitBytes());
+  }
+
+  static long getMemoryLimitBytes(ClusterConfig config, long totalBytes, long maxHeapBytes) {
+    long reservedBytes =
+        maxHeapBytes + getRetryLimits(config, 0).getMaxOutcomeBytes() + OVERHEAD_BYTES;
+    return config
+        .resources()
+        .memoryLimitBytes()
+        .orElse(Math.max(totalBytes / MIN_LIMIT_DIVISOR, totalBytes - reservedBytes));
+  }
+
+<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/ServerSettings.java
+  static RetryLimits getRetryLimits(ClusterConfig config) {
+    long retainedBytes = getMemoryLimitBytes(config) / RETAINED_CLIENTS_DIVISOR;
+    return getRetryLimits(
+        config,
+        (int) Math.min(retainedBytes / RetryTable.CLIENT_RECORD_BYTES, MAX_RETAINED_CLIENT_COUNT));
+  }
+
+  private static RetryLimits getRetryLimits(ClusterConfig config, int retainedClientCount) {
+||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/ServerSettings.java
+  static RetryLimits getRetryLimits(ClusterConfig config) {
+=======
+  public static RetryLimits getRetryLimits(ClusterConfig config) {
+>>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/runtime/ServerSettings.java
+    return new RetryLimits(
+        config.resources().retryTableOutcomes(),
+        RetryLimits.DEFAULT.maxClientCount(),
+        RetryLimits.DEFAULT.clientExpiryMillis(),
+        retainedClientCount);
+  }
+
+  public static BlockOptions getBlockOptions(ClusterConfig config) {
+    StorageConfig storage = config.storage();
+    return BlockOptions.newBuilder()
+        .setHeartbeatInterval(storage.heartbeatInterval())
+        .setStaleTimeout(storage.staleTimeout())
+        .setDeadTimeout(storage.deadTimeout())
+        .setTransferTimeout(storage.transferTimeout())
+        .setMaxTransfersPerNode(storage.maxTransfersPerNode())
+        .setReportThreadCount(storage.getReportThreadCount())
+        .setMaxReportLeases(storage.maxReportLeases())
+        .setTopology(storage.topology())
+        .setAllowedHosts(config.security()::isAllowedStorageNode)
+        .setMultiNodeHosts(config.security()::isMultiNodeHost)
+        .build();
+  }
+
+  public static NamespaceOptions getNamespaceOptions(ClusterConfig config) {
+    NamespaceConfig namespace = config.namespace();
+    return new NamespaceOptions(
+        namespace.getSuperuser(),
+        namespace.supergroup(),
+        namespace.defaultReplication(),
+        namespace.defaultBlockSize(),
+        namespace.minBlockSize(),
+        namespace.maxDirectoryEntries(),
+        namespace.leaseSoftLimit(),
+        namespace.leaseHardLimit(),
+        namespace.trashInterval(),
+        namespace.closeWaitsForReport());
+  }
+}
