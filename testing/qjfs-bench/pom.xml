@@ -4,14 +4,8 @@
   <parent>
     <groupId>io.qjfs</groupId>
     <artifactId>qjfs-parent</artifactId>
-<<<<<<< HEAD:qjfs-bench/pom.xml
     <version>0.3.0</version>
-||||||| 988b1ed:qjfs-bench/pom.xml
-    <version>0.2.0</version>
-=======
-    <version>0.2.0</version>
     <relativePath>../..</relativePath>
->>>>>>> unreleased:testing/qjfs-bench/pom.xml
   </parent>
   <artifactId>qjfs-bench</artifactId>
   <description>Namespace generator, load generator and benchmark scenarios.</description>

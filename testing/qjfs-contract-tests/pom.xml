@@ -4,14 +4,8 @@
   <parent>
     <groupId>io.qjfs</groupId>
     <artifactId>qjfs-parent</artifactId>
-<<<<<<< HEAD:qjfs-contract-tests/pom.xml
     <version>0.3.0</version>
-||||||| 988b1ed:qjfs-contract-tests/pom.xml
-    <version>0.2.0</version>
-=======
-    <version>0.2.0</version>
     <relativePath>../..</relativePath>
->>>>>>> unreleased:testing/qjfs-contract-tests/pom.xml
   </parent>
   <artifactId>qjfs-contract-tests</artifactId>
   <description>Hadoop's file system contract suites against a cluster with Apache DataNodes.</description>

@@ -4,14 +4,8 @@
   <parent>
     <groupId>io.qjfs</groupId>
     <artifactId>qjfs-parent</artifactId>
-<<<<<<< HEAD:qjfs-fault-tests/pom.xml
     <version>0.3.0</version>
-||||||| 988b1ed:qjfs-fault-tests/pom.xml
-    <version>0.2.0</version>
-=======
-    <version>0.2.0</version>
     <relativePath>../..</relativePath>
->>>>>>> unreleased:testing/qjfs-fault-tests/pom.xml
   </parent>
   <artifactId>qjfs-fault-tests</artifactId>
   <description>Fault injection, history recording and linearizability checking.</description>

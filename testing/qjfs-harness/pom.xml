@@ -4,14 +4,8 @@
   <parent>
     <groupId>io.qjfs</groupId>
     <artifactId>qjfs-parent</artifactId>
-<<<<<<< HEAD:qjfs-harness/pom.xml
     <version>0.3.0</version>
-||||||| 988b1ed:qjfs-harness/pom.xml
-    <version>0.2.0</version>
-=======
-    <version>0.2.0</version>
     <relativePath>../..</relativePath>
->>>>>>> unreleased:testing/qjfs-harness/pom.xml
   </parent>
   <artifactId>qjfs-harness</artifactId>
   <description>Control of a local cluster through its launcher, for tools and tests.</description>

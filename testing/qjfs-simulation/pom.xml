@@ -4,14 +4,8 @@
   <parent>
     <groupId>io.qjfs</groupId>
     <artifactId>qjfs-parent</artifactId>
-<<<<<<< HEAD:qjfs-simulation/pom.xml
     <version>0.3.0</version>
-||||||| 988b1ed:qjfs-simulation/pom.xml
-    <version>0.2.0</version>
-=======
-    <version>0.2.0</version>
     <relativePath>../..</relativePath>
->>>>>>> unreleased:testing/qjfs-simulation/pom.xml
   </parent>
   <artifactId>qjfs-simulation</artifactId>
   <description>Deterministic simulation of the production state machines.</description>

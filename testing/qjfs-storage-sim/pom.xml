@@ -4,14 +4,8 @@
   <parent>
     <groupId>io.qjfs</groupId>
     <artifactId>qjfs-parent</artifactId>
-<<<<<<< HEAD:qjfs-storage-sim/pom.xml
     <version>0.3.0</version>
-||||||| 988b1ed:qjfs-storage-sim/pom.xml
-    <version>0.2.0</version>
-=======
-    <version>0.2.0</version>
     <relativePath>../..</relativePath>
->>>>>>> unreleased:testing/qjfs-storage-sim/pom.xml
   </parent>
   <artifactId>qjfs-storage-sim</artifactId>
   <description>Simulated storage nodes and the seeded site model.</description>

@@ -4,14 +4,8 @@
   <parent>
     <groupId>io.qjfs</groupId>
     <artifactId>qjfs-parent</artifactId>
-<<<<<<< HEAD:qjfs-system-tests/pom.xml
     <version>0.3.0</version>
-||||||| 988b1ed:qjfs-system-tests/pom.xml
-    <version>0.2.0</version>
-=======
-    <version>0.2.0</version>
     <relativePath>../..</relativePath>
->>>>>>> unreleased:testing/qjfs-system-tests/pom.xml
   </parent>
   <artifactId>qjfs-system-tests</artifactId>
   <description>Tests against real processes with the stock Hadoop client.</description>
