@@ -33,18 +33,13 @@ public final class AdminClient {
   private static final int MAX_CONNECT_TIMEOUT_MILLIS = 10_000;
   private static final int MAX_REPLY_BYTES = 16 << 20;
 
-<<<<<<< HEAD
-  private final SSLSocketFactory socketFactory;
-  private final List<ServerConfig> servers;
-||||||| 988b1ed
-  private final SSLSocketFactory socketFactory;
-=======
   private final @Nullable SSLSocketFactory socketFactory;
+  private final List<ServerConfig> servers;
 
   private AdminClient() {
     socketFactory = null;
+    servers = List.of();
   }
->>>>>>> unreleased
 
   public AdminClient(TlsIdentity identity) {
     this(identity, MemberRole.NAMESPACE_SERVER, MemberRole.JOURNAL_SERVER);

@@ -145,8 +145,7 @@ public final class AdminServer implements AutoCloseable {
     }
   }
 
-<<<<<<< HEAD
-  private void checkServerId(HttpExchange exchange) throws AdminException {
+  private void checkServerId(SocketExchange exchange) throws AdminException {
     String expectedId = exchange.getRequestHeaders().getFirst(SERVER_ID_HEADER);
     if (expectedId != null && !expectedId.equals(identity.getName())) {
       throw new AdminException(
@@ -156,15 +155,8 @@ public final class AdminServer implements AutoCloseable {
     }
   }
 
-  private void handleExchange(HttpExchange exchange) throws IOException {
-    String path = exchange.getRequestURI().getPath();
-||||||| 988b1ed
-  private void handleExchange(HttpExchange exchange) throws IOException {
-    String path = exchange.getRequestURI().getPath();
-=======
   private void handleExchange(SocketExchange exchange) throws IOException {
     String path = exchange.getRequestUri().getPath();
->>>>>>> unreleased
     try {
       checkServerId(exchange);
       Route route = routes.get(path);
@@ -199,13 +191,7 @@ public final class AdminServer implements AutoCloseable {
           0);
       exchange.getResponseBody().write(Failures.describeFailure(cause).getBytes(UTF_8));
     }
-<<<<<<< HEAD
-    HttpServers.finishExchange(exchange);
-||||||| 988b1ed
-    exchange.close();
-=======
     exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
     exchange.close();
->>>>>>> unreleased
   }
 }

@@ -8,17 +8,10 @@ import java.time.Duration;
  *
  * @param markDirectory a directory on tmpfs for the marks by which a restarted journal server
  *     proves that its disk is current
- * @param leaseTimeout silence of the active after which journal servers let a standby take over, if
- *     its machine still answers
+ * @param leaseTimeout silence of the active after which journal servers let a standby take over
  * @param segmentBytes preallocated size of a segment file, the unit of purging and repair
  */
 public record JournalConfig(
     @Default("/dev/shm/qjfs") Path markDirectory,
-<<<<<<< HEAD
     @Default("400ms") @Range(min = 20, max = Range.HOUR_MILLIS) Duration leaseTimeout,
-||||||| 988b1ed
-    @Default("400ms") Duration leaseTimeout,
-=======
-    @Default("1s") Duration leaseTimeout,
->>>>>>> unreleased
     @Default("33554432") @Range(min = 4096, max = 1 << 27) int segmentBytes) {}

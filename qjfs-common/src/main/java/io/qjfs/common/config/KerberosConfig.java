@@ -36,17 +36,9 @@ public record KerberosConfig(
     @Default("true") boolean secureStorage,
     Optional<String> dataNodePrincipal,
     @Default("/etc/security/keytabs/dn.service.keytab") Path dataNodeKeytab,
-<<<<<<< HEAD
     @Default("10h") @Range(min = 1000) Duration blockTokenLifetime,
-    @Default("false") boolean encryptDataTransfer) {
-||||||| 988b1ed
-    @Default("10h") Duration blockTokenLifetime,
-    @Default("false") boolean encryptDataTransfer) {
-=======
-    @Default("10h") Duration blockTokenLifetime,
     @Default("false") boolean encryptDataTransfer,
     Optional<String> httpPrincipal) {
->>>>>>> unreleased
   private static final String PRINCIPAL_PATTERN = "[^/@]+/[^/@]+@[^/@]+";
 
   /** The values of {@code security.kerberos.protection}. */
@@ -65,20 +57,10 @@ public record KerberosConfig(
       throw new InvalidValueException(
           "data-node-principal", "expected SERVICE/HOST@REALM, such as dn/_HOST@EXAMPLE.COM");
     }
-<<<<<<< HEAD
-||||||| 988b1ed
-    if (blockTokenLifetime.toSeconds() < 1) {
-      throw new InvalidValueException("block-token-lifetime", "expected at least 1s");
-    }
-=======
     if (httpPrincipal.isPresent() && !httpPrincipal.get().matches("HTTP/[^/@]+@[^/@]+")) {
       throw new InvalidValueException(
           "http-principal", "expected HTTP/HOST@REALM, such as HTTP/_HOST@EXAMPLE.COM");
     }
-    if (blockTokenLifetime.toSeconds() < 1) {
-      throw new InvalidValueException("block-token-lifetime", "expected at least 1s");
-    }
->>>>>>> unreleased
     if (principalRules.isEmpty()) {
       principalRules = List.of("DEFAULT");
     }

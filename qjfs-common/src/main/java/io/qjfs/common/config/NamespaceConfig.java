@@ -14,15 +14,6 @@ import java.util.Optional;
  * @param closeWaitsForReport false saves each close up to one incremental report interval, so set
  *     it where storage nodes batch their reports. It is not the default, because the report is the
  *     only check of the length that the writer names. See journal/replica-waits.md.
-<<<<<<< HEAD
- * @param handoverPreconnect whether a handover first sends each client to the standbys and back.
- *     That costs a client with Hadoop's default backoff 1 to 4 s. See journal/reconnection.md.
-||||||| 988b1ed
- * @param handoverPreconnect whether a handover first sends each client to the standbys and back.
- *     That costs a client with Hadoop's default backoff about a second. See
- *     journal/reconnection.md.
-=======
->>>>>>> unreleased
  */
 public record NamespaceConfig(
     Optional<String> superuser,
@@ -34,9 +25,7 @@ public record NamespaceConfig(
     @Default("1m") @Range(min = 1) Duration leaseSoftLimit,
     @Default("20m") @Range(min = 1000) Duration leaseHardLimit,
     @Default("0s") Duration trashInterval,
-<<<<<<< HEAD
-    @Default("true") boolean closeWaitsForReport,
-    @Default("false") boolean handoverPreconnect) {
+    @Default("true") boolean closeWaitsForReport) {
 
   public NamespaceConfig {
     // A client demands a multiple of its checksum chunk.
@@ -45,12 +34,6 @@ public record NamespaceConfig(
           "default-block-size", "expected a multiple of 512 that is at least min-block-size");
     }
   }
-||||||| 988b1ed
-    @Default("true") boolean closeWaitsForReport,
-    @Default("true") boolean handoverPreconnect) {
-=======
-    @Default("true") boolean closeWaitsForReport) {
->>>>>>> unreleased
 
   public String getSuperuser() {
     return superuser.orElseGet(() -> System.getProperty("user.name"));

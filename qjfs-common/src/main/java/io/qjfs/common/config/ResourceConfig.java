@@ -15,14 +15,6 @@ import java.util.Optional;
  */
 public record ResourceConfig(
     @Range(min = 1, max = 1024) Optional<Integer> clientThreads,
-<<<<<<< HEAD
-    @Default("true") boolean cpuPlacement,
     @Range(min = 1 << 20, max = 1L << 42) Optional<Long> memoryLimitBytes,
-||||||| 988b1ed
-    @Default("true") boolean cpuPlacement,
-    @Range(min = 1) Optional<Long> memoryLimitBytes,
-=======
-    @Range(min = 1) Optional<Long> memoryLimitBytes,
->>>>>>> unreleased
     @Default("16777216") @Range(min = 1, max = 1 << 25) int retryTableOutcomes,
     @Default("true") boolean watchdog) {}

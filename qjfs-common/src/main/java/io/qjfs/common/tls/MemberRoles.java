@@ -23,18 +23,10 @@ final class MemberRoles {
 
   MemberRoles(ClusterConfig config) {
     this.config = config;
-<<<<<<< HEAD
     if (config.tls().subjects().isEmpty()) {
       for (String name : config.getIdentityNames()) {
-        addSubject(name, CertificateAuthority.createSubject(name, config.clusterId()));
+        addSubject(name, createSubject(name, config.clusterId()));
       }
-||||||| 988b1ed
-    for (String name : config.getIdentityNames()) {
-      addSubject(name, CertificateAuthority.createSubject(name, config.clusterId()));
-=======
-    for (String name : config.getIdentityNames()) {
-      addSubject(name, createSubject(name, config.clusterId()));
->>>>>>> unreleased
     }
     config
         .tls()

@@ -147,7 +147,7 @@ class TlsIdentityTest {
   void subjectsExcludeGeneratedCertificates() {
     var roles = new MemberRoles(createConfig("test", "subjects: {admin: CN=operator}"));
     for (String name : List.of("admin", "ns1", "jn1")) {
-      assertThat(roles.findRoles(CertificateAuthority.createSubject(name, "test"))).isEmpty();
+      assertThat(roles.findRoles(MemberRoles.createSubject(name, "test"))).isEmpty();
     }
   }
 
@@ -165,7 +165,7 @@ class TlsIdentityTest {
   @Test
   void connectsP521KeysOfP521Authority() throws Exception {
     KeyPair keyPair = generateP521KeyPair();
-    var subject = CertificateAuthority.createSubject("ca", "test");
+    var subject = MemberRoles.createSubject("ca", "test");
     PemFiles.writeKeyAndCertificate(
         directory,
         "ca",
@@ -201,7 +201,7 @@ class TlsIdentityTest {
         name,
         keyPair.getPrivate(),
         CertificateAuthority.signCertificate(
-            CertificateAuthority.createSubject(name, "test"),
+            MemberRoles.createSubject(name, "test"),
             keyPair.getPublic(),
             authority.getSubjectX500Principal(),
             PemFiles.readKey(directory, "ca", authority),
