@@ -1,5 +1,8 @@
 package io.qjfs.protocol;
 
+import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.wire.RemoteError;
+
 /**
  * Receives the calls of one event loop, on that loop's thread. Methods must not block. They are
  * never invoked from within a method of {@link RpcCall} or {@link RpcConnection}.

@@ -95,7 +95,7 @@ public final class Authentication {
     return trustedNetworks.test(address);
   }
 
-  String describeSimpleRefusal(InetAddress address) {
+  public String describeSimpleRefusal(InetAddress address) {
     return saslAcceptor != null
         ? "SIMPLE authentication is not enabled. Available: [TOKEN, KERBEROS]"
         : "Client address=" + address.getHostAddress() + " is not in a trusted network";
@@ -161,20 +161,12 @@ public final class Authentication {
     }
   }
 
-<<<<<<< HEAD:qjfs-hdfs-protocol/src/main/java/io/qjfs/protocol/Authentication.java
   /**
    * Returns {@code caller} itself unless the user's cached groups have changed.
    *
    * @throws RemoteError if the new groups no longer permit the caller's impersonation
    */
-  Caller refreshGroups(Caller caller) throws RemoteError {
-||||||| 988b1ed:qjfs-hdfs-protocol/src/main/java/io/qjfs/protocol/Authentication.java
-  /** Returns {@code caller} itself unless the user's cached groups have changed. */
-  Caller refreshGroups(Caller caller) {
-=======
-  /** Returns {@code caller} itself unless the user's cached groups have changed. */
-  public Caller refreshGroups(Caller caller) {
->>>>>>> unreleased:qjfs-rpc/src/main/java/io/qjfs/protocol/auth/Authentication.java
+  public Caller refreshGroups(Caller caller) throws RemoteError {
     if (isForServices()) {
       return caller;
     }

@@ -241,14 +241,8 @@ public final class GroupResolver {
           element.startsWith(Caller.UNCONFIRMED_PREFIX)
               ? element.substring(Caller.UNCONFIRMED_PREFIX.length())
               : element;
-<<<<<<< HEAD:qjfs-hdfs-protocol/src/main/java/io/qjfs/protocol/GroupResolver.java
-      if (!element.equals(Caller.UNKNOWN_GROUPS)
-          && !element.equals(NAMELESS_GROUP)
-||||||| 988b1ed:qjfs-hdfs-protocol/src/main/java/io/qjfs/protocol/GroupResolver.java
-      if (!element.equals(Caller.UNKNOWN_GROUPS)
-=======
       if (!element.startsWith(Caller.UNKNOWN_GROUPS)
->>>>>>> unreleased:qjfs-rpc/src/main/java/io/qjfs/protocol/auth/GroupResolver.java
+          && !element.equals(NAMELESS_GROUP)
           && !groups.contains(group)
           && !source.isGroupKnown(group)) {
         groups.add(Caller.UNCONFIRMED_PREFIX + group);

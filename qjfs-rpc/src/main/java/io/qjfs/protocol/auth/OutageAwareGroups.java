@@ -32,7 +32,7 @@ final class OutageAwareGroups implements GroupResolver.GroupSource {
     boolean wasAvailable = needsProbe && probeRemoteService();
     Set<String> groups = new HashSet<>(source.lookUpGroups(user));
     for (String group : groups) {
-      if (!group.equals(Caller.UNKNOWN_GROUPS) && !local.groups().contains(group)) {
+      if (!group.startsWith(Caller.UNCONFIRMED_PREFIX) && !local.groups().contains(group)) {
         lastRemoteGroup = group;
         return groups;
       }

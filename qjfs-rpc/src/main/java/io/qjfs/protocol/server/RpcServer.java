@@ -114,6 +114,15 @@ public final class RpcServer implements AutoCloseable {
     return counters.toStatistics();
   }
 
+  /** Refuses new connections, and keeps serving the open ones. */
+  public void stopAccepting() {
+    for (ServerLoop loop : loops) {
+      if (!loop.eventLoop.isShuttingDown()) {
+        loop.eventLoop.execute(loop::closeListeners);
+      }
+    }
+  }
+
   /** Stops listening and closes every connection. */
   @Override
   public void close() {
