@@ -185,7 +185,7 @@ L is lost data, W a wrong answer, H a hang or outage, X security, K another brok
 | The provider deadlocks in `close()` | fixed | [provider-monitor](bug-provider-monitor.md) |
 | A forwarded `msync` moves calls off a slow active | not a bug | By reading, the moved call is forwarded to the active: [provider-monitor](bug-provider-monitor.md) |
 | A repeated fetch scans its segment again | fixed | [slow-catch-up-never-ends](bug-slow-catch-up-never-ends.md) |
-| A download needs space for three checkpoints | not a bug | That is the [documented size](../docs/sizing.md#disk). |
+| A download needs space for three checkpoints | not a bug | That is the [documented size](../docs/manual/sizing.md#disk). |
 | `dfs.blockreport.initialDelay` suspends recoveries | not attempted | Never run with that key. |
 | Registrations are refused until block keys exist | not attempted | The refusal is needed, or the node would check no token. Its delay was not measured. |
 | A stale block key prevents copies | not attempted | Never reproduced. |
@@ -199,5 +199,5 @@ L is lost data, W a wrong answer, H a hang or outage, X security, K another brok
 | Mass lease expiry is slow | fixed | [slow-mass-lease-expiry](bug-slow-mass-lease-expiry.md) |
 | `haadmin -failover` demands a fencer | fixed | [haadmin-fencer](bug-haadmin-fencer.md) |
 | Hadoop cannot parse a principal rule with nested parentheses | not attempted | By reading, the server still accepts such a rule. |
-| Locations have empty storage IDs | not a bug | The index records no disks; a [documented difference](../docs/compatibility.md#differences-from-hdfs). |
+| Locations have empty storage IDs | not a bug | The index records no disks; a [documented difference](../docs/manual/compatibility.md#differences-from-hdfs). |
 | The provider stops probing a moved server | fixed | [provider-monitor](bug-provider-monitor.md) |

@@ -11,15 +11,9 @@ Five models that had written none of the code followed the defects' steps on rea
 | `qjfs data-node` exited when its registration was refused. The fix has no test. | A DataNode with a new UUID |
 | A standby tailed a disk of another format; a stalled first writer stored a superseded ID | 20,000 simulation seeds ([cluster-identity.md](cluster-identity.md)) |
 
-<<<<<<< HEAD
 ## Not fixed at commit 988b1ed
 
 [Bug status](bug-status.md) has the later verdicts.
-||||||| 988b1ed
-## Not fixed
-=======
-## Left open by the first round, and fixed before the third
->>>>>>> unreleased
 
 1. **A forgotten incarnation.** Force a claim with some servers excluded, then force another on servers that never saw the first.
    Return the first group without renaming its directories. If its random incarnation is the higher one, it outranks the current
@@ -42,13 +36,7 @@ Five models that had written none of the code followed the defects' steps on rea
 
 ## Changed tests
 
-<<<<<<< HEAD
 The checker judged these weaker than before, and they were [replaced](test-replacements.md):
-||||||| 988b1ed
-The checker judged these weaker than before, and they need replacements:
-=======
-The checker judged these weaker than before, and the second round accepted their replacements:
->>>>>>> unreleased
 
 | Test | What it no longer checks |
 |---|---|

@@ -31,14 +31,6 @@ gain was not measured alone.
 At commit b891292, `.ci/run` takes 1,334 s on 8 cores, which exceeds the aim of 20 minutes. Eight parts, each on 2 cores, took 77
 minutes together; seven of them wrote their own archive.
 
-<<<<<<< HEAD
-## Upgrades and external clients
-
-`mvn verify` omitted the rolling upgrade, the comparison with HDFS and the external clients, although the README said "all tests".
-All run now, and `.ci/run` fails if a missing program skips a test. The rolling upgrades run in the second checkout, which ended first.
-The earlier releases are built from an archive of their sources (0.7 MB), because a checkout may have no Git history.
-||||||| 988b1ed
-=======
 ## After the changes to the process start
 
 At commit 988b1ed, `.ci/run` took 1,122 s on 8 cores, which were fully busy for 14 of its minutes. Of about 8,000 CPU-seconds,
@@ -52,4 +44,9 @@ had 16,384 ephemeral ports. Those nodes now connect from their own loopback addr
 
 No complete run on 8 cores was timed after these changes. On the host of the 1,122 s, the system tests alone took 7.8 minutes, with two
 failures. On a host where unchanged unit tests took about twice as long, about half of the system tests had run after 17 minutes.
->>>>>>> unreleased
+
+## Upgrades and external clients
+
+`mvn verify` omitted the rolling upgrade, the comparison with HDFS and the external clients, although the README said "all tests".
+All run now, and `.ci/run` fails if a missing program skips a test. The rolling upgrades run in the second checkout, which ended first.
+The earlier releases are built from an archive of their sources (0.7 MB), because a checkout may have no Git history.
