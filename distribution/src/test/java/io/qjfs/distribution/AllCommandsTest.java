@@ -3,22 +3,18 @@ package io.qjfs.distribution;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-<<<<<<< HEAD:qjfs-cli/src/test/java/io/qjfs/cli/QjfsCommandTest.java
 import io.qjfs.checkpoint.CheckpointReader;
 import io.qjfs.checkpoint.CheckpointRepository;
 import io.qjfs.checkpoint.CheckpointTransfer;
 import io.qjfs.checkpoint.DiskPriority;
+import io.qjfs.cli.QjfsCommand;
+import io.qjfs.cli.support.ExitCodes;
 import io.qjfs.common.ClusterIdentity;
 import io.qjfs.common.admin.AdminClient;
 import io.qjfs.common.admin.AdminServer;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.tls.MemberRole;
 import io.qjfs.common.tls.TlsIdentity;
-||||||| 988b1ed:qjfs-cli/src/test/java/io/qjfs/cli/QjfsCommandTest.java
-=======
-import io.qjfs.cli.QjfsCommand;
-import io.qjfs.cli.support.ExitCodes;
->>>>>>> unreleased:distribution/src/test/java/io/qjfs/distribution/AllCommandsTest.java
 import io.qjfs.harness.PortRange;
 import io.qjfs.server.checkpoint.JournalIdFile;
 import io.qjfs.server.status.AdminApi;

@@ -1,7 +1,8 @@
-package io.qjfs.cli;
+package io.qjfs.distribution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.qjfs.cli.config.HadoopSettings;
 import io.qjfs.common.config.ClusterConfig;
 import java.nio.file.Path;
 import org.apache.hadoop.conf.Configuration;

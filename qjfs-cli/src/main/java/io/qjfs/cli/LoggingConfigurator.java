@@ -6,17 +6,9 @@ import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
 import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
-<<<<<<< HEAD
 import ch.qos.logback.core.Appender;
-||||||| 988b1ed
-=======
-import ch.qos.logback.classic.turbo.TurboFilter;
->>>>>>> unreleased
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.spi.ContextAwareBase;
-import ch.qos.logback.core.spi.FilterReply;
-import io.qjfs.server.warmup.WarmUp;
-import org.slf4j.Marker;
 
 /**
  * Logs to standard error at the level in the property {@code qjfs.log.level}, without the start-up
@@ -30,7 +22,7 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
 
   @Override
   public ExecutionStatus configure(LoggerContext loggerContext) {
-    loggerContext.addTurboFilter(new WarmUpFilter());
+    loggerContext.addTurboFilter(new WarmUpLogFilter());
     if (System.getProperty("logback.configurationFile") != null) {
       return ExecutionStatus.INVOKE_NEXT_IF_ANY;
     }
@@ -58,31 +50,11 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 
-<<<<<<< HEAD
   private static Appender<ILoggingEvent> createServerAppender(
       LoggerContext loggerContext, Appender<ILoggingEvent> output) {
     var appender = new BoundedWaitAppender(output);
     appender.setContext(loggerContext);
-    appender.addFilter(new WarmUpLogFilter());
     appender.start();
     return appender;
-||||||| 988b1ed
-=======
-  private static final class WarmUpFilter extends TurboFilter {
-    @Override
-    public FilterReply decide(
-        Marker marker,
-        Logger logger,
-        Level level,
-        String format,
-        Object[] arguments,
-        Throwable failure) {
-      boolean isWarmUp =
-          Thread.currentThread().getThreadGroup().getName().equals(WarmUp.THREAD_GROUP_NAME);
-      return isWarmUp && !level.isGreaterOrEqual(Level.ERROR)
-          ? FilterReply.DENY
-          : FilterReply.NEUTRAL;
-    }
->>>>>>> unreleased
   }
 }

@@ -1,19 +1,26 @@
 package io.qjfs.cli;
 
 import ch.qos.logback.classic.Level;
-import ch.qos.logback.classic.spi.ILoggingEvent;
-import ch.qos.logback.core.filter.Filter;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.spi.FilterReply;
-import io.qjfs.server.FailureDomain;
+import io.qjfs.server.warmup.WarmUp;
+import org.slf4j.Marker;
 
 /** Drops the lines of the warm-up's scratch servers, which would read like the real server's. */
-final class WarmUpLogFilter extends Filter<ILoggingEvent> {
+final class WarmUpLogFilter extends TurboFilter {
   @Override
-  public FilterReply decide(ILoggingEvent event) {
-    boolean isScratchLine =
-        FailureDomain.isCurrentThreadIsolated()
-            && !event.getLevel().isGreaterOrEqual(Level.ERROR)
-            && !event.getLoggerName().equals("io.qjfs.server.StandbyWarmUp");
-    return isScratchLine ? FilterReply.DENY : FilterReply.NEUTRAL;
+  public FilterReply decide(
+      Marker marker,
+      Logger logger,
+      Level level,
+      String format,
+      Object[] arguments,
+      Throwable failure) {
+    boolean isWarmUp =
+        Thread.currentThread().getThreadGroup().getName().equals(WarmUp.THREAD_GROUP_NAME);
+    return isWarmUp && !level.isGreaterOrEqual(Level.ERROR)
+        ? FilterReply.DENY
+        : FilterReply.NEUTRAL;
   }
 }

@@ -6,13 +6,9 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
-<<<<<<< HEAD
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-||||||| 988b1ed
-=======
 import java.util.function.UnaryOperator;
->>>>>>> unreleased
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
@@ -126,20 +122,17 @@ public final class QjfsFailoverProxyProvider<T> extends ConfiguredFailoverProxyP
 
   @Override
   public synchronized ProxyInfo<T> getProxy() {
-<<<<<<< HEAD
+    ProxyInfo<T> current;
     synchronized (proxyLock) {
-      return createProxyIfNeeded(proxies.get(currentIndex));
+      current = createProxyIfNeeded(proxies.get(currentIndex));
     }
-||||||| 988b1ed
-    return createProxyIfNeeded(proxies.get(currentIndex));
-=======
-    ProxyInfo<T> current = createProxyIfNeeded(proxies.get(currentIndex));
     return new ProxyInfo<>(proxyDecorator.apply(current.proxy), current.proxyInfo);
   }
 
-  private synchronized ClientProtocol getServer(int index) {
-    return (ClientProtocol) createProxyIfNeeded(proxies.get(index)).proxy;
->>>>>>> unreleased
+  private ClientProtocol getServer(int index) {
+    synchronized (proxyLock) {
+      return (ClientProtocol) createProxyIfNeeded(proxies.get(index)).proxy;
+    }
   }
 
   @Override
@@ -185,14 +178,7 @@ public final class QjfsFailoverProxyProvider<T> extends ConfiguredFailoverProxyP
       if (closed) {
         throw new IOException("The proxy provider is closed");
       }
-<<<<<<< HEAD
-      server = (ClientProtocol) createProxyIfNeeded(proxies.get(findServerIndex(address))).proxy;
-||||||| 988b1ed
-      server =
-          (ClientProtocol) createProxyIfNeeded(proxies.get(getAddresses().indexOf(address))).proxy;
-=======
-      server = getServer(getAddresses().indexOf(address));
->>>>>>> unreleased
+      server = getServer(findServerIndex(address));
     }
     server.msync();
   }

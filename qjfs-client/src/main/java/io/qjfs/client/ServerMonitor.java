@@ -135,18 +135,10 @@ final class ServerMonitor {
     sockets.forEach(
         (socket, address) -> {
           if (socket.getWaitNanos() >= 0
-<<<<<<< HEAD
+              && silentServers.contains(address)
               && prober.findServerIndex(address) >= 0
               && !isSameServer(address, activeServer)) {
-||||||| 988b1ed
-              && servers.contains(address)
-              && !address.equals(activeServer)) {
-=======
-              && silentServers.contains(address)
-              && servers.contains(address)
-              && !address.equals(activeServer)) {
             closeNanosByServer.put(address, System.nanoTime());
->>>>>>> unreleased
             IOUtils.closeSocket(socket);
           }
         });

@@ -1,10 +1,10 @@
 package io.qjfs.cli.admin;
 
-import io.qjfs.journal.JournalServerStatus;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.journal.protocol.LogPosition;
-import io.qjfs.server.monitor.ClusterReport;
-import io.qjfs.server.monitor.ServerReport;
+import io.qjfs.server.report.ClusterReport;
+import io.qjfs.server.report.ServerReport;
 import io.qjfs.server.status.NamespaceServerStatus;
 import java.io.IOException;
 import java.time.Duration;

@@ -2,27 +2,13 @@ package io.qjfs.cli.admin;
 
 import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.checkpoint.CheckpointReader;
-<<<<<<< HEAD
-import io.qjfs.cli.ExitCodes;
-import io.qjfs.cli.OutputOptions;
-import io.qjfs.cli.ProgressReporter;
-import io.qjfs.cli.TextTable;
-import io.qjfs.cli.Units;
-import io.qjfs.common.ClusterIdentity;
-import io.qjfs.common.DataDirectory;
-||||||| 988b1ed
-import io.qjfs.cli.ExitCodes;
-import io.qjfs.cli.OutputOptions;
-import io.qjfs.cli.ProgressReporter;
-import io.qjfs.cli.TextTable;
-import io.qjfs.cli.Units;
-=======
 import io.qjfs.cli.support.ExitCodes;
 import io.qjfs.cli.support.OutputOptions;
 import io.qjfs.cli.support.ProgressReporter;
 import io.qjfs.cli.support.TextTable;
 import io.qjfs.cli.support.Units;
->>>>>>> unreleased
+import io.qjfs.common.ClusterIdentity;
+import io.qjfs.common.DataDirectory;
 import io.qjfs.common.Failures;
 import io.qjfs.common.JournalId;
 import io.qjfs.journal.protocol.Batch;

@@ -118,14 +118,7 @@ final class StatusText {
     NamespaceServerStatus.Namespace namespace = requireNonNull(active.namespace());
     BlockStatistics blocks = namespace.blocks();
     TextTable table = new TextTable("Cluster", report.clusterId());
-<<<<<<< HEAD
-    String agreement = report.readiness().digestsCompared() ? "agree" : "not compared";
-    table.addRow("Digests", report.readiness().digestsAgree() ? agreement : "DIFFER");
-||||||| 988b1ed
-    table.addRow("Digests", report.readiness().digestsAgree() ? "agree" : "DIFFER");
-=======
     table.addRow("Digests", report.getDigestSummary());
->>>>>>> unreleased
     table.addRow(
         "Namespace",
         "%,d files, %,d directories".formatted(namespace.fileCount(), namespace.directoryCount()));
@@ -138,20 +131,10 @@ final class StatusText {
                 formatBlockCount(blocks.underReplicatedBlockCount())));
     table.addRow(
         "Storage nodes",
-<<<<<<< HEAD
-        "%,d live, %,d stale, %,d dead"
-            .formatted(
-                blocks.liveNodeCount() - blocks.staleNodeCount(),
-                blocks.staleNodeCount(),
-||||||| 988b1ed
-        "%,d live, %,d stale, %,d dead"
-            .formatted(blocks.liveNodeCount(), blocks.staleNodeCount(), blocks.deadNodeCount()));
-=======
         "%,d live, %,d silent, %,d dead"
             .formatted(
                 blocks.liveNodeCount() - namespace.silentNodeCount(),
                 namespace.silentNodeCount(),
->>>>>>> unreleased
                 blocks.deadNodeCount()));
     table.addRow("Reads", formatCalls(active.reads()));
     table.addRow("Changes", formatCalls(active.changes()));

@@ -51,17 +51,8 @@ public abstract class HadoopConfigCommand implements Callable<Integer> {
         paramLabel = "MILLIS",
         fallbackValue = "" + HadoopSettings.FAST_FAILOVER_TIMEOUT_MILLIS,
         description =
-<<<<<<< HEAD:qjfs-cli/src/main/java/io/qjfs/cli/HadoopConfigCommand.java
-            "Leave a silent server after 1 s instead of 5 s. Only for clients that use no"
-                + " other HDFS cluster, because the timeout applies to all of them.")
-    private boolean fastFailover;
-||||||| 988b1ed:qjfs-cli/src/main/java/io/qjfs/cli/HadoopConfigCommand.java
-            "Leave a silent server after 1 s instead of 2 minutes. Only for clients that use no"
-                + " other HDFS cluster, because the timeout applies to all of them.")
-    private boolean fastFailover;
-=======
-            "Leave a silent server after this time (default: ${FALLBACK-VALUE}) instead of 2"
-                + " minutes. Only for clients that use no other HDFS cluster, because the timeout"
+            "Leave a silent server after this time (default: ${FALLBACK-VALUE}) instead of 5 s."
+                + " Only for clients that use no other HDFS cluster, because the timeout"
                 + " applies to all of them.")
     private @Nullable Integer timeoutMillis;
 
@@ -69,7 +60,6 @@ public abstract class HadoopConfigCommand implements Callable<Integer> {
         names = "--standby-reads",
         description = "Send reads to the standbys. They are as current as those of the active.")
     private boolean standbyReads;
->>>>>>> unreleased:qjfs-cli/src/main/java/io/qjfs/cli/config/HadoopConfigCommand.java
 
     @Override
     HadoopSiteFiles createFiles(ClusterConfig config) {

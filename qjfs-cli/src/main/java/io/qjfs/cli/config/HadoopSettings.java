@@ -30,34 +30,13 @@ public final class HadoopSettings {
 
   /** A call through a failover proxy leaves a server after 5 s of silence. */
   public static HadoopSiteFiles createClientFiles(ClusterConfig config) {
-<<<<<<< HEAD:qjfs-cli/src/main/java/io/qjfs/cli/HadoopSettings.java
     HadoopSiteFiles files = createCommonClientFiles(config);
     putFailoverProxyTimeout(files);
     // A call outlasts two minutes of refusals. 600 timeouts stay below the retry table's hour.
     putRetryPolicy(files, 200, 600);
-||||||| 988b1ed:qjfs-cli/src/main/java/io/qjfs/cli/HadoopSettings.java
-    HadoopSiteFiles files = createCommonFiles(config);
-    // Half of the new clients try the standby first, which warms its code and its group cache.
-    files.hdfs().put("dfs.client.failover.random.order." + config.nameservice(), "true");
-    // Nine attempts with short sleeps precede Hadoop's default sequence, which starts at 1 s.
-    files.hdfs().put("dfs.client.failover.sleep.base.millis", "1");
-    files.hdfs().put("dfs.client.failover.max.attempts", "24");
-    files.hdfs().put("dfs.client.retry.max.attempts", "19");
-=======
-    HadoopSiteFiles files = createCommonFiles(config);
-    putAddresses(
-        files.hdfs(), "dfs.namenode.http-address", config, NamespaceServerConfig::httpPort);
-    // Half of the new clients try the standby first, which warms its code and its group cache.
-    files.hdfs().put("dfs.client.failover.random.order." + config.nameservice(), "true");
-    // Nine attempts with short sleeps precede Hadoop's default sequence, which starts at 1 s.
-    files.hdfs().put("dfs.client.failover.sleep.base.millis", "1");
-    files.hdfs().put("dfs.client.failover.max.attempts", "24");
-    files.hdfs().put("dfs.client.retry.max.attempts", "19");
->>>>>>> unreleased:qjfs-cli/src/main/java/io/qjfs/cli/config/HadoopSettings.java
     return files;
   }
 
-<<<<<<< HEAD:qjfs-cli/src/main/java/io/qjfs/cli/HadoopSettings.java
   /**
    * Hadoop has one RPC timeout for all protocols, but evaluates it in each proxy's copy of the
    * configuration. Only an HDFS failover proxy replaces the connection retries in its copy by -1,
@@ -90,18 +69,8 @@ public final class HadoopSettings {
     }
   }
 
-  /** For clients that use no other HDFS cluster: every HDFS call times out after 1 s of silence. */
-||||||| 988b1ed:qjfs-cli/src/main/java/io/qjfs/cli/HadoopSettings.java
-  /** For clients that use no other HDFS cluster: every HDFS call times out after 1 s of silence. */
-=======
   /** For clients that use no other HDFS cluster, because the timeout applies to every HDFS call. */
->>>>>>> unreleased:qjfs-cli/src/main/java/io/qjfs/cli/config/HadoopSettings.java
   public static HadoopSiteFiles createFastFailoverFiles(ClusterConfig config) {
-<<<<<<< HEAD:qjfs-cli/src/main/java/io/qjfs/cli/HadoopSettings.java
-    HadoopSiteFiles files = createCommonClientFiles(config);
-||||||| 988b1ed:qjfs-cli/src/main/java/io/qjfs/cli/HadoopSettings.java
-    HadoopSiteFiles files = createClientFiles(config);
-=======
     return createFastFailoverFiles(config, FAST_FAILOVER_TIMEOUT_MILLIS);
   }
 
@@ -111,8 +80,7 @@ public final class HadoopSettings {
           "--fast-failover must be at least %d ms, but is %d ms"
               .formatted(FAST_FAILOVER_TIMEOUT_MILLIS, timeoutMillis));
     }
-    HadoopSiteFiles files = createClientFiles(config);
->>>>>>> unreleased:qjfs-cli/src/main/java/io/qjfs/cli/config/HadoopSettings.java
+    HadoopSiteFiles files = createCommonClientFiles(config);
     // Without pings, the HDFS client uses the ping interval as its RPC timeout. A short
     // rpc-timeout.ms would also shorten close(), lease renewal and YARN's calls.
     files.core().put("ipc.client.rpc-timeout.ms", "0");
@@ -124,9 +92,23 @@ public final class HadoopSettings {
     return files;
   }
 
-<<<<<<< HEAD:qjfs-cli/src/main/java/io/qjfs/cli/HadoopSettings.java
+  /** Makes clients read from the standbys, with Hadoop's own provider. */
+  public static void enableStandbyReads(ClusterConfig config, HadoopSiteFiles files) {
+    files
+        .hdfs()
+        .put(
+            "dfs.client.failover.proxy.provider." + config.nameservice(),
+            "org.apache.hadoop.hdfs.server.namenode.ha.ObserverReadProxyProvider");
+    // By default, a client that has found no ready standby uses the active for ten minutes.
+    files.hdfs().put("dfs.client.failover.observer.probe.retry.period", "10s");
+    // Takes effect if the client replaces the provider by that of qjfs.
+    files.hdfs().put("qjfs.client.standby-reads", "true");
+  }
+
   private static HadoopSiteFiles createCommonClientFiles(ClusterConfig config) {
     HadoopSiteFiles files = createCommonFiles(config);
+    putAddresses(
+        files.hdfs(), "dfs.namenode.http-address", config, NamespaceServerConfig::httpPort);
     // Half of the new clients try the standby first, which warms its code and its group cache.
     files.hdfs().put("dfs.client.failover.random.order." + config.nameservice(), "true");
     // haadmin -failover requires a fencing method. Epochs do the fencing here.
@@ -139,20 +121,6 @@ public final class HadoopSettings {
     files.hdfs().put("dfs.client.failover.sleep.max.millis", Integer.toString(maxSleepMillis));
     files.hdfs().put("dfs.client.failover.max.attempts", Integer.toString(maxAttempts));
     files.hdfs().put("dfs.client.retry.max.attempts", Integer.toString(maxAttempts));
-||||||| 988b1ed:qjfs-cli/src/main/java/io/qjfs/cli/HadoopSettings.java
-=======
-  /** Makes clients read from the standbys, with Hadoop's own provider. */
-  public static void enableStandbyReads(ClusterConfig config, HadoopSiteFiles files) {
-    files
-        .hdfs()
-        .put(
-            "dfs.client.failover.proxy.provider." + config.nameservice(),
-            "org.apache.hadoop.hdfs.server.namenode.ha.ObserverReadProxyProvider");
-    // By default, a client that has found no ready standby uses the active for ten minutes.
-    files.hdfs().put("dfs.client.failover.observer.probe.retry.period", "10s");
-    // Takes effect if the client replaces the provider by that of qjfs.
-    files.hdfs().put("qjfs.client.standby-reads", "true");
->>>>>>> unreleased:qjfs-cli/src/main/java/io/qjfs/cli/config/HadoopSettings.java
   }
 
   public static HadoopSiteFiles createDataNodeFiles(ClusterConfig config) {

@@ -1,14 +1,8 @@
 package io.qjfs.cli.server;
 
-<<<<<<< HEAD
 import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.checkpoint.CheckpointTransfer;
-import io.qjfs.cli.ConfigOptions;
-||||||| 988b1ed
-import io.qjfs.cli.ConfigOptions;
-=======
 import io.qjfs.cli.support.ConfigOptions;
->>>>>>> unreleased
 import io.qjfs.common.DataDirectory;
 import io.qjfs.common.JournalId;
 import io.qjfs.common.admin.AdminClient;

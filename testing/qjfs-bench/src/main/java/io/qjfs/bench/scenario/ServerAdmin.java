@@ -46,7 +46,7 @@ final class ServerAdmin implements ServerProbe {
 
   ServerAdmin(Path configFile) throws IOException {
     config = ClusterConfig.load(configFile);
-    client = new AdminClient(TlsIdentity.load(config, ClusterConfig.ADMIN_NAME));
+    client = new AdminClient(config, TlsIdentity.load(config, ClusterConfig.ADMIN_NAME));
   }
 
   ClusterConfig getConfig() {

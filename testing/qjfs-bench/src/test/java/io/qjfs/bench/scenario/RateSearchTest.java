@@ -19,7 +19,6 @@ class RateSearchTest {
     int timeSeconds;
     double lastHeldRate;
     int refinementCount;
-    int refinementSeconds;
     double unrefinedRate;
 
     double runSearch() throws IOException {
@@ -37,12 +36,10 @@ class RateSearchTest {
 
     @Override
     public boolean holdRate(double rate, double abortDeadlineSeconds) {
-      int startSeconds = timeSeconds;
       boolean hasHeld = runAttempt(rate);
       // Only a refinement has no abort deadline.
       if (abortDeadlineSeconds == 0) {
         refinementCount++;
-        refinementSeconds += timeSeconds - startSeconds;
       } else {
         unrefinedRate = lastHeldRate;
       }
@@ -80,15 +77,9 @@ class RateSearchTest {
       assertThat(trials.runSearch())
           .as("startSeconds=%d", startSeconds)
           .isGreaterThan(trials.holdLimit / 3);
-<<<<<<< HEAD:qjfs-bench/src/test/java/io/qjfs/bench/scenario/RateSearchTest.java
       assertThat(trials.unrefinedRate).isGreaterThan(trials.holdLimit / 3);
-      assertThat(trials.timeSeconds - trials.refinementSeconds).isLessThan(3 * HOLD_SECONDS);
-      assertThat(trials.refinementCount).isLessThanOrEqualTo(3);
-||||||| 988b1ed:qjfs-bench/src/test/java/io/qjfs/bench/scenario/RateSearchTest.java
-      assertThat(trials.timeSeconds).isLessThan(6 * HOLD_SECONDS);
-=======
       assertThat(trials.timeSeconds).isLessThan(3 * HOLD_SECONDS);
->>>>>>> unreleased:testing/qjfs-bench/src/test/java/io/qjfs/bench/scenario/RateSearchTest.java
+      assertThat(trials.refinementCount).isLessThanOrEqualTo(3);
     }
   }
 

@@ -34,7 +34,7 @@ public final class ClusterProbe {
 
   public ClusterProbe(ClusterConfig config) throws IOException {
     this.config = config;
-    client = new AdminClient(TlsIdentity.load(config, ClusterConfig.ADMIN_NAME));
+    client = new AdminClient(config, TlsIdentity.load(config, ClusterConfig.ADMIN_NAME));
   }
 
   public JsonNode getStatus(String serverId) throws IOException {
