@@ -17,9 +17,6 @@ public interface RpcConnection {
     return true;
   }
 
-  /** Lets the pause monitor send an outstanding call, which changes nothing, to another server. */
-  default void permitRedirection(int callId) {}
-
   /** Runs {@code task} on the event loop once the connection is writable or closed. */
   default void runWhenWritable(Runnable task) {
     task.run();

@@ -16,11 +16,9 @@ public final class FakeCall implements RpcCall, RpcConnection {
   public boolean hasStateId;
   public long clientIdHigh = 1;
   public long clientIdLow = 2;
-  public boolean permitsRedirection;
 
   public volatile byte[] reply;
   public volatile RemoteError error;
-  public long clientIdLow = 2;
   private final String protocol;
   private final String method;
   private final int callId;
@@ -58,11 +56,6 @@ public final class FakeCall implements RpcCall, RpcConnection {
     } catch (InvalidProtocolBufferException e) {
       throw new AssertionError(e);
     }
-  }
-
-  @Override
-  public void permitRedirection(int redirectedCallId) {
-    permitsRedirection = true;
   }
 
   @Override

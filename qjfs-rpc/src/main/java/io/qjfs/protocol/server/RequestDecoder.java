@@ -84,12 +84,6 @@ final class RequestDecoder {
     return callId;
   }
 
-  /** Applies to the header that {@link #beginFrame} has decoded. */
-  boolean isFromGoClient() {
-    return clientIdLength == CLIENT_ID_BYTES
-        && GoClients.hasSignature(retryCount, readClientId(0), readClientId(Long.BYTES));
-  }
-
   private long readClientId(int byteOffset) {
     return (long) BIG_ENDIAN_LONG.get(reader.getArray(), clientIdOffset + byteOffset);
   }

@@ -429,13 +429,6 @@ final class ServerConnection implements RpcConnection, SocketHandler {
   }
 
   @Override
-  public void permitRedirection(int callId) {
-    if (securityLayer == null && outstandingCalls == 1) {
-      socket.offerCall(callId);
-    }
-  }
-
-  @Override
   public void runWhenWritable(Runnable task) {
     if (deferredTasks == null) {
       deferredTasks = new ArrayDeque<>();

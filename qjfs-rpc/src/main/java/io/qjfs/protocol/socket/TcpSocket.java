@@ -41,7 +41,6 @@ public final class TcpSocket {
   private boolean readEnabled = true;
   private boolean shutdownRequested;
   private boolean failed;
-  private boolean hasOfferedCall;
 
   private TcpSocket(SocketLoop loop, NativeSocket socket, SocketHandler handler) {
     this.loop = loop;
@@ -99,9 +98,6 @@ public final class TcpSocket {
 
   /** Writes as much as the kernel accepts, queues the rest and finally releases {@code buffer}. */
   public void writeBuffer(ByteBuf buffer) {
-    if (hasOfferedCall) {
-      withdrawOffer();
-    }
     if (!socket.isOpen() || failed) {
       buffer.release();
       return;
@@ -110,22 +106,6 @@ public final class TcpSocket {
     unsentBuffers.add(buffer);
     if (unsentBuffers.size() == 1) {
       flushBuffers();
-    }
-  }
-
-  /** Until the next write, lets the pause monitor reply to the call; see {@link SocketVariable}. */
-  public void offerCall(int callId) {
-    if (socket.isOpen() && unsentBuffers.isEmpty()) {
-      hasOfferedCall |= SocketVariable.OFFERED_CALL_ID.setValue(socket.intValue(), callId);
-    }
-  }
-
-  private void withdrawOffer() {
-    hasOfferedCall = false;
-    if (socket.isOpen()
-        && (!SocketVariable.OFFERED_CALL_ID.setValue(socket.intValue(), 0)
-            || SocketVariable.MONITOR_CLAIM.getValue(socket.intValue()) != 0)) {
-      scheduleFailure(new IOException("The pause monitor has claimed the connection"));
     }
   }
 

@@ -174,7 +174,7 @@ class RpcLimitsTest {
   @Test
   void silentClientsReleaseTheBudgetForLargeFrames() throws Exception {
     try (TestServer server =
-        new TestServer(new RpcLimits(99, 1 << 20, 999, 1 << 20, LONG, SHORT))) {
+        new TestServer(new RpcLimits(99, 1 << 20, 999, 1 << 20, 1 << 20, LONG, SHORT))) {
       for (int count = 0; count < 6; count++) {
         server.connectAs("alice").sendBytes(new byte[] {0, 15, 0, 0, 5});
       }
