@@ -5,34 +5,16 @@ import io.qjfs.common.PrivateFiles;
 import io.qjfs.common.ThreadScheduling;
 import io.qjfs.common.config.AuditConfig;
 import io.qjfs.common.config.ClusterConfig;
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/monitor/AuditLog.java
-import io.qjfs.namespace.Change;
-import io.qjfs.namespace.ChangeDescription;
+import io.qjfs.common.memory.HeapShare;
 import io.qjfs.namespace.FailedChanges;
 import io.qjfs.namespace.ServerAction;
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.ErrorType;
-import io.qjfs.protocol.RemoteError;
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/monitor/AuditLog.java
-import io.qjfs.namespace.Change;
-import io.qjfs.namespace.ChangeDescription;
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.ErrorType;
-import io.qjfs.protocol.RemoteError;
-=======
-import io.qjfs.common.memory.HeapShare;
 import io.qjfs.namespace.call.Change;
 import io.qjfs.namespace.request.ChangeDescription;
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/audit/AuditLog.java
 import io.qjfs.protocol.RpcCall;
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/monitor/AuditLog.java
-import io.qjfs.server.pipeline.ObservedChange;
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/monitor/AuditLog.java
-=======
 import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/audit/AuditLog.java
+import io.qjfs.server.dispatch.ObservedChange;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
@@ -67,18 +49,12 @@ public final class AuditLog implements AutoCloseable {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
-  private static final long UNKNOWN_DROPPED_COUNT = -1;
-
   private final AuditConfig config;
   private final Path directory;
   private final Path dataDirectory;
   private final String serverId;
   private final String superuser;
   private final Path bufferFile;
-
-  /** Exists on disk while {@code bufferFile} should exist on tmpfs. */
-  private final Path markerFile;
-
   private final AuditBuffer buffer;
   private final AuditQueue queue;
   private final int maxFieldLength;
@@ -94,21 +70,12 @@ public final class AuditLog implements AutoCloseable {
     dataDirectory = cluster.getServer(serverId).dataDirectory();
     directory = config.directory().orElse(dataDirectory.resolve("audit"));
     bufferFile = getBufferFile(cluster, serverId);
-    markerFile = cluster.getServer(serverId).dataDirectory().resolve("audit-buffer-open");
-    boolean isBufferLost = hasFiles && Files.exists(markerFile) && Files.notExists(bufferFile);
     if (hasFiles) {
       Files.createDirectories(directory);
-      createMarker();
     }
     ByteBuffer memory =
         hasFiles ? mapBuffer(cluster, bufferFile) : ByteBuffer.allocateDirect(MIN_BUFFER_BYTES);
     buffer = new AuditBuffer(memory, bufferFile.toString());
-    if (isBufferLost) {
-      LOGGER.warn(
-          "The previous process's last audit entries may be lost: missingFile={}", bufferFile);
-      buffer.offerRecord(
-          AuditRecords.encodeDrop(System.currentTimeMillis(), UNKNOWN_DROPPED_COUNT));
-    }
     maxFieldLength = Math.min(1 << 20, buffer.getCapacityBytes() / 64);
     long shortfallBytes = (long) getBufferBytes(config) - memory.capacity();
     queue =
@@ -131,7 +98,14 @@ public final class AuditLog implements AutoCloseable {
     return log;
   }
 
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/monitor/AuditLog.java
+  /** Starts a log for the warm-up, which formats its entries and discards the text. */
+  public static AuditLog openWithoutFiles(ClusterConfig config, String serverId)
+      throws IOException {
+    AuditLog log = new AuditLog(config, serverId, false);
+    log.writerThread.start();
+    return log;
+  }
+
   /** Gives a new buffer the last file number, and a mark if its predecessor was lost. */
   private void restoreState() {
     if (buffer.isInherited()) {
@@ -151,15 +125,6 @@ public final class AuditLog implements AutoCloseable {
     if (!state.equals(AuditState.readFrom(dataDirectory))) {
       state.writeTo(dataDirectory);
     }
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/monitor/AuditLog.java
-=======
-  /** Starts a log for the warm-up, which formats its entries and discards the text. */
-  public static AuditLog openWithoutFiles(ClusterConfig config, String serverId)
-      throws IOException {
-    AuditLog log = new AuditLog(config, serverId, false);
-    log.writerThread.start();
-    return log;
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/audit/AuditLog.java
   }
 
   /** Returns the size of a new buffer if tmpfs has enough free space. */
@@ -168,15 +133,6 @@ public final class AuditLog implements AutoCloseable {
         ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
     long retainedBytes = Math.min(config.maxFileBytes(), MAX_BUFFER_BYTES) * config.maxFiles();
     return config.enabled() ? roundBufferBytes(Math.min(memoryBytes / 32, retainedBytes)) : 0;
-  }
-
-  /** A full disk must not prevent the start. */
-  private void createMarker() {
-    try {
-      PrivateFiles.writeFile(markerFile, "");
-    } catch (IOException e) {
-      LOGGER.warn("Cannot create {}: {}", markerFile, e.toString());
-    }
   }
 
   private static int roundBufferBytes(long sizeBytes) {
@@ -307,12 +263,7 @@ public final class AuditLog implements AutoCloseable {
       try {
         saveState(false);
         writeUntilClosed();
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/monitor/AuditLog.java
         saveState(true);
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/monitor/AuditLog.java
-=======
-        Files.deleteIfExists(markerFile);
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/audit/AuditLog.java
         Files.deleteIfExists(bufferFile);
         return;
       } catch (IOException | RuntimeException e) {

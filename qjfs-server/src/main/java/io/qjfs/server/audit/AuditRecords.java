@@ -2,20 +2,10 @@ package io.qjfs.server.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/monitor/AuditRecords.java
-import io.qjfs.namespace.ChangeDescription;
 import io.qjfs.namespace.ServerAction;
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.RemoteError;
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/monitor/AuditRecords.java
-import io.qjfs.namespace.ChangeDescription;
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.RemoteError;
-=======
 import io.qjfs.namespace.request.ChangeDescription;
 import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.wire.RemoteError;
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/audit/AuditRecords.java
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.List;

@@ -112,19 +112,9 @@ public final class CallExecutor {
   void sendOutcome(PlannedCall planned) {
     ClientCall call = planned.request().call();
     try {
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/pipeline/CallExecutor.java
-      byte[] result = Outcomes.decodeResult(call.rpc().getMethod(), planned.outcome());
+      byte[] result = OutcomeCodec.decodeResult(call.rpc().getMethod(), planned.outcome());
       if (planned.getReplyWriter().writeReply(result, reader, call.rpc().beginReply())) {
         sendReply(call, new ObservedChange(planned.request().change(), result));
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/pipeline/CallExecutor.java
-      byte[] result = Outcomes.decodeResult(call.rpc().getMethod(), planned.outcome());
-      if (((ChangeMethod) call.method()).writeReply(result, reader, call.rpc().beginReply())) {
-        sendReply(call, planned.request().change());
-=======
-      byte[] result = OutcomeCodec.decodeResult(call.rpc().getMethod(), planned.outcome());
-      if (((ChangeMethod) call.method()).writeReply(result, reader, call.rpc().beginReply())) {
-        sendReply(call, planned.request().change());
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/dispatch/CallExecutor.java
       } else {
         // A retry has reached a restarted server before the nodes that its original reply names.
         eventLoop.scheduleTask(() -> sendOutcome(planned), REGISTRATION_POLL_NANOS);

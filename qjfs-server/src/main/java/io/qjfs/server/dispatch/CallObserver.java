@@ -1,13 +1,5 @@
 package io.qjfs.server.dispatch;
 
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/pipeline/CallObserver.java
-import io.qjfs.protocol.RemoteError;
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/pipeline/CallObserver.java
-import io.qjfs.namespace.Change;
-import io.qjfs.protocol.RemoteError;
-=======
-import io.qjfs.namespace.call.Change;
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/dispatch/CallObserver.java
 import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.wire.RemoteError;
 import org.jspecify.annotations.Nullable;

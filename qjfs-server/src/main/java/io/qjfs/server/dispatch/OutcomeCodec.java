@@ -2,17 +2,9 @@ package io.qjfs.server.dispatch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/pipeline/Outcomes.java
-import io.qjfs.protocol.ErrorType;
-import io.qjfs.protocol.RemoteError;
-import io.qjfs.server.retry.RequestStamp;
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/pipeline/Outcomes.java
-import io.qjfs.protocol.ErrorType;
-import io.qjfs.protocol.RemoteError;
-=======
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/dispatch/OutcomeCodec.java
+import io.qjfs.server.retry.RequestStamp;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -46,7 +38,7 @@ public final class OutcomeCodec {
   }
 
   /** Returns the method's result, or throws the recorded error. */
-  static byte[] decodeResult(String methodName, byte[] outcome) throws RemoteError {
+  public static byte[] decodeResult(String methodName, byte[] outcome) throws RemoteError {
     if (isError(outcome)) {
       throw decodeError(outcome);
     }
@@ -57,16 +49,16 @@ public final class OutcomeCodec {
     return getBody(outcome);
   }
 
-  static boolean isResultOf(String methodName, byte[] outcome) {
+  public static boolean isResultOf(String methodName, byte[] outcome) {
     return ByteBuffer.wrap(outcome).getChar() == getTag(methodName);
   }
 
-  static boolean isError(byte[] outcome) {
+  public static boolean isError(byte[] outcome) {
     return ByteBuffer.wrap(outcome).getChar() == ERROR_TAG;
   }
 
   /** Returns whether outcome is an error after which clients resend the call with the same ID. */
-  static boolean isTemporaryRefusal(byte[] outcome) {
+  public static boolean isTemporaryRefusal(byte[] outcome) {
     if (!isError(outcome)) {
       return false;
     }

@@ -22,7 +22,7 @@ public sealed interface PendingChange {
       RequestHandler handler)
       implements PendingChange {
     /** Returns false only if the client declares the call a first attempt. */
-    boolean isRetry() {
+    public boolean isRetry() {
       return retryCount != 0;
     }
   }

@@ -13,7 +13,6 @@ import io.qjfs.namespace.request.NotReadyException;
 import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.RpcConnection;
 import io.qjfs.protocol.RpcHandler;
-import io.qjfs.protocol.server.GoClients;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.server.retry.ClientKey;
@@ -26,16 +25,8 @@ import java.util.function.Consumer;
  * Routes the client calls of one event loop by the server's role: reads to a confirm round, changes
  * to the sequencer. Methods named submit are callable from any thread; all others run on the loop.
  */
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/pipeline/RequestHandler.java
-final class RequestHandler implements RpcHandler {
-  /** Longest time for which a call waits for an active. */
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/pipeline/RequestHandler.java
-final class RequestHandler implements RpcHandler {
-  /** Longest time for which a candidate holds a call. */
-=======
 public final class RequestHandler implements RpcHandler, CallScheduler.Runner {
-  /** Longest time for which a candidate holds a call. */
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/dispatch/RequestHandler.java
+  /** Longest time for which a call waits for an active. */
   private static final long CANDIDATE_HOLD_NANOS = SECONDS.toNanos(10);
 
   /**
@@ -56,13 +47,8 @@ public final class RequestHandler implements RpcHandler, CallScheduler.Runner {
   private final ActivityFlags activity;
   private final CallForwarder forwarder;
   private final DelayedCalls delayedCalls;
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/pipeline/RequestHandler.java
-  private final ReadScheduler readScheduler;
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/pipeline/RequestHandler.java
-=======
   private final CallScheduler scheduler;
   private final StandbyReads standbyReads;
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/dispatch/RequestHandler.java
   private ServerRole role = new ServerRole.Standby();
   private long retryRejectionEndNanos;
   private List<ClientCall> newReads = new ArrayList<>();
@@ -87,12 +73,7 @@ public final class RequestHandler implements RpcHandler, CallScheduler.Runner {
     this.standbyReads = standbyReads;
     retryRejectionEndNanos = eventLoop.getTimeNanos();
     delayedCalls = new DelayedCalls(eventLoop, call -> redispatchCalls(List.of(call)));
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/pipeline/RequestHandler.java
-    readScheduler = new ReadScheduler(eventLoop, executor::resolvePaths, this::executeRead);
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/pipeline/RequestHandler.java
-=======
     scheduler = new CallScheduler(eventLoop, this);
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/dispatch/RequestHandler.java
   }
 
   @Override
@@ -182,22 +163,16 @@ public final class RequestHandler implements RpcHandler, CallScheduler.Runner {
     eventLoop.execute(() -> setRole(newRole));
   }
 
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/pipeline/RequestHandler.java
-  void submitHandover() {
+  public void submitHandover() {
     eventLoop.execute(forwarder::beginHandoverPeriod);
   }
 
-  void submitReplies(List<PlannedCall> committedCalls) {
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/pipeline/RequestHandler.java
-  void submitReplies(List<PlannedCall> committedCalls) {
-=======
   /** For this time, a standby rejects retried calls instead of holding or forwarding them. */
   public void submitRetryRejection(long durationNanos) {
     eventLoop.execute(() -> retryRejectionEndNanos = eventLoop.getTimeNanos() + durationNanos);
   }
 
   public void submitReplies(List<PlannedCall> committedCalls) {
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/dispatch/RequestHandler.java
     eventLoop.execute(() -> committedCalls.forEach(executor::sendOutcome));
   }
 
@@ -224,7 +199,6 @@ public final class RequestHandler implements RpcHandler, CallScheduler.Runner {
 
   /** Only a call that arrives at a standby can show that its client cannot use the active. */
   private void routeDirectCall(ClientCall call) {
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/pipeline/RequestHandler.java
     RpcCall rpc = call.rpc();
     if (role instanceof ServerRole.Active) {
       if (rpc.getRetryCount() > 0) {
@@ -237,28 +211,6 @@ public final class RequestHandler implements RpcHandler, CallScheduler.Runner {
       if (tryForwardCall(call)) {
         return;
       }
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/pipeline/RequestHandler.java
-    boolean isRetry = call.rpc().getRetryCount() > 0;
-    boolean isForwarded = role instanceof ServerRole.Standby && tryForwardCall(call);
-    activity.recordCall(isRetry || isForwarded);
-    if (isRetry && role instanceof ServerRole.Active) {
-      forwarder.recordDirectRetry(call.rpc());
-    }
-    if (!isForwarded) {
-      dispatchCall(call, call.arrivalNanos());
-=======
-    if (GoClients.isSenderOf(call.rpc()) && call.method() instanceof ReadMethod) {
-      call.rpc().getConnection().permitRedirection(call.rpc().getCallId());
-    }
-    boolean isRetry = call.rpc().getRetryCount() > 0;
-    boolean isForwarded = role instanceof ServerRole.Standby && tryForwardCall(call);
-    activity.recordCall(isRetry || isForwarded);
-    if (isRetry && role instanceof ServerRole.Active) {
-      forwarder.recordDirectRetry(call.rpc());
-    }
-    if (!isForwarded) {
-      dispatchCall(call, call.arrivalNanos());
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/dispatch/RequestHandler.java
     }
     dispatchCall(call, call.arrivalNanos());
   }
@@ -285,21 +237,8 @@ public final class RequestHandler implements RpcHandler, CallScheduler.Runner {
   private void dispatchByRole(ClientCall call, long nowNanos) {
     switch (role) {
       case ServerRole.Active _ -> {
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/pipeline/RequestHandler.java
-        // Also for each further slice of a long call, whose client is silent meanwhile.
-        if (!call.rpc().isForwarded()) {
-          activity.recordCallAtActive();
-        }
-        if (call.method() instanceof ChangeMethod method) {
-          prepareChange(call, method, nowNanos);
-        } else {
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/pipeline/RequestHandler.java
-        if (call.method() instanceof ChangeMethod method) {
-          prepareChange(call, method, nowNanos);
-        } else {
-=======
+        recordClientContact(call);
         if (!(call.method() instanceof ChangeMethod)) {
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/dispatch/RequestHandler.java
           newReads.add(call);
         } else if (scheduler.hasShortBacklog() || newChanges.size() >= CallScheduler.GROUP_SIZE) {
           scheduler.addCall(call);
@@ -309,62 +248,15 @@ public final class RequestHandler implements RpcHandler, CallScheduler.Runner {
       }
       case ServerRole.Candidate _ -> holdOrRejectCall(call, CANDIDATE_HOLD_NANOS, nowNanos);
       case ServerRole.Standby _ ->
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/pipeline/RequestHandler.java
           holdOrRejectCall(
               call, call.rpc().getRetryCount() != 0 ? STANDBY_HOLD_NANOS : 0, nowNanos);
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/pipeline/RequestHandler.java
-          holdOrRejectCall(call, call.rpc().getRetryCount() > 0 ? STANDBY_HOLD_NANOS : 0, nowNanos);
-=======
-          holdOrRejectCall(call, mayBeRetry(call.rpc()) ? STANDBY_HOLD_NANOS : 0, nowNanos);
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/dispatch/RequestHandler.java
     }
   }
 
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/pipeline/RequestHandler.java
-  private void prepareChange(ClientCall call, ChangeMethod method, long nowNanos) {
-    try {
-      Change change = executor.prepareChange(call, method, nowNanos);
-      if (change != null) {
-        RpcCall rpc = call.rpc();
-        ClientKey key =
-            ClientKey.of(rpc.getClientIdHigh(), rpc.getClientIdLow(), rpc.getCaller().user());
-        newChanges.add(
-            new PendingChange.FromClient(
-                change,
-                call,
-                key,
-                rpc.getCallId(),
-                rpc.getMethod(),
-                rpc.getRetryCount(),
-                RequestStamp.hashRequest(rpc.getMethod(), rpc.getRequest()),
-                this));
-      }
-    } catch (NotReadyException e) {
-      delayCall(call, e, nowNanos);
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/pipeline/RequestHandler.java
-  private void prepareChange(ClientCall call, ChangeMethod method, long nowNanos) {
-    try {
-      Change change = executor.prepareChange(call, method, nowNanos);
-      if (change != null) {
-        RpcCall rpc = call.rpc();
-        ClientKey key =
-            ClientKey.of(rpc.getClientIdHigh(), rpc.getClientIdLow(), rpc.getCaller().user());
-        newChanges.add(
-            new PendingChange.FromClient(
-                change,
-                call,
-                key,
-                rpc.getCallId(),
-                rpc.getMethod(),
-                rpc.getRetryCount() != 0,
-                this));
-      }
-    } catch (NotReadyException e) {
-      delayCall(call, e, nowNanos);
-=======
-  /** The Go client marks no retry, and fails if the successor rejects it before the takeover. */
-  private static boolean mayBeRetry(RpcCall rpc) {
-    return rpc.getRetryCount() > 0 || GoClients.isSenderOf(rpc);
+  private void recordClientContact(ClientCall call) {
+    if (role instanceof ServerRole.Active && !call.rpc().isForwarded()) {
+      activity.recordCallAtActive();
+    }
   }
 
   private void prepareChange(ClientCall call, ChangeMethod method, long nowNanos)
@@ -376,29 +268,21 @@ public final class RequestHandler implements RpcHandler, CallScheduler.Runner {
           ClientKey.of(rpc.getClientIdHigh(), rpc.getClientIdLow(), rpc.getCaller().user());
       newChanges.add(
           new PendingChange.FromClient(
-              change, call, key, rpc.getCallId(), rpc.getMethod(), rpc.getRetryCount() != 0, this));
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/dispatch/RequestHandler.java
+              change,
+              call,
+              key,
+              rpc.getCallId(),
+              rpc.getMethod(),
+              rpc.getRetryCount(),
+              RequestStamp.hashRequest(rpc.getMethod(), rpc.getRequest()),
+              this));
     }
   }
 
   private void completeReads(
       List<ClientCall> reads, ServerRole.Active roundRole, boolean isConfirmed) {
     if (isConfirmed) {
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/pipeline/RequestHandler.java
-      readScheduler.addReads(reads);
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/pipeline/RequestHandler.java
-      long nowNanos = eventLoop.getTimeNanos();
-      for (int start = 0; start < reads.size(); start += READ_GROUP_SIZE) {
-        List<ClientCall> group =
-            reads.subList(start, Math.min(reads.size(), start + READ_GROUP_SIZE));
-        executor.resolvePaths(group);
-        for (ClientCall call : group) {
-          executeRead(call, nowNanos);
-        }
-      }
-=======
       scheduler.runCalls(reads);
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/dispatch/RequestHandler.java
       return;
     }
     if (role.equals(roundRole)) {
@@ -424,6 +308,8 @@ public final class RequestHandler implements RpcHandler, CallScheduler.Runner {
 
   private void delayCall(ClientCall call, NotReadyException reason, long nowNanos) {
     if (reason.hasProgress() && (role instanceof ServerRole.Active || runsOnStandby(call))) {
+      // The client is silent until the last slice of its call.
+      recordClientContact(call);
       scheduler.addLongCall(call, reason.getEstimatedNanos());
       return;
     }
@@ -448,20 +334,14 @@ public final class RequestHandler implements RpcHandler, CallScheduler.Runner {
         methods.findOnStandby(rpc.getProtocol(), rpc.getMethod(), rpc.getRequest());
     long remainingNanos = call.arrivalNanos() + holdNanos - nowNanos;
     if (localMethod != null) {
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/pipeline/RequestHandler.java
-      executeRead(new ClientCall(rpc, localMethod, call.arrivalNanos()), nowNanos);
+      ClientMethod method = standbyReads.adaptLocalMethod(rpc, localMethod);
+      runCall(new ClientCall(rpc, method, call.arrivalNanos()), true, nowNanos);
     } else if (role instanceof ServerRole.Standby
         && requiresForwarding(rpc)
         && nowNanos - call.arrivalNanos() < CANDIDATE_HOLD_NANOS) {
       if (!tryForwardCall(call)) {
         delayedCalls.addCall(call, FORWARDING_POLL_NANOS);
       }
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/pipeline/RequestHandler.java
-      executeRead(new ClientCall(rpc, localMethod, call.arrivalNanos()), nowNanos);
-=======
-      ClientMethod method = standbyReads.adaptLocalMethod(rpc, localMethod);
-      runCall(new ClientCall(rpc, method, call.arrivalNanos()), true, nowNanos);
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/dispatch/RequestHandler.java
     } else if (remainingNanos > 0) {
       delayedCalls.addCall(call, remainingNanos);
     } else {

@@ -6,12 +6,6 @@ import io.netty.buffer.ByteBuf;
 import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.RpcConnection;
 import io.qjfs.protocol.RpcHandler;
-<<<<<<< HEAD
-import io.qjfs.server.pipeline.TaskScheduler;
-import java.util.concurrent.CompletableFuture;
-||||||| 988b1ed
-import io.qjfs.server.pipeline.TaskScheduler;
-=======
 import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.server.ReplyBuffer;
 import io.qjfs.protocol.wire.ErrorType;
@@ -20,10 +14,7 @@ import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.server.dispatch.RequestHandler;
 import io.qjfs.server.dispatch.TaskScheduler;
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Optional;
->>>>>>> unreleased
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
@@ -47,7 +38,6 @@ final class CallReceiver implements ForwardingChannel.Listener {
   private final ForwardedAttempts attempts;
   private final LongAdder callCount;
   private final ReplyBuffer response;
-  private final Map<Long, RpcCall> pendingCalls = new HashMap<>();
   private final ArrayDeque<DeferredRead> deferredReads = new ArrayDeque<>();
   private volatile boolean isChannelOpen = true;
   private boolean isReadCompleteScheduled;
@@ -77,32 +67,15 @@ final class CallReceiver implements ForwardingChannel.Listener {
 
   @Override
   public void handleMessage(ForwardingMessage message) {
-    if (message instanceof ForwardingMessage.Disconnect(long sequence)) {
-      Optional.ofNullable(pendingCalls.get(sequence)).ifPresent(RpcCall::closeConnection);
-      return;
-    }
     if (!isChannelOpen || !(message instanceof ForwardingMessage.Call header)) {
       channel.close();
       return;
     }
-<<<<<<< HEAD
     var call = new ForwardedCall(header);
-||||||| 988b1ed
-    RpcCall call = new ForwardedCall(header);
-=======
-    RpcCall call = new ForwardedCall(header);
-    pendingCalls.put(header.sequence(), call);
->>>>>>> unreleased
     callCount.increment();
-<<<<<<< HEAD
     attempts.addAttempt(call, eventLoop);
-    if (directRetries.removeCall(call, 0, 0) != RecentCalls.ABSENT) {
-||||||| 988b1ed
-    if (directRetries.removeCall(call, 0, 0) != RecentCalls.ABSENT) {
-=======
     if (directRetries.removeCall(call, 0, 0) != RecentCalls.ABSENT
         || (handler.isOverloaded() && hasDirectContact(call))) {
->>>>>>> unreleased
       channel.sendMessage(new ForwardingMessage.DirectContact(header.sequence()));
       if (handler.isOverloaded()) {
         RequestHandler.rejectCall(call);
@@ -179,12 +152,8 @@ final class CallReceiver implements ForwardingChannel.Listener {
   private final class ForwardedCall implements RpcCall, RpcConnection {
     private final ForwardingMessage.Call message;
     private final byte[] request;
-<<<<<<< HEAD
-    private Caller caller;
-||||||| 988b1ed
-=======
     private final long arrivalNanos = eventLoop.getTimeNanos();
->>>>>>> unreleased
+    private Caller caller;
     private volatile boolean isCompleted;
 
     ForwardedCall(ForwardingMessage.Call message) {
@@ -288,12 +257,7 @@ final class CallReceiver implements ForwardingChannel.Listener {
     private void completeCall(ForwardingMessage completion) {
       if (isOpen()) {
         isCompleted = true;
-<<<<<<< HEAD
         attempts.removeAttempt(this);
-||||||| 988b1ed
-=======
-        pendingCalls.remove(message.sequence());
->>>>>>> unreleased
         channel.sendMessage(completion);
       }
     }

@@ -8,11 +8,9 @@ import io.qjfs.protocol.server.ReplyLimitException;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.apache.hadoop.thirdparty.protobuf.UnsafeByteOperations;
@@ -43,7 +41,6 @@ final class CallSender implements ForwardingChannel.Listener {
   private final Consumer<RpcCall> directContactListener;
   private final Runnable refusalListener;
   private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
-  private final Set<Long> canceledSequences = new HashSet<>();
   private final Map<String, Long> pendingBytesByUser = new HashMap<>();
   private final ForwardingChannel channel;
   private State state = State.CONNECTING;
@@ -84,18 +81,6 @@ final class CallSender implements ForwardingChannel.Listener {
     if (state == State.OPEN) {
       sendCall(lastSequence, rpc);
     }
-  }
-
-  /** Asks the active to drop the calls of closed connections. */
-  void cancelAbandonedCalls() {
-    pendingCalls.forEach(
-        (sequence, call) -> {
-          if (state == State.OPEN
-              && !call.rpc().isConnectionOpen()
-              && canceledSequences.add(sequence)) {
-            channel.sendMessage(new ForwardingMessage.Disconnect(sequence));
-          }
-        });
   }
 
   @Override
@@ -168,7 +153,6 @@ final class CallSender implements ForwardingChannel.Listener {
 
   private RpcCall removeCall(long sequence) {
     PendingCall call = requireNonNull(pendingCalls.remove(sequence));
-    canceledSequences.remove(sequence);
     pendingBytes -= call.sizeBytes();
     pendingBytesByUser.computeIfPresent(
         call.rpc().getCaller().user(),

@@ -1,7 +1,7 @@
 package io.qjfs.server.forwarding;
 
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.RemoteError;
+import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.wire.RemoteError;
 import java.util.concurrent.CompletableFuture;
 
 /** Applies the rules of the receiving server to the caller of a forwarded call. */

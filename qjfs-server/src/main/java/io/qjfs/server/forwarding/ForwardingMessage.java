@@ -26,10 +26,7 @@ public sealed interface ForwardingMessage {
   /** Completes a call with an exception. */
   record Failure(long sequence, String className, String text) implements ForwardingMessage {}
 
-  /**
-   * Completes a call whose outcome is unknown. A standby sends it to request this completion for a
-   * call whose client has left.
-   */
+  /** Completes a call whose outcome is unknown. */
   record Disconnect(long sequence) implements ForwardingMessage {}
 
   /** Precedes the completion of a call of which another retry has reached the active directly. */

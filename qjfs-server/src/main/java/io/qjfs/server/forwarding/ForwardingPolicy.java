@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.qjfs.protocol.AuthenticationMethod;
 import io.qjfs.protocol.RpcCall;
+import io.qjfs.protocol.auth.AuthenticationMethod;
 import io.qjfs.server.retry.ClientKey;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -59,15 +59,8 @@ final class ForwardingPolicy {
 
   /** Records the arrival of a call, and returns whether to forward it. */
   synchronized boolean admitCall(RpcCall call, long epoch, long nowNanos) {
-<<<<<<< HEAD
     if (isStale) {
       return false;
-||||||| 988b1ed
-=======
-    // dfsadmin sends this call to every server, and fails if one rejects it.
-    if (call.getMethod().equals("refreshNodes")) {
-      return true;
->>>>>>> unreleased
     }
     ClientKey client = getClientKey(call);
     Period period = periods.get(client);

@@ -79,17 +79,11 @@ public final class ForwardingService {
 
   /** Must be called on one thread, every {@link FailoverMonitor#PERIOD_NANOS}. */
   public void updateLeaseHolder(JournalStatus status, Readiness readiness) {
-<<<<<<< HEAD
     policy.setStale(
         readiness instanceof Readiness.Lagging
             || readiness instanceof Readiness.NoClaimQuorum
             || readiness instanceof Readiness.Diverged);
-    LeaseHolder newHolder = findUsableHolder(status);
-||||||| 988b1ed
-    LeaseHolder newHolder = findUsableHolder(status, readiness);
-=======
-    ActiveServer newHolder = findUsableHolder(status, readiness);
->>>>>>> unreleased
+    ActiveServer newHolder = findUsableHolder(status);
     if (!Objects.equals(newHolder, holder)) {
       if (holderUpdateCount >= STABLE_UPDATE_COUNT) {
         submitHolder(null);
@@ -106,23 +100,7 @@ public final class ForwardingService {
     loops.forEach(loop -> loop.forwarder().submitHolder(newHolder));
   }
 
-<<<<<<< HEAD
-  private @Nullable LeaseHolder findUsableHolder(JournalStatus status) {
-||||||| 988b1ed
-  private @Nullable LeaseHolder findUsableHolder(JournalStatus status, Readiness readiness) {
-    // The standby authenticates the clients, so it must know which tokens have been canceled.
-    boolean isStale =
-        readiness instanceof Readiness.Lagging
-            || readiness instanceof Readiness.NoClaimQuorum
-            || readiness instanceof Readiness.Diverged;
-=======
-  private @Nullable ActiveServer findUsableHolder(JournalStatus status, Readiness readiness) {
-    // The standby authenticates the clients, so it must know which tokens have been canceled.
-    boolean isStale =
-        readiness instanceof Readiness.Lagging
-            || readiness instanceof Readiness.NoClaimQuorum
-            || readiness instanceof Readiness.Diverged;
->>>>>>> unreleased
+  private @Nullable ActiveServer findUsableHolder(JournalStatus status) {
     String holderId = status.leaseHolderId();
     return holderId == null || holderId.equals(localId)
         ? null

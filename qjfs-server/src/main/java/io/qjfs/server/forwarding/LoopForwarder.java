@@ -4,21 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.qjfs.protocol.RpcCall;
-<<<<<<< HEAD
-import io.qjfs.server.pipeline.CallForwarder;
-import io.qjfs.server.pipeline.ServerRole;
-import io.qjfs.server.pipeline.TaskScheduler;
-import java.util.OptionalLong;
-||||||| 988b1ed
-import io.qjfs.server.pipeline.CallForwarder;
-import io.qjfs.server.pipeline.ServerRole;
-import io.qjfs.server.pipeline.TaskScheduler;
-=======
 import io.qjfs.protocol.wire.Protocols;
 import io.qjfs.server.dispatch.CallForwarder;
 import io.qjfs.server.dispatch.ServerRole;
 import io.qjfs.server.dispatch.TaskScheduler;
->>>>>>> unreleased
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the policy to the calls of one event loop, and opens its channel on demand. */
@@ -26,16 +16,11 @@ final class LoopForwarder implements CallForwarder {
   /** Limits the attempts on an active that is unreachable or does not accept forwarded calls. */
   private static final long RECONNECT_INTERVAL_NANOS = SECONDS.toNanos(1);
 
-<<<<<<< HEAD
   /** Exceeds the 5 s for which the Go client avoids a server that has rejected a call. */
   private static final long HANDOVER_PERIOD_NANOS = SECONDS.toNanos(6);
 
   /** Time for a successor that hands over in turn to answer the calls that it has received. */
   private static final long DRAIN_NANOS = MILLISECONDS.toNanos(500);
-||||||| 988b1ed
-=======
-  private static final long CANCELLATION_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
->>>>>>> unreleased
 
   private final TaskScheduler eventLoop;
   private final ForwardingPolicy policy;
@@ -45,12 +30,7 @@ final class LoopForwarder implements CallForwarder {
   private @Nullable ActiveServer holder;
   private @Nullable CallSender sender;
   private long connectNanos;
-<<<<<<< HEAD
   private OptionalLong handoverNanos = OptionalLong.empty();
-||||||| 988b1ed
-=======
-  private long cancellationNanos;
->>>>>>> unreleased
 
   LoopForwarder(
       TaskScheduler eventLoop,
@@ -91,7 +71,6 @@ final class LoopForwarder implements CallForwarder {
     if (sender == null
         || (sender.isClosed() && nowNanos - connectNanos >= RECONNECT_INTERVAL_NANOS)) {
       connectNanos = nowNanos;
-      cancellationNanos = nowNanos;
       sender =
           new CallSender(
               eventLoop,
@@ -102,10 +81,6 @@ final class LoopForwarder implements CallForwarder {
     }
     if (sender.isClosed()) {
       return false;
-    }
-    if (nowNanos - cancellationNanos >= CANCELLATION_INTERVAL_NANOS) {
-      cancellationNanos = nowNanos;
-      sender.cancelAbandonedCalls();
     }
     sender.addCall(call, isRead, localDispatch);
     return true;
@@ -121,7 +96,7 @@ final class LoopForwarder implements CallForwarder {
   @Override
   public void recordDirectRetry(RpcCall call) {
     directRetries.addCall(call, 0, 0);
-<<<<<<< HEAD
+    directRetries.addClient(call, eventLoop.getTimeNanos());
     attempts.cancelEarlierAttempt(call);
   }
 
@@ -134,10 +109,6 @@ final class LoopForwarder implements CallForwarder {
   public boolean isInHandoverPeriod() {
     return handoverNanos.isPresent()
         && eventLoop.getTimeNanos() - handoverNanos.getAsLong() < HANDOVER_PERIOD_NANOS;
-||||||| 988b1ed
-=======
-    directRetries.addClient(call, eventLoop.getTimeNanos());
->>>>>>> unreleased
   }
 
   @Override

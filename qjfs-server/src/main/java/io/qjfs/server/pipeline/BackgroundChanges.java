@@ -47,15 +47,9 @@ public final class BackgroundChanges {
     methods.announceElapsedTime(elapsedMillis + periodMillis);
     thread.scheduleTask(
         () -> {
-<<<<<<< HEAD
-          boolean wasActive = isActive.getAsBoolean();
+          boolean wasActive = pipeline.isActive();
           elapsedMillis = wasActive ? elapsedMillis + periodMillis : 0;
           boolean isBusy = wasActive && submitChanges();
-||||||| 988b1ed
-          boolean isBusy = isActive.getAsBoolean() && submitChanges(periodMillis);
-=======
-          boolean isBusy = pipeline.isActive() && submitChanges(periodMillis);
->>>>>>> unreleased
           scheduleRun(isBusy ? BUSY_PERIOD_MILLIS : IDLE_PERIOD_MILLIS);
         },
         TimeUnit.MILLISECONDS.toNanos(periodMillis));

@@ -1,33 +1,21 @@
 package io.qjfs.server.pipeline;
 
-<<<<<<< HEAD
-import io.qjfs.journal.JournalClient;
-import io.qjfs.namespace.CallContext;
-import io.qjfs.namespace.Change;
-import io.qjfs.namespace.ChangeMethod;
-import io.qjfs.namespace.ServerAction;
-import io.qjfs.protocol.ErrorType;
-import io.qjfs.protocol.RemoteError;
-import io.qjfs.protocol.RpcCall;
-import io.qjfs.server.retry.ClientKey;
-import io.qjfs.server.retry.RequestStamp;
-||||||| 988b1ed
-import io.qjfs.journal.JournalClient;
-import io.qjfs.namespace.CallContext;
-import io.qjfs.namespace.Change;
-import io.qjfs.protocol.ErrorType;
-import io.qjfs.protocol.RemoteError;
-=======
 import io.qjfs.journal.protocol.Batch;
+import io.qjfs.namespace.CallContext;
+import io.qjfs.namespace.ServerAction;
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.call.Change;
+import io.qjfs.namespace.call.ChangeMethod;
 import io.qjfs.namespace.memory.MemoryAdmission;
+import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.server.dispatch.CallFailures;
 import io.qjfs.server.dispatch.OutcomeCodec;
 import io.qjfs.server.dispatch.PendingChange;
->>>>>>> unreleased
+import io.qjfs.server.dispatch.PlannedCall;
+import io.qjfs.server.retry.ClientKey;
+import io.qjfs.server.retry.RequestStamp;
 import io.qjfs.server.retry.RetryLookup;
 import io.qjfs.server.retry.RetryTable;
 import io.qjfs.server.state.BatchWriter;
@@ -50,12 +38,8 @@ final class ChangePlanner {
   private final ReplicatedState state;
   private final BatchWriter batch;
   private final CallContext context;
-<<<<<<< HEAD
   private final RetryMatcher matcher;
-||||||| 988b1ed
-=======
   private final MemoryAdmission admission;
->>>>>>> unreleased
   private final EditBuilder edit = new EditBuilder();
   private final IdentityHashMap<Change, RemoteError> rejectedChanges = new IdentityHashMap<>();
 
@@ -64,16 +48,12 @@ final class ChangePlanner {
     this.state = state;
     this.batch = batch;
     this.context = context;
-<<<<<<< HEAD
+    this.admission = admission;
     matcher = new RetryMatcher(state.getRetryTable());
   }
 
   RetryLookup findCall(PendingChange.FromClient request, long serviceMillis) {
     return matcher.matchCall(request, serviceMillis).lookup();
-||||||| 988b1ed
-=======
-    this.admission = admission;
->>>>>>> unreleased
   }
 
   /**
@@ -93,7 +73,7 @@ final class ChangePlanner {
   PlannedCall planRepeatedReply(PendingChange.FromClient request, byte[] outcome) {
     RpcCall rpc = request.call().rpc();
     try {
-      byte[] result = Outcomes.decodeResult(request.methodName(), outcome);
+      byte[] result = OutcomeCodec.decodeResult(request.methodName(), outcome);
       ChangeMethod.ReplyWriter replyWriter =
           ((ChangeMethod) request.call().method())
               .retryPolicy()
@@ -101,7 +81,7 @@ final class ChangePlanner {
                   state.getStore().getLatestView(), rpc.getCaller(), rpc.getRequest(), result);
       return new PlannedCall(request, outcome, replyWriter);
     } catch (RemoteError | RuntimeException e) {
-      return new PlannedCall(request, Outcomes.encodeError(CallFailures.toRemoteError(e)), null);
+      return new PlannedCall(request, OutcomeCodec.encodeError(CallFailures.toRemoteError(e)), null);
     }
   }
 
@@ -200,7 +180,7 @@ final class ChangePlanner {
     if (request.retryCount() < 0 || callId.isEmpty()) {
       return false;
     }
-    byte[] outcome = addStamp(Outcomes.encodeResult("", new byte[0]), 0, 0);
+    byte[] outcome = addStamp(OutcomeCodec.encodeResult("", new byte[0]), 0, 0);
     batch.addCallEdit(request.clientKey(), callId.getAsInt(), outcome, NO_PRIMITIVES);
     return true;
   }

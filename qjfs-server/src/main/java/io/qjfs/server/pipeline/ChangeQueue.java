@@ -1,17 +1,12 @@
 package io.qjfs.server.pipeline;
 
-<<<<<<< HEAD
 import io.qjfs.namespace.CallContext;
 import io.qjfs.namespace.ServerAction;
-||||||| 988b1ed
-import io.qjfs.namespace.CallContext;
-=======
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.memory.MemoryAdmission;
 import io.qjfs.server.dispatch.PendingChange;
 import io.qjfs.server.dispatch.PlannedCall;
 import io.qjfs.server.dispatch.RequestHandler;
->>>>>>> unreleased
 import io.qjfs.server.retry.RetryLookup;
 import io.qjfs.server.state.BatchWriter;
 import io.qjfs.server.state.EditBatch;
@@ -98,12 +93,8 @@ final class ChangeQueue {
       CallContext context,
       MemoryAdmission admission,
       InstantSource clock,
-<<<<<<< HEAD
-      Consumer<ServerAction> actionObserver,
-||||||| 988b1ed
-=======
       LongSupplier nanoClock,
->>>>>>> unreleased
+      Consumer<ServerAction> actionObserver,
       Consumer<EditBatch> journalAppender) {
     this.actionObserver = actionObserver;
     this.epoch = epoch;

@@ -1,34 +1,15 @@
 package io.qjfs.server.pipeline;
 
-<<<<<<< HEAD
-import io.qjfs.blocks.BlockIds;
 import io.qjfs.blocks.GenerationStamps;
-||||||| 988b1ed
-import io.qjfs.blocks.BlockIds;
-=======
 import io.qjfs.blocks.format.BlockIds;
->>>>>>> unreleased
 import io.qjfs.common.Epochs;
-<<<<<<< HEAD
 import io.qjfs.namespace.CallContext;
-import io.qjfs.namespace.Change;
-import io.qjfs.namespace.ChangeDescription;
-import io.qjfs.namespace.token.TokenRevocation;
-import io.qjfs.store.EditBuilder;
-import io.qjfs.store.NamespaceView;
-||||||| 988b1ed
-import io.qjfs.namespace.CallContext;
-import io.qjfs.namespace.Change;
-import io.qjfs.namespace.ChangeDescription;
-import io.qjfs.store.EditBuilder;
-import io.qjfs.store.NamespaceView;
-=======
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.call.Change;
 import io.qjfs.namespace.request.ChangeDescription;
+import io.qjfs.namespace.token.TokenRevocation;
 import io.qjfs.store.edit.EditBuilder;
 import io.qjfs.store.inode.NamespaceView;
->>>>>>> unreleased
 
 /**
  * Raises the counters to the values at which an incarnation starts. Storage nodes and writers may
@@ -44,13 +25,7 @@ record IdFloors(long incarnation) implements Change {
   }
 
   static long findIncarnation(long blockId, long generationStamp) {
-<<<<<<< HEAD
-    return Math.max(BlockIds.getLap(blockId), GenerationStamps.findIncarnation(generationStamp));
-||||||| 988b1ed
-    return Math.max(BlockIds.getLap(blockId), Epochs.getIncarnation(generationStamp));
-=======
-    return Math.max(BlockIds.getWrapCount(blockId), Epochs.getIncarnation(generationStamp));
->>>>>>> unreleased
+    return Math.max(BlockIds.getWrapCount(blockId), GenerationStamps.findIncarnation(generationStamp));
   }
 
   boolean areReachedIn(NamespaceView view) {

@@ -6,13 +6,8 @@ import io.qjfs.journal.JournalListener;
 import io.qjfs.journal.protocol.Batch;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Rollback;
-<<<<<<< HEAD
-import io.qjfs.namespace.Change;
-||||||| 988b1ed
-import io.qjfs.namespace.Change;
-=======
->>>>>>> unreleased
 import io.qjfs.namespace.ClientMethods;
+import io.qjfs.namespace.ServerAction;
 import io.qjfs.namespace.call.Change;
 import io.qjfs.protocol.RpcHandler;
 import io.qjfs.server.dispatch.ActivityFlags;
@@ -69,6 +64,7 @@ public final class RequestPipeline implements JournalListener {
    *
    * @param clock supplies the timestamps in edits; no timeout depends on it
    * @param roleListener runs on the sequencer, before {@link #getRole} or any call sees the role
+   * @param actionListener runs on the sequencer once a background change has committed
    */
   public RequestPipeline(
       ReplicatedState state,
@@ -76,6 +72,7 @@ public final class RequestPipeline implements JournalListener {
       TaskScheduler sequencerThread,
       InstantSource clock,
       Consumer<ServerRole> roleListener,
+      Consumer<ServerAction> actionListener,
       RebuildListener listener) {
     this.state = state;
     this.methods = methods;
@@ -84,7 +81,7 @@ public final class RequestPipeline implements JournalListener {
     journal = new JournalLink(() -> state.getCommittedVersion().txid(), sequencerThread);
     sequencer =
         new Sequencer(
-            state, methods, clock, sequencerThread, journal, handlers, roleListener, listener);
+            state, methods, clock, sequencerThread, journal, handlers, roleListener, actionListener, listener);
   }
 
   /** Returns the handler for the calls of one event loop. */

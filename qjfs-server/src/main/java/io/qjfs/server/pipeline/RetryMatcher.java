@@ -5,6 +5,8 @@ import static io.qjfs.server.retry.RetryLookup.Absent.NEW_CLIENT;
 import static io.qjfs.server.retry.RetryLookup.Absent.POSSIBLY_EVICTED;
 import static io.qjfs.server.retry.RetryLookup.Absent.POSSIBLY_REUSED;
 
+import io.qjfs.server.dispatch.OutcomeCodec;
+import io.qjfs.server.dispatch.PendingChange;
 import io.qjfs.server.retry.ClientKey;
 import io.qjfs.server.retry.RequestStamp;
 import io.qjfs.server.retry.RetryLookup;
@@ -90,10 +92,10 @@ final class RetryMatcher {
     byte[] outcome = recorded.outcome();
     RequestStamp stamp = RequestStamp.readFrom(outcome);
     long ageMillis = getMinAgeMillis(stamp, serviceMillis);
-    boolean isSameMethod = Outcomes.isResultOf(request.methodName(), outcome);
+    boolean isSameMethod = OutcomeCodec.isResultOf(request.methodName(), outcome);
     boolean isSameRequest =
         stamp == null
-            ? isSameMethod || Outcomes.isError(outcome)
+            ? isSameMethod || OutcomeCodec.isError(outcome)
             : stamp.requestHash() == request.requestHash();
     if (!isSameRequest) {
       // An application can modify an argument between two attempts.
@@ -112,7 +114,7 @@ final class RetryMatcher {
           : recorded;
     }
     // An earlier attempt stays refused, because the client may have reported the refusal.
-    return Outcomes.isTemporaryRefusal(outcome)
+    return OutcomeCodec.isTemporaryRefusal(outcome)
             && stamp != null
             && request.retryCount() > stamp.retryCount()
         ? NEW_CALL

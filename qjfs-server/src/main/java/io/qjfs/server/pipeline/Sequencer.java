@@ -3,6 +3,7 @@ package io.qjfs.server.pipeline;
 import io.qjfs.common.Epochs;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.namespace.ClientMethods;
+import io.qjfs.namespace.ServerAction;
 import io.qjfs.server.dispatch.JournalLink;
 import io.qjfs.server.dispatch.PendingChange;
 import io.qjfs.server.dispatch.RequestHandler;
@@ -34,6 +35,7 @@ final class Sequencer {
   private final JournalLink journal;
   private final List<RequestHandler> handlers;
   private final Consumer<ServerRole> roleListener;
+  private final Consumer<ServerAction> actionListener;
   private final RebuildListener listener;
   private volatile ServerRole role = new ServerRole.Standby();
 
@@ -56,6 +58,7 @@ final class Sequencer {
       JournalLink journal,
       List<RequestHandler> handlers,
       Consumer<ServerRole> roleListener,
+      Consumer<ServerAction> actionListener,
       RebuildListener listener) {
     this.state = state;
     this.methods = methods;
@@ -64,6 +67,7 @@ final class Sequencer {
     this.journal = journal;
     this.handlers = handlers;
     this.roleListener = roleListener;
+    this.actionListener = actionListener;
     this.listener = listener;
   }
 
@@ -124,12 +128,8 @@ final class Sequencer {
             methods.newContext(),
             methods.getAdmission(),
             clock,
-<<<<<<< HEAD
-            listener::onServerAction,
-||||||| 988b1ed
-=======
             executor::getTimeNanos,
->>>>>>> unreleased
+            actionListener,
             batch ->
                 journal.submitCall(
                     client ->

@@ -126,6 +126,27 @@ class OverloadTest {
   }
 
   @Test
+  void readsOfClientsThatLeaveDuringTheOverloadAreSkipped() {
+    List<FakeCall> slowReads = sendCalls(createCalls("alice", "read", 8000, 1000));
+    slowReads.subList(0, 999).forEach(FakeCall::close);
+    runTurns(1);
+    assertThat(slowReads.getLast().reply).isNotNull();
+    assertThat(servedUsers).hasSize(2);
+  }
+
+  @Test
+  void readOfAnotherUserOvertakesABacklogOfSlowReads() {
+    List<FakeCall> slowReads = sendCalls(createCalls("alice", "read", 8000, 1000));
+    FakeCall read = sendCalls(createCalls("bob", "read", 8000, 1)).getFirst();
+    runTurns(1);
+    assertThat(read.reply).isNotNull();
+    assertThat(servedUsers).containsExactly("alice", "bob");
+
+    runTurns(slowReads.size());
+    assertThat(slowReads).allMatch(call -> call.reply != null);
+  }
+
+  @Test
   void resentReadPrecedesLaterCallsOfItsUser() {
     sendCalls(createCalls("alice", "read", 2000, 100));
     List<FakeCall> resent = createCalls("alice", "read", 2000, 1);

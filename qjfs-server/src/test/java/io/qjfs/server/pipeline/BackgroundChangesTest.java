@@ -2,10 +2,10 @@ package io.qjfs.server.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.qjfs.namespace.ChangeDescription;
 import io.qjfs.namespace.ServerAction;
+import io.qjfs.namespace.request.ChangeDescription;
 import io.qjfs.protocol.FakeCall;
-import io.qjfs.store.NamespaceView;
+import io.qjfs.store.inode.NamespaceView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -56,7 +56,7 @@ class BackgroundChangesTest {
 
     var renewal = RenewLeaseRequestProto.newBuilder().setClientName("writer");
     active.sendCall(new FakeCall("renewLease", 3, renewal.build().toByteArray()));
-    active.pipeline.onConfirm(1, active.lastTicket);
+    active.pipeline.onConfirm(1, active.lastSequence);
     active.commitAppendedBatches();
     // The first period ends right after the renewal, and 600 more take one minute.
     runTimers(601);

@@ -7,23 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.qjfs.common.JournalId;
 import io.qjfs.common.memory.HeapShare;
 import io.qjfs.journal.JournalStatus;
-<<<<<<< HEAD
-import io.qjfs.protocol.Authentication;
-import io.qjfs.protocol.AuthenticationMethod;
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.ErrorType;
-||||||| 988b1ed
-import io.qjfs.protocol.AuthenticationMethod;
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.ErrorType;
-=======
 import io.qjfs.namespace.call.ReadMethod;
->>>>>>> unreleased
 import io.qjfs.protocol.FakeCall;
-import io.qjfs.protocol.GroupResolver;
 import io.qjfs.protocol.RpcCall;
+import io.qjfs.protocol.auth.Authentication;
 import io.qjfs.protocol.auth.AuthenticationMethod;
 import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.auth.GroupResolver;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.Protocols;
 import io.qjfs.server.failover.Readiness;
@@ -115,7 +105,24 @@ class ForwardingTest {
   }
 
   @Test
-<<<<<<< HEAD
+  void refreshNodesSucceedsOnAStandbyOnlyIfTheActiveExecutesIt() {
+    for (PipelineFixture server : List.of(active, standby)) {
+      server.methods.register(Protocols.CLIENT, "refreshNodes", (ReadMethod) (_, _, _, _) -> {});
+    }
+    FakeCall call = sendThroughStandby(new FakeCall("refreshNodes", 1, new byte[0]));
+    assertThat(call.isAnswered()).isFalse();
+    active.pipeline.onConfirm(1, active.lastSequence);
+    active.runTasks();
+    standby.runTasks();
+    assertThat(call.reply).isNotNull();
+
+    reportHolder(standby, null, 1, new Readiness.Ready());
+    FakeCall withoutActive = standby.sendCall(new FakeCall("refreshNodes", 2, new byte[0]));
+    advanceStandby(10_000);
+    assertRejected(withoutActive);
+  }
+
+  @Test
   void activeAppliesItsOwnRulesToForwardedCalls() {
     var groups = new GroupResolver(Map.of("root", Set.of(), "alice", Set.of("staff")));
     active.authorizer = Authentication.createSimple(groups)::authorizeForwardedCaller;
@@ -159,26 +166,10 @@ class ForwardingTest {
       sendThroughStandby(attempt);
     }
     active.commitAppendedBatches();
-    active.pipeline.onConfirm(1, active.lastTicket);
-    active.runTasks();
-    standby.runTasks();
-    return attempt;
-||||||| 988b1ed
-=======
-  void refreshNodesSucceedsOnAStandbyOnlyIfTheActiveExecutesIt() {
-    for (PipelineFixture server : List.of(active, standby)) {
-      server.methods.register(Protocols.CLIENT, "refreshNodes", (ReadMethod) (_, _, _, _) -> {});
-    }
-    FakeCall call = sendThroughStandby(new FakeCall("refreshNodes", 1, new byte[0]));
-    assertThat(call.isAnswered()).isFalse();
     active.pipeline.onConfirm(1, active.lastSequence);
     active.runTasks();
     standby.runTasks();
-    assertThat(call.reply).isNotNull();
-
-    reportHolder(standby, null, 1, new Readiness.Ready());
-    assertRejected(standby.sendCall(new FakeCall("refreshNodes", 2, new byte[0])));
->>>>>>> unreleased
+    return attempt;
   }
 
   @Test
@@ -229,16 +220,6 @@ class ForwardingTest {
     assertRejected(standby.sendCall(createRead(51)));
     standby.timeNanos += SECONDS.toNanos(1) / 10;
     assertThat(standby.sendCall(createRead(51)).isAnswered()).isFalse();
-  }
-
-  @Test
-  void activeDropsAForwardedCallWhoseClientHasLeft() {
-    startForwarding().close();
-    standby.timeNanos += SECONDS.toNanos(1);
-    sendThroughStandby(createRead(++lastCallId));
-    active.pipeline.onConfirm(1, active.lastSequence);
-    active.runTasks();
-    assertThat(active.observedCalls).extracting(RpcCall::getCallId).containsExactly(lastCallId);
   }
 
   @Test
@@ -459,7 +440,7 @@ class ForwardingTest {
     assertThat(second.isOpen()).isTrue();
 
     FakeCall direct = active.sendCall(createReadAttempt(2));
-    active.pipeline.onConfirm(1, active.lastTicket);
+    active.pipeline.onConfirm(1, active.lastSequence);
     active.runTasks();
     standby.runTasks();
     assertDisconnected(second);

@@ -4,16 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.blocks.format.BlockIds;
 import io.qjfs.common.Epochs;
-<<<<<<< HEAD
-import io.qjfs.store.EditBuilder;
 import io.qjfs.store.NamespaceStore;
-import io.qjfs.store.NamespaceView;
-import java.nio.ByteBuffer;
-||||||| 988b1ed
-import io.qjfs.store.NamespaceView;
-=======
+import io.qjfs.store.edit.EditBuilder;
 import io.qjfs.store.inode.NamespaceView;
->>>>>>> unreleased
+import java.nio.ByteBuffer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 

@@ -3,8 +3,8 @@ package io.qjfs.server.pipeline;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.FakeCall;
+import io.qjfs.protocol.auth.Caller;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFileInfoRequestProto;
@@ -61,7 +61,7 @@ class OverloadTest {
   private void confirmReads() {
     active.handler.handleReadComplete();
     active.runTasks();
-    active.pipeline.onConfirm(1, active.lastTicket);
+    active.pipeline.onConfirm(1, active.lastSequence);
     active.runTasks();
   }
 }

@@ -6,30 +6,16 @@ import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.protocol.Batch;
 import io.qjfs.journal.protocol.Rollback;
 import io.qjfs.namespace.ClientMethods;
-<<<<<<< HEAD
-import io.qjfs.namespace.MemoryAdmission;
-import io.qjfs.namespace.MemoryLimits;
-import io.qjfs.namespace.NamespaceOptions;
 import io.qjfs.namespace.ServerAction;
-||||||| 988b1ed
-import io.qjfs.namespace.MemoryAdmission;
-import io.qjfs.namespace.MemoryLimits;
-import io.qjfs.namespace.NamespaceOptions;
-=======
 import io.qjfs.namespace.memory.MemoryAdmission;
 import io.qjfs.namespace.memory.MemoryLimits;
 import io.qjfs.namespace.request.NamespaceOptions;
->>>>>>> unreleased
 import io.qjfs.protocol.FakeCall;
 import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.RpcHandler;
-<<<<<<< HEAD
-import io.qjfs.server.forwarding.CallerAuthorizer;
-||||||| 988b1ed
-=======
 import io.qjfs.server.dispatch.ServerRole;
 import io.qjfs.server.dispatch.TaskScheduler;
->>>>>>> unreleased
+import io.qjfs.server.forwarding.CallerAuthorizer;
 import io.qjfs.server.forwarding.ForwardingChannel;
 import io.qjfs.server.forwarding.ForwardingService;
 import io.qjfs.server.retry.RetryLimits;
@@ -50,8 +36,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 
 /** One request pipeline on the test's thread. The test acts as the journal. */
-<<<<<<< HEAD
-final class PipelineFixture implements TaskScheduler, PipelineListener, AutoCloseable {
+public final class PipelineFixture implements TaskScheduler, RebuildListener, AutoCloseable {
   /** The defaults, except for a trash interval of one second. */
   private static final NamespaceOptions OPTIONS =
       new NamespaceOptions(
@@ -66,39 +51,18 @@ final class PipelineFixture implements TaskScheduler, PipelineListener, AutoClos
           Duration.ofSeconds(1),
           true);
 
-||||||| 988b1ed
-final class PipelineFixture implements TaskScheduler, PipelineListener, AutoCloseable {
-=======
-public final class PipelineFixture implements TaskScheduler, RebuildListener, AutoCloseable {
->>>>>>> unreleased
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final List<Runnable> pausedSequencerTasks = new ArrayList<>();
   private boolean isSequencerPaused;
   private final List<Runnable> timers = new ArrayList<>();
-<<<<<<< HEAD
   final BlockManager blocks =
-      new BlockManager(BlockOptions.newBuilder("test").build(), () -> 0, this, Random::new);
-||||||| 988b1ed
-  private final BlockManager blocks =
-      new BlockManager(BlockOptions.newBuilder("test").build(), () -> 0, this, Random::new);
-=======
-  private final BlockManager blocks =
       new BlockManager(BlockOptions.newBuilder().build(), () -> 0, this, Random::new);
->>>>>>> unreleased
   final ReplicatedState state =
       new ReplicatedState(
           NamespaceStore.createEmpty(
               1 << 26, blocks.getBlockListener(), new InodeAttributes("root", "root", 0755, 0, 0)),
-<<<<<<< HEAD
           new RetryTable(new RetryLimits(4, 100, 1000, 2)));
-  final ClientMethods methods =
-||||||| 988b1ed
-          new RetryTable(new RetryLimits(4, 100, 1000)));
-  final ClientMethods methods =
-=======
-          new RetryTable(new RetryLimits(4, 100, 1000)));
   public final ClientMethods methods =
->>>>>>> unreleased
       new ClientMethods(
           OPTIONS,
           blocks,
@@ -108,6 +72,7 @@ public final class PipelineFixture implements TaskScheduler, RebuildListener, Au
               blocks::getIndexBytes,
               state.getRetryTable()::getClientRecordBytes),
           () -> null);
+  final List<ServerAction> observedActions = new ArrayList<>();
   public final RequestPipeline pipeline =
       new RequestPipeline(
           state,
@@ -115,56 +80,26 @@ public final class PipelineFixture implements TaskScheduler, RebuildListener, Au
           new SequencerThread(),
           InstantSource.system(),
           newRole -> this.role = newRole,
+          observedActions::add,
           this);
   ForwardingChannel.Connector connector = ForwardingChannel.Connector.DISCONNECTED;
   CallerAuthorizer authorizer = CompletableFuture::completedFuture;
   final ForwardingService forwarding =
       new ForwardingService(
-<<<<<<< HEAD
           "local",
           (serverId, listener) -> connector.openChannel(serverId, listener),
           caller -> authorizer.authorizeCaller(caller));
-  final List<ServerAction> observedActions = new ArrayList<>();
-  final List<RpcCall> observedCalls = new ArrayList<>();
-  final RpcHandler handler =
-||||||| 988b1ed
-          "local", (serverId, listener) -> connector.openChannel(serverId, listener));
-  final List<RpcCall> observedCalls = new ArrayList<>();
-  final RpcHandler handler =
-=======
-          "local", (serverId, listener) -> connector.openChannel(serverId, listener));
   public final List<RpcCall> observedCalls = new ArrayList<>();
   public final RpcHandler handler =
->>>>>>> unreleased
       forwarding.createHandler(
           this,
           forwarder ->
-<<<<<<< HEAD
-              pipeline.createHandler(this, (call, _, _, _) -> observeCall(call), forwarder));
-  final List<EditBatch> appendedBatches = new ArrayList<>();
-  long lastTicket;
-||||||| 988b1ed
-              pipeline.createHandler(this, (call, _, _, _) -> observedCalls.add(call), forwarder));
-  final List<EditBatch> appendedBatches = new ArrayList<>();
-  long lastTicket;
-=======
               pipeline.createHandler(this, (call, _, _, _) -> observedCalls.add(call), forwarder));
   public final List<EditBatch> appendedBatches = new ArrayList<>();
   public long lastSequence;
->>>>>>> unreleased
   long usedIncarnation;
   long endedEpoch;
-<<<<<<< HEAD
-  long timeNanos;
-
-  /** The time by which each executed call advances the clock. */
-  long callDurationNanos;
-
-||||||| 988b1ed
-  long timeNanos;
-=======
   public long timeNanos;
->>>>>>> unreleased
   boolean isEligible;
   int mismatchCount;
   int handoverCount;
@@ -201,11 +136,6 @@ public final class PipelineFixture implements TaskScheduler, RebuildListener, Au
             });
     pipeline.start((JournalClient) journal, this);
     runTasks();
-  }
-
-  private void observeCall(RpcCall call) {
-    observedCalls.add(call);
-    timeNanos += callDurationNanos;
   }
 
   /** Delivers an epoch-start record and the promotion. */
@@ -280,11 +210,6 @@ public final class PipelineFixture implements TaskScheduler, RebuildListener, Au
   @Override
   public void onDigestMismatch(StateVersion localVersion) {
     mismatchCount++;
-  }
-
-  @Override
-  public void onServerAction(ServerAction action) {
-    observedActions.add(action);
   }
 
   @Override

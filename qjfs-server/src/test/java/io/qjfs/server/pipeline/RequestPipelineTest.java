@@ -4,26 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.qjfs.journal.protocol.Batch;
-<<<<<<< HEAD
 import io.qjfs.namespace.CallContext;
-import io.qjfs.namespace.Change;
-import io.qjfs.namespace.ChangeDescription;
-import io.qjfs.namespace.ChangeMethod;
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.ErrorType;
-||||||| 988b1ed
-import io.qjfs.namespace.CallContext;
-import io.qjfs.namespace.Change;
-import io.qjfs.namespace.ChangeDescription;
-import io.qjfs.namespace.ChangeMethod;
-import io.qjfs.protocol.ErrorType;
-=======
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.call.Change;
 import io.qjfs.namespace.call.ChangeMethod;
 import io.qjfs.namespace.request.ChangeDescription;
->>>>>>> unreleased
 import io.qjfs.protocol.FakeCall;
+import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.Protocols;
 import io.qjfs.server.dispatch.ServerRole;
@@ -84,16 +71,8 @@ class RequestPipelineTest {
   @Test
   void readWaitsForARoundSentAfterItArrived() {
     FakeCall firstRead = active.sendCall(createGetFileInfo("/"));
-<<<<<<< HEAD
-    long firstTicket = active.lastTicket;
-    FakeCall secondRead = active.sendCall(setRetryCount(createGetFileInfo("/"), 0));
-||||||| 988b1ed
-    long firstTicket = active.lastTicket;
-    FakeCall secondRead = active.sendCall(createGetFileInfo("/"));
-=======
     long firstSequence = active.lastSequence;
-    FakeCall secondRead = active.sendCall(createGetFileInfo("/"));
->>>>>>> unreleased
+    FakeCall secondRead = active.sendCall(setRetryCount(createGetFileInfo("/"), 0));
     assertThat(firstRead.isAnswered()).isFalse();
     active.pipeline.onConfirm(1, firstSequence);
     active.pipeline.onStepDown(1, 1, 1);
@@ -312,7 +291,6 @@ class RequestPipelineTest {
   }
 
   @Test
-<<<<<<< HEAD
   void everySliceOfALongCallCountsAsClientContact() {
     createLargeTree();
     FakeCall delete = sendDeleteOfBob("/tree/large", 0);
@@ -366,20 +344,6 @@ class RequestPipelineTest {
       standby.handler.handlePing(call);
       assertThat(call.isAnswered()).isFalse();
     }
-||||||| 988b1ed
-=======
-  void standbyHoldsCallsOfTheGoClientAndOffersOnlyItsReadsToThePauseMonitor() {
-    List<FakeCall> calls = List.of(createGetFileInfo("/"), createMkdirs(1, "/a"));
-    for (FakeCall call : calls) {
-      call.clientIdHigh = 0x6162636465666768L;
-      call.clientIdLow = 0x4142434430313233L;
-      assertThat(standby.sendCall(call).isAnswered()).isFalse();
-    }
-    assertThat(calls).map(call -> call.permitsRedirection).containsExactly(true, false);
-    standby.becomeActive(1);
-    standby.commitAppendedBatches();
-    assertThat(calls.getLast().reply).isNotNull();
->>>>>>> unreleased
   }
 
   @Test

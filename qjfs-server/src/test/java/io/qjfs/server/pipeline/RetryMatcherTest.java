@@ -5,18 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.common.ExpectedFailure;
 import io.qjfs.namespace.CallContext;
-import io.qjfs.namespace.Change;
-import io.qjfs.namespace.ChangeDescription;
-import io.qjfs.namespace.ChangeMethod;
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.ErrorType;
+import io.qjfs.namespace.call.Change;
+import io.qjfs.namespace.call.ChangeMethod;
+import io.qjfs.namespace.request.ChangeDescription;
 import io.qjfs.protocol.FakeCall;
-import io.qjfs.protocol.Protocols;
-import io.qjfs.protocol.RemoteError;
+import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.wire.ErrorType;
+import io.qjfs.protocol.wire.Protocols;
+import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.server.dispatch.OutcomeCodec;
+import io.qjfs.server.dispatch.ServerRole;
 import io.qjfs.server.retry.ClientKey;
 import io.qjfs.server.retry.RequestStamp;
 import io.qjfs.server.state.BatchWriter;
-import io.qjfs.store.EditBuilder;
+import io.qjfs.store.edit.EditBuilder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -172,7 +174,7 @@ class RetryMatcherTest {
     writer.addCallEdit(
         ClientKey.of(call.getClientIdHigh(), call.getClientIdLow(), call.caller.user()),
         1,
-        Outcomes.encodeResult(METHOD, result),
+        OutcomeCodec.encodeResult(METHOD, result),
         ByteBuffer.allocate(0));
     first.appendedBatches.add(writer.sealBatch());
     failOver();
@@ -263,7 +265,7 @@ class RetryMatcherTest {
     if (active.appendedBatches.size() > batchCount) {
       active.commitAppendedBatches();
     } else {
-      active.pipeline.onConfirm(((ServerRole.Active) active.role).epoch(), active.lastTicket);
+      active.pipeline.onConfirm(((ServerRole.Active) active.role).epoch(), active.lastSequence);
       active.runTasks();
     }
     assertThat(call.isAnswered()).isTrue();

@@ -1,4 +1,4 @@
-package io.qjfs.server.monitor;
+package io.qjfs.server.audit;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 

@@ -1,6 +1,6 @@
-package io.qjfs.server.pipeline;
+package io.qjfs.server.dispatch;
 
-import io.qjfs.namespace.Change;
+import io.qjfs.namespace.call.Change;
 import org.jspecify.annotations.Nullable;
 
 /**
