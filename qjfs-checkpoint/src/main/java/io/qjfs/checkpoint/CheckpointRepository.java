@@ -21,11 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-<<<<<<< HEAD
 import java.util.concurrent.ConcurrentHashMap;
-||||||| 988b1ed
-=======
->>>>>>> unreleased
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -273,7 +269,6 @@ public final class CheckpointRepository {
    * Renames the checkpoints that the log of {@code epoch} has rolled back. They may be the only
    * copy of the lost changes.
    */
-<<<<<<< HEAD
   public void archiveRolledBack(long epoch, long txid) throws IOException {
     archiveCheckpoints(
         epoch, checkpoint -> precedesIncarnation(checkpoint, epoch) && checkpoint.txid() >= txid);
@@ -282,10 +277,6 @@ public final class CheckpointRepository {
   /**
    * Renames the checkpoints that match {@code isRolledBack}, with {@code epoch} in the new name.
    */
-||||||| 988b1ed
-  public synchronized void archiveRolledBack(long epoch, long txid) throws IOException {
-=======
->>>>>>> unreleased
   public synchronized void archiveCheckpoints(long epoch, Predicate<CheckpointInfo> isRolledBack)
       throws IOException {
     for (CheckpointInfo checkpoint : listCheckpoints()) {
@@ -295,7 +286,6 @@ public final class CheckpointRepository {
     }
   }
 
-<<<<<<< HEAD
   /** Renames every checkpoint durably, with {@code epoch} in the new name. */
   public void archiveAllCheckpoints(long epoch) throws IOException {
     archiveCheckpoints(epoch, _ -> true);
@@ -303,11 +293,6 @@ public final class CheckpointRepository {
   }
 
   private static boolean precedesIncarnation(CheckpointInfo checkpoint, long epoch) {
-||||||| 988b1ed
-  private static boolean precedesIncarnation(CheckpointInfo checkpoint, long epoch) {
-=======
-  static boolean precedesIncarnation(CheckpointInfo checkpoint, long epoch) {
->>>>>>> unreleased
     return Epochs.getIncarnation(checkpoint.epoch()) < Epochs.getIncarnation(epoch);
   }
 

@@ -138,7 +138,6 @@ public final class CheckpointTransfer {
 
   /** Returns the peer's checkpoints, newest first. */
   public List<CheckpointInfo> listCheckpoints(InetSocketAddress peer) throws IOException {
-<<<<<<< HEAD
     return getListing(peer).checkpoints();
   }
 
@@ -150,17 +149,6 @@ public final class CheckpointTransfer {
   public static CheckpointListing getListing(AdminClient client, InetSocketAddress peer)
       throws IOException {
     return client.call(peer, LIST_PATH, CheckpointListing.class, LIST_TIMEOUT);
-||||||| 988b1ed
-    return client.call(peer, LIST_PATH, ListReply.class, LIST_TIMEOUT).checkpoints();
-=======
-    return listCheckpoints(client, peer);
-  }
-
-  /** The same for a caller without a repository. */
-  public static List<CheckpointInfo> listCheckpoints(AdminClient client, InetSocketAddress peer)
-      throws IOException {
-    return client.call(peer, LIST_PATH, ListReply.class, LIST_TIMEOUT).checkpoints();
->>>>>>> unreleased
   }
 
   /**
@@ -264,48 +252,12 @@ public final class CheckpointTransfer {
       throws IOException {
     checkJournalId(request.resolveJournalId());
     // Such a file must neither conflict with the requested one nor count as a newer one.
-    repository.archiveCheckpoints(
-        request.epoch(),
-        local ->
-            CheckpointRepository.precedesIncarnation(local, request.epoch())
-                && local.txid() >= request.txid());
+    repository.archiveRolledBack(request.epoch(), request.txid());
     CheckpointInfo info;
     try {
       info = repository.verifyCheckpoint(request.txid());
-<<<<<<< HEAD
     } catch (NoSuchFileException | DamagedCheckpointException | UnreadableCheckpointException e) {
       info = obtainCheckpoint(request);
-||||||| 988b1ed
-    } catch (NoSuchFileException | DamagedCheckpointException e) {
-      InetSocketAddress source =
-          InetSocketAddress.createUnresolved(request.sourceHost(), request.sourcePort());
-      try {
-        info = downloadCheckpoint(source, request.txid(), ProgressListener.NONE);
-      } catch (IOException downloadFailure) {
-        // Checkpoints that are replaced faster than they are confirmed must not block the purge.
-        CheckpointInfo newer =
-            repository
-                .findLatest()
-                .filter(latest -> latest.txid() > request.txid())
-                .orElseThrow(() -> downloadFailure);
-        return repository.verifyCheckpoint(newer.txid());
-      }
-=======
-    } catch (NoSuchFileException | DamagedCheckpointException e) {
-      InetSocketAddress source =
-          InetSocketAddress.createUnresolved(request.sourceHost(), request.sourcePort());
-      try {
-        info = downloadCheckpoint(source, request.txid(), ProgressListener.NONE);
-      } catch (IOException downloadFailure) {
-        // Checkpoints that are replaced faster than they are confirmed must not block the purge.
-        CheckpointInfo newer =
-            repository
-                .findLatest()
-                .filter(latest -> continuesCheckpoint(latest, request))
-                .orElseThrow(() -> downloadFailure);
-        return repository.verifyCheckpoint(newer.txid());
-      }
->>>>>>> unreleased
     }
     if (info.txid() == request.txid() && info.digest() != request.digest()) {
       throw new AdminException(
@@ -319,7 +271,6 @@ public final class CheckpointTransfer {
     return info;
   }
 
-<<<<<<< HEAD
   /** Checkpoints that are replaced faster than they are confirmed must not block the purge. */
   private CheckpointInfo obtainCheckpoint(FetchRequest request) throws IOException {
     Optional<CheckpointInfo> newer = repository.findLatest().filter(request::isCoveredBy);
@@ -339,13 +290,6 @@ public final class CheckpointTransfer {
     } catch (IOException downloadFailure) {
       return repository.verifyCheckpoint(newer.orElseThrow(() -> downloadFailure).txid());
     }
-||||||| 988b1ed
-=======
-  /** A checkpoint of a higher incarnation may be one that a forced claim has abandoned. */
-  private static boolean continuesCheckpoint(CheckpointInfo local, FetchRequest request) {
-    return local.txid() > request.txid()
-        && Epochs.getIncarnation(local.epoch()) == Epochs.getIncarnation(request.epoch());
->>>>>>> unreleased
   }
 
   /** A checkpoint of another journal would displace this server's own. */

@@ -36,29 +36,6 @@ public final class TableBuilder {
   /** A run that is only a part of its directory. It has at least one leaf. */
   public record PartialRun(int directory, List<Subtree> leaves) {}
 
-<<<<<<< HEAD:qjfs-store/src/main/java/io/qjfs/store/TableBuilder.java
-  /** All that is retained of a chunk until the load ends. */
-  record Result(
-      Counters counters,
-      List<PartialRun> partialRuns,
-      List<OpenFile> openFiles,
-      int directoryCount,
-      int directoryLimit) {}
-
-  final Counters counters = new Counters();
-  final MemoryAccounts accounts;
-  final List<PartialRun> partialRuns = new ArrayList<>();
-  final List<OpenFile> openFiles = new ArrayList<>();
-  int directoryCount;
-  int directoryLimit;
-||||||| 988b1ed:qjfs-store/src/main/java/io/qjfs/store/TableBuilder.java
-  final Counters counters = new Counters();
-  final MemoryAccounts accounts;
-  final List<PartialRun> partialRuns = new ArrayList<>();
-  final List<OpenFile> openFiles = new ArrayList<>();
-  int directoryCount;
-  int directoryLimit;
-=======
   /** What the load retains of each chunk until its end. */
   public record Result(
       Counters counters,
@@ -73,7 +50,6 @@ public final class TableBuilder {
   private final List<OpenFile> openFiles = new ArrayList<>();
   private int directoryCount;
   private int directoryLimit;
->>>>>>> unreleased:qjfs-store/src/main/java/io/qjfs/store/chunk/TableBuilder.java
 
   private final NodeHeap heap;
   private final NodeAllocator allocator;
@@ -177,12 +153,7 @@ public final class TableBuilder {
     reportBlocks(file);
   }
 
-<<<<<<< HEAD:qjfs-store/src/main/java/io/qjfs/store/TableBuilder.java
-  Result getResult() {
-||||||| 988b1ed:qjfs-store/src/main/java/io/qjfs/store/TableBuilder.java
-=======
   public Result getResult() {
->>>>>>> unreleased:qjfs-store/src/main/java/io/qjfs/store/chunk/TableBuilder.java
     return new Result(counters, partialRuns, openFiles, directoryCount, directoryLimit);
   }
 

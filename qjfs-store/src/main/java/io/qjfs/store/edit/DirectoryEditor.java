@@ -62,14 +62,8 @@ final class DirectoryEditor {
     table.pretouchAfter(directory);
     table.beginUpdate(directory);
     table.setParent(directory, inode.parent);
-<<<<<<< HEAD:qjfs-store/src/main/java/io/qjfs/store/DirectoryEditor.java
     latest.tables.heights.setHeight(directory, 0);
-    finishUpdate(inode);
-||||||| 988b1ed:qjfs-store/src/main/java/io/qjfs/store/DirectoryEditor.java
-    finishUpdate(inode);
-=======
     storeFields(inode, 0);
->>>>>>> unreleased:qjfs-store/src/main/java/io/qjfs/store/edit/DirectoryEditor.java
     summaries.addDelta(directory, DirectoryRow.ONE_DIRECTORY, 0, 0, 0);
     refreshIndexes(directory);
   }

@@ -1,13 +1,16 @@
 package io.qjfs.store.edit;
 
+import io.qjfs.common.FeatureLevel;
 import io.qjfs.store.encoding.ByteWriter;
 import io.qjfs.store.encoding.Bytes;
 import io.qjfs.store.encoding.Name;
 import io.qjfs.store.inode.BlockConstruction;
+import io.qjfs.store.inode.FeatureLevelRecord;
 import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.InodeAttributes;
 import io.qjfs.store.inode.NamespaceView;
 import io.qjfs.store.inode.Opcode;
+import io.qjfs.store.inode.RecordType;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -197,16 +200,22 @@ public final class EditBuilder {
     endPrimitive(Opcode.FREE_DETACHED);
   }
 
-  /** Adds or replaces a record. {@code recordType} is 0 to 255, and a key at most 254 bytes. */
-  public void putRecord(int recordType, byte[] key, byte[] value) {
+  /** Adds or replaces a record. A key has at most 254 bytes. */
+  public void putRecord(RecordType recordType, byte[] key, byte[] value) {
     writeRecordKey(recordType, key);
     operands.writeByteString(value);
     endPrimitive(Opcode.PUT_RECORD);
     cost.putRecord(recordType, key, value);
   }
 
+  /** Permits the formats of {@code level} in all later edits and checkpoints. */
+  public void setFeatureLevel(FeatureLevel level) {
+    putRecord(
+        RecordType.SETTING, FeatureLevelRecord.getKey(), FeatureLevelRecord.encodeValue(level));
+  }
+
   /** Removes a record if it exists. */
-  public void removeRecord(int recordType, byte[] key) {
+  public void removeRecord(RecordType recordType, byte[] key) {
     writeRecordKey(recordType, key);
     endPrimitive(Opcode.REMOVE_RECORD);
   }
@@ -264,10 +273,10 @@ public final class EditBuilder {
     operands.writeBytes(name, 0, nameLength);
   }
 
-  private void writeRecordKey(int recordType, byte[] key) {
+  private void writeRecordKey(RecordType recordType, byte[] key) {
     Name.checkLength(key.length + 1);
     operands.writeByte(key.length + 1);
-    operands.writeByte(recordType);
+    operands.writeByte(recordType.getCode());
     operands.writeBytes(key, 0, key.length);
   }
 

@@ -6,6 +6,7 @@ import io.qjfs.store.inode.InodeAttributes;
 import io.qjfs.store.inode.MemoryCharges;
 import io.qjfs.store.inode.NamespaceView;
 import io.qjfs.store.inode.OpenFile;
+import io.qjfs.store.inode.RecordType;
 import io.qjfs.store.version.LatestVersion;
 import org.jspecify.annotations.Nullable;
 
@@ -147,7 +148,7 @@ public final class EditCost {
     changeReplication(sourceBlockCount, sourceIndexBytes, target.attributes);
   }
 
-  void putRecord(int recordType, byte[] key, byte[] value) {
+  void putRecord(RecordType recordType, byte[] key, byte[] value) {
     byte[] oldValue = latest == null ? null : latest.getRecord(recordType, key);
     int addedBytes =
         oldValue == null

@@ -93,7 +93,7 @@ public final class SingleWriterLongMap<V> {
    * Must precede the insertion of many keys in the order of {@link #forEachKey}. In a smaller table
    * they would form one probe sequence.
    */
-  void reserveCapacity(int addedCount) {
+  public void reserveCapacity(int addedCount) {
     rebuildTable(4 * (valueCount + addedCount));
   }
 

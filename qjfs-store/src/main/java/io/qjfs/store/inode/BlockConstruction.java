@@ -9,20 +9,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param state why the block is not complete
  * @param recoveryId generation stamp that a recovery will assign, or 0
-<<<<<<< HEAD:qjfs-store/src/main/java/io/qjfs/store/BlockConstruction.java
  * @param excessBytes bytes beyond the recorded length that a truncation will remove, or that the
  *     writer has stated and the replicas may lack, or 0
-||||||| 988b1ed:qjfs-store/src/main/java/io/qjfs/store/BlockConstruction.java
- * @param excessBytes bytes beyond the recorded length that a truncation will remove, or 0
-=======
- * @param excessBytes bytes beyond the recorded length that a truncation will remove, or 0
- * @param isUnwritten whether an append has reopened the block, and neither a pipeline nor a length
- *     has been journaled since
->>>>>>> unreleased:qjfs-store/src/main/java/io/qjfs/store/inode/BlockConstruction.java
  * @param targetKeys keys of the storage nodes expected to hold replicas; never modified
  */
-public record BlockConstruction(
-    State state, long recoveryId, long excessBytes, boolean isUnwritten, long[] targetKeys) {
+public record BlockConstruction(State state, long recoveryId, long excessBytes, long[] targetKeys) {
   private static final State[] STATES = State.values();
 
   /** The ordinals are part of the edit and checkpoint formats. */
@@ -31,10 +22,6 @@ public record BlockConstruction(
     UNDER_RECOVERY,
     /** Under a recovery that truncates the replicas to the block's recorded length. */
     UNDER_TRUNCATION
-  }
-
-  public BlockConstruction(State state, long recoveryId, long excessBytes, long[] targetKeys) {
-    this(state, recoveryId, excessBytes, false, targetKeys);
   }
 
   public BlockConstruction(State state, long recoveryId, long[] targetKeys) {
@@ -46,34 +33,22 @@ public record BlockConstruction(
     return new BlockConstruction(State.UNDER_CONSTRUCTION, 0, targetKeys);
   }
 
-<<<<<<< HEAD:qjfs-store/src/main/java/io/qjfs/store/BlockConstruction.java
   /** Returns the number of bytes that a truncation will remove, or 0. */
   public long getTruncatedBytes() {
     return state == State.UNDER_TRUNCATION ? excessBytes : 0;
   }
 
-  static void writeOptional(@Nullable BlockConstruction construction, ByteWriter output) {
-||||||| 988b1ed:qjfs-store/src/main/java/io/qjfs/store/BlockConstruction.java
-  static void writeOptional(@Nullable BlockConstruction construction, ByteWriter output) {
-=======
-  public BlockConstruction withUnwritten(boolean isNowUnwritten) {
-    return new BlockConstruction(state, recoveryId, excessBytes, isNowUnwritten, targetKeys);
-  }
-
-  /** Returns 1 to 6. The formats use 0 for a complete block. */
+  /** Returns 1 to 3. The formats use 0 for a complete block. */
   int getStateCode() {
-    return state.ordinal() + 1 + (isUnwritten ? STATES.length : 0);
+    return state.ordinal() + 1;
   }
 
   static BlockConstruction fromStateCode(
       int stateCode, long recoveryId, long excessBytes, long[] targetKeys) {
-    State state = STATES[(stateCode - 1) % STATES.length];
-    return new BlockConstruction(
-        state, recoveryId, excessBytes, stateCode > STATES.length, targetKeys);
+    return new BlockConstruction(STATES[stateCode - 1], recoveryId, excessBytes, targetKeys);
   }
 
   public static void writeOptional(@Nullable BlockConstruction construction, ByteWriter output) {
->>>>>>> unreleased:qjfs-store/src/main/java/io/qjfs/store/inode/BlockConstruction.java
     if (construction == null) {
       output.writeByte(0);
       return;
@@ -88,7 +63,7 @@ public record BlockConstruction(
   }
 
   static @Nullable BlockConstruction readOptional(ByteReader input) {
-    int stateCode = input.readBoundedInt("blockState", 2 * STATES.length);
+    int stateCode = input.readBoundedInt("blockState", STATES.length);
     if (stateCode == 0) {
       return null;
     }

@@ -58,9 +58,6 @@ public final class Digests {
       if (construction.excessBytes() != 0) {
         hash = mixLong(hash, construction.excessBytes());
       }
-      if (construction.isUnwritten()) {
-        hash = mixLong(hash, -1);
-      }
       for (long targetKey : construction.targetKeys()) {
         hash = mixLong(hash, targetKey);
       }

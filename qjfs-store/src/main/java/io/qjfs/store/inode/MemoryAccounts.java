@@ -101,7 +101,7 @@ public final class MemoryAccounts {
     return getUndoPosition();
   }
 
-  long getUndoPosition() {
+  public long getUndoPosition() {
     return undoLog.getTailPosition();
   }
 

@@ -1,5 +1,6 @@
 package io.qjfs.store.inode;
 
+import io.qjfs.common.FeatureLevel;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -62,21 +63,15 @@ public interface NamespaceView {
   /** Returns the parent, or {@link #NO_DIRECTORY} for the root. */
   int getParent(int directory);
 
-<<<<<<< HEAD:qjfs-store/src/main/java/io/qjfs/store/NamespaceView.java
   /** Returns an upper bound of the levels of directories below one. Latest view only. */
   default int getHeightBound(int directory) {
     throw new UnsupportedOperationException("getHeightBound requires the latest view");
   }
 
-  /** Returns the absolute path. Scans the children of every ancestor, so keep it off hot paths. */
-||||||| 988b1ed:qjfs-store/src/main/java/io/qjfs/store/NamespaceView.java
-  /** Returns the absolute path. Scans the children of every ancestor, so keep it off hot paths. */
-=======
   /**
    * Returns the absolute path, or beyond {@link #MAX_PATH_LENGTH} its end after "...". Scans the
    * children of every ancestor, so keep it off hot paths.
    */
->>>>>>> unreleased:qjfs-store/src/main/java/io/qjfs/store/inode/NamespaceView.java
   String getPath(int directory);
 
   /** Returns the exact totals of a subtree without walking it, also in the latest view. */
@@ -119,10 +114,16 @@ public interface NamespaceView {
   int getOpenFileCount();
 
   /** Returns the value stored by {@code EditBuilder.putRecord}, or null. */
-  byte @Nullable [] getRecord(int recordType, byte[] key);
+  byte @Nullable [] getRecord(RecordType recordType, byte[] key);
 
   /** Visits the key and value of every record of one type, in signed-byte order of the keys. */
-  void forEachRecord(int recordType, BiConsumer<byte[], byte[]> visitor);
+  void forEachRecord(RecordType recordType, BiConsumer<byte[], byte[]> visitor);
+
+  /** Returns the level whose formats the cluster may write. */
+  default FeatureLevel getFeatureLevel() {
+    return FeatureLevelRecord.decodeValue(
+        getRecord(RecordType.SETTING, FeatureLevelRecord.getKey()));
+  }
 
   /** Returns the highest inode ID ever added. */
   long getLastInodeId();

@@ -60,117 +60,6 @@ public final class CheckpointBuilder implements VersionBuilder {
   }
 
   @Override
-<<<<<<< HEAD:qjfs-store/src/main/java/io/qjfs/store/CheckpointLoader.java
-  public void acceptChunk(int chunkType, ByteBuffer chunk) throws IOException {
-    lock.readLock().lock();
-    try {
-      checkCondition(isAcceptingChunks, "The load has already ended or failed");
-      SlabAllocator allocator =
-          Objects.requireNonNullElseGet(
-              idleAllocators.pollFirst(), () -> new SlabAllocator(tables.heap));
-      // Not reused: the garbage collector would move the objects of different threads into shared
-      // cache lines.
-      var builder = new TableBuilder(tables, allocator, listener);
-      var decoder = new ChunkDecoder(tables, builder);
-      switch (chunkType) {
-        case ChunkFormat.HEADER_CHUNK -> header = decoder.decodeHeader(chunk);
-        case ChunkFormat.RECORDS_CHUNK -> decoder.decodeRecords(chunk);
-        default -> throw new StoreFormatException("Unknown chunk type: chunkType=" + chunkType);
-      }
-      mergeAccounts(builder.accounts);
-      chunkResults.add(builder.getResult());
-      idleAllocators.addFirst(allocator);
-    } catch (StoreFormatException e) {
-      isAcceptingChunks = false;
-      throw new IOException("Invalid namespace chunk: " + e.getMessage(), e);
-    } finally {
-      lock.readLock().unlock();
-    }
-  }
-
-  @Override
-  public NamespaceStore finishLoad(long txid, int threadCount) throws IOException {
-    lock.writeLock().lock();
-    try {
-      checkCondition(isAcceptingChunks, "The load has already ended or failed");
-      isAcceptingChunks = false;
-      var store = new MultiVersionStore(buildLatestVersion(threadCount), txid);
-      ownsTables = false;
-      return store;
-    } catch (StoreFormatException e) {
-      throw new IOException("Invalid namespace checkpoint: " + e.getMessage(), e);
-    } finally {
-      chunkResults.clear();
-      lock.writeLock().unlock();
-    }
-  }
-
-  @Override
-  public void close() {
-    lock.writeLock().lock();
-    try {
-      isAcceptingChunks = false;
-      if (ownsTables) {
-        tables.close();
-      }
-    } finally {
-      lock.writeLock().unlock();
-||||||| 988b1ed:qjfs-store/src/main/java/io/qjfs/store/CheckpointLoader.java
-  public void acceptChunk(int chunkType, ByteBuffer chunk) throws IOException {
-    lock.readLock().lock();
-    try {
-      checkCondition(isAcceptingChunks, "The load has already ended or failed");
-      SlabAllocator allocator =
-          Objects.requireNonNullElseGet(
-              idleAllocators.pollFirst(), () -> new SlabAllocator(tables.heap));
-      // Not reused: the garbage collector would move the objects of different threads into shared
-      // cache lines.
-      var builder = new TableBuilder(tables, allocator, listener);
-      var decoder = new ChunkDecoder(tables, builder);
-      switch (chunkType) {
-        case ChunkFormat.HEADER_CHUNK -> header = decoder.decodeHeader(chunk);
-        case ChunkFormat.RECORDS_CHUNK -> decoder.decodeRecords(chunk);
-        default -> throw new StoreFormatException("Unknown chunk type: chunkType=" + chunkType);
-      }
-      mergeAccounts(builder.accounts);
-      finishedBuilders.add(builder);
-      idleAllocators.addFirst(allocator);
-    } catch (StoreFormatException e) {
-      isAcceptingChunks = false;
-      throw new IOException("Invalid namespace chunk: " + e.getMessage(), e);
-    } finally {
-      lock.readLock().unlock();
-    }
-  }
-
-  @Override
-  public NamespaceStore finishLoad(long txid, int threadCount) throws IOException {
-    lock.writeLock().lock();
-    try {
-      checkCondition(isAcceptingChunks, "The load has already ended or failed");
-      isAcceptingChunks = false;
-      var store = new MultiVersionStore(buildLatestVersion(threadCount), txid);
-      ownsTables = false;
-      return store;
-    } catch (StoreFormatException e) {
-      throw new IOException("Invalid namespace checkpoint: " + e.getMessage(), e);
-    } finally {
-      finishedBuilders.clear();
-      lock.writeLock().unlock();
-    }
-  }
-
-  @Override
-  public void close() {
-    lock.writeLock().lock();
-    try {
-      isAcceptingChunks = false;
-      if (ownsTables) {
-        tables.close();
-      }
-    } finally {
-      lock.writeLock().unlock();
-=======
   public void addChunk(int chunkType, ByteBuffer chunk) {
     SlabAllocator allocator =
         Objects.requireNonNullElseGet(
@@ -183,7 +72,6 @@ public final class CheckpointBuilder implements VersionBuilder {
       case ChunkFormat.HEADER_CHUNK -> header = decoder.decodeHeader(chunk);
       case ChunkFormat.RECORDS_CHUNK -> decoder.decodeRecords(chunk);
       default -> throw new StoreFormatException("Unknown chunk type: chunkType=" + chunkType);
->>>>>>> unreleased:qjfs-store/src/main/java/io/qjfs/store/snapshot/CheckpointBuilder.java
     }
     mergeAccounts(builder.accounts);
     chunkResults.add(builder.getResult());
@@ -201,20 +89,6 @@ public final class CheckpointBuilder implements VersionBuilder {
       throw new StoreFormatException("The header chunk is missing");
     }
     List<TableBuilder.Result> results = List.copyOf(chunkResults);
-<<<<<<< HEAD:qjfs-store/src/main/java/io/qjfs/store/CheckpointLoader.java
-    Counters counters = sumCounters(results, expected);
-    joinPartialRuns(results);
-    int directoryLimit = results.stream().mapToInt(r -> r.directoryLimit()).max().orElseThrow();
-    ParallelRanges.Worker summaryWorker = this::propagateSummary;
-    ParallelRanges.runWorkers(Collections.nCopies(threadCount, summaryWorker), directoryLimit);
-||||||| 988b1ed:qjfs-store/src/main/java/io/qjfs/store/CheckpointLoader.java
-    List<TableBuilder> builders = List.copyOf(finishedBuilders);
-    Counters counters = sumCounters(builders, expected);
-    joinPartialRuns(builders);
-    int directoryLimit = builders.stream().mapToInt(b -> b.directoryLimit).max().orElseThrow();
-    ParallelRanges.Worker summaryWorker = this::propagateSummary;
-    ParallelRanges.runWorkers(Collections.nCopies(threadCount, summaryWorker), directoryLimit);
-=======
     chunkResults.clear();
     Counters counters = sumCounters(results, expected);
     joinPartialRuns(results);
@@ -222,30 +96,18 @@ public final class CheckpointBuilder implements VersionBuilder {
         results.stream().mapToInt(TableBuilder.Result::directoryLimit).max().orElseThrow();
     ParallelRanges.runWorkers(
         Stream.generate(this::newSummaryWorker).limit(threadCount).toList(), directoryLimit);
->>>>>>> unreleased:qjfs-store/src/main/java/io/qjfs/store/snapshot/CheckpointBuilder.java
     DirectoryNumbers numbers = indexDirectories(directoryLimit);
     checkCondition(directories.isInUse(ROOT_DIRECTORY), "The root directory is missing");
     checkCondition(
-<<<<<<< HEAD:qjfs-store/src/main/java/io/qjfs/store/CheckpointLoader.java
-        numbers.getUsedCount() == results.stream().mapToInt(r -> r.directoryCount()).sum(),
-||||||| 988b1ed:qjfs-store/src/main/java/io/qjfs/store/CheckpointLoader.java
-        numbers.getUsedCount() == builders.stream().mapToInt(b -> b.directoryCount).sum(),
-=======
         numbers.getUsedCount()
             == results.stream().mapToInt(TableBuilder.Result::directoryCount).sum(),
->>>>>>> unreleased:qjfs-store/src/main/java/io/qjfs/store/snapshot/CheckpointBuilder.java
         "A directory is defined twice");
     checkCondition(
         numbers.getDetachedCount() == expected.detachedDirectoryCount(),
         "A directory has no entry in a parent");
     counters.detachedDirectoryCount = numbers.getDetachedCount();
     addOpenFiles(results, counters.openFileCount);
-<<<<<<< HEAD:qjfs-store/src/main/java/io/qjfs/store/CheckpointLoader.java
-||||||| 988b1ed:qjfs-store/src/main/java/io/qjfs/store/CheckpointLoader.java
-    addOpenFiles(builders, counters.openFileCount);
-=======
     tables.admissionFilter.setEnabled(true);
->>>>>>> unreleased:qjfs-store/src/main/java/io/qjfs/store/snapshot/CheckpointBuilder.java
     return new LatestVersion(tables, counters, accounts, numbers, listener);
   }
 
@@ -313,18 +175,10 @@ public final class CheckpointBuilder implements VersionBuilder {
         && directories.addToFieldAtomically(directory, TableBuilder.PENDING_COUNT, -1) == 1
         && directories.getParent(directory) != NO_DIRECTORY) {
       int parent = directories.getParent(directory);
-<<<<<<< HEAD:qjfs-store/src/main/java/io/qjfs/store/CheckpointLoader.java
       tables.heights.raiseParentHeight(directory);
-      if (tables.needsParentFlag(directory)) {
-        directories.setRestrictedDescendantFlag(parent);
-||||||| 988b1ed:qjfs-store/src/main/java/io/qjfs/store/CheckpointLoader.java
-      if (tables.needsParentFlag(directory)) {
-        directories.setRestrictedDescendantFlag(parent);
-=======
       long flags = restrictions.findMissingParentFlags(directory);
       if (flags != 0) {
         directories.addDescendantFlags(parent, flags);
->>>>>>> unreleased:qjfs-store/src/main/java/io/qjfs/store/snapshot/CheckpointBuilder.java
       }
       for (int field = DirectoryRow.COUNTS; field < DirectoryRow.FIELD_COUNT; field++) {
         directories.addToFieldAtomically(parent, field, directories.getField(directory, field));
@@ -348,13 +202,7 @@ public final class CheckpointBuilder implements VersionBuilder {
   private void addOpenFiles(List<TableBuilder.Result> results, int openEntryCount) {
     TreeCursor cursor = new TreeCursor(tables);
     Inode entry = new Inode();
-<<<<<<< HEAD:qjfs-store/src/main/java/io/qjfs/store/CheckpointLoader.java
     tables.openFiles.reserveCapacity(openEntryCount);
-||||||| 988b1ed:qjfs-store/src/main/java/io/qjfs/store/CheckpointLoader.java
-    for (TableBuilder builder : builders) {
-      for (OpenFile file : builder.openFiles) {
-=======
->>>>>>> unreleased:qjfs-store/src/main/java/io/qjfs/store/snapshot/CheckpointBuilder.java
     for (TableBuilder.Result result : results) {
       for (OpenFile file : result.openFiles()) {
         long inodeId = file.inodeId;
@@ -368,13 +216,7 @@ public final class CheckpointBuilder implements VersionBuilder {
       }
     }
     checkCondition(
-<<<<<<< HEAD:qjfs-store/src/main/java/io/qjfs/store/CheckpointLoader.java
-        results.stream().mapToInt(r -> r.openFiles().size()).sum() == openEntryCount,
-||||||| 988b1ed:qjfs-store/src/main/java/io/qjfs/store/CheckpointLoader.java
-        builders.stream().mapToInt(b -> b.openFiles.size()).sum() == openEntryCount,
-=======
         results.stream().mapToInt(result -> result.openFiles().size()).sum() == openEntryCount,
->>>>>>> unreleased:qjfs-store/src/main/java/io/qjfs/store/snapshot/CheckpointBuilder.java
         "An open file is missing");
     tables.openFiles.reclaimRevisions(0);
   }

@@ -1,17 +1,26 @@
 package io.qjfs.store.snapshot;
 
+import static io.qjfs.store.chunk.TableBuilder.PENDING_COUNT;
+import static io.qjfs.store.inode.NamespaceView.NO_DIRECTORY;
+
 import io.qjfs.store.encoding.ByteReader;
 import io.qjfs.store.encoding.ByteWriter;
+import io.qjfs.store.encoding.ParallelRanges;
 import io.qjfs.store.encoding.StoreFormatException;
 import io.qjfs.store.inode.BlockListener;
 import io.qjfs.store.inode.Counters;
 import io.qjfs.store.inode.MemoryAccounts;
 import io.qjfs.store.table.DirectoryNumbers;
 import io.qjfs.store.table.DirectoryRow;
+import io.qjfs.store.table.DirectoryTable;
 import io.qjfs.store.table.Tables;
 import io.qjfs.store.version.LatestVersion;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,8 +28,10 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Copies the chunks of a {@link ImageFormat memory image} into the tables. It decodes no inode. */
 public final class ImageBuilder implements VersionBuilder {
   private final Tables tables;
+  private final DirectoryTable directories;
   private final BlockListener listener;
   private final Map<Long, byte[]> stateParts = new ConcurrentSkipListMap<>();
+  private final Queue<byte[]> openFileChunks = new ConcurrentLinkedQueue<>();
   private final AtomicInteger directoryLimit = new AtomicInteger();
   private final AtomicLong topGranule = new AtomicLong();
   private final AtomicLong chunkCount = new AtomicLong();
@@ -29,6 +40,7 @@ public final class ImageBuilder implements VersionBuilder {
   public ImageBuilder(Tables tables, BlockListener listener) {
     this.tables = tables;
     this.listener = listener;
+    directories = tables.directories;
   }
 
   @Override
@@ -46,10 +58,17 @@ public final class ImageBuilder implements VersionBuilder {
       case ImageFormat.NODES_CHUNK -> addNodes(input);
       case ImageFormat.ROWS_CHUNK -> addRows(input);
       case ImageFormat.STATE_CHUNK -> stateParts.put(input.readVarint(), input.readByteString());
+      case ImageFormat.OPEN_FILES_CHUNK -> openFileChunks.add(copyBytes(chunk));
       case ImageFormat.END_CHUNK -> expectedChunkCount = input.readVarint() + 1;
       default -> throw new StoreFormatException("Unknown chunk type: chunkType=" + chunkType);
     }
     chunkCount.incrementAndGet();
+  }
+
+  private static byte[] copyBytes(ByteBuffer chunk) {
+    byte[] bytes = new byte[chunk.remaining()];
+    chunk.get(chunk.position(), bytes);
+    return bytes;
   }
 
   private void addNodes(ByteReader input) {
@@ -68,9 +87,15 @@ public final class ImageBuilder implements VersionBuilder {
   private void addRows(ByteReader input) {
     int limit = 0;
     while (input.getRemainingBytes() > 0) {
-      int directory = input.readBoundedInt("directory", tables.directories.getMaxDirectory());
+      int directory = input.readBoundedInt("directory", directories.getMaxDirectory());
       for (int field = DirectoryRow.LINKS; field < DirectoryRow.FIELD_COUNT; field++) {
-        tables.directories.setField(directory, field, input.readLong());
+        directories.setField(directory, field, input.readLong());
+      }
+      if (directories.isInUse(directory)) {
+        directories.addToFieldAtomically(directory, PENDING_COUNT, 1);
+        if (directories.getParent(directory) != NO_DIRECTORY) {
+          directories.addToFieldAtomically(directories.getParent(directory), PENDING_COUNT, 1);
+        }
       }
       limit = Math.max(limit, directory + 1);
     }
@@ -78,7 +103,7 @@ public final class ImageBuilder implements VersionBuilder {
   }
 
   @Override
-  public LatestVersion buildLatestVersion(int threadCount) {
+  public LatestVersion buildLatestVersion(int threadCount) throws IOException {
     if (chunkCount.get() != expectedChunkCount) {
       throw new StoreFormatException(
           "The memory image is incomplete: chunkCount=%s, expectedChunkCount=%d"
@@ -93,10 +118,34 @@ public final class ImageBuilder implements VersionBuilder {
     Counters counters = new Counters();
     MemoryAccounts accounts = new MemoryAccounts(listener);
     new ImageState(tables).decodeState(input, counters, accounts);
-    DirectoryNumbers numbers = new DirectoryNumbers(tables.directories);
+    addOpenFiles(counters.openFileCount);
+    ParallelRanges.Worker heightWorker = this::propagateHeight;
+    ParallelRanges.runWorkers(Collections.nCopies(threadCount, heightWorker), directoryLimit.get());
+    DirectoryNumbers numbers = new DirectoryNumbers(directories);
     for (int directory = 0, limit = directoryLimit.get(); directory < limit; directory++) {
       numbers.refreshDirectory(directory);
     }
     return new LatestVersion(tables, counters, accounts, numbers, listener);
+  }
+
+  private void addOpenFiles(int fileCount) throws IOException {
+    tables.openFiles.reserveCapacity(fileCount);
+    while (!openFileChunks.isEmpty()) {
+      OpenFileChunks.decodeFiles(openFileChunks.remove(), tables, tables.openFiles::addFile);
+    }
+    tables.openFiles.reclaimRevisions(0);
+  }
+
+  /**
+   * The source has the heights of its latest version only, so they are recomputed. The thread that
+   * makes the last contribution to a directory's height continues with the parent.
+   */
+  private void propagateHeight(int start) {
+    int directory = start;
+    while (directories.isInUse(directory)
+        && directories.addToFieldAtomically(directory, PENDING_COUNT, -1) == 1) {
+      tables.heights.raiseParentHeight(directory);
+      directory = directories.getParent(directory);
+    }
   }
 }

@@ -9,7 +9,7 @@ final class ImageFormat {
    * The first byte of every chunk. Increment it with each change of these chunks, or of the layout
    * of a node or a row; ImageLayoutTest fails until then.
    */
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
   /** Repeated: first granule (4 bytes), size in bytes (4), the bytes of adjacent nodes. */
   static final int NODES_CHUNK = 3;
@@ -22,6 +22,9 @@ final class ImageFormat {
 
   /** The number of other chunks. */
   static final int END_CHUNK = 6;
+
+  /** Repeated: an open file, as {@link OpenFileChunks} encodes it. */
+  static final int OPEN_FILES_CHUNK = 7;
 
   /** Each chunk costs one request. */
   static final int DEFAULT_CHUNK_BYTES = 2 << 20;

@@ -28,14 +28,8 @@ public final class PinnedSnapshot implements NamespaceSnapshot {
 
   private final Tables tables;
   private final ReaderRegistry registry;
-<<<<<<< HEAD:qjfs-store/src/main/java/io/qjfs/store/PinnedSnapshot.java
-  private final OpenFileChunks openFileChunks;
-||||||| 988b1ed:qjfs-store/src/main/java/io/qjfs/store/PinnedSnapshot.java
-  private final List<OpenFile> openFiles = new ArrayList<>();
-=======
   private final MemoryAccounts accounts;
-  private final List<OpenFile> openFiles = new ArrayList<>();
->>>>>>> unreleased:qjfs-store/src/main/java/io/qjfs/store/snapshot/PinnedSnapshot.java
+  private final OpenFileChunks openFileChunks;
   private volatile boolean isClosed;
   private volatile boolean isReleased;
   private int activeScanCount;
@@ -79,47 +73,17 @@ public final class PinnedSnapshot implements NamespaceSnapshot {
   public long writeChunks(ChunkSink sink, int threadCount, int chunkBytes) throws IOException {
     List<DirectoryScanner> scanners = new ArrayList<>();
     for (int i = 0; i < threadCount; i++) {
-<<<<<<< HEAD:qjfs-store/src/main/java/io/qjfs/store/PinnedSnapshot.java
-      scanners.add(new DirectoryScanner(new NamespaceChunkWriter(sink, chunkBytes)));
-    }
-    Counters recomputed = new Counters().copyFrom(version.counters());
-    beginScan();
-    try {
-      ParallelRanges.runWorkers(scanners, rows.getDirectoryLimit());
-      recomputed.recordDigest = openFileChunks.writeChunks(sink);
-    } finally {
-      endScan();
-||||||| 988b1ed:qjfs-store/src/main/java/io/qjfs/store/PinnedSnapshot.java
-      scanners.add(new DirectoryScanner(new NamespaceChunkWriter(sink, chunkBytes)));
-    }
-    beginScan();
-    try {
-      ParallelRanges.runWorkers(scanners, rows.getDirectoryLimit());
-    } finally {
-      endScan();
-=======
       scanners.add(new DirectoryScanner(new NamespaceChunkWriter(sink, chunkBytes, tables)));
->>>>>>> unreleased:qjfs-store/src/main/java/io/qjfs/store/snapshot/PinnedSnapshot.java
     }
-<<<<<<< HEAD:qjfs-store/src/main/java/io/qjfs/store/PinnedSnapshot.java
-||||||| 988b1ed:qjfs-store/src/main/java/io/qjfs/store/PinnedSnapshot.java
-    Inode inode = new Inode();
-    for (OpenFile file : openFiles) {
-      file.copyTo(inode);
-      scanners.getFirst().writer.writeOpenFile(inode);
-    }
-    Counters recomputed = new Counters().copyFrom(version.counters());
-    recomputed.recordDigest = 0;
-=======
-    scanDirectories(scanners);
-    Inode inode = new Inode();
-    for (OpenFile file : openFiles) {
-      file.copyTo(inode);
-      scanners.getFirst().writer.writeOpenFile(inode);
+    beginScan();
+    try {
+      scanDirectories(scanners);
+      openFileChunks.writeRecords(tables, scanners.getFirst().writer);
+    } finally {
+      endScan();
     }
     Counters recomputed = new Counters().copyFrom(version.counters());
     recomputed.recordDigest = 0;
->>>>>>> unreleased:qjfs-store/src/main/java/io/qjfs/store/snapshot/PinnedSnapshot.java
     for (DirectoryScanner scanner : scanners) {
       recomputed.recordDigest += scanner.writer.finishChunks().recordDigest();
     }
@@ -139,12 +103,11 @@ public final class PinnedSnapshot implements NamespaceSnapshot {
     beginScan();
     try {
       scanDirectories(writers);
-      long chunkCount = 0;
+      long chunkCount = openFileChunks.writeImageChunks(sink);
       for (ImageWriter writer : writers) {
         chunkCount += writer.finishChunks();
       }
-      ByteWriter state =
-          new ImageState(tables).encodeState(version.counters(), accounts, openFiles);
+      ByteWriter state = new ImageState(tables).encodeState(version.counters(), accounts);
       writers.getFirst().writeState(state, chunkCount);
     } finally {
       endScan();
@@ -160,12 +123,7 @@ public final class PinnedSnapshot implements NamespaceSnapshot {
             worker.processDirectory(directory);
           });
     }
-    beginScan();
-    try {
-      ParallelRanges.runWorkers(checkedWorkers, rows.getDirectoryLimit());
-    } finally {
-      endScan();
-    }
+    ParallelRanges.runWorkers(checkedWorkers, rows.getDirectoryLimit());
   }
 
   /** Returns whether the snapshot is closed and no thread reads its memory any more. */

@@ -33,17 +33,11 @@ public final class OpenFileTable {
     return file == null || file.isClosed ? null : file;
   }
 
-<<<<<<< HEAD:qjfs-store/src/main/java/io/qjfs/store/OpenFileTable.java
-  void reserveCapacity(int fileCount) {
+  public void reserveCapacity(int fileCount) {
     newestRevisions.reserveCapacity(fileCount);
   }
 
-  long prefetchSlot(long inodeId) {
-||||||| 988b1ed:qjfs-store/src/main/java/io/qjfs/store/OpenFileTable.java
-  long prefetchSlot(long inodeId) {
-=======
   public long prefetchSlot(long inodeId) {
->>>>>>> unreleased:qjfs-store/src/main/java/io/qjfs/store/table/OpenFileTable.java
     return newestRevisions.prefetchSlot(inodeId);
   }
 

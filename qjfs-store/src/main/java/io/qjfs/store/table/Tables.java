@@ -26,6 +26,7 @@ public final class Tables implements AutoCloseable {
 
   public final NodeHeap heap;
   public final DirectoryTable directories;
+  public final DirectoryHeights heights;
   public final NameTemplates nameTemplates;
   public final SharedExtensions extensions;
   public final AdmissionFilter admissionFilter = new AdmissionFilter();
@@ -40,6 +41,7 @@ public final class Tables implements AutoCloseable {
     long capacityBytes = 2 * memoryLimitBytes + MIN_HEADROOM_BYTES;
     heap = new NodeHeap(capacityBytes);
     directories = new DirectoryTable(capacityBytes);
+    heights = new DirectoryHeights(directories);
     nameTemplates = new NameTemplates(Math.ceilDiv(maxAttributesCount, 4));
     extensions = new SharedExtensions(Math.ceilDiv(maxAttributesCount, 4));
     attributes =
@@ -68,6 +70,7 @@ public final class Tables implements AutoCloseable {
   public void close() {
     heap.close();
     rangeBases.close();
+    heights.close();
     directories.close();
   }
 }

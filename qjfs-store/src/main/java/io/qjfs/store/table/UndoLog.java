@@ -19,7 +19,7 @@ public final class UndoLog {
   private long headPosition = 1;
   private long tailPosition = 1;
 
-  long getTailPosition() {
+  public long getTailPosition() {
     return tailPosition;
   }
 

@@ -15,6 +15,7 @@ import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.InodeAttributes;
 import io.qjfs.store.inode.NamespaceView;
 import io.qjfs.store.inode.OpenFile;
+import io.qjfs.store.inode.RecordType;
 import io.qjfs.store.inode.SubtreeMembership;
 import io.qjfs.store.inode.Summary;
 import io.qjfs.store.table.DirectoryRow;
@@ -189,7 +190,7 @@ public abstract class AbstractView implements NamespaceView {
   }
 
   @Override
-  public byte @Nullable [] getRecord(int recordType, byte[] recordKey) {
+  public byte @Nullable [] getRecord(RecordType recordType, byte[] recordKey) {
     int root = getRoot(RECORDS_DIRECTORY);
     if (root == NodeHeap.NULL || recordKey.length >= Name.MAX_LENGTH) {
       return null;
@@ -203,14 +204,14 @@ public abstract class AbstractView implements NamespaceView {
   }
 
   @Override
-  public final void forEachRecord(int recordType, BiConsumer<byte[], byte[]> visitor) {
+  public final void forEachRecord(RecordType recordType, BiConsumer<byte[], byte[]> visitor) {
     setRecordKey(recordType, Bytes.EMPTY);
     TreeCursor scan = acquireScanCursor();
     for (boolean hasEntry = scan.seekCeiling(getRoot(RECORDS_DIRECTORY), key);
         hasEntry;
         hasEntry = scan.moveToNext()) {
       scan.readName(key);
-      if (key.bytes[0] != (byte) recordType) {
+      if (key.bytes[0] != recordType.getCode()) {
         break;
       }
       scan.readValue(scratch);
@@ -313,8 +314,8 @@ public abstract class AbstractView implements NamespaceView {
     return DirectoryRow.getRoot(getField(directory, LINKS));
   }
 
-  private void setRecordKey(int recordType, byte[] recordKey) {
-    key.bytes[0] = (byte) recordType;
+  private void setRecordKey(RecordType recordType, byte[] recordKey) {
+    key.bytes[0] = recordType.getCode();
     System.arraycopy(recordKey, 0, key.bytes, 1, recordKey.length);
     key.setLength(recordKey.length + 1);
   }

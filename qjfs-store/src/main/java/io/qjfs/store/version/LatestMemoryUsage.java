@@ -3,6 +3,7 @@ package io.qjfs.store.version;
 import io.qjfs.store.heap.NodeHeap;
 import io.qjfs.store.inode.InodeAttributes;
 import io.qjfs.store.inode.MemoryUsage;
+import io.qjfs.store.table.DirectoryRow;
 
 /** Reads the {@link MemoryUsage} from the latest version. */
 public record LatestMemoryUsage(LatestVersion latest, ReaderRegistry registry)

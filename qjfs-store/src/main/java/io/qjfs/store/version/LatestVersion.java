@@ -6,6 +6,7 @@ import io.qjfs.store.inode.BlockListener;
 import io.qjfs.store.inode.Counters;
 import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.MemoryAccounts;
+import io.qjfs.store.inode.RecordType;
 import io.qjfs.store.inode.Summary;
 import io.qjfs.store.table.DirectoryChangeTracker;
 import io.qjfs.store.table.DirectoryNumbers;
@@ -16,29 +17,10 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The mutable, unsealed version: the state that edits change, and its view. Sequencer only. */
-<<<<<<< HEAD:qjfs-store/src/main/java/io/qjfs/store/LatestVersion.java
-final class LatestVersion extends AbstractView {
+public final class LatestVersion extends AbstractView {
   /** A higher bound is compared with the directory count, which flushes the summaries. */
   private static final int MAX_UNVERIFIED_HEIGHT = 1024;
 
-  final Counters counters;
-  final DirectoryNumbers directoryNumbers;
-  final VersionedAllocator allocator;
-  final SummaryBuffer summaries;
-  final BlockEventQueue blockEvents;
-  final MemoryAccounts accounts;
-  final DirectoryChangeTracker directoryChanges = new DirectoryChangeTracker();
-||||||| 988b1ed:qjfs-store/src/main/java/io/qjfs/store/LatestVersion.java
-final class LatestVersion extends AbstractView {
-  final Counters counters;
-  final DirectoryNumbers directoryNumbers;
-  final VersionedAllocator allocator;
-  final SummaryBuffer summaries;
-  final BlockEventQueue blockEvents;
-  final MemoryAccounts accounts;
-  final DirectoryChangeTracker directoryChanges = new DirectoryChangeTracker();
-=======
-public final class LatestVersion extends AbstractView {
   public final Counters counters;
   public final DirectoryNumbers directoryNumbers;
   public final VersionedAllocator allocator;
@@ -46,12 +28,11 @@ public final class LatestVersion extends AbstractView {
   public final BlockEventQueue blockEvents;
   public final MemoryAccounts accounts;
   public final DirectoryChangeTracker directoryChanges = new DirectoryChangeTracker();
->>>>>>> unreleased:qjfs-store/src/main/java/io/qjfs/store/version/LatestVersion.java
 
   private long versionNumber = 1;
 
   // The last record that was not found. Every change looks up the same one, for safe mode.
-  private int absentRecordType;
+  private @Nullable RecordType absentRecordType;
   private byte @Nullable [] absentRecordKey;
 
   public LatestVersion(
@@ -123,7 +104,7 @@ public final class LatestVersion extends AbstractView {
   }
 
   @Override
-  public byte @Nullable [] getRecord(int recordType, byte[] recordKey) {
+  public byte @Nullable [] getRecord(RecordType recordType, byte[] recordKey) {
     if (recordType == absentRecordType && Arrays.equals(recordKey, absentRecordKey)) {
       return null;
     }

@@ -1,5 +1,8 @@
-package io.qjfs.store;
+package io.qjfs.store.replay;
 
+import io.qjfs.store.edit.EditBuilder;
+import io.qjfs.store.encoding.Bytes;
+import io.qjfs.store.inode.MemoryUsage;
 import java.nio.ByteBuffer;
 
 /**

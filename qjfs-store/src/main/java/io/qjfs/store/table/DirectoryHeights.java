@@ -1,14 +1,15 @@
-package io.qjfs.store;
+package io.qjfs.store.table;
 
 import io.qjfs.common.memory.NativeRegion;
+import io.qjfs.store.inode.NamespaceView;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 
 /**
  * For each directory, an upper bound of the levels of directories below it. The bounds are exact
- * after a checkpoint load. They are not part of the digest, and removals do not lower them.
+ * after a load. They are not part of the digest, and removals do not lower them.
  */
-final class DirectoryHeights implements AutoCloseable {
+public final class DirectoryHeights implements AutoCloseable {
   private static final VarHandle INT = ValueLayout.JAVA_INT.varHandle();
 
   private final DirectoryTable table;
@@ -19,12 +20,12 @@ final class DirectoryHeights implements AutoCloseable {
     region = NativeRegion.reserveSparse((table.getMaxDirectory() + 1L) * Integer.BYTES);
   }
 
-  int getHeight(int directory) {
+  public int getHeight(int directory) {
     return (int) INT.getAcquire(region.getSegment(), getOffset(directory));
   }
 
   /** Sets the bound of a new or moved directory, and raises its ancestors'. Sequencer only. */
-  void setHeight(int directory, int height) {
+  public void setHeight(int directory, int height) {
     INT.setRelease(region.getSegment(), getOffset(directory), height);
     int child = directory;
     while (raiseParentHeight(child)) {
@@ -33,7 +34,7 @@ final class DirectoryHeights implements AutoCloseable {
   }
 
   /** Returns whether the parent's bound was too low for {@code child}. Thread-safe. */
-  boolean raiseParentHeight(int child) {
+  public boolean raiseParentHeight(int child) {
     int parent = table.getParent(child);
     int height = getHeight(child) + 1;
     while (parent != NamespaceView.NO_DIRECTORY) {

@@ -1,0 +1,42 @@
+package io.qjfs.store.inode;
+
+import io.qjfs.common.FeatureLevel;
+
+/** Every type of generic record. The codes are stored, so they are never changed or reused. */
+public enum RecordType {
+  /** One value per named key: "safeMode", "featureLevel", "nodeRoster" and "import". */
+  SETTING(0),
+  DELEGATION_TOKEN(1),
+  NODE_ADDRESS(2),
+  CORRUPT_REPLICA(40),
+  DELETED_REPLICA(41),
+  NODE_PROCESS(42),
+  BLOCK_PROCESSES(43),
+  ROSTER_NODE(45, FeatureLevel.NODE_ADMINISTRATION),
+  EXCLUDE_RULE(46, FeatureLevel.NODE_ADMINISTRATION),
+  BLOCK_KEYS(60),
+  TOKEN_REVOCATION(61),
+  TRASH_CLOCK(70);
+
+  private final byte code;
+  private final FeatureLevel minLevel;
+
+  RecordType(int code) {
+    this(code, FeatureLevel.BASE);
+  }
+
+  RecordType(int code, FeatureLevel minLevel) {
+    this.code = (byte) code;
+    this.minLevel = minLevel;
+  }
+
+  /** Returns the first byte of a record's name. */
+  public byte getCode() {
+    return code;
+  }
+
+  /** Returns the lowest level at which an edit may put such a record. */
+  public FeatureLevel getMinLevel() {
+    return minLevel;
+  }
+}
