@@ -1,11 +1,7 @@
 package io.qjfs.systemtests.compatibility;
 
-<<<<<<< HEAD:qjfs-system-tests/src/test/java/io/qjfs/systemtests/compatibility/DifferentialTest.java
 import static io.qjfs.systemtests.InstalledPrograms.assumeInstalled;
-||||||| 988b1ed:qjfs-system-tests/src/test/java/io/qjfs/systemtests/compatibility/DifferentialTest.java
-=======
 import static io.qjfs.systemtests.compatibility.OperationGenerator.createUserCall;
->>>>>>> unreleased:testing/qjfs-system-tests/src/test/java/io/qjfs/systemtests/compatibility/DifferentialTest.java
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.harness.LocalCluster;
@@ -101,51 +97,6 @@ class DifferentialTest {
       List<String> recentOperations = new ArrayList<>();
       for (int step = 1; step <= OPERATIONS_PER_SEED; step++) {
         Operation operation = generator.generateOperation(tree);
-<<<<<<< HEAD:qjfs-system-tests/src/test/java/io/qjfs/systemtests/compatibility/DifferentialTest.java
-        // A block recovery waits for a heartbeat, so run both sides at once.
-        CompletableFuture<Object> qjfsResult =
-            CompletableFuture.supplyAsync(() -> operation.runOn(qjfs));
-        if (isStickyOverwrite(operation, hdfs)) {
-          // A documented difference: HDFS would delete the entry.
-          assertThat(qjfsResult.join())
-              .as("seed=%d, step=%d, %.900s", seed, step, operation)
-              .isInstanceOf(IOException.class);
-          if (qjfsResult.join().toString().contains("denied by sticky bit")) {
-            continue;
-          }
-        }
-        Object hdfsResult = runOnHdfs(operation, hdfs);
-        Object actual = qjfsResult.join();
-        String expected = ResultFormatter.formatResult(hdfsResult);
-        assertThat(ResultFormatter.formatResult(actual))
-            .as(
-                "seed=%d, step=%d, %.900s%nqjfs: %.400s%nHDFS: %.400s",
-                seed, step, operation, actual, hdfsResult)
-            .isEqualTo(expected);
-||||||| 988b1ed:qjfs-system-tests/src/test/java/io/qjfs/systemtests/compatibility/DifferentialTest.java
-        // A block recovery waits for a heartbeat, so run both sides at once.
-        CompletableFuture<Object> qjfsResult =
-            CompletableFuture.supplyAsync(() -> operation.runOn(qjfs));
-        if (operation.arguments().contains("OVERWRITE")
-            && isOverwriteDenied(operation, qjfsResult.join())) {
-          continue;
-        }
-        Object hdfsResult = operation.runOn(hdfs);
-        Object actual = qjfsResult.join();
-        String expected = ResultFormatter.formatResult(hdfsResult);
-        if (operation.name().matches("getBlockLocations|read")
-            && expected.endsWith("FileNotFoundException")
-            && String.valueOf(actual).contains("access=EXECUTE")) {
-          // A documented difference: HDFS reports the missing file before the denied traversal.
-          continue;
-        }
-        assertThat(ResultFormatter.formatResult(actual))
-            .as(
-                "seed=%d, step=%d, %.900s%nqjfs: %.400s%nHDFS: %.400s",
-                seed, step, operation, actual, hdfsResult)
-            .isEqualTo(expected);
-=======
->>>>>>> unreleased:testing/qjfs-system-tests/src/test/java/io/qjfs/systemtests/compatibility/DifferentialTest.java
         String outcome =
             compareResults(operation, qjfs, hdfs, "seed=%d, step=%d".formatted(seed, step));
         OUTCOME_COUNTS
@@ -170,53 +121,6 @@ class DifferentialTest {
     }
   }
 
-<<<<<<< HEAD:qjfs-system-tests/src/test/java/io/qjfs/systemtests/compatibility/DifferentialTest.java
-  /** Returns whether the sticky bit protects an overwritten entry, by the attributes in HDFS. */
-  private static boolean isStickyOverwrite(Operation operation, ComparedSystem hdfs)
-      throws IOException {
-    if (!operation.toString().contains("OVERWRITE")
-        || List.of(ComparedSystem.SUPERUSER, "admin").contains(operation.user())) {
-      return false;
-    }
-    String path = operation.getPath(operation.name().equals("create") ? 0 : 1).replaceAll("/$", "");
-    if (hdfs.listTree().stream().noneMatch(entry -> entry.path().equals(path))) {
-      return false;
-    }
-    var protocol = hdfs.getProtocol(ComparedSystem.SUPERUSER);
-    var parent = protocol.getFileInfo(getParentPath(path));
-    return parent.getPermission().getStickyBit()
-        && !parent.getOwner().equals(operation.user())
-        && !protocol.getFileInfo(path).getOwner().equals(operation.user());
-  }
-
-  /**
-   * A documented difference: HDFS's {@code getBlockLocations} reports a missing file before a
-   * denied traversal. Its {@code getFileInfo} shows whether the traversal is denied.
-   */
-  private static Object runOnHdfs(Operation operation, ComparedSystem hdfs) {
-    Object result = operation.runOn(hdfs);
-    if (operation.name().matches("getBlockLocations|read")
-        && ResultFormatter.formatResult(result).endsWith("FileNotFoundException")) {
-      try {
-        hdfs.getProtocol(operation.user()).getFileInfo(operation.getPath(0));
-      } catch (IOException e) {
-        return e.toString().contains("access=EXECUTE") ? e : result;
-      }
-    }
-    return result;
-  }
-
-  private static String getParentPath(String path) {
-    return path.substring(0, path.lastIndexOf('/') + 1);
-||||||| 988b1ed:qjfs-system-tests/src/test/java/io/qjfs/systemtests/compatibility/DifferentialTest.java
-  /** A documented difference: HDFS does not apply the sticky bit to an overwritten entry. */
-  private static boolean isOverwriteDenied(Operation operation, Object result) {
-    Matcher denial =
-        Pattern.compile("denied by sticky bit.*path=\"(.*)\"").matcher(String.valueOf(result));
-    return denial.find()
-        && (operation.name().equals("create")
-            || operation.arguments().endsWith(", " + denial.group(1) + ", [OVERWRITE]]"));
-=======
   /** Random operations rarely meet the conditions of {@link DocumentedDifferences}. */
   @ParameterizedTest
   @CsvSource({
@@ -271,7 +175,6 @@ class DifferentialTest {
         .as("%s, %.900s%nqjfs: %.400s%nexpected: %.400s", description, operation, actual, expected)
         .isEqualTo(ResultFormatter.formatResult(expected));
     return actual instanceof Exception ? formatted.replaceAll(".*[.$]", "") : "success";
->>>>>>> unreleased:testing/qjfs-system-tests/src/test/java/io/qjfs/systemtests/compatibility/DifferentialTest.java
   }
 
   private static void assertSameTree(
@@ -290,7 +193,7 @@ class DifferentialTest {
     for (TreeEntry entry : system.listTree()) {
       String path = entry.path();
       if (entry.isDirectory() == isDirectory && otherProtocol.getFileInfo(path) == null) {
-        String parent = getParentPath(path);
+        String parent = path.substring(0, path.lastIndexOf('/') + 1);
         protocol.delete(path, true);
         protocol.setTimes(parent, otherProtocol.getFileInfo(parent).getModificationTime(), -1);
         return;

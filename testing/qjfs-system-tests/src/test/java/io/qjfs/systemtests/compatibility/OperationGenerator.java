@@ -74,15 +74,6 @@ final class OperationGenerator {
   }
 
   record Operation(String user, String name, List<?> arguments, Action action) {
-<<<<<<< HEAD:qjfs-system-tests/src/test/java/io/qjfs/systemtests/compatibility/OperationGenerator.java
-    String getPath(int argumentIndex) {
-      return (String) arguments.get(argumentIndex);
-    }
-
-||||||| 988b1ed:qjfs-system-tests/src/test/java/io/qjfs/systemtests/compatibility/OperationGenerator.java
-  record Operation(String user, String name, String arguments, Action action) {
-=======
->>>>>>> unreleased:testing/qjfs-system-tests/src/test/java/io/qjfs/systemtests/compatibility/OperationGenerator.java
     /** Returns the result or the exception. */
     Object runOn(ComparedSystem system) {
       try {

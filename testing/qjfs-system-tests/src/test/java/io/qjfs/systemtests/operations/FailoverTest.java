@@ -52,14 +52,10 @@ class FailoverTest {
 
   @BeforeAll
   static void startCluster() {
-    cluster = createBuilder(directory).start();
-  }
-
-  private static LocalCluster.Builder createBuilder(java.nio.file.Path clusterDirectory) {
-    LocalCluster.Builder builder = LocalCluster.newBuilder(clusterDirectory);
+    LocalCluster.Builder builder = LocalCluster.newBuilder(directory);
     Workloads.PRODUCTION_ENVIRONMENT.forEach(builder::setEnvironment);
     // The long lease prevents unplanned failovers on an overloaded test machine.
-    return builder.setConfig("journal.lease-timeout", "2s").addArguments("--storage-nodes=0");
+    cluster = builder.setConfig("journal.lease-timeout", "2s").addArguments("--storage-nodes=0").start();
   }
 
   @AfterAll
@@ -102,38 +98,8 @@ class FailoverTest {
 
   /** A second refusal of one call costs a client with Hadoop's default backoff a second. */
   @Test
-<<<<<<< HEAD:qjfs-system-tests/src/test/java/io/qjfs/systemtests/operations/FailoverTest.java
-  void failsNoCallInAHandoverWithManyConnections() throws Exception {
-    assertThat(handOverWithManyConnections(cluster)).doesNotContain("Preconnecting the clients");
-  }
-
-  @Test
-  void failsNoCallWhenAHandoverPreconnectsTheClients(@TempDir java.nio.file.Path clusterDirectory)
-      throws Exception {
-    try (LocalCluster preconnectingCluster =
-        createBuilder(clusterDirectory).setConfig("namespace.handover-preconnect", true).start()) {
-      assertThat(handOverWithManyConnections(preconnectingCluster))
-          .contains("Preconnecting the clients");
-    }
-  }
-
-  /** Returns the log of the previous active. */
-  private static String handOverWithManyConnections(LocalCluster target) throws Exception {
-    ClusterStatus status = target.waitUntilHealthy();
-    ClusterStatus.Node previousActive = status.getNode(status.active());
-||||||| 988b1ed:qjfs-system-tests/src/test/java/io/qjfs/systemtests/operations/FailoverTest.java
-  void failsNoCallWhenAHandoverPreconnectsTheClients() throws Exception {
-=======
   void refusesNoCallBeforeItHandsOverAndFailsNone() throws Exception {
->>>>>>> unreleased:testing/qjfs-system-tests/src/test/java/io/qjfs/systemtests/operations/FailoverTest.java
     List<Socket> idleSockets = new ArrayList<>();
-<<<<<<< HEAD:qjfs-system-tests/src/test/java/io/qjfs/systemtests/operations/FailoverTest.java
-    try (StockClientLoad load = new StockClientLoad(target.openFileSystem())) {
-      load.waitForProgress();
-      // Connected last, because the server closes a socket without a handshake after 60 s.
-||||||| 988b1ed:qjfs-system-tests/src/test/java/io/qjfs/systemtests/operations/FailoverTest.java
-    try (StockClientLoad load = new StockClientLoad(cluster.openFileSystem())) {
-=======
     try (StockClientLoad load = new StockClientLoad(cluster.openFileSystem());
         FileSystem pinnedClient =
             openClient(
@@ -142,20 +108,12 @@ class FailoverTest {
                     "hdfs://127.0.0.1:" + active.getSocketAddress().getPort(),
                     "ipc.ping.interval",
                     "120000"))) {
->>>>>>> unreleased:testing/qjfs-system-tests/src/test/java/io/qjfs/systemtests/operations/FailoverTest.java
+      load.waitForProgress();
+      // Connected last, because the server closes a socket without a handshake after 60 s.
       while (idleSockets.size() < 500) {
         idleSockets.add(new Socket());
-        idleSockets.getLast().connect(previousActive.getSocketAddress());
+        idleSockets.getLast().connect(active.getSocketAddress());
       }
-<<<<<<< HEAD:qjfs-system-tests/src/test/java/io/qjfs/systemtests/operations/FailoverTest.java
-      String configFile = target.getDirectory().resolve("qjfs.yaml").toString();
-      LocalCluster.runQjfs("admin", "failover", "--config", configFile).getOutputOrThrow();
-||||||| 988b1ed:qjfs-system-tests/src/test/java/io/qjfs/systemtests/operations/FailoverTest.java
-      load.waitForProgress();
-      String configFile = cluster.getDirectory().resolve("qjfs.yaml").toString();
-      LocalCluster.runQjfs("admin", "failover", "--config", configFile).getOutputOrThrow();
-=======
-      load.waitForProgress();
       String configFile = cluster.getDirectory().resolve("qjfs.yaml").toString();
       Future<String> handover =
           executor.submit(
@@ -167,22 +125,13 @@ class FailoverTest {
       assertThatThrownBy(() -> pinnedClient.exists(new Path("/")))
           .hasMessageContaining("is a standby");
       handover.get();
->>>>>>> unreleased:testing/qjfs-system-tests/src/test/java/io/qjfs/systemtests/operations/FailoverTest.java
       load.stopAndVerify();
     } finally {
       for (Socket socket : idleSockets) {
         socket.close();
       }
     }
-<<<<<<< HEAD:qjfs-system-tests/src/test/java/io/qjfs/systemtests/operations/FailoverTest.java
-    assertThat(target.waitForActive()).isNotEqualTo(previousActive.id());
-    return target.readLog(previousActive.id());
-||||||| 988b1ed:qjfs-system-tests/src/test/java/io/qjfs/systemtests/operations/FailoverTest.java
-    assertThat(cluster.readLog(active.id())).contains("Preconnecting the clients");
     assertThat(cluster.waitForActive()).isNotEqualTo(active.id());
-=======
-    assertThat(cluster.waitForActive()).isNotEqualTo(active.id());
->>>>>>> unreleased:testing/qjfs-system-tests/src/test/java/io/qjfs/systemtests/operations/FailoverTest.java
   }
 
   private static void readUntilRefused(FileSystem client, Future<?> handover) throws IOException {

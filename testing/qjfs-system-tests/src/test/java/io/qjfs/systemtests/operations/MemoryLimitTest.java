@@ -34,12 +34,7 @@ class MemoryLimitTest {
       String standbyId = cluster.waitForStandby();
       assertThatThrownBy(() -> addDirectories(fileSystem, 2 * LIMIT_BYTES / XATTR_VALUE.length))
           .hasMessageContaining(EXPECTED_ERROR);
-<<<<<<< HEAD:qjfs-system-tests/src/test/java/io/qjfs/systemtests/operations/MemoryLimitTest.java
-      // What was too little for one attribute suffices for a few files.
-||||||| 988b1ed:qjfs-system-tests/src/test/java/io/qjfs/systemtests/operations/MemoryLimitTest.java
-=======
       // The remainder is too small for an attribute, but not for a file.
->>>>>>> unreleased:testing/qjfs-system-tests/src/test/java/io/qjfs/systemtests/operations/MemoryLimitTest.java
       assertThatThrownBy(() -> openFiles(fileSystem, 32)).hasMessageContaining(EXPECTED_ERROR);
 
       cluster.killNode(activeId);

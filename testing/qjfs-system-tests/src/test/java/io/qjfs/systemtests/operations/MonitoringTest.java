@@ -95,24 +95,6 @@ class MonitoringTest {
     return Commands.runCommand(List.of(command), Map.of()).getOutputOrThrow();
   }
 
-<<<<<<< HEAD:qjfs-system-tests/src/test/java/io/qjfs/systemtests/operations/MonitoringTest.java
-||||||| 988b1ed:qjfs-system-tests/src/test/java/io/qjfs/systemtests/operations/MonitoringTest.java
-  private static void assumeInstalled(String program) {
-    assumeTrue(
-        Stream.of(System.getenv("PATH").split(":"))
-            .anyMatch(directory -> Files.isExecutable(Path.of(directory, program))),
-        program + " is not on the PATH");
-  }
-
-=======
-  static void assumeInstalled(String program) {
-    assumeTrue(
-        Stream.of(System.getenv("PATH").split(":"))
-            .anyMatch(directory -> Files.isExecutable(Path.of(directory, program))),
-        program + " is not on the PATH");
-  }
-
->>>>>>> unreleased:testing/qjfs-system-tests/src/test/java/io/qjfs/systemtests/operations/MonitoringTest.java
   @Test
   void explainsWhyFailoverIsImpossible() {
     assertThat(

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The runbook's upgrade under load from each release, which is built from its archived source. */
+/** The runbook's upgrade under load from the previous release, built from archived source. */
 @Tag("rolling-upgrade")
 @Timeout(900)
 class RollingUpgradeTest {
@@ -29,7 +29,7 @@ class RollingUpgradeTest {
   java.nio.file.Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "0.2.0", "988b1ed"})
+  @ValueSource(strings = "0.3.0")
   void noCallFailsAndEveryByteStaysReadable(String release) throws Exception {
     String oldLauncher = buildRelease(release);
     try (LocalCluster cluster =

@@ -1,5 +1,6 @@
 package io.qjfs.systemtests.operations;
 
+import static io.qjfs.systemtests.InstalledPrograms.assumeInstalled;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.common.admin.AdminClient;
@@ -38,7 +39,7 @@ class StatusPageTest {
 
   @BeforeAll
   static void startCluster() throws IOException {
-    MonitoringTest.assumeInstalled("chromium");
+    assumeInstalled("chromium");
     // The long lease prevents unplanned failovers on an overloaded test machine.
     cluster =
         LocalCluster.newBuilder(directory.resolve("cluster"))

@@ -23,12 +23,6 @@ class WarmUpTest {
         LocalCluster.newBuilder(directory).addArguments("--generate-scale", "0.0005").start()) {
       String activeId = cluster.waitForActive();
       String standbyId = cluster.waitForStandby();
-<<<<<<< HEAD:qjfs-system-tests/src/test/java/io/qjfs/systemtests/takeover/WarmUpTest.java
-      assertThat(cluster.readLog(standbyId)).contains("Warmed up the serving path");
-      assertThat(cluster.readLog(standbyId)).doesNotContain("warm-up-1", "warm-up-2");
-||||||| 988b1ed:qjfs-system-tests/src/test/java/io/qjfs/systemtests/takeover/WarmUpTest.java
-      assertThat(cluster.readLog(standbyId)).contains("Warmed up the serving path");
-=======
       Polling.waitUntil(
           "the warm-up has ended",
           Duration.ofMinutes(2),
@@ -36,7 +30,6 @@ class WarmUpTest {
       assertThat(cluster.readLog(standbyId))
           .containsPattern("callCount=\\d{4}")
           .doesNotContain("ERROR", "warm-up-", "VoterState");
->>>>>>> unreleased:testing/qjfs-system-tests/src/test/java/io/qjfs/systemtests/takeover/WarmUpTest.java
 
       Matcher holder =
           Pattern.compile("address space holders: pids=\\[(\\d+)")
