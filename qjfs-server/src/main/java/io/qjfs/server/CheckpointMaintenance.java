@@ -1,12 +1,13 @@
 package io.qjfs.server;
 
-import io.qjfs.checkpoint.CheckpointInfo;
+import io.qjfs.common.JournalId;
+import io.qjfs.journal.JournalStatus;
+import io.qjfs.server.checkpoint.CheckpointLoader;
+import io.qjfs.server.checkpoint.CheckpointReplicator;
+import java.util.concurrent.RejectedExecutionException;
 import io.qjfs.common.Failures;
-import io.qjfs.server.checkpoint.CheckpointPeers;
 import io.qjfs.server.checkpoint.Checkpointer;
 import io.qjfs.server.checkpoint.JournalIdFile;
-import io.qjfs.server.checkpoint.JournalPurger;
-import io.qjfs.server.checkpoint.JournalServerCopies;
 import io.qjfs.server.service.NamespaceService;
 import java.io.IOException;
 import org.slf4j.Logger;
@@ -15,37 +16,36 @@ import org.slf4j.LoggerFactory;
 /** The periodic tasks that write and copy checkpoints, and purge the journal. */
 record CheckpointMaintenance(
     Checkpointer checkpointer,
-    CheckpointPeers peers,
+    CheckpointLoader loader,
     JournalIdFile journalIdFile,
-    JournalPurger purger,
-    JournalServerCopies journalServerCopies) {
+    CheckpointReplicator replicator) {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointMaintenance.class);
 
   void maintainCheckpoints(NamespaceService current) {
-    journalIdFile.storeId(current.getSnapshots().getIdentity().journalId());
+    JournalId journalId = current.getSnapshots().getIdentity().journalId();
+    loader.setJournalId(journalId);
+    journalIdFile.storeId(journalId);
     if (current.hasDigestMismatch()) {
       return;
     }
     try {
-      checkpointer.runPeriodicWork(
-          current.getJournalStatus(), current.isActive(), current.getSnapshots());
-      CheckpointInfo checkpoint = checkpointer.getLatestCheckpoint();
-      if (checkpoint != null && current.isActive()) {
-        purger.purgeJournal(checkpoint, current.getJournalStatus(), current::purgeJournal);
-      }
+      JournalStatus journal = current.getJournalStatus();
+      boolean isUrgent =
+          replicator.isCheckpointUrgent() && (!current.isActive() || journal.standbys().isEmpty());
+      checkpointer.runPeriodicWork(journal, current.isActive(), isUrgent, current.getSnapshots());
     } catch (IOException | RuntimeException e) {
       LOG.warn(
           "Checkpoint maintenance failed and will be repeated: {}", Failures.describeFailure(e));
     }
   }
 
-  void restoreCheckpointCopy(NamespaceService current) {
-    CheckpointInfo checkpoint = checkpointer.getLatestCheckpoint();
-    if (checkpoint != null && current.isActive() && !current.hasDigestMismatch()) {
-      journalServerCopies.restoreCopy(
-          checkpoint,
-          current.getJournalStatus(),
-          server -> peers.requestCopy(checkpoint, server.id()).join());
+  void maintainCopies(NamespaceService current) {
+    if (!current.hasDigestMismatch()) {
+      try {
+        replicator.maintainCopies(current.getJournalStatus(), current::purgeJournal);
+      } catch (RejectedExecutionException e) {
+        LOG.info("The purge is postponed, because the namespace is closing");
+      }
     }
   }
 }

@@ -6,31 +6,21 @@ import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.JournalServerConfig;
 import io.qjfs.journal.JournalMember;
 import io.qjfs.journal.JournalOptions;
-import io.qjfs.journal.JournalServerStatus;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.journal.runtime.JournalFormatter;
 import io.qjfs.journal.runtime.JournalServerRuntime;
 import io.qjfs.journal.storage.PersistentState;
-<<<<<<< HEAD
 import io.qjfs.server.checkpoint.JournalCoverage;
-import io.qjfs.server.monitor.ClusterReporter;
-import io.qjfs.server.monitor.JournalProgress;
-||||||| 988b1ed
-=======
+import io.qjfs.server.report.ClusterReporter;
+import io.qjfs.server.report.JournalProgress;
 import io.qjfs.server.runtime.FatalErrors;
->>>>>>> unreleased
 import io.qjfs.server.status.AdminApi;
 import io.qjfs.server.status.JournalProcessStatus;
 import java.io.IOException;
-<<<<<<< HEAD
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
-||||||| 988b1ed
-import java.util.concurrent.TimeUnit;
-=======
->>>>>>> unreleased
 
 /** A journal server with its admin port and its repository of checkpoint copies. */
 public final class JournalServerProcess implements AutoCloseable {
@@ -146,8 +136,8 @@ public final class JournalServerProcess implements AutoCloseable {
         findDiskError(),
         progress.findObstacle(runtime.getEventCounts()),
         runtime.getEventCounts(),
-<<<<<<< HEAD
-        TimeUnit.NANOSECONDS.toMicros(runtime.getMaxLeaseSilenceNanos()),
+        runtime.getLeaseSilences(),
+        runtime.getLastLeaseEnd(),
         resources.getProcessStatus(coverage));
   }
 
@@ -156,14 +146,6 @@ public final class JournalServerProcess implements AutoCloseable {
     return pending.compareTo(WRITE_TIMEOUT) >= 0
         ? "a write has not completed for %d s".formatted(pending.toSeconds())
         : runtime.getDiskError();
-||||||| 988b1ed
-        TimeUnit.NANOSECONDS.toMicros(runtime.getMaxLeaseSilenceNanos()),
-        resources.getProcessStatus());
-=======
-        runtime.getLeaseSilences(),
-        runtime.getLastLeaseEnd(),
-        resources.getProcessStatus());
->>>>>>> unreleased
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.qjfs.server;
 
+import io.qjfs.common.JournalId;
+import org.jspecify.annotations.Nullable;
 import io.qjfs.checkpoint.CheckpointWriter;
 import io.qjfs.common.DataDirectory;
 import io.qjfs.common.Failures;
@@ -7,30 +9,13 @@ import io.qjfs.common.admin.AdminException;
 import io.qjfs.common.admin.AdminServer;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
-<<<<<<< HEAD
 import io.qjfs.journal.JournalStatus;
-import io.qjfs.journal.protocol.JournalIdentity;
-import io.qjfs.server.checkpoint.CheckpointLoader;
 import io.qjfs.server.checkpoint.CheckpointReplicator;
-import io.qjfs.server.checkpoint.CheckpointRequirement;
-||||||| 988b1ed
-import io.qjfs.journal.protocol.JournalIdentity;
-import io.qjfs.server.checkpoint.CheckpointLoader;
-import io.qjfs.server.checkpoint.CheckpointRequirement;
-=======
 import io.qjfs.common.memory.HeapShare;
->>>>>>> unreleased
 import io.qjfs.server.checkpoint.Checkpointer;
 import io.qjfs.server.checkpoint.JournalCoverage;
 import io.qjfs.server.checkpoint.JournalIdFile;
-<<<<<<< HEAD
-||||||| 988b1ed
-import io.qjfs.server.checkpoint.JournalPurger;
-=======
-import io.qjfs.server.checkpoint.JournalPurger;
-import io.qjfs.server.checkpoint.JournalServerCopies;
 import io.qjfs.server.copy.StateCopySource;
->>>>>>> unreleased
 import io.qjfs.server.failover.Readiness;
 import io.qjfs.server.forwarding.AdminPortAcceptor;
 import io.qjfs.server.monitor.FsckHandler;
@@ -55,7 +40,6 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -72,31 +56,11 @@ public final class NamespaceServer implements AutoCloseable {
   private final ServerContext context;
   private final ServiceSupervisor supervisor;
   private final Checkpointer checkpointer;
-<<<<<<< HEAD
-  private final CheckpointReplicator replicator;
-  private final JournalIdFile journalIdFile;
-  private final CompactionFallback compactionPolicy;
-  private final TakeoverPreparation preparation;
-||||||| 988b1ed
-  private final JournalPurger purger;
-  private final JournalIdFile journalIdFile;
-  private final CompactionFallback compactionPolicy;
-  private final TakeoverPreparation preparation;
-=======
   private final WarmUp warmUp;
   private final FailoverHistory failoverHistory;
->>>>>>> unreleased
   private final ScheduledExecutorService backgroundThreads =
       Executors.newScheduledThreadPool(
-<<<<<<< HEAD
           7, Thread.ofPlatform().name("background-", 0).daemon().factory());
-  private final HeartbeatListener watchdog;
-||||||| 988b1ed
-          5, Thread.ofPlatform().name("background-", 0).daemon().factory());
-  private final HeartbeatListener watchdog;
-=======
-          6, Thread.ofPlatform().name("background-", 0).daemon().factory());
->>>>>>> unreleased
   private final Thread supervisorThread;
 
   private NamespaceServer(
@@ -107,23 +71,6 @@ public final class NamespaceServer implements AutoCloseable {
     context = ServerContext.open(config, server, resources.identity());
     checkpointer =
         new Checkpointer(resources.checkpoints(), ServerSettings.CHECKPOINT_THREAD_COUNT);
-<<<<<<< HEAD
-    replicator =
-        new CheckpointReplicator(
-            resources.checkpoints(), config.checkpoint().retainedEdits(), System::nanoTime);
-    compactionPolicy =
-        new CompactionFallback(resources.dataDirectory().getPath(), context.rebuildRequests());
-    journalIdFile = new JournalIdFile(resources.dataDirectory().getPath());
-    preparation = new TakeoverPreparation(context);
-||||||| 988b1ed
-    purger =
-        new JournalPurger(
-            resources.checkpoints(), config.checkpoint().retainedEdits(), System::nanoTime);
-    compactionPolicy =
-        new CompactionFallback(resources.dataDirectory().getPath(), context.rebuildRequests());
-    journalIdFile = new JournalIdFile(resources.dataDirectory().getPath());
-    preparation = new TakeoverPreparation(context);
-=======
     var journalIdFile = new JournalIdFile(resources.dataDirectory().getPath());
     var preparation =
         new TakeoverPreparation(
@@ -142,17 +89,16 @@ public final class NamespaceServer implements AutoCloseable {
     var checkpointMaintenance =
         new CheckpointMaintenance(
             checkpointer,
-            resources.checkpoints(),
+            supervisor.getLoader(),
             journalIdFile,
-            new JournalPurger(
-                resources.checkpoints(), config.checkpoint().retainedEdits(), System::nanoTime),
-            new JournalServerCopies(config, resources.adminClient()));
+            new CheckpointReplicator(
+                resources.checkpoints(), config.checkpoint().retainedEdits(), System::nanoTime));
     warmUp.setTarget(() -> preparation.getWarmUpTarget(supervisor.findService()));
     failoverHistory =
         new FailoverHistory(
+            server.id(),
             resources.dataDirectory().getPath(),
             new ClusterReporter(config, resources.adminClient())::collectReport);
->>>>>>> unreleased
     addAdminHandlers(resources.adminServer());
     resources.checkpoints().transfer().setJournalFilter(this::belongsToJournal);
     backgroundThreads.scheduleAtFixedRate(
@@ -160,15 +106,6 @@ public final class NamespaceServer implements AutoCloseable {
         1,
         1,
         TimeUnit.SECONDS);
-<<<<<<< HEAD
-    scheduleServiceTask(this::maintainCheckpoints, Duration.ofMillis(500));
-    // This task uses no disk, so it continues while the local disk hangs.
-    scheduleServiceTask(this::maintainCopies, Duration.ofMillis(250));
-    scheduleServiceTask(preparation::warmUpIfNeeded, Duration.ofMillis(100));
-||||||| 988b1ed
-    scheduleServiceTask(this::maintainCheckpoints, Duration.ofMillis(500));
-    scheduleServiceTask(preparation::warmUpIfNeeded, Duration.ofMillis(100));
-=======
     backgroundThreads.scheduleWithFixedDelay(
         () ->
             FatalErrors.runOrTerminate(
@@ -177,8 +114,8 @@ public final class NamespaceServer implements AutoCloseable {
         FailoverHistory.PERIOD.toMillis(),
         TimeUnit.MILLISECONDS);
     scheduleServiceTask(checkpointMaintenance::maintainCheckpoints, Duration.ofMillis(500));
-    scheduleServiceTask(checkpointMaintenance::restoreCheckpointCopy, Duration.ofSeconds(2));
->>>>>>> unreleased
+    // This task uses no disk, so it continues while the local disk hangs.
+    scheduleServiceTask(checkpointMaintenance::maintainCopies, Duration.ofMillis(250));
     scheduleServiceTask(preparation::prefetchGroupsIfDue, Duration.ofSeconds(1));
     supervisorThread = Thread.ofPlatform().name("supervisor").start(supervisor::superviseService);
   }
@@ -225,10 +162,8 @@ public final class NamespaceServer implements AutoCloseable {
     // It can take over, but an operator must not yet replace the disk of another server.
     if (notReadyReason == null
         && current != null
-        && checkpointer.lacksCheckpoint(current.getJournalStatus())) {
-      if (state == State.STANDBY && checkpointer.isCopyUnsaved(current.getJournalStatus())) {
-        state = State.CATCHING_UP;
-      }
+        && checkpointer.isCopyUnsaved(current.getJournalStatus())) {
+      state = state == State.STANDBY ? State.CATCHING_UP : state;
       notReadyReason =
           "it is writing a checkpoint, because its disk has none that the journal continues";
     }
@@ -244,7 +179,8 @@ public final class NamespaceServer implements AutoCloseable {
         context.recorders().reads().getCalls(),
         context.recorders().changes().getCalls(),
         context.takeovers().getTakeovers(),
-<<<<<<< HEAD
+        failoverHistory.getFailovers(),
+        context.takeovers().getLastStepDown(),
         resources.getProcessStatus(
             current == null ? null : findCoverage(current.getJournalStatus())));
   }
@@ -258,19 +194,12 @@ public final class NamespaceServer implements AutoCloseable {
 
   /** Until this server knows its journal's nonce, it cannot recognize a foreign one. */
   private boolean belongsToJournal(JournalId journalId) {
-    NamespaceService current = service;
+    NamespaceService current = supervisor.findService();
     if (current == null) {
       return false;
     }
     JournalId localId = current.getSnapshots().getIdentity().journalId();
     return localId.isCompatibleWith(journalId) && (localId.hasNonce() || !journalId.hasNonce());
-||||||| 988b1ed
-        resources.getProcessStatus());
-=======
-        failoverHistory.getFailovers(),
-        context.takeovers().getLastStepDown(),
-        resources.getProcessStatus());
->>>>>>> unreleased
   }
 
   public FsckHandler createFsckHandler() {
@@ -298,14 +227,10 @@ public final class NamespaceServer implements AutoCloseable {
         LOG.warn("Stopping without a handover: {}", Failures.describeFailure(e));
       }
     }
-<<<<<<< HEAD
     if (current != null && !current.isActive()) {
       current.drainClients();
     }
-||||||| 988b1ed
-=======
     warmUp.close();
->>>>>>> unreleased
     backgroundThreads.shutdownNow();
     supervisorThread.interrupt();
     try (resources;
@@ -370,220 +295,6 @@ public final class NamespaceServer implements AutoCloseable {
     admin.addHandler(
         AdminApi.FORCE_CLAIM_PATH,
         AdminApi.OverrideRequest.class,
-<<<<<<< HEAD
-        request -> forcedClaims.forceClaim(getService(), request.excludedIds()));
-  }
-
-  private NamespaceService getService() throws AdminException {
-    NamespaceService current = service;
-    if (current == null) {
-      throw new AdminException(
-          AdminException.UNAVAILABLE,
-          "%s is unavailable: %s".formatted(context.server().id(), loadObstacle));
-    }
-    return current;
-  }
-
-  private void superviseService() {
-    try {
-      CheckpointRequirement requirement = CheckpointRequirement.NONE;
-      while (true) {
-        try (NamespaceService current = loadService(requirement)) {
-          current.setWatchdog(watchdog);
-          service = current;
-          try {
-            requirement = context.rebuildRequests().awaitRequest();
-          } finally {
-            service = null;
-          }
-        }
-      }
-    } catch (InterruptedException e) {
-      LOG.info("Stopped");
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  /** Repeats until a checkpoint that meets the requirement is loaded. */
-  private NamespaceService loadService(CheckpointRequirement requirement)
-      throws IOException, InterruptedException {
-    ClusterConfig config = context.config();
-    while (!backgroundThreads.isShutdown()) {
-      loadObstacle = "it is loading a checkpoint";
-      BlockManager blocks = BlockManager.start(ServerSettings.getBlockOptions(config));
-      CheckpointLoader.Loaded loaded;
-      try (StateLoader stateLoader =
-          new StateLoader(
-              NamespaceStore.newLoader(
-                  ServerSettings.getMemoryLimitBytes(config), blocks.getBlockListener()))) {
-        loaded = loader.loadState(stateLoader, requirement, ServerSettings.getRetryLimits(config));
-      } catch (IOException e) {
-        blocks.close();
-        loadObstacle = Failures.describeFailure(e);
-        LOG.warn("Cannot load a checkpoint yet: {}", loadObstacle);
-        Thread.sleep(LOAD_RETRY_DELAY);
-        continue;
-      }
-      loaded.state().setCompactionPolicy(compactionPolicy);
-      blocks.finishLoad(loaded.state().getStore().getLatestView().getLastBlockId());
-      return new NamespaceService(
-          context,
-          journalIdFile.completeIdentity(loaded.identity()),
-          loaded.state(),
-          blocks,
-          preparation::needsWarmUp,
-          this::startCheckpoint);
-    }
-    throw new InterruptedException();
-  }
-
-  private List<JournalId> requestJournalIds() {
-    var reporter = new ClusterReporter(context.config(), resources.adminClient());
-    return ServerReport.getStatuses(reporter.collectReport().journalServers()).stream()
-        .map(JournalProcessStatus::identity)
-        .filter(Objects::nonNull)
-        .map(JournalIdentity::journalId)
-        .toList();
-  }
-
-  private CompletableFuture<CheckpointInfo> startCheckpoint(NamespaceService current) {
-    return checkpointer.requestCheckpoint(current.getSnapshots(), backgroundThreads);
-  }
-
-  private void maintainCopies(NamespaceService current) {
-    if (!current.hasDigestMismatch()) {
-      try {
-        replicator.maintainCopies(current.getJournalStatus(), current::purgeJournal);
-      } catch (RejectedExecutionException e) {
-        LOG.info("The purge is postponed, because the namespace is closing");
-      }
-    }
-  }
-
-  private void maintainCheckpoints(NamespaceService current) {
-    JournalId journalId = current.getSnapshots().getIdentity().journalId();
-    loader.setJournalId(journalId);
-    journalIdFile.storeId(journalId);
-    if (current.hasDigestMismatch()) {
-      return;
-    }
-    try {
-      JournalStatus journal = current.getJournalStatus();
-      boolean isUrgent =
-          replicator.isCheckpointUrgent() && (!current.isActive() || journal.standbys().isEmpty());
-      checkpointer.runPeriodicWork(journal, current.isActive(), isUrgent, current.getSnapshots());
-    } catch (IOException | RuntimeException e) {
-      LOG.warn(
-          "Checkpoint maintenance failed and will be repeated: {}", Failures.describeFailure(e));
-    }
-||||||| 988b1ed
-        request ->
-            new AdminApi.OverrideReply(
-                getService().ignoreDigestMismatch(),
-                forcedClaims.forceClaim(getService(), request.excludedIds())));
-  }
-
-  private NamespaceService getService() throws AdminException {
-    NamespaceService current = service;
-    if (current == null) {
-      throw new AdminException(
-          AdminException.UNAVAILABLE,
-          "%s is unavailable: %s".formatted(context.server().id(), loadObstacle));
-    }
-    return current;
-  }
-
-  private void superviseService() {
-    try {
-      CheckpointRequirement requirement = CheckpointRequirement.NONE;
-      while (true) {
-        try (NamespaceService current = loadService(requirement)) {
-          current.setWatchdog(watchdog);
-          service = current;
-          try {
-            requirement = context.rebuildRequests().awaitRequest();
-          } finally {
-            service = null;
-          }
-        }
-      }
-    } catch (InterruptedException e) {
-      LOG.info("Stopped");
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  /** Repeats until a checkpoint that meets the requirement is loaded. */
-  private NamespaceService loadService(CheckpointRequirement requirement)
-      throws IOException, InterruptedException {
-    ClusterConfig config = context.config();
-    while (!backgroundThreads.isShutdown()) {
-      loadObstacle = "it is loading a checkpoint";
-      BlockManager blocks = BlockManager.start(ServerSettings.getBlockOptions(config));
-      CheckpointLoader.Loaded loaded;
-      try (StateLoader stateLoader =
-          new StateLoader(
-              NamespaceStore.newLoader(
-                  ServerSettings.getMemoryLimitBytes(config), blocks.getBlockListener()))) {
-        loaded = loader.loadState(stateLoader, requirement, ServerSettings.getRetryLimits(config));
-      } catch (IOException e) {
-        blocks.close();
-        loadObstacle = Failures.describeFailure(e);
-        LOG.warn("Cannot load a checkpoint yet: {}", loadObstacle);
-        Thread.sleep(LOAD_RETRY_DELAY);
-        continue;
-      }
-      loaded.state().setCompactionPolicy(compactionPolicy);
-      blocks.finishLoad(loaded.state().getStore().getLatestView().getLastBlockId());
-      return new NamespaceService(
-          context,
-          journalIdFile.completeIdentity(loaded.identity()),
-          loaded.state(),
-          blocks,
-          preparation::needsWarmUp,
-          this::startCheckpoint);
-    }
-    throw new InterruptedException();
-  }
-
-  private List<JournalId> requestJournalIds() {
-    var reporter = new ClusterReporter(context.config(), resources.adminClient());
-    return ServerReport.getStatuses(reporter.collectReport().journalServers()).stream()
-        .map(JournalProcessStatus::identity)
-        .filter(Objects::nonNull)
-        .map(JournalIdentity::journalId)
-        .toList();
-  }
-
-  private CompletableFuture<CheckpointInfo> startCheckpoint(NamespaceService current) {
-    return checkpointer.requestCheckpoint(current.getSnapshots(), backgroundThreads);
-  }
-
-  private void maintainCheckpoints(NamespaceService current) {
-    journalIdFile.storeId(current.getSnapshots().getIdentity().journalId());
-    if (current.hasDigestMismatch()) {
-      return;
-    }
-    try {
-      checkpointer.runPeriodicWork(
-          current.getJournalStatus().getAppliedPosition(),
-          current.isActive(),
-          current.getSnapshots());
-      CheckpointInfo checkpoint = checkpointer.getLatestCheckpoint();
-      if (checkpoint != null && current.isActive()) {
-        purger.purgeJournal(checkpoint, current.getJournalStatus(), current::purgeJournal);
-      }
-    } catch (IOException | RuntimeException e) {
-      LOG.warn(
-          "Checkpoint maintenance failed and will be repeated: {}", Failures.describeFailure(e));
-    }
-=======
-        request ->
-            new AdminApi.OverrideReply(
-                supervisor.getService().ignoreDigestMismatch(),
-                forcedClaims.forceClaim(supervisor.getService(), request.excludedIds())));
->>>>>>> unreleased
+        request -> forcedClaims.forceClaim(supervisor.getService(), request.excludedIds()));
   }
 }

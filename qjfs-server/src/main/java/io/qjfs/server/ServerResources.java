@@ -63,15 +63,9 @@ public record ServerResources(
       adminServer.grantAccess(
           AdminApi.STATUS_PATH, MemberRole.NAMESPACE_SERVER, MemberRole.JOURNAL_SERVER);
       adminServer.grantAccess(AdminApi.FAILOVER_PATH, MemberRole.NAMESPACE_SERVER);
-<<<<<<< HEAD
-      adminServer.grantAccess(AdminApi.PRECONNECT_PATH, MemberRole.NAMESPACE_SERVER);
+      adminServer.grantAccess(AdminApi.HANDOVER_NOTICE_PATH, MemberRole.NAMESPACE_SERVER);
       transfer.setJournalFilter(_ -> false);
       transfer.setLegacyListingCondition(() -> !(server instanceof JournalServerConfig));
-||||||| 988b1ed
-      adminServer.grantAccess(AdminApi.PRECONNECT_PATH, MemberRole.NAMESPACE_SERVER);
-=======
-      adminServer.grantAccess(AdminApi.HANDOVER_NOTICE_PATH, MemberRole.NAMESPACE_SERVER);
->>>>>>> unreleased
       transfer.addHandlers(adminServer, CheckpointPeers.RETAINED_CHECKPOINT_COUNT);
       // A namespace server verifies its checkpoint by loading it.
       var scrubber = new CheckpointScrubber(repository, server instanceof JournalServerConfig);

@@ -151,8 +151,9 @@ final class ServiceSupervisor {
     copier.clearAttempts();
     while (!backgroundThreads.isShutdown()) {
       // After a digest mismatch, only an independent replay shows which server is wrong.
+      // After a rollback, the checkpoint load archives the local checkpoints with dropped edits.
       Optional<NamespaceServerConfig> source =
-          context.rebuildRequests().getDigestMismatchCount() == 0
+          context.rebuildRequests().getDigestMismatchCount() == 0 && requirement.rollback() == null
               ? copier.findSource(preparation::setActiveCallRate)
               : Optional.empty();
       loadingReason =

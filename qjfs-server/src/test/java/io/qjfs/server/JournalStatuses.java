@@ -14,7 +14,7 @@ public final class JournalStatuses {
   private JournalStatuses() {}
 
   /** The logs of jn1, jn2 and so on end at {@code logEnds}; null means unreachable. */
-  static JournalStatus createStatus(
+  public static JournalStatus createStatus(
       LogPosition applied, List<String> standbyIds, LogPosition... logEnds) {
     return createStatus(0, applied, standbyIds, logEnds);
   }
@@ -59,15 +59,8 @@ public final class JournalStatuses {
                 end.epoch(),
                 end.txid(),
                 0,
-<<<<<<< HEAD
-                0,
-                2,
-||||||| 988b1ed
-                true, false, end.epoch(), end.epoch(), end.txid(), 0, 0, 0, 0, 0, null, List.of()),
-=======
                 purgedTxid,
-                0,
->>>>>>> unreleased
+                2,
                 0,
                 0,
                 null,

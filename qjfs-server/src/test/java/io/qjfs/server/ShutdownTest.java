@@ -1,5 +1,6 @@
 package io.qjfs.server;
 
+import io.qjfs.server.warmup.WarmUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.common.config.ClusterConfig;
@@ -66,7 +67,7 @@ class ShutdownTest {
             directory);
     CertificateAuthority.issueClusterIdentities(config, Duration.ofDays(100), false);
     NamespaceServer.format(config, "ns1");
-    return NamespaceServer.start(config, "ns1", HeartbeatListener.NONE);
+    return NamespaceServer.start(config, "ns1", WarmUp.start(), HeartbeatListener.NONE);
   }
 
   /** The real tasks clean up too quickly to show a missing wait reliably. */

@@ -23,15 +23,7 @@ public record CheckpointRequirement(long minimumTxid, @Nullable Rollback rollbac
   }
 
   /** Requires the checkpoint at {@code position}, or a newer one. */
-<<<<<<< HEAD
-  public static CheckpointRequirement createFrom(LogPosition position) {
-||||||| 988b1ed
-  /** Has no minimum, because a purge point learned earlier may have been rolled back too. */
-  public static CheckpointRequirement createAfterRollback(LogPosition rollback) {
-    return new CheckpointRequirement(0, rollback);
-=======
   static CheckpointRequirement createFrom(LogPosition position) {
->>>>>>> unreleased
     long txid = position.txid();
     return createAfterRollback(new Rollback(position, txid, txid, EpochHistory.startAt(position)));
   }

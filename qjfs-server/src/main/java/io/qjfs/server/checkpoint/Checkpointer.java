@@ -35,13 +35,8 @@ public final class Checkpointer {
   /** Periodic checkpoints are separated by this multiple of the previous one's duration. */
   private static final int IDLE_TIME_FACTOR = 4;
 
-<<<<<<< HEAD
   /** Long enough for the purge that follows a small checkpoint. */
   private static final long URGENT_INTERVAL_MILLIS = 3_000;
-||||||| 988b1ed
-=======
-  private static final int MAX_OUTRANKED_RUNS = 60;
->>>>>>> unreleased
 
   private final CheckpointPeers peers;
   private final int threadCount;
@@ -52,7 +47,6 @@ public final class Checkpointer {
   private volatile boolean isCopyUnverified;
   private volatile long copiedTxid;
   private volatile long earliestStartNanos = System.nanoTime();
-  private int outrankedRunCount;
 
   public Checkpointer(CheckpointPeers peers, int threadCount) {
     this.peers = peers;
@@ -74,21 +68,15 @@ public final class Checkpointer {
 
   /** Returns whether the state is a copy that this server could not restore from its own disk. */
   public boolean isCopyUnsaved(JournalStatus journal) {
-    CheckpointInfo latest = latestCheckpoint;
+    CheckpointInfo latest = getLatestCheckpoint();
     return copiedTxid > 0
         && (latest == null
-            || latest.txid() < Math.min(copiedTxid, JournalPurger.getPurgedTxid(journal)));
-  }
-
-  /** Returns whether the journal continues no local checkpoint, for any reason. */
-  public boolean lacksCheckpoint(JournalStatus journal) {
-    CheckpointInfo latest = latestCheckpoint;
-    return latest == null || latest.txid() < JournalPurger.getPurgedTxid(journal);
+            || latest.txid() < Math.min(copiedTxid, JournalCoverage.fromStatus(journal).purgedTxid()));
   }
 
   /** Reads the result of {@link #getLatestCheckpoint} from the disk. */
   public void refreshLatestCheckpoint() throws IOException {
-    latestCheckpoint = peers.repository().findLatest().orElse(null);
+    observeCheckpoint(peers.repository().findLatest().orElse(null));
   }
 
   /** Returns the newest local checkpoint as of the last periodic run, without blocking. */
@@ -112,45 +100,25 @@ public final class Checkpointer {
    * @param isUrgent whether this server must shorten the interval, because a journal disk is nearly
    *     full
    */
-<<<<<<< HEAD
   public void runPeriodicWork(
       JournalStatus journal, boolean isActive, boolean isUrgent, SnapshotSource snapshots)
-||||||| 988b1ed
-  public void runPeriodicWork(LogPosition applied, boolean isActive, SnapshotSource snapshots)
-=======
-  public void runPeriodicWork(JournalStatus journal, boolean isActive, SnapshotSource snapshots)
->>>>>>> unreleased
       throws IOException {
     LogPosition applied = journal.getAppliedPosition();
-<<<<<<< HEAD
-    observeCheckpoint(peers.repository().findLatest().orElse(null));
-    CheckpointInfo latest = getLatestCheckpoint();
-    if (System.nanoTime() - earliestStartNanos >= 0
-        && (latest == null || isCheckpointDue(latest, applied, isActive, isUrgent))) {
-||||||| 988b1ed
-    CheckpointInfo latest = peers.repository().findLatest().orElse(null);
-    latestCheckpoint = latest;
-    if (latest == null || isCheckpointDue(latest, applied, isActive)) {
-=======
-    archiveAbandonedCheckpoint(journal);
     refreshLatestCheckpoint();
-    CheckpointInfo latest = latestCheckpoint;
-    if (latest == null || isCopyUnsaved(journal) || isCheckpointDue(latest, journal, isActive)) {
->>>>>>> unreleased
+    CheckpointInfo latest = getLatestCheckpoint();
+    if (isCopyUnsaved(journal)) {
+      saveCopy(snapshots);
+    } else if (System.nanoTime() - earliestStartNanos >= 0) {
+      if (latest == null || isCheckpointDue(latest, applied, isActive, isUrgent)) {
       writeCheckpoint(snapshots);
-    } else if (isCopyUnverified && System.nanoTime() - earliestStartNanos >= 0) {
+    } else if (isCopyUnverified) {
       verifyCopy(snapshots, latest);
+    }
     }
     CheckpointInfo written = uncopiedCheckpoint;
     // A checkpoint of an abandoned incarnation could displace the current ones.
     if (written != null
-<<<<<<< HEAD
         && JournalCoverage.hasCurrentMajority(journal)
-||||||| 988b1ed
-    if (written != null) {
-=======
-        && journal.isIncarnationCurrent()
->>>>>>> unreleased
         && Epochs.getIncarnation(written.epoch()) == applied.getIncarnation()) {
       uncopiedCheckpoint = null;
       peers.config().namespaceServers().stream()
@@ -159,19 +127,13 @@ public final class Checkpointer {
     }
   }
 
-  /**
-   * A checkpoint of a higher incarnation outranks every one that this server writes. It is
-   * abandoned if the journal stays in the applied incarnation for longer than its status can be
-   * stale.
-   */
-  private void archiveAbandonedCheckpoint(JournalStatus journal) throws IOException {
-    CheckpointInfo latest = latestCheckpoint;
-    if (latest == null
-        || !journal.isIncarnationCurrent()
-        || Epochs.getIncarnation(latest.epoch()) <= Epochs.getIncarnation(journal.appliedEpoch())) {
-      outrankedRunCount = 0;
-    } else if (++outrankedRunCount >= MAX_OUTRANKED_RUNS) {
-      peers.repository().archiveCheckpoints(journal.appliedEpoch(), latest::equals);
+  /** After a failure the server no longer waits for a checkpoint, so a full disk keeps it ready. */
+  private void saveCopy(SnapshotSource snapshots) throws IOException {
+    try {
+      writeCheckpoint(snapshots);
+    } catch (IOException | RuntimeException e) {
+      copiedTxid = 0;
+      throw e;
     }
   }
 
@@ -261,15 +223,8 @@ public final class Checkpointer {
     return new VerifyReply(journaled.txid(), journaled.digest(), recomputedDigest);
   }
 
-<<<<<<< HEAD
   private boolean isCheckpointDue(
       CheckpointInfo latest, LogPosition applied, boolean isActive, boolean isUrgent) {
-||||||| 988b1ed
-  private boolean isCheckpointDue(CheckpointInfo latest, LogPosition applied, boolean isActive) {
-=======
-  private boolean isCheckpointDue(CheckpointInfo latest, JournalStatus journal, boolean isActive) {
-    LogPosition applied = journal.getAppliedPosition();
->>>>>>> unreleased
     CheckpointConfig config = peers.config().checkpoint();
     double factor = 1;
     for (int index = 0;
@@ -286,17 +241,6 @@ public final class Checkpointer {
             || (isUrgent && ageMillis >= URGENT_INTERVAL_MILLIS);
     // Only a checkpoint of the current incarnation supersedes those that were rolled back.
     boolean precedesRollback = Epochs.getIncarnation(latest.epoch()) < applied.getIncarnation();
-<<<<<<< HEAD
     return precedesRollback || (editCount > 0 && isIntervalOver);
-||||||| 988b1ed
-    return System.nanoTime() - earliestStartNanos >= 0
-        && (precedesRollback || (editCount > 0 && isIntervalOver));
-=======
-    // A server that is behind the purge point rebuilds instead.
-    boolean isPurged =
-        lacksCheckpoint(journal) && applied.txid() >= JournalPurger.getPurgedTxid(journal);
-    return System.nanoTime() - earliestStartNanos >= 0
-        && (precedesRollback || isPurged || (editCount > 0 && isIntervalOver));
->>>>>>> unreleased
   }
 }

@@ -3,13 +3,6 @@ package io.qjfs.server.checkpoint;
 import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.common.Epochs;
 import io.qjfs.journal.JournalStatus;
-<<<<<<< HEAD
-||||||| 988b1ed
-import java.util.Objects;
-=======
-import io.qjfs.journal.protocol.JournalServerStatus;
-import java.util.Objects;
->>>>>>> unreleased
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -157,28 +150,4 @@ public final class JournalPurger {
     }
     return Math.min(checkpoint.txid(), journal.commitTxid() - retainedEdits);
   }
-<<<<<<< HEAD
-||||||| 988b1ed
-
-  private static long getPurgedTxid(JournalStatus journal) {
-    return journal.servers().stream()
-        .map(JournalStatus.Server::status)
-        .filter(Objects::nonNull)
-        .filter(status -> isInIncarnation(status.lastLogEpoch(), journal))
-        .mapToLong(JournalServerStatus::purgedTxid)
-        .max()
-        .orElse(0);
-  }
-=======
-
-  static long getPurgedTxid(JournalStatus journal) {
-    return journal.servers().stream()
-        .map(JournalStatus.Server::status)
-        .filter(Objects::nonNull)
-        .filter(status -> isInIncarnation(status.lastLogEpoch(), journal))
-        .mapToLong(JournalServerStatus::purgedTxid)
-        .max()
-        .orElse(0);
-  }
->>>>>>> unreleased
 }

@@ -2,13 +2,7 @@ package io.qjfs.server.checkpoint;
 
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Rollback;
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/RebuildRequests.java
-import io.qjfs.server.checkpoint.CheckpointRequirement;
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/RebuildRequests.java
-import io.qjfs.server.checkpoint.CheckpointRequirement;
-=======
 import io.qjfs.server.pipeline.RebuildListener;
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/checkpoint/RebuildRequests.java
 import io.qjfs.server.state.StateVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,28 +36,15 @@ public final class RebuildRequests implements RebuildListener {
     requestRebuild();
   }
 
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/RebuildRequests.java
-  synchronized void reportRollback(Rollback rollback) {
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/RebuildRequests.java
-  synchronized void reportRollback(LogPosition rollback) {
-=======
   @Override
   public synchronized void onRolledBack(Rollback rollback) {
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/checkpoint/RebuildRequests.java
     LOG.warn("A forced claim has dropped applied edits; rebuilding: rollback={}", rollback);
     requirement = CheckpointRequirement.createAfterRollback(rollback);
     requestRebuild();
   }
 
   /** Requests the checkpoint at {@code position}, or a newer one. */
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/RebuildRequests.java
-  synchronized void requestCheckpoint(LogPosition position) {
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/RebuildRequests.java
-  synchronized void requestCheckpoint(LogPosition position) {
-    requirement = new CheckpointRequirement(position.txid(), position);
-=======
   public synchronized void requestCheckpoint(LogPosition position) {
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/checkpoint/RebuildRequests.java
     requirement = CheckpointRequirement.createFrom(position);
     requestRebuild();
   }

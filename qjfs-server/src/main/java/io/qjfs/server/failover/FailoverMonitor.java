@@ -10,14 +10,10 @@ import io.qjfs.blocks.health.StorageReach;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.journal.PeerView;
-<<<<<<< HEAD
 import java.util.Comparator;
-||||||| 988b1ed
-=======
 import io.qjfs.journal.protocol.PeerReport;
 import java.util.ArrayList;
 import java.util.List;
->>>>>>> unreleased
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
@@ -41,9 +37,6 @@ public final class FailoverMonitor {
   /** A caught-up server is lagging once its lag exceeds this. */
   private static final long MAX_LAG_NANOS = SECONDS.toNanos(1);
 
-  /** One slow round trip can be a pause, and remains the latest for a report interval. */
-  private static final long MAX_SLOW_NETWORK_NANOS = MILLISECONDS.toNanos(500);
-
   /** A standby may lack this fraction of the active's nodes and replicas. */
   private static final int TOLERANCE_DIVISOR = 100;
 
@@ -64,13 +57,8 @@ public final class FailoverMonitor {
   private boolean isCaughtUp;
   private boolean wasPreferred;
   private long reportNanos;
-<<<<<<< HEAD
   private long lastFastNanos;
   private Optional<StorageReach> lastHolderReach = Optional.empty();
-||||||| 988b1ed
-=======
-  private long fastRoundTripNanos;
->>>>>>> unreleased
   private Replacement replacement = Replacement.NONE;
   private volatile Evaluation evaluation;
   private volatile boolean isStopping;
@@ -90,12 +78,7 @@ public final class FailoverMonitor {
     this.handoverPolicy = handoverPolicy;
     this.nanoClock = nanoClock;
     reportNanos = nanoClock.getAsLong();
-<<<<<<< HEAD
     lastFastNanos = reportNanos;
-||||||| 988b1ed
-=======
-    fastRoundTripNanos = reportNanos - MAX_SLOW_NETWORK_NANOS;
->>>>>>> unreleased
     evaluation = new Evaluation(new Readiness.Lagging(0), reportNanos);
   }
 
@@ -123,30 +106,15 @@ public final class FailoverMonitor {
     PeerView peers = journal.samplePeerView();
     StorageReach reach = blocks.getStorageReach();
     isCaughtUp = peers.lagNanos() <= (isCaughtUp ? MAX_LAG_NANOS : CAUGHT_UP_LAG_NANOS);
-<<<<<<< HEAD
     Optional<Readiness> slowNetwork = checkRoundTrip(status, peers, nowNanos);
     Readiness result = evaluateReadiness(status, peers, reach);
     evaluation =
         new Evaluation(
             result instanceof Readiness.Ready ? slowNetwork.orElse(result) : result, nowNanos);
-||||||| 988b1ed
-    evaluation = new Evaluation(evaluateReadiness(status, peers, reach), nowNanos);
-=======
-    if (!isSlowerThanPeers(peers)) {
-      fastRoundTripNanos = nowNanos;
-    }
-    evaluation = new Evaluation(evaluateReadiness(status, peers, reach, nowNanos), nowNanos);
->>>>>>> unreleased
 
     boolean isActive = status.role() == JournalStatus.Role.ACTIVE;
     Readiness readiness = getReadiness();
-<<<<<<< HEAD
     // Slow code or a slow network is better than an active that cannot serve.
-||||||| 988b1ed
-    // Slow code is better than an active that cannot serve.
-=======
-    // A slow server is better than an active that cannot serve.
->>>>>>> unreleased
     boolean canServe =
         readiness instanceof Readiness.Ready
             || readiness instanceof Readiness.WarmingUp
@@ -179,13 +147,8 @@ public final class FailoverMonitor {
     return peers.reports().isEmpty() ? Replacement.NONE : Replacement.UNREADY;
   }
 
-  private static boolean isSlowerThanPeers(PeerView peers) {
-    return peers.reports().stream()
-        .anyMatch(peer -> HandoverPolicy.isSlower(peers.roundTripNanos(), peer.roundTripNanos()));
-  }
-
   private Readiness evaluateReadiness(
-      JournalStatus status, PeerView peers, StorageReach reach, long nowNanos) {
+      JournalStatus status, PeerView peers, StorageReach reach) {
     if (status.claimObstacle() != null) {
       return new Readiness.NoClaimQuorum(status.claimObstacle());
     }
@@ -210,18 +173,17 @@ public final class FailoverMonitor {
       return new Readiness.AwaitingReports(
           "%,d replicas are missing".formatted(reach.missingReplicaCount()));
     }
-    if (nowNanos - fastRoundTripNanos >= MAX_SLOW_NETWORK_NANOS) {
-      return new Readiness.SlowNetwork(NANOSECONDS.toMillis(peers.roundTripNanos()));
-    }
     return needsWarmUp.test(getActiveCallRate(status, peers))
         ? new Readiness.WarmingUp()
         : new Readiness.Ready();
   }
 
+  /** An active of release 0.3.0 reports no rate, and counts as busy. */
   private static long getActiveCallRate(JournalStatus status, PeerView peers) {
     return peers.reports().stream()
         .filter(report -> report.id().equals(status.leaseHolderId()))
-        .mapToLong(report -> report.values().get(CALL_RATE_INDEX))
+        .map(PeerReport::values)
+        .mapToLong(values -> values.size() > CALL_RATE_INDEX ? values.get(CALL_RATE_INDEX) : Integer.MAX_VALUE)
         .sum();
   }
 

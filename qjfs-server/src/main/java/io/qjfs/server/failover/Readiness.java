@@ -22,25 +22,19 @@ public sealed interface Readiness {
   /** The server has not applied the recent commits, or does not know them. */
   record Lagging(long lagEdits) implements Readiness {}
 
-  /** The server's round trip to the journal servers is much longer than the active's. */
-  record SlowNetwork(long roundTripMillis) implements Readiness {}
-
   /** A claim would fail. */
   record NoClaimQuorum(String reason) implements Readiness {}
 
   /** The server's digest differs from the journaled one. */
   record Diverged() implements Readiness {}
 
-<<<<<<< HEAD
   /** The server only waits for its clients to leave. */
   record Stopping() implements Readiness {}
-||||||| 988b1ed
-=======
+
   /** Whether the journal servers suffice for a read is decided by its own round. */
   default boolean permitsReads() {
     return this instanceof Ready || this instanceof WarmingUp || this instanceof NoClaimQuorum;
   }
->>>>>>> unreleased
 
   default @Nullable String getNotReadyReason() {
     return switch (this) {
@@ -58,8 +52,6 @@ public sealed interface Readiness {
               ? "it has no current answer from a majority of journal servers, or its replay is"
                   + " stuck"
               : "it is %,d edits behind".formatted(lagEdits);
-      case SlowNetwork(long roundTripMillis) ->
-          "its round trip to the journal servers takes %,d ms".formatted(roundTripMillis);
       case NoClaimQuorum(String reason) -> reason;
       case Stopping _ -> "it is stopping";
       case Diverged _ -> "its digest differs from the journaled one";

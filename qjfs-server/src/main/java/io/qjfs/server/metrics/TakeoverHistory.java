@@ -13,12 +13,7 @@ import io.qjfs.server.status.NamespaceServerStatus.ClientPhases;
 import io.qjfs.server.status.NamespaceServerStatus.Takeover;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/TakeoverHistory.java
-import java.nio.file.Path;
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/TakeoverHistory.java
-=======
 import java.util.EnumMap;
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/metrics/TakeoverHistory.java
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -28,14 +23,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Logs the phases of every takeover and retains the recent ones. Thread-safe. */
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/TakeoverHistory.java
-final class TakeoverHistory implements AutoCloseable {
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/TakeoverHistory.java
-final class TakeoverHistory {
-=======
 public final class TakeoverHistory {
   private static final Logger LOG = LoggerFactory.getLogger(TakeoverHistory.class);
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/metrics/TakeoverHistory.java
   private static final int RETAINED_COUNT = 16;
 
   /** Long enough for clients to leave a frozen server after their timeout of 1 s. */
@@ -45,12 +34,6 @@ public final class TakeoverHistory {
   private static final @Nullable CompilationMXBean COMPILER =
       ManagementFactory.getCompilationMXBean();
 
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/TakeoverHistory.java
-  private final Logger log;
-  private final TakeoverFile file;
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/TakeoverHistory.java
-  private final Logger log;
-=======
   private static final Map<JournalEvent, String> STEP_DOWN_REASONS =
       new EnumMap<>(
           Map.of(
@@ -64,26 +47,12 @@ public final class TakeoverHistory {
               JournalEvent.HANDOVER_FOR_CLIENT_CONTACT,
                   "handed over, because no client reached it"));
 
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/metrics/TakeoverHistory.java
   private final TreeMap<Long, Takeover> takeoversByEpoch = new TreeMap<>();
   private volatile ClientPhaseMeter meter = new ClientPhaseMeter(System.nanoTime());
 
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/TakeoverHistory.java
-  TakeoverHistory(Path dataDirectory, Logger log) {
-    this.log = log;
-    file = new TakeoverFile(dataDirectory, log);
-    file.readTakeovers()
-        .forEach(takeover -> takeoversByEpoch.put(takeover.phases().epoch(), takeover));
-  }
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/TakeoverHistory.java
-  TakeoverHistory(Logger log) {
-    this.log = log;
-  }
-=======
   private volatile Failover.@Nullable StepDown lastStepDown;
   private volatile long activeEpoch;
   private Map<JournalEvent, Long> eventCountsAtPromotion = Map.of();
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/metrics/TakeoverHistory.java
 
   /** Call it at the promotion, before any call is served. */
   public void startClientPhases() {
@@ -161,17 +130,11 @@ public final class TakeoverHistory {
     return List.copyOf(takeoversByEpoch.values());
   }
 
-  synchronized void putTakeover(Takeover takeover) {
+  private synchronized void putTakeover(Takeover takeover) {
     takeoversByEpoch.put(takeover.phases().epoch(), takeover);
     if (takeoversByEpoch.size() > RETAINED_COUNT) {
       takeoversByEpoch.pollFirstEntry();
     }
-    file.submitTakeovers(getTakeovers());
-  }
-
-  @Override
-  public void close() {
-    file.close();
   }
 
   private static void sampleConnections(

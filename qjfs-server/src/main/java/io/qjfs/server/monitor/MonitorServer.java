@@ -35,13 +35,6 @@ public final class MonitorServer implements AutoCloseable {
   /** The response header that identifies the process. */
   public static final String PID_HEADER = "Qjfs-Pid";
 
-<<<<<<< HEAD
-  private static final int MAX_CONCURRENT_REQUESTS = 64;
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
-||||||| 988b1ed
-  private static final int MAX_CONCURRENT_REQUESTS = 64;
-=======
->>>>>>> unreleased
   private static final Duration REPORT_MAX_AGE = Duration.ofMillis(500);
   private static final String TEXT_TYPE = "text/plain";
   private static final String PLOT_LIBRARY = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
@@ -68,7 +61,6 @@ public final class MonitorServer implements AutoCloseable {
 
   MonitorServer(
       ServerConfig server,
-      Duration requestTimeout,
       Supplier<String> stateName,
       Supplier<PrometheusMetrics> metrics)
       throws IOException {
@@ -77,17 +69,7 @@ public final class MonitorServer implements AutoCloseable {
     routes.put(
         "/metrics", () -> new Response(TEXT_TYPE + "; version=0.0.4", metrics.get().formatText()));
     httpServer =
-<<<<<<< HEAD
-        HttpServers.bindServer(HttpServer::create, server.getBindAddress(server.httpPort()));
-    httpServer.setExecutor(HttpServers.addTimeout(executor, requestTimeout));
-    httpServer.createContext("/", this::handleExchange);
-||||||| 988b1ed
-        HttpServers.bindServer(HttpServer::create, server.getBindAddress(server.httpPort()));
-    httpServer.setExecutor(executor);
-    httpServer.createContext("/", this::handleExchange);
-=======
         new HttpListener(server.getBindAddress(server.httpPort()), null, this::handleExchange);
->>>>>>> unreleased
   }
 
   public static MonitorServer startForNamespaceServer(
@@ -98,7 +80,6 @@ public final class MonitorServer implements AutoCloseable {
     MonitorServer monitor =
         new MonitorServer(
             config.getServer(id),
-            REQUEST_TIMEOUT,
             () -> ServerStates.getStateName(status.get().state()),
             () -> ServerMetrics.collectMetrics(config, status.get()));
     monitor.routes.put("/status.json", () -> monitor.getReport(reporter));
@@ -118,7 +99,6 @@ public final class MonitorServer implements AutoCloseable {
     MonitorServer monitor =
         new MonitorServer(
             config.getServer(id),
-            REQUEST_TIMEOUT,
             () -> ServerStates.getStateName(status.get()),
             () -> ServerMetrics.collectMetrics(config, status.get()));
     monitor.startServer();
@@ -164,57 +144,6 @@ public final class MonitorServer implements AutoCloseable {
         });
   }
 
-<<<<<<< HEAD
-  private void handleExchange(HttpExchange exchange) throws IOException {
-    boolean isHead = exchange.getRequestMethod().equals("HEAD");
-    Response response =
-        isHead || exchange.getRequestMethod().equals("GET")
-            ? routes
-                .getOrDefault(
-                    exchange.getRequestURI().getPath(),
-                    () ->
-                        new Response(
-                            HttpURLConnection.HTTP_NOT_FOUND,
-                            "Paths: " + new TreeSet<>(routes.keySet())))
-                .getResponse()
-            : new Response(HttpURLConnection.HTTP_BAD_METHOD, "This port is read-only");
-    Headers headers = exchange.getResponseHeaders();
-    headers.set("Allow", "GET, HEAD");
-    headers.set("Cache-Control", "no-store");
-    headers.set("Content-Type", response.contentType() + "; charset=utf-8");
-    headers.set("Content-Security-Policy", "default-src 'self'; img-src data:");
-    headers.set("X-Content-Type-Options", "nosniff");
-    headers.set(PID_HEADER, Long.toString(ProcessHandle.current().pid()));
-    exchange.sendResponseHeaders(response.statusCode(), isHead ? -1 : response.body().length);
-    if (!isHead) {
-      exchange.getResponseBody().write(response.body());
-||||||| 988b1ed
-  private void handleExchange(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      boolean isHead = exchange.getRequestMethod().equals("HEAD");
-      Response response =
-          isHead || exchange.getRequestMethod().equals("GET")
-              ? routes
-                  .getOrDefault(
-                      exchange.getRequestURI().getPath(),
-                      () ->
-                          new Response(
-                              HttpURLConnection.HTTP_NOT_FOUND,
-                              "Paths: " + new TreeSet<>(routes.keySet())))
-                  .getResponse()
-              : new Response(HttpURLConnection.HTTP_BAD_METHOD, "This port is read-only");
-      Headers headers = exchange.getResponseHeaders();
-      headers.set("Allow", "GET, HEAD");
-      headers.set("Cache-Control", "no-store");
-      headers.set("Content-Type", response.contentType() + "; charset=utf-8");
-      headers.set("Content-Security-Policy", "default-src 'self'; img-src data:");
-      headers.set("X-Content-Type-Options", "nosniff");
-      headers.set(PID_HEADER, Long.toString(ProcessHandle.current().pid()));
-      exchange.sendResponseHeaders(response.statusCode(), isHead ? -1 : response.body().length);
-      if (!isHead) {
-        exchange.getResponseBody().write(response.body());
-      }
-=======
   private void handleExchange(SocketExchange exchange) throws IOException {
     if (fsck != null && "/fsck".equals(exchange.getRequestUri().getPath())) {
       fsck.handleExchange(exchange);
@@ -244,8 +173,6 @@ public final class MonitorServer implements AutoCloseable {
       if (!isHead) {
         exchange.sendBody(response.body());
       }
->>>>>>> unreleased
     }
-    HttpServers.finishExchange(exchange);
   }
 }

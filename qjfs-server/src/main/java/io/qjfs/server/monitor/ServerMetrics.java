@@ -37,7 +37,7 @@ final class ServerMetrics {
     metrics.addGauge(
         "checkpoint_copy",
         "1 if the server holds a verified checkpoint that the journal continues.",
-        Boolean.TRUE.equals(process.holdsCheckpoint()));
+        process.holdsCheckpoint());
     metrics.addGauge(
         "heap_used_bytes",
         "Used Java heap.",

@@ -17,60 +17,24 @@ public record ClusterReport(
     List<ServerReport<NamespaceServerStatus>> namespaceServers,
     List<ServerReport<JournalProcessStatus>> journalServers) {
 
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/monitor/ClusterReport.java
-  private static final int MAX_FAILOVER_COUNT = 8;
-
-  /** A promotion of server {@code id}. */
-  public record Failover(String id, long timeMillis, JournalStatus.Takeover phases) {}
-
   /**
    * Returns whether every server is active, is ready to take over, or votes, and a majority of the
    * journal servers holds a checkpoint.
    */
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/monitor/ClusterReport.java
-  private static final int MAX_FAILOVER_COUNT = 8;
-
-  /** A promotion of server {@code id}. */
-  public record Failover(String id, long timeMillis, JournalStatus.Takeover phases) {}
-
-  /** Returns whether every server is active, is ready to take over, or votes. */
-=======
-  /** Returns whether every server is active, is ready to take over, or votes. */
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/report/ClusterReport.java
   public boolean areAllServersReady() {
     return namespaceServers.stream()
             .allMatch(server -> FailoverReadiness.findNotReadyReason(server).isEmpty())
         && journalServers.stream()
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/monitor/ClusterReport.java
-            .allMatch(server -> FailoverReadiness.findVotingObstacle(server).isEmpty())
+            .allMatch(server -> FailoverReadiness.findNotVotingReason(server).isEmpty())
         && ClusterWarnings.findDisconnectedVoters(namespaceServers, journalServers).isEmpty()
-        && (ClusterWarnings.findCopyShortage(journalServers).isEmpty() || hasEarlierActive());
+        && ClusterWarnings.findCopyShortage(journalServers).isEmpty();
   }
 
-  /** An active of an earlier release restores no copies, so an upgrade must not wait for them. */
-  private boolean hasEarlierActive() {
-    return ServerReport.getStatuses(namespaceServers).stream()
-        .anyMatch(
-            status ->
-                status.state() == NamespaceServerStatus.State.ACTIVE
-                    && status.process().holdsCheckpoint() == null);
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/monitor/ClusterReport.java
-            .allMatch(server -> FailoverReadiness.findVotingObstacle(server).isEmpty());
-=======
-            .allMatch(server -> FailoverReadiness.findNotVotingReason(server).isEmpty());
-  }
-
-  /** A digest is compared only when another server replays the edits. */
   public String getDigestSummary() {
     if (!readiness.digestsAgree()) {
       return "DIFFER";
     }
-    long loadedCount =
-        ServerReport.getStatuses(namespaceServers).stream()
-            .filter(status -> status.namespace() != null)
-            .count();
-    return loadedCount > 1 ? "agree" : "not compared";
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/report/ClusterReport.java
+    return readiness.digestsCompared() ? "agree" : "not compared";
   }
 
   static ClusterReport create(

@@ -15,8 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 
 /** Requests the status of every server concurrently. Thread-safe. */
 public final class ClusterReporter {
@@ -45,7 +43,6 @@ public final class ClusterReporter {
       List<ServerReport<NamespaceServerStatus>> earlierNamespaceServers,
       List<ServerReport<JournalProcessStatus>> earlierJournalServers) {
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
-      long startNanos = System.nanoTime();
       var namespaceServers =
           requestStatuses(
               config.namespaceServers(),
@@ -53,23 +50,10 @@ public final class ClusterReporter {
               NamespaceServerStatus.class,
               executor);
       var journalServers =
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/monitor/ClusterReporter.java
           requestStatuses(
               config.journalServers(), earlierJournalServers, JournalProcessStatus.class, executor);
       var namespaceReports = namespaceServers.stream().map(CompletableFuture::join).toList();
       var journalReports = journalServers.stream().map(CompletableFuture::join).toList();
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/monitor/ClusterReporter.java
-          requestStatuses(config.journalServers(), JournalProcessStatus.class, executor);
-=======
-          requestStatuses(config.journalServers(), JournalProcessStatus.class, executor);
-      Stream.concat(namespaceServers.stream(), journalServers.stream())
-          .forEach(CompletableFuture::join);
-      // The answers can predate the failover that a silent server has caused meanwhile.
-      if (System.nanoTime() - startNanos >= TIMEOUT.toNanos()) {
-        namespaceServers = refreshStatuses(namespaceServers, NamespaceServerStatus.class, executor);
-        journalServers = refreshStatuses(journalServers, JournalProcessStatus.class, executor);
-      }
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/report/ClusterReporter.java
       return ClusterReport.create(
           config.clusterId(), Instant.now(), namespaceReports, journalReports);
     }
@@ -103,17 +87,6 @@ public final class ClusterReporter {
                             CompletableFuture.supplyAsync(
                                 () -> requestStatus(server, statusType), executor)))
         .toList();
-  }
-
-  /** Asks the servers that have answered again. */
-  private <T> List<CompletableFuture<ServerReport<T>>> refreshStatuses(
-      List<CompletableFuture<ServerReport<T>>> reports, Class<T> statusType, Executor executor) {
-    UnaryOperator<ServerReport<T>> refresh =
-        report ->
-            report.status() == null
-                ? report
-                : requestStatus(config.getServer(report.id()), statusType);
-    return reports.stream().map(report -> report.thenApplyAsync(refresh, executor)).toList();
   }
 
   private <T> ServerReport<T> requestStatus(ServerConfig server, Class<T> statusType) {

@@ -36,22 +36,10 @@ final class ClusterWarnings {
     namespaceServers.forEach(
         server -> FailoverReadiness.findNotReadyReason(server).ifPresent(checker.warnings::add));
     journalServers.forEach(
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/monitor/ClusterWarnings.java
-        server -> FailoverReadiness.findVotingObstacle(server).ifPresent(checker.warnings::add));
+        server -> FailoverReadiness.findNotVotingReason(server).ifPresent(checker.warnings::add));
     checker.warnings.addAll(findDisconnectedVoters(namespaceServers, journalServers));
     findCopyShortage(journalServers).ifPresent(checker.warnings::add);
     checker.checkVoterCount(journalServers);
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/monitor/ClusterWarnings.java
-        server -> FailoverReadiness.findVotingObstacle(server).ifPresent(checker.warnings::add));
-=======
-        server -> FailoverReadiness.findNotVotingReason(server).ifPresent(checker.warnings::add));
-    long voterCount =
-        ServerReport.getStatuses(journalServers).stream().filter(ServerStates::isVoter).count();
-    if (voterCount == Majority.computeSize(journalServers.size())
-        && voterCount < journalServers.size()) {
-      checker.warnings.add("One more journal server failure stops service");
-    }
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/report/ClusterWarnings.java
     ServerReport.getStatuses(namespaceServers).forEach(checker::checkNamespaceServer);
     ServerReport.getStatuses(journalServers).forEach(checker::checkJournalServer);
     return checker.warnings;
@@ -74,14 +62,13 @@ final class ClusterWarnings {
         .toList();
   }
 
-  /** A server of an earlier release does not report its checkpoint, and counts as a holder. */
   static Optional<String> findCopyShortage(
       List<ServerReport<JournalProcessStatus>> journalServers) {
     long copyCount =
         ServerReport.getStatuses(journalServers).stream()
-            .filter(status -> !Boolean.FALSE.equals(status.process().holdsCheckpoint()))
+            .filter(status -> status.process().holdsCheckpoint())
             .count();
-    int requiredCount = journalServers.size() / 2 + 1;
+    int requiredCount = Majority.computeSize(journalServers.size());
     return copyCount >= requiredCount
         ? Optional.empty()
         : Optional.of(
@@ -92,7 +79,7 @@ final class ClusterWarnings {
   private void checkVoterCount(List<ServerReport<JournalProcessStatus>> servers) {
     long voterCount =
         ServerReport.getStatuses(servers).stream().filter(ServerStates::isVoter).count();
-    if (voterCount < servers.size() && voterCount == servers.size() / 2 + 1) {
+    if (voterCount < servers.size() && voterCount == Majority.computeSize(servers.size())) {
       warnings.add("The loss of another journal server stops service");
     }
   }
@@ -123,8 +110,7 @@ final class ClusterWarnings {
       warnings.add("%s uses %d%% of its memory limit".formatted(status.id(), memoryPercent));
     }
     MemoryStatistics memory = namespace.memory();
-    long openFilePercent =
-        memory == null ? 0 : 100 * memory.openFileBytes() / memory.openFileLimitBytes();
+    long openFilePercent = 100 * memory.openFileBytes() / memory.openFileLimitBytes();
     if (openFilePercent >= MAX_MEMORY_PERCENT) {
       warnings.add(
           "%s uses %d%% of its memory for open files".formatted(status.id(), openFilePercent));
@@ -133,20 +119,14 @@ final class ClusterWarnings {
       if (blocks.missingBlockCount() > 0) {
         warnings.add("Blocks without a live replica: " + blocks.missingBlockCount());
       }
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/monitor/ClusterWarnings.java
       if (namespace.safeMode()) {
         warnings.add("Safe mode is on, so changes are refused");
       }
       if (blocks.staleNodeCount() > 0) {
         warnings.add("Storage nodes without a recent heartbeat: " + blocks.staleNodeCount());
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/monitor/ClusterWarnings.java
-=======
-      if (namespace.silentNodeCount() > 0) {
-        warnings.add("Storage nodes with an overdue heartbeat: " + namespace.silentNodeCount());
       }
       if (namespace.importPending()) {
         warnings.add("No imported replica is deleted until 'qjfs admin finalize-import'");
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/report/ClusterWarnings.java
       }
       if (blocks.deadNodeCount() > 0) {
         warnings.add("Dead storage nodes: " + blocks.deadNodeCount());

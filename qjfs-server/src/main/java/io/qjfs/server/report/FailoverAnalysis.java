@@ -16,13 +16,6 @@ record FailoverAnalysis(
     String activeId, NamespaceServerStatus.Takeover takeover, Outage outage, ClusterReport report) {
   Failover createFailover() {
     JournalStatus.Takeover phases = takeover.phases();
-    long phaseMillis =
-        Math.ceilDiv(
-            phases.detectionMicros()
-                + phases.claimMicros()
-                + phases.recoveryMicros()
-                + phases.replayMicros(),
-            1000);
     LeaseEnd leaseEnd = findLeaseEnd();
     // Journal servers measure the detection only from their own start.
     boolean isUpperBound =
@@ -32,7 +25,7 @@ record FailoverAnalysis(
         activeId,
         takeover.timeMillis(),
         describeCause(leaseEnd),
-        Math.max(phaseMillis, takeover.timeMillis() - startMillis),
+        Math.max(Failover.sumPhaseMillis(phases), takeover.timeMillis() - startMillis),
         isUpperBound,
         phases);
   }

@@ -29,7 +29,7 @@ public final class FailoverHistory {
   private static final int FORMAT_VERSION = 1;
   private static final long REFRESH_INTERVAL_MILLIS = 1000;
 
-  /** An active of release 0.2.0 never reports its promotion. */
+  /** The active may be unreachable from this server. */
   private static final int MAX_COPY_PERIODS = 1024;
 
   private record Content(int formatVersion, List<Failover> failovers) {}
@@ -43,12 +43,16 @@ public final class FailoverHistory {
   private long observedEpoch;
   private long periodCountInEpoch;
 
-  public FailoverHistory(Path dataDirectory, Supplier<ClusterReport> reportSource) {
+  public FailoverHistory(String serverId, Path dataDirectory, Supplier<ClusterReport> reportSource) {
     file = dataDirectory.resolve("failovers.json");
     this.reportSource = reportSource;
     outages = new OutageObserver(file.toFile().lastModified());
     if (Files.exists(file)) {
       readFile();
+    }
+    Path takeoverFile = dataDirectory.resolve("takeovers.json");
+    if (Files.exists(takeoverFile)) {
+      readTakeoverFile(serverId, takeoverFile);
     }
   }
 
@@ -117,6 +121,20 @@ public final class FailoverHistory {
           file, Json.MAPPER.writeValueAsString(new Content(FORMAT_VERSION, failovers)));
     } catch (IOException e) {
       LOG.warn("Cannot write {}: {}", file, Failures.describeFailure(e));
+    }
+  }
+
+  /** Release 0.3.0 stores only the server's own promotions, in another file. */
+  private void readTakeoverFile(String serverId, Path takeoverFile) {
+    try {
+      var takeovers =
+          List.of(Json.MAPPER.readValue(takeoverFile, NamespaceServerStatus.Takeover[].class));
+      failovers =
+          Failover.mergeFailovers(
+              Stream.concat(
+                  failovers.stream(), Failover.convertTakeovers(serverId, takeovers).stream()));
+    } catch (RuntimeException e) {
+      LOG.warn("Ignoring the takeovers in {}: {}", takeoverFile, Failures.describeFailure(e));
     }
   }
 

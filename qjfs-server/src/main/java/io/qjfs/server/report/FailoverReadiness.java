@@ -57,31 +57,19 @@ public record FailoverReadiness(
       obstacles.add(
           "%d of %d journal servers vote, but %d are needed"
               .formatted(voterCount, journalServers.size(), majority));
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/monitor/FailoverReadiness.java
-      obstacles.addAll(journalObstacles);
+      obstacles.addAll(notVotingReasons);
       if (activeId == null) {
         obstacles.add("Clients are blocked until a majority of journal servers votes");
       }
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/monitor/FailoverReadiness.java
-      obstacles.addAll(journalObstacles);
-=======
-      obstacles.addAll(notVotingReasons);
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/report/FailoverReadiness.java
     }
     if (standbyIds.isEmpty()) {
       obstacles.add(
           namespaceServers.size() == 1 ? "No standby is configured" : "No standby is ready");
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/monitor/FailoverReadiness.java
-      namespaceServers.forEach(server -> findTakeoverObstacle(server).ifPresent(obstacles::add));
+      namespaceServers.forEach(server -> findNotReadyReason(server).ifPresent(obstacles::add));
       if (voterCount >= majority
           && statuses.stream().anyMatch(status -> status.state() == State.CATCHING_UP)) {
         obstacles.add("A server that is catching up still tries to take over from a failed active");
       }
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/monitor/FailoverReadiness.java
-      namespaceServers.forEach(server -> findTakeoverObstacle(server).ifPresent(obstacles::add));
-=======
-      namespaceServers.forEach(server -> findNotReadyReason(server).ifPresent(obstacles::add));
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/report/FailoverReadiness.java
     }
     if (activeId == null && obstacles.isEmpty()) {
       obstacles.add("A takeover is in progress, or the active is unreachable from here");

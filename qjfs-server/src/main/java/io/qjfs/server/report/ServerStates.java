@@ -20,19 +20,11 @@ public final class ServerStates {
     return isVoter(status) ? "up" : "recovering";
   }
 
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/monitor/ServerStates.java
-  static boolean isVoter(JournalProcessStatus status) {
+  public static boolean isVoter(JournalProcessStatus status) {
     return status.diskError() == null
         && status.journal() != null
         && status.journal().voter()
         && status.obstacle() == null;
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/monitor/ServerStates.java
-  static boolean isVoter(JournalProcessStatus status) {
-    return status.diskError() == null && status.journal() != null && status.journal().voter();
-=======
-  public static boolean isVoter(JournalProcessStatus status) {
-    return status.diskError() == null && status.journal() != null && status.journal().voter();
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/report/ServerStates.java
   }
 
   public static boolean isReady(String stateName) {

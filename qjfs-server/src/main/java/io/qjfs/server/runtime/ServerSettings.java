@@ -9,18 +9,10 @@ import io.qjfs.common.memory.HeapShare;
 import io.qjfs.namespace.request.NamespaceOptions;
 import io.qjfs.server.audit.AuditLog;
 import io.qjfs.server.retry.RetryLimits;
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/ServerSettings.java
 import io.qjfs.server.retry.RetryTable;
-import io.qjfs.store.BlockListener;
-import io.qjfs.store.InodeAttributes;
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/ServerSettings.java
-import io.qjfs.store.BlockListener;
-import io.qjfs.store.InodeAttributes;
-=======
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/runtime/ServerSettings.java
-import io.qjfs.store.NamespaceStore;
 import io.qjfs.store.inode.BlockListener;
 import io.qjfs.store.inode.InodeAttributes;
+import io.qjfs.store.NamespaceStore;
 import java.lang.management.ManagementFactory;
 
 /** Derives each component's options from the configuration file and the machine's size. */
@@ -33,30 +25,14 @@ public final class ServerSettings {
   /** The default limit is at least this fraction of a machine too small for the maximum heap. */
   private static final int MIN_LIMIT_DIVISOR = 8;
 
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/ServerSettings.java
   /** No client record expires while all of them fit this fraction of the memory limit. */
   private static final int RETAINED_CLIENTS_DIVISOR = 256;
 
   private static final int MAX_RETAINED_CLIENT_COUNT = 1 << 22;
 
-  static final int STORAGE_THREAD_COUNT = Math.clamp(CORE_COUNT / 4, 1, 8);
-  static final int CHECKPOINT_THREAD_COUNT = Math.clamp(CORE_COUNT / 4, 2, 16);
-  static final int LOAD_THREAD_COUNT = Math.clamp(CORE_COUNT, 2, 32);
-
-  /** Storage loops are sized for full reports, and lightly loaded otherwise. */
-  static final int STORAGE_THREADS_PER_CPU = 4;
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/ServerSettings.java
-  static final int STORAGE_THREAD_COUNT = Math.clamp(CORE_COUNT / 4, 1, 8);
-  static final int CHECKPOINT_THREAD_COUNT = Math.clamp(CORE_COUNT / 4, 2, 16);
-  static final int LOAD_THREAD_COUNT = Math.clamp(CORE_COUNT, 2, 32);
-
-  /** Storage loops are sized for full reports, and lightly loaded otherwise. */
-  static final int STORAGE_THREADS_PER_CPU = 4;
-=======
   public static final int STORAGE_THREAD_COUNT = Math.clamp(CORE_COUNT / 4, 1, 8);
   public static final int CHECKPOINT_THREAD_COUNT = Math.clamp(CORE_COUNT / 4, 2, 16);
   public static final int LOAD_THREAD_COUNT = Math.clamp(CORE_COUNT, 2, 32);
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/runtime/ServerSettings.java
 
   private static final int ROOT_PERMISSION = 0755;
 
@@ -97,8 +73,7 @@ public final class ServerSettings {
         .orElse(Math.max(totalBytes / MIN_LIMIT_DIVISOR, totalBytes - reservedBytes));
   }
 
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/ServerSettings.java
-  static RetryLimits getRetryLimits(ClusterConfig config) {
+  public static RetryLimits getRetryLimits(ClusterConfig config) {
     long retainedBytes = getMemoryLimitBytes(config) / RETAINED_CLIENTS_DIVISOR;
     return getRetryLimits(
         config,
@@ -106,11 +81,6 @@ public final class ServerSettings {
   }
 
   private static RetryLimits getRetryLimits(ClusterConfig config, int retainedClientCount) {
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/ServerSettings.java
-  static RetryLimits getRetryLimits(ClusterConfig config) {
-=======
-  public static RetryLimits getRetryLimits(ClusterConfig config) {
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/runtime/ServerSettings.java
     return new RetryLimits(
         config.resources().retryTableOutcomes(),
         RetryLimits.DEFAULT.maxClientCount(),

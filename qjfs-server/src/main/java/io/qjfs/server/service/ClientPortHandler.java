@@ -1,5 +1,9 @@
 package io.qjfs.server.service;
 
+import io.qjfs.blocks.BlockManager;
+import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.wire.ErrorType;
+import io.qjfs.server.audit.AuditLog;
 import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.RpcConnection;
 import io.qjfs.protocol.RpcHandler;
@@ -8,19 +12,28 @@ import io.qjfs.protocol.wire.RemoteError;
 import java.util.concurrent.Executor;
 
 /** Dispatches the calls of one event loop of the client port by protocol. */
-record ClientPortHandler(Executor eventLoop, RpcHandler pipeline, HaService haService)
+record ClientPortHandler(Executor eventLoop, RpcHandler pipeline, HaService haService, BlockManager blocks, AuditLog auditLog, ShutdownDrain drain)
     implements RpcHandler {
   @Override
   public void handleCall(RpcCall call) {
     try {
-      if (StoragePortHandler.servesProtocol(call.getProtocol())) {
+      if (call.getProtocol().equals(Protocols.NAMENODE) && call.getMethod().equals("versionRequest")) {
+        // NNThroughputBenchmark asks the client port for the block pool ID.
+        blocks.handleCall(call, eventLoop);
+      } else if (StoragePortHandler.servesProtocol(call.getProtocol())) {
         StoragePortHandler.refuseProtocol(call, "client");
       } else if (call.getProtocol().equals(Protocols.HA_SERVICE)) {
         haService.handleCall(call, eventLoop);
       } else {
+        if (call.getRetryCount() < 0) {
+          drain.recordUncountedCall();
+        }
         pipeline.handleCall(call);
       }
     } catch (RemoteError e) {
+      if (e.hasType(ErrorType.ACCESS_CONTROL)) {
+        auditLog.recordDenial(call.getCaller(), call.getMethod(), e);
+      }
       call.sendError(e);
     }
   }
@@ -33,5 +46,10 @@ record ClientPortHandler(Executor eventLoop, RpcHandler pipeline, HaService haSe
   @Override
   public void handleReadComplete() {
     pipeline.handleReadComplete();
+  }
+
+  @Override
+  public void handleRefusedConnection(Caller caller, RemoteError error) {
+    auditLog.recordDenial(caller, "connect", error);
   }
 }

@@ -9,12 +9,8 @@ import io.qjfs.server.checkpoint.CheckpointLoader;
 import io.qjfs.server.checkpoint.Checkpointer;
 import io.qjfs.server.checkpoint.CopyRound;
 import io.qjfs.server.checkpoint.CopyTargets;
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/ForcedClaims.java
 import io.qjfs.server.status.AdminApi.OverrideReply;
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/ForcedClaims.java
-=======
 import io.qjfs.server.checkpoint.RebuildRequests;
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/service/ForcedClaims.java
 import io.qjfs.server.status.ForcedClaimPlan;
 import java.io.IOException;
 import java.time.Duration;
@@ -30,16 +26,8 @@ public record ForcedClaims(
     RebuildRequests rebuildRequests) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
-<<<<<<< HEAD:qjfs-server/src/main/java/io/qjfs/server/ForcedClaims.java
   /** Returns which overrides were needed and are now enabled. Blocks. */
-  OverrideReply forceClaim(NamespaceService service, Set<String> excludedIds) throws IOException {
-||||||| 988b1ed:qjfs-server/src/main/java/io/qjfs/server/ForcedClaims.java
-  /** Returns whether the override was needed and is now enabled. Blocks. */
-  boolean forceClaim(NamespaceService service, Set<String> excludedIds) throws IOException {
-=======
-  /** Returns whether the override was needed and is now enabled. Blocks. */
-  public boolean forceClaim(NamespaceService service, Set<String> excludedIds) throws IOException {
->>>>>>> unreleased:qjfs-server/src/main/java/io/qjfs/server/service/ForcedClaims.java
+  public OverrideReply forceClaim(NamespaceService service, Set<String> excludedIds) throws IOException {
     JournalStatus journal = service.callJournal(JournalClient::getStatus);
     if (journal.claimObstacle() == null) {
       return new OverrideReply(service.ignoreDigestMismatch(), false);

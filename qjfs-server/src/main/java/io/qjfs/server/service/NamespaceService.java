@@ -69,6 +69,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
   private final RequestPipeline pipeline;
   private final FailoverMonitor failoverMonitor;
   private final ForwardingService forwarding;
+  private final ShutdownDrain drain = new ShutdownDrain();
   private final SnapshotSource snapshots;
   private final ImportControl importControl;
   private final StorageAdministration storageAdministration;
@@ -117,7 +118,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
             new HandoverPolicy(
                 config.storage().heartbeatInterval(), context.takeovers()::logHandover),
             System::nanoTime);
-    forwarding = new ForwardingService(context.server().id(), context.forwardingConnector());
+    forwarding = new ForwardingService(context.server().id(), context.forwardingConnector(), context::authorizeForwardedCaller);
     core =
         new ServiceCore(
             state,
@@ -128,6 +129,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
             new NettyScheduler(addLoops(1).next()),
             InstantSource.system(),
             this,
+            context.recorders().auditLog()::recordServerAction,
             context.rebuildRequests());
     pipeline = core.getPipeline();
     importControl = new ImportControl(state.getStore().getLatestView(), pipeline, blocks);
@@ -247,6 +249,13 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
     return failoverControl;
   }
 
+  /** For a standby that stops. It takes over no more. */
+  public void drainClients() {
+    failoverMonitor.markStopping();
+    journal.submitCall(client -> client.setEligible(false));
+    drain.waitForClients(clientServer);
+  }
+
   public ForwardingService getForwarding() {
     return forwarding;
   }
@@ -293,6 +302,9 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
 
   @Override
   public void onRoleChange(ServerRole newRole) {
+    if (isActive() && !(newRole instanceof ServerRole.Active)) {
+      drain.recordStepDown();
+    }
     long timeMillis = System.currentTimeMillis();
     maintenanceThread.execute(() -> recordRoleChange(newRole, timeMillis));
   }
@@ -338,13 +350,16 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
     return new ClientPortHandler(
         scheduler,
         core.createHandler(scheduler, context.recorders().createObserver(context.takeovers())),
-        new HaService(core, failoverControl, ServerSettings.getNamespaceOptions(context.config())));
+        new HaService(core, failoverControl, ServerSettings.getNamespaceOptions(context.config())),
+        blocks,
+        context.recorders().auditLog(),
+        drain);
   }
 
   private RpcHandler createStorageHandler(EventLoop eventLoop) {
     var scheduler = new NettyScheduler(eventLoop);
     pipeline.watchEventLoop(scheduler);
-    return new StoragePortHandler(scheduler, blocks);
+    return new StoragePortHandler(scheduler, blocks, context.recorders().auditLog());
   }
 
   private int countClientConnections() {

@@ -1,5 +1,7 @@
 package io.qjfs.server.service;
 
+import java.util.function.Consumer;
+import io.qjfs.namespace.ServerAction;
 import io.qjfs.blocks.BlockManager;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalStatus;
@@ -52,6 +54,7 @@ public final class ServiceCore {
       TaskScheduler sequencerThread,
       InstantSource clock,
       RoleListener roleListener,
+      Consumer<ServerAction> actionListener,
       RebuildListener rebuildListener) {
     this.state = state;
     this.blocks = blocks;
@@ -61,7 +64,7 @@ public final class ServiceCore {
     this.roleListener = roleListener;
     pipeline =
         new RequestPipeline(
-            state, methods, sequencerThread, clock, this::changeRole, rebuildListener);
+            state, methods, sequencerThread, clock, this::changeRole, actionListener, rebuildListener);
   }
 
   /** Returns the handler for the client calls of one event loop. */

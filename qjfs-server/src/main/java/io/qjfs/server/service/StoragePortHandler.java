@@ -1,5 +1,7 @@
 package io.qjfs.server.service;
 
+import io.qjfs.protocol.auth.Caller;
+import io.qjfs.server.audit.AuditLog;
 import io.qjfs.blocks.BlockManager;
 import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.RpcHandler;
@@ -9,7 +11,7 @@ import io.qjfs.protocol.wire.RemoteError;
 import java.util.concurrent.Executor;
 
 /** Serves the storage port on one event loop. That port does not authenticate users. */
-record StoragePortHandler(Executor eventLoop, BlockManager blocks) implements RpcHandler {
+record StoragePortHandler(Executor eventLoop, BlockManager blocks, AuditLog auditLog) implements RpcHandler {
   static boolean servesProtocol(String protocol) {
     return protocol.equals(Protocols.DATANODE) || protocol.equals(Protocols.NAMENODE);
   }
@@ -28,5 +30,10 @@ record StoragePortHandler(Executor eventLoop, BlockManager blocks) implements Rp
     } else {
       refuseProtocol(call, "storage");
     }
+  }
+
+  @Override
+  public void handleRefusedConnection(Caller caller, RemoteError error) {
+    auditLog.recordDenial(caller, "connect", error);
   }
 }

@@ -20,10 +20,13 @@ public final class AdminApi {
   /** Writes a checkpoint and replies with its {@code CheckpointInfo}. */
   public static final String CHECKPOINT_PATH = "/checkpoint";
 
-  /** Recomputes the digest and replies with a {@link VerifyReply}. */
+  /** On the active: replies with a {@link FinalizeReply}. */
   public static final String FINALIZE_IMPORT_PATH = "/finalize-import";
 
+  /** Takes a {@link TopRequest} and replies with a {@link TopReply}. */
   public static final String TOP_PATH = "/top";
+
+  /** Recomputes the digest and replies with a {@link VerifyReply}. */
   public static final String VERIFY_PATH = "/verify";
 
   /**

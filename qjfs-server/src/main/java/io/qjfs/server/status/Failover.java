@@ -24,6 +24,32 @@ public record Failover(
   /** Why a server ended its own epoch. */
   public record StepDown(long epoch, String reason) {}
 
+  /** Converts the promotions of server {@code id} of release 0.3.0, which records no cause. */
+  public static List<Failover> convertTakeovers(
+      String id, List<NamespaceServerStatus.Takeover> takeovers) {
+    return mergeFailovers(
+        takeovers.stream()
+            .map(
+                takeover ->
+                    new Failover(
+                        id,
+                        takeover.timeMillis(),
+                        "Not recorded by release 0.3.0",
+                        sumPhaseMillis(takeover.phases()),
+                        false,
+                        takeover.phases())));
+  }
+
+  /** Returns the time from the previous active's last message to the promotion. */
+  public static long sumPhaseMillis(JournalStatus.Takeover phases) {
+    return Math.ceilDiv(
+        phases.detectionMicros()
+            + phases.claimMicros()
+            + phases.recoveryMicros()
+            + phases.replayMicros(),
+        1000);
+  }
+
   /** Returns the latest failovers, newest first, with the first one given for each epoch. */
   public static List<Failover> mergeFailovers(Stream<Failover> failovers) {
     var failoversByEpoch = new TreeMap<Long, Failover>();

@@ -2,11 +2,7 @@ package io.qjfs.server.status;
 
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.journal.Lineage;
-<<<<<<< HEAD
-||||||| 988b1ed
-=======
 import io.qjfs.journal.protocol.JournalServerStatus;
->>>>>>> unreleased
 import io.qjfs.journal.protocol.LogPosition;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -81,25 +77,6 @@ public record ForcedClaimPlan(
     Collection<List<String>> sides =
         findSides(copies, lineages, id -> peers.containsKey(id) && excludedIds.contains(id));
     if (sides.size() > 1) {
-<<<<<<< HEAD
-      obstacles.add(
-          ("These groups hold the results of different forced claims, and their data does not show"
-               + " which is current: %s. Use --id with a server of the current group, exclude the"
-               + " other namespace servers, and start the other journal servers with empty"
-               + " directories.")
-              .formatted(sides));
-      return new ForcedClaimPlan(copies, sourceId, best, obstacles);
-    }
-    long adoptedIncarnation = best.getIncarnation();
-    if (reachable.stream()
-        .anyMatch(
-            server ->
-                server.purgedTxid() > state.txid()
-                    && server.getLogEnd().getIncarnation() == adoptedIncarnation)) {
-      // Its checkpoint may be the only one that the adopted log continues.
-      obstacles.add(claimantId + " is behind a log's purge point. Wait until it has caught up.");
-||||||| 988b1ed
-=======
       refusalReasons.add(
           ("These groups hold the results of different forced claims, and their data does not show"
                + " which is current: %s. Use --id with a server of the current group, exclude the"
@@ -117,7 +94,6 @@ public record ForcedClaimPlan(
       // Its checkpoint may be the only one that the adopted log continues.
       refusalReasons.add(
           claimantId + " is behind a log's purge point. Wait until it has caught up.");
->>>>>>> unreleased
     }
     for (Copy copy : copies) {
       if (!excludedIds.contains(copy.id())) {
@@ -146,14 +122,8 @@ public record ForcedClaimPlan(
     return idsByIncarnation.values();
   }
 
-<<<<<<< HEAD
-  private static Optional<String> findObstacle(Copy copy, boolean isPeer, LogPosition adopted) {
-||||||| 988b1ed
-  private static Optional<String> findObstacle(Copy copy, boolean isPeer, LogPosition adopted) {
-=======
   private static Optional<String> findRefusalReason(
       Copy copy, boolean isPeer, LogPosition adopted) {
->>>>>>> unreleased
     if (copy.position() == null) {
       return Optional.of(
           "%1$s reports no position and may hold more. Start it or wait for it, or give up its data with --exclude %1$s."

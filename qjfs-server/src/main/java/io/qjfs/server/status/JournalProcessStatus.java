@@ -15,35 +15,17 @@ import tools.jackson.databind.annotation.JsonSerialize;
  *
  * @param journal null while the log is being recovered
  * @param identity null while the log is being recovered
-<<<<<<< HEAD
  * @param diskError the error that keeps the log closed, or a write that hangs, or null
  * @param obstacle why the server is not ready even if it votes, such as a lag, or null
- * @param maxLeaseSilenceMicros the longest silence of a lease holder that did not end its lease;
- *     null from a server of 0.2.0
-||||||| 988b1ed
- * @param diskError the error that keeps the log closed, or null
- * @param maxLeaseSilenceMicros the longest silence of a lease holder that did not end its lease;
- *     null from a server of 0.2.0
-=======
- * @param diskError the error that keeps the log closed, or null
- * @param leaseSilences since the start; null from a server of 0.2.0
->>>>>>> unreleased
+ * @param leaseSilences since the start; null from a server of release 0.3.0
  */
 public record JournalProcessStatus(
     String id,
     @Nullable JournalServerStatus journal,
     @Nullable JournalIdentity identity,
     @Nullable String diskError,
-<<<<<<< HEAD
     @Nullable String obstacle,
     @JsonSerialize(using = EventCountsSerializer.class) Map<JournalEvent, Long> eventCounts,
-    @Nullable Long maxLeaseSilenceMicros,
-||||||| 988b1ed
-    Map<JournalEvent, Long> eventCounts,
-    @Nullable Long maxLeaseSilenceMicros,
-=======
-    Map<JournalEvent, Long> eventCounts,
     @Nullable LeaseSilences leaseSilences,
     @Nullable LeaseEnd lastLeaseEnd,
->>>>>>> unreleased
     ProcessStatus process) {}

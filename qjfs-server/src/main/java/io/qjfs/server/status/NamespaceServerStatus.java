@@ -6,7 +6,6 @@ import io.qjfs.journal.JournalStatus;
 import io.qjfs.namespace.memory.MemoryStatistics;
 import io.qjfs.protocol.server.RpcStatistics;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +35,10 @@ public record NamespaceServerStatus(
     Failover.@Nullable StepDown lastStepDown,
     ProcessStatus process) {
   public NamespaceServerStatus {
-    // Missing in the JSON of release 0.2.0.
-    failovers = Objects.requireNonNullElse(failovers, List.of());
+    // Release 0.3.0 reports only its takeovers.
+    if (failovers == null) {
+      failovers = Failover.convertTakeovers(id, takeovers);
+    }
   }
 
   /** Only {@code STANDBY} means ready to take over with complete block locations. */
@@ -59,7 +60,6 @@ public record NamespaceServerStatus(
    * @param digest the digest at {@code appliedTxid}
    * @param storeBytes off-heap memory of the inode tables
    * @param memoryLimitBytes limit for {@link #getUsedBytes}
-   * @param memory null in the status of release 0.2.0
    * @param silentNodeCount live storage nodes whose heartbeat is overdue
    */
   public record Namespace(
@@ -69,8 +69,7 @@ public record NamespaceServerStatus(
       long directoryCount,
       long storeBytes,
       long memoryLimitBytes,
-      boolean safeMode,
-      @Nullable MemoryStatistics memory,
+      MemoryStatistics memory,
       JournalStatus journal,
       BlockStatistics blocks,
       RpcStatistics clientRpc,
@@ -78,7 +77,7 @@ public record NamespaceServerStatus(
       boolean safeMode,
       boolean importPending) {
     public long getUsedBytes() {
-      return memory == null ? storeBytes + blocks.indexBytes() : memory.usedBytes();
+      return memory.usedBytes();
     }
   }
 

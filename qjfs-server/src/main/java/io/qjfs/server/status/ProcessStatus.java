@@ -1,17 +1,15 @@
 package io.qjfs.server.status;
 
-import org.jspecify.annotations.Nullable;
 
 /**
  * Figures that every server reports.
  *
  * @param allocatedBytes heap allocation since the process started
- * @param holdsCheckpoint whether the server has a verified checkpoint that the journal continues;
- *     null from an earlier release
+ * @param holdsCheckpoint whether the server has a verified checkpoint that the journal continues
  */
 public record ProcessStatus(
     long pid,
     long certificateExpiryMillis,
     long usableDiskBytes,
     long allocatedBytes,
-    @Nullable Boolean holdsCheckpoint) {}
+    boolean holdsCheckpoint) {}

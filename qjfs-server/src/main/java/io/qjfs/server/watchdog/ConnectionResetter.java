@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -34,9 +33,6 @@ record ConnectionResetter(
     Set<Integer> servicePorts,
     Set<Integer> journalPorts) {
   private static final int F_DUPFD = 0;
-
-  /** For each listener. More would delay the end of the lease. */
-  private static final int MAX_ACCEPT_COUNT = 16;
 
   private static final int AF_INET = 2;
   private static final int AF_INET6 = 10;
@@ -84,7 +80,6 @@ record ConnectionResetter(
 
   /** Runs a pass that resets nothing, which loads the code and throws if a pass cannot work. */
   void runSelfTest() {
-    CallRedirector.runSelfTest();
     new ConnectionResetter(channel, descriptorDirectory, firstHighDescriptor, Set.of(), Set.of())
         .resetConnections(() -> true);
   }
@@ -106,39 +101,18 @@ record ConnectionResetter(
       MemorySegment address = arena.allocate(ADDRESS_BYTES, Long.BYTES);
       MemorySegment length = arena.allocate(JAVA_INT);
       MemorySegment unspecifiedAddress = arena.allocate(ADDRESS_BYTES, Long.BYTES);
-      var redirector = new CallRedirector(arena);
-      IntConsumer resetAction = socket -> resetSocket(socket, unspecifiedAddress);
-      IntConsumer serviceAction = ((IntConsumer) redirector::redirectCall).andThen(resetAction);
       for (int index = 0; index < duplicates.length; index++) {
         int socket = duplicates[index];
-        boolean isHigh = descriptors[index] >= firstHighDescriptor;
-        if (servicePorts.contains(readPort("getsockname", socket, address, length))) {
-          if (isHigh) {
-            acceptQueuedConnections(socket, serviceAction);
-          }
-          serviceAction.accept(socket);
-          resetCount++;
-        } else if (isHigh
-            && journalPorts.contains(readPort("getpeername", socket, address, length))) {
-          resetAction.accept(socket);
+        if (servicePorts.contains(readPort("getsockname", socket, address, length))
+            || (descriptors[index] >= firstHighDescriptor
+                && journalPorts.contains(readPort("getpeername", socket, address, length)))) {
+          resetSocket(socket, unspecifiedAddress);
           resetCount++;
         }
         callFunction("close", socket);
       }
     }
     return resetCount;
-  }
-
-  /** Stopping the listener would reset these connections without an answer. */
-  private static void acceptQueuedConnections(int listener, IntConsumer action) {
-    for (int count = 0; count < MAX_ACCEPT_COUNT; count++) {
-      int socket = callFunction("accept", listener);
-      if (socket < 0) {
-        return;
-      }
-      action.accept(socket);
-      callFunction("close", socket);
-    }
   }
 
   /** Connecting to AF_UNSPEC sends an RST or stops a listener, which keeps its port. */

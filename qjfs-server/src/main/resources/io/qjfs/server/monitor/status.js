@@ -3,12 +3,7 @@
 
 const POLL_INTERVAL_MILLIS = 1000;
 const REQUEST_TIMEOUT_MILLIS = 10000;
-<<<<<<< HEAD
-const HEALTH_TIMEOUT_MILLIS = 1500;
-||||||| 988b1ed
-=======
 const LIVENESS_TIMEOUT_MILLIS = 1500;
->>>>>>> unreleased
 const PLOT_WINDOW_SECONDS = 300;
 const MIN_PLOT_WINDOW_SECONDS = 30;
 const PLOT_HEIGHT = 170;
@@ -48,25 +43,6 @@ function createElement(tag, children, className = "") {
 
 const createState = (state) => createElement("span", [state], STATE_STYLES[state] ?? "warning");
 
-<<<<<<< HEAD
-// Keeps the unchanged nodes, so that a refresh does not clear a text selection.
-function updateChildren(parent, children) {
-  children.forEach((child, index) => {
-    const current = parent.childNodes[index];
-    if (!current) {
-      parent.append(child);
-    } else if (current.cloneNode().isEqualNode(child.cloneNode())) {
-      updateChildren(current, [...child.childNodes]);
-    } else {
-      current.replaceWith(child);
-    }
-  });
-  while (parent.childNodes.length > children.length) parent.lastChild.remove();
-}
-
-const renderText = (id, text) => updateChildren(getElement(id), [document.createTextNode(text)]);
-||||||| 988b1ed
-=======
 // Keeps the nodes that have not changed, and with them the user's text selection.
 function updateChildren(parent, children) {
   children.forEach((child, index) => {
@@ -85,7 +61,6 @@ function createLink({ id, host, httpPort }) {
   link.href = `http://${host.includes(":") ? `[${host}]` : host}:${httpPort}/`;
   return link;
 }
->>>>>>> unreleased
 
 function renderList(id, lines) {
   updateChildren(getElement(id), lines.map((line) => createElement("li", [line])));
@@ -154,67 +129,33 @@ function renderTables(report) {
     ]));
 }
 
-<<<<<<< HEAD
 function renderTotals(namespace, { digestsAgree, digestsCompared }) {
   const agreement = digestsCompared ? "agree" : "not compared";
   const totals = [["Digests", digestsAgree ? agreement : "differ", !digestsAgree]];
-||||||| 988b1ed
-function renderTotals(namespace, digestsAgree) {
-  const totals = [["Digests", digestsAgree ? "agree" : "differ", !digestsAgree]];
-=======
-function renderTotals(namespace, digestSummary) {
-  const totals = [["Digests", digestSummary, digestSummary === "DIFFER"]];
->>>>>>> unreleased
   if (namespace) {
-<<<<<<< HEAD
     const { blockCount, missingBlockCount, liveNodeCount, staleNodeCount, deadNodeCount } = namespace.blocks;
     const nodeCounts = [liveNodeCount - staleNodeCount, liveNodeCount + deadNodeCount].map(formatCount);
-||||||| 988b1ed
-    const { blockCount, missingBlockCount, liveNodeCount, deadNodeCount } = namespace.blocks;
-    const nodeCounts = [liveNodeCount, liveNodeCount + deadNodeCount].map(formatCount);
-=======
-    const { blockCount, missingBlockCount, liveNodeCount, deadNodeCount } = namespace.blocks;
-    const nodeCounts = [liveNodeCount - namespace.silentNodeCount, liveNodeCount + deadNodeCount].map(formatCount);
->>>>>>> unreleased
     totals.push(
       ["Files", formatCount(namespace.fileCount)],
       ["Directories", formatCount(namespace.directoryCount)],
       ["Blocks", formatCount(blockCount)],
       ["Missing blocks", missingBlockCount < 0 ? "not known yet" : formatCount(missingBlockCount), missingBlockCount > 0],
-<<<<<<< HEAD
       ["Responsive storage nodes", nodeCounts.join(" of "), staleNodeCount + deadNodeCount > 0]);
-||||||| 988b1ed
-      ["Live storage nodes", nodeCounts.join(" of "), deadNodeCount > 0]);
-=======
-      ["Live storage nodes", nodeCounts.join(" of "), deadNodeCount + namespace.silentNodeCount > 0]);
->>>>>>> unreleased
   }
   updateChildren(getElement("totals"), totals.map(([label, value, isBad]) =>
     createElement("div", [createElement("dt", [label]), createElement("dd", [value], isBad ? "bad" : "")])));
 }
 
-<<<<<<< HEAD
-function renderReadiness({ canFailOver, summary, obstacles }, hasWarnings = false) {
-  const readyStyle = hasWarnings ? "warning" : "good";
-  getElement("readiness").className = canFailOver ? readyStyle : "bad";
-  renderText("summary", summary);
-  document.title = `qjfs: ${summary}`;
-||||||| 988b1ed
-function renderReadiness({ canFailOver, summary, obstacles }) {
-  getElement("readiness").className = canFailOver ? "good" : "bad";
-  getElement("summary").textContent = summary;
-  document.title = `qjfs: ${summary}`;
-=======
 function renderService({ level, summary }) {
   getElement("service").className = SERVICE_STYLES[level] ?? "warning";
   renderText("service", summary);
   document.title = `qjfs: ${summary}`;
 }
 
-function renderReadiness({ canFailOver, summary, obstacles }) {
-  getElement("readiness").className = canFailOver ? "good" : "bad";
+function renderReadiness({ canFailOver, summary, obstacles }, hasWarnings = false) {
+  const readyStyle = hasWarnings ? "warning" : "good";
+  getElement("readiness").className = canFailOver ? readyStyle : "bad";
   renderText("summary", summary);
->>>>>>> unreleased
   renderList("obstacles", obstacles);
 }
 
@@ -254,28 +195,12 @@ const plotUpdaters = [
 
 function renderReport(report, serverId) {
   const active = report.namespaceServers.find(({ id }) => id === report.readiness.activeId)?.status;
-<<<<<<< HEAD
-  renderText("cluster", `${report.clusterId}, as seen by ${location.host}`);
-  renderText("updated", `Updated ${formatTime(report.timeMillis)}`);
-  renderReadiness(report.readiness, report.warnings.length > 0);
-||||||| 988b1ed
-  getElement("cluster").textContent = report.clusterId;
-  getElement("updated").textContent = `Updated ${formatTime(report.timeMillis)}`;
-  renderReadiness(report.readiness);
-=======
   renderText("cluster", `${report.clusterId}, as seen by ${serverId}`);
   renderText("updated", `Updated ${formatTime(report.timeMillis)}`);
   renderService(report.service);
-  renderReadiness(report.readiness);
->>>>>>> unreleased
+  renderReadiness(report.readiness, report.warnings.length > 0);
   renderList("warnings", report.warnings);
-<<<<<<< HEAD
   renderTotals(active?.namespace, report.readiness);
-||||||| 988b1ed
-  renderTotals(active?.namespace, report.readiness.digestsAgree);
-=======
-  renderTotals(active?.namespace, report.digestSummary);
->>>>>>> unreleased
   renderTables(report);
   const timeSeconds = report.timeMillis / 1000;
   samples = samples.filter((sample) =>
@@ -302,22 +227,10 @@ setInterval(() => fetchText("health", LIVENESS_TIMEOUT_MILLIS).catch(renderSilen
 
 async function pollStatus() {
   try {
-<<<<<<< HEAD
-    // The report waits for unreachable servers, so only this request can have a short timeout.
-    await fetch("health", { signal: AbortSignal.timeout(HEALTH_TIMEOUT_MILLIS) });
-    const response = await fetch("status.json", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
-    renderReport(await response.json());
-    main.classList.remove("stale");
-||||||| 988b1ed
-    const response = await fetch("status.json", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
-    renderReport(await response.json());
-    main.classList.remove("stale");
-=======
     const [serverId, report] =
       await Promise.all(["id", "status.json"].map((path) => fetchText(path, REQUEST_TIMEOUT_MILLIS)));
     renderReport(JSON.parse(report), serverId.trim());
     document.querySelector("main").classList.remove("stale");
->>>>>>> unreleased
   } catch (error) {
     renderSilence(error);
   }

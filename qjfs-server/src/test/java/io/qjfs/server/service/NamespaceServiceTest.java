@@ -1,5 +1,6 @@
 package io.qjfs.server.service;
 
+import io.qjfs.server.PortReservations;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,13 +12,9 @@ import io.qjfs.common.ClusterIdentity;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.common.tls.CertificateAuthority;
-<<<<<<< HEAD:qjfs-server/src/test/java/io/qjfs/server/NamespaceServiceTest.java
 import io.qjfs.server.checkpoint.CheckpointLoader;
-||||||| 988b1ed:qjfs-server/src/test/java/io/qjfs/server/NamespaceServiceTest.java
-=======
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.server.JournalStatuses;
->>>>>>> unreleased:qjfs-server/src/test/java/io/qjfs/server/service/NamespaceServiceTest.java
 import io.qjfs.server.checkpoint.CheckpointPeers;
 import io.qjfs.server.checkpoint.Checkpointer;
 import io.qjfs.server.retry.RetryTable;
@@ -29,8 +26,6 @@ import io.qjfs.store.snapshot.NamespaceSnapshot;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,7 +38,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -65,7 +59,6 @@ class NamespaceServiceTest {
   private final CountDownLatch callBlocked = new CountDownLatch(1);
   private final CountDownLatch callReleased = new CountDownLatch(1);
   @AutoClose private final PortReservations ports = new PortReservations();
-  @AutoClose private ServerSocket journalSocket;
   @AutoClose private ServerContext context;
   private NamespaceService service;
   private CheckpointRepository repository;
@@ -73,14 +66,7 @@ class NamespaceServiceTest {
 
   @BeforeEach
   void startService(@TempDir Path directory) throws IOException {
-<<<<<<< HEAD:qjfs-server/src/test/java/io/qjfs/server/NamespaceServiceTest.java
-    ClusterConfig config = StandbyWarmUp.createScratchConfig(directory, ports);
-||||||| 988b1ed:qjfs-server/src/test/java/io/qjfs/server/NamespaceServiceTest.java
-    ClusterConfig config = StandbyWarmUp.createScratchConfig(directory);
-=======
-    journalSocket = openSocket();
     ClusterConfig config = createConfig(directory);
->>>>>>> unreleased:qjfs-server/src/test/java/io/qjfs/server/service/NamespaceServiceTest.java
     NamespaceServerConfig server = config.namespaceServers().getFirst();
     context =
         ServerContext.open(
@@ -110,8 +96,6 @@ class NamespaceServiceTest {
   }
 
   private ClusterConfig createConfig(Path directory) throws IOException {
-    try (ServerSocket client = openSocket();
-        ServerSocket storage = openSocket()) {
       return ClusterConfig.parse(
           """
           cluster-id: test
@@ -123,13 +107,8 @@ class NamespaceServiceTest {
           resources: {client-threads: 2, memory-limit-bytes: 268435456, retry-table-outcomes: 50000}
           """
               .formatted(
-                  client.getLocalPort(), storage.getLocalPort(), journalSocket.getLocalPort()),
+                  ports.reservePort(), ports.reservePort(), ports.reservePort()),
           directory);
-    }
-  }
-
-  private static ServerSocket openSocket() throws IOException {
-    return new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
   }
 
   @AfterEach
@@ -178,9 +157,12 @@ class NamespaceServiceTest {
   }
 
   @Test
-<<<<<<< HEAD:qjfs-server/src/test/java/io/qjfs/server/NamespaceServiceTest.java
-  void refusedForcedClaimKeepsTheDigestMismatch() {
-    service.onDigestMismatch(new StateVersion(0, 0));
+  void refusedForcedClaimKeepsTheDigestMismatch() throws IOException {
+    interceptors.put("writeChunks", original -> (long) original.call() + 1);
+    checkpointer.verifyState(service.getSnapshots());
+    interceptors.clear();
+    // The sequencer pins this snapshot after it has handled the mismatch.
+    checkpointer.verifyState(service.getSnapshots());
     var peers = new CheckpointPeers(context.config(), context.server(), repository, null);
     var claims =
         new ForcedClaims(
@@ -197,14 +179,15 @@ class NamespaceServiceTest {
   void drainingServerIsNotReady() {
     service.drainClients();
     assertThat(service.getReadiness().getNotReadyReason()).isEqualTo("it is stopping");
-||||||| 988b1ed:qjfs-server/src/test/java/io/qjfs/server/NamespaceServiceTest.java
-=======
+  }
+
+  @Test
   void copyWhoseRecordsDifferFromItsDigestIsRebuilt() throws Exception {
     checkpointer.writeCheckpoint(service.getSnapshots());
     interceptors.put("writeChunks", original -> (long) original.call() + 1);
 
     checkpointer.requireVerification(1, Duration.ZERO);
-    checkpointer.runPeriodicWork(service.getJournalStatus(), false, service.getSnapshots());
+    checkpointer.runPeriodicWork(service.getJournalStatus(), false, false, service.getSnapshots());
 
     interceptors.clear();
     // The sequencer pins this snapshot after it has handled the mismatch.
@@ -225,7 +208,7 @@ class NamespaceServiceTest {
     assertThatThrownBy(
             () ->
                 checkpointer.runPeriodicWork(
-                    service.getJournalStatus(), false, service.getSnapshots()))
+                    service.getJournalStatus(), false, false, service.getSnapshots()))
         .isInstanceOf(DamagedCheckpointException.class);
     assertThat(repository.listCheckpoints()).isEmpty();
   }
@@ -236,7 +219,7 @@ class NamespaceServiceTest {
     checkpointer.requireVerification(9, Duration.ofHours(1));
     assertThat(checkpointer.isCopyUnsaved(journal)).isTrue();
 
-    checkpointer.runPeriodicWork(journal, false, service.getSnapshots());
+    checkpointer.runPeriodicWork(journal, false, false, service.getSnapshots());
 
     assertThat(repository.listCheckpoints()).hasSize(1);
     assertThat(checkpointer.isCopyUnsaved(journal)).isFalse();
@@ -244,26 +227,19 @@ class NamespaceServiceTest {
   }
 
   @Test
-  void serverThatMissedACheckpointWritesOneAfterThePurge() throws Exception {
-    checkpointer.writeCheckpoint(service.getSnapshots());
-    var restarted =
-        new Checkpointer(
-            new CheckpointPeers(context.config(), context.server(), repository, null), 1);
-    var writeCount = new AtomicInteger();
+  void copyNoLongerWaitsForACheckpointThatCannotBeWritten() {
+    JournalStatus journal = service.getJournalStatus();
+    checkpointer.requireVerification(9, Duration.ZERO);
     interceptors.put(
         "writeChunks",
-        original -> {
-          writeCount.incrementAndGet();
-          return original.call();
+        _ -> {
+          throw new IOException("No space left on device");
         });
-    restarted.runPeriodicWork(service.getJournalStatus(), false, service.getSnapshots());
-    assertThat(writeCount).hasValue(0);
 
-    JournalStatus purged = JournalStatuses.createPurgedStatus(5);
-    assertThat(restarted.lacksCheckpoint(purged)).isTrue();
-    restarted.runPeriodicWork(purged, false, service.getSnapshots());
-    assertThat(writeCount).hasValue(1);
->>>>>>> unreleased:qjfs-server/src/test/java/io/qjfs/server/service/NamespaceServiceTest.java
+    assertThatThrownBy(
+            () -> checkpointer.runPeriodicWork(journal, false, false, service.getSnapshots()))
+        .hasMessageContaining("No space");
+    assertThat(checkpointer.isCopyUnsaved(journal)).isFalse();
   }
 
   @Test

@@ -7,10 +7,8 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.net.ConnectException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Path;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
@@ -24,19 +22,13 @@ class ConnectionResetterTest {
       new DescriptorChannel(Arena.global(), sockets[0]).startSender(Arena.global());
 
   @AutoClose
-  private final ServerSocket listener =
-      ServerSocketChannel.open()
-          .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
-          .socket();
+  private final ServerSocket listener = new ServerSocket(0, 1000, InetAddress.getLoopbackAddress());
 
   @AutoClose private final Socket client = connectClient();
   @AutoClose private final Socket accepted = listener.accept();
   private final Set<Integer> ports = Set.of(listener.getLocalPort());
 
-  ConnectionResetterTest() throws IOException {
-    // Like a server's listener, so that the resetter's accept does not block.
-    listener.getChannel().configureBlocking(false);
-  }
+  ConnectionResetterTest() throws IOException {}
 
   @AfterEach
   void stopSender() {

@@ -1,5 +1,6 @@
-package io.qjfs.server;
+package io.qjfs.server.checkpoint;
 
+import io.qjfs.server.JournalStatuses;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.checkpoint.CheckpointInfo;
@@ -9,8 +10,6 @@ import io.qjfs.common.ExpectedFailure;
 import io.qjfs.common.JournalId;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.journal.protocol.LogPosition;
-import io.qjfs.server.checkpoint.CheckpointReplicator;
-import io.qjfs.server.checkpoint.CheckpointServers;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,10 +1,10 @@
-package io.qjfs.server;
+package io.qjfs.server.status;
 
+import io.qjfs.server.JournalStatuses;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.common.Epochs;
 import io.qjfs.journal.protocol.LogPosition;
-import io.qjfs.server.status.ForcedClaimPlan;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,26 +47,6 @@ class ForcedClaimPlanTest {
     logEnds = new LogPosition[] {logEnd, logEnd, EMPTY};
     claimant = logEnd;
     peer = state;
-<<<<<<< HEAD
-    assertThat(createPlan().obstacles())
-        .singleElement()
-        .asString()
-        .contains("[jn1, jn2, ns1]", "[ns2]")
-        .doesNotContain("--id ns2");
-    assertThat(createPlan("ns2").obstacles()).isEmpty();
-
-    claimant = state;
-    peer = logEnd;
-    assertThat(createPlan("ns1", "ns2").obstacles())
-        .singleElement()
-        .asString()
-        .contains("[jn1, jn2]", "[ns1]");
-
-    logEnds = new LogPosition[] {EMPTY, EMPTY, EMPTY};
-    assertThat(createPlan().obstacles()).singleElement().asString().contains("[ns1]", "[ns2]");
-    assertThat(createPlan("ns2").obstacles()).isEmpty();
-||||||| 988b1ed
-=======
     assertThat(createPlan().refusalReasons())
         .singleElement()
         .asString()
@@ -84,7 +64,6 @@ class ForcedClaimPlanTest {
     logEnds = new LogPosition[] {EMPTY, EMPTY, EMPTY};
     assertThat(createPlan().refusalReasons()).singleElement().asString().contains("[ns1]", "[ns2]");
     assertThat(createPlan("ns2").refusalReasons()).isEmpty();
->>>>>>> unreleased
   }
 
   @Test

@@ -1,7 +1,7 @@
-package io.qjfs.server.monitor;
+package io.qjfs.server.report;
 
 import io.qjfs.journal.JournalEvent;
-import io.qjfs.journal.JournalServerStatus;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.server.status.JournalProcessStatus;
 import java.time.Duration;
@@ -73,7 +73,7 @@ public final class JournalProgress {
     hasUpgradeNonceOfPeers =
         peerNonces.isEmpty() || peerNonces.contains(log.supersessions().upgradeNonce());
     if (log.voter()
-        && (Boolean.TRUE.equals(local.process().holdsCheckpoint())
+        && (local.process().holdsCheckpoint()
             || ClusterWarnings.findCopyShortage(servers).isEmpty())) {
       hasSeenEnoughCopies = true;
     }

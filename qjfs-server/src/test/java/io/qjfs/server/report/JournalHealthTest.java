@@ -1,4 +1,4 @@
-package io.qjfs.server.monitor;
+package io.qjfs.server.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,7 +6,7 @@ import io.qjfs.common.JournalId;
 import io.qjfs.common.admin.Json;
 import io.qjfs.journal.JournalCounters;
 import io.qjfs.journal.JournalEvent;
-import io.qjfs.journal.JournalServerStatus;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.journal.protocol.Supersessions;
 import io.qjfs.server.status.JournalProcessStatus;
@@ -36,7 +36,7 @@ class JournalHealthTest {
         new JournalServerStatus(
             true, false, 1, 1, txid, txid, 0, 1, 0, 0, leaseHolderId, List.of(), supersessions);
     var process = new ProcessStatus(1, Long.MAX_VALUE, Long.MAX_VALUE, 0, holderIds.contains(id));
-    return new JournalProcessStatus(id, log, null, null, obstacle, eventCounts, 0L, process);
+    return new JournalProcessStatus(id, log, null, null, obstacle, eventCounts, null, null, process);
   }
 
   private ClusterReport createReport(long commitTxid, JournalProcessStatus local) {
@@ -48,7 +48,7 @@ class JournalHealthTest {
                 createStatus("jn1", commitTxid, activeId, null),
                 createStatus("jn2", commitTxid, activeId, null),
                 local)
-            .map(status -> new ServerReport<>(status.id(), "host", status, null))
+            .map(status -> new ServerReport<>(status.id(), "host", 0, status, null))
             .toList());
   }
 
@@ -111,19 +111,11 @@ class JournalHealthTest {
   }
 
   @Test
-  void upgradeDoesNotWaitForCopiesThatAnEarlierActiveNeverMakes() {
-    holderIds = Set.of();
-    updateState(10, 10, "ns1");
-    assertThat(isReadyWithActive("{}")).isTrue();
-    assertThat(isReadyWithActive("{\"holdsCheckpoint\": true}")).isFalse();
-  }
-
-  @Test
   void isolatedVoterFailsTheWait() {
     updateState(10, 10, "ns1");
-    assertThat(isReadyWithActive("{}")).isTrue();
+    assertThat(isReadyWithActive()).isTrue();
     report = createReport(100, createStatus("jn3", 10, null, null));
-    assertThat(isReadyWithActive("{}")).isFalse();
+    assertThat(isReadyWithActive()).isFalse();
   }
 
   @Test
@@ -132,9 +124,9 @@ class JournalHealthTest {
     JournalProcessStatus local = createStatus("jn3", 10, null, null);
     List<ServerReport<JournalProcessStatus>> servers =
         List.of(
-            new ServerReport<>("jn1", "host", null, "timeout"),
-            new ServerReport<>("jn2", "host", null, "timeout"),
-            new ServerReport<>("jn3", "host", local, null));
+            new ServerReport<>("jn1", "host", 0, null, "timeout"),
+            new ServerReport<>("jn2", "host", 0, null, "timeout"),
+            new ServerReport<>("jn3", "host", 0, local, null));
     for (int second = 2; second < 60; second++) {
       progress.updateProgress(servers, local, TimeUnit.SECONDS.toNanos(second));
     }
@@ -158,7 +150,7 @@ class JournalHealthTest {
     assertThat(progress.hasUpgradeNonceOfPeers()).isTrue();
   }
 
-  private boolean isReadyWithActive(String processJson) {
+  private boolean isReadyWithActive() {
     var active =
         new NamespaceServerStatus(
             "ns1",
@@ -172,14 +164,17 @@ class JournalHealthTest {
             null,
             null,
             List.of(),
-            Json.MAPPER.readValue(processJson, ProcessStatus.class));
+            List.of(),
+ null,
+ new ProcessStatus(1, Long.MAX_VALUE, Long.MAX_VALUE, 0, true));
     return new ClusterReport(
             "cluster",
             0,
+            report.service(),
             report.readiness(),
             List.of(),
             List.of(),
-            List.of(new ServerReport<>("ns1", "host", active, null)),
+            List.of(new ServerReport<>("ns1", "host", 0, active, null)),
             report.journalServers())
         .areAllServersReady();
   }

@@ -12,10 +12,10 @@ import java.util.List;
  * Holds free loopback ports with sockets that are bound but do not listen. Linux does not assign
  * such a port as an ephemeral one, but a listener with SO_REUSEADDR can bind it explicitly.
  */
-final class PortReservations implements Closeable {
+public final class PortReservations implements Closeable {
   private final List<Socket> sockets = new ArrayList<>();
 
-  int reservePort() throws IOException {
+  public int reservePort() throws IOException {
     var socket = new Socket();
     sockets.add(socket);
     socket.setReuseAddress(true);

@@ -1,9 +1,9 @@
-package io.qjfs.server;
+package io.qjfs.server.service;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.qjfs.protocol.RpcServer;
+import io.qjfs.protocol.server.RpcServer;
 import java.util.concurrent.locks.LockSupport;
 
 /**
