@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** Counts {@link JournalEvent}s. Confined to the thread of the state machine that owns it. */
 public final class JournalCounters {
   private final long[] counts = new long[JournalEvent.values().length];
-  private LeaseSilences leaseSilences = LeaseSilences.NONE;
+  private long maxLeaseSilenceNanos;
   private volatile @Nullable LeaseEnd lastLeaseEnd;
 
   /** Adds one occurrence of {@code event}. */
@@ -16,19 +16,19 @@ public final class JournalCounters {
   }
 
   /** Records the time between two messages of a lease holder that kept its lease. */
-  public void recordLeaseSilence(long holderMillis, long machineMillis) {
-    leaseSilences = leaseSilences.addSilence(holderMillis, machineMillis);
+  public void recordLeaseSilence(long silenceNanos) {
+    maxLeaseSilenceNanos = Math.max(maxLeaseSilenceNanos, silenceNanos);
   }
 
-  public LeaseSilences getLeaseSilences() {
-    return leaseSilences;
+  public long getMaxLeaseSilenceNanos() {
+    return maxLeaseSilenceNanos;
   }
 
   public void recordLeaseEnd(LeaseEnd leaseEnd) {
     lastLeaseEnd = leaseEnd;
   }
 
-  /** Any thread. */
+  /** May be called on any thread. */
   public @Nullable LeaseEnd getLastLeaseEnd() {
     return lastLeaseEnd;
   }

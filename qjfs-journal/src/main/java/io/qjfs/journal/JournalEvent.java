@@ -1,6 +1,9 @@
 package io.qjfs.journal;
 
-/** Infrequent protocol paths, counted for metrics and for the simulation's coverage report. */
+/**
+ * Infrequent protocol paths, counted for metrics and for the simulation's coverage report. The
+ * names are keys in the status JSON, and release 0.3.0 rejects a status with a key that it lacks.
+ */
 public enum JournalEvent {
   // Journal client.
   PROBE_FAILED,
@@ -23,7 +26,6 @@ public enum JournalEvent {
   TAIL_SOURCE_STALLED,
   TAIL_PURGED,
   STATE_ROLLED_BACK,
-  STANDBY_ROUND_TIMED_OUT,
 
   // Journal server.
   STARTED_AS_VOTER,
@@ -33,9 +35,7 @@ public enum JournalEvent {
   FORMATTED_AFTER_FIRST_WRITER,
   IDENTITY_REFUSED,
   ADMITTED,
-  VOTE_REVOKED,
   LEASE_EXPIRED,
-  HOLDER_MACHINE_SILENT,
   EPOCH_REJECTED,
   WRITER_REPLACED,
   SUFFIX_TRUNCATED,

@@ -1,11 +1,11 @@
 package io.qjfs.journal;
 
 import io.qjfs.common.config.JournalConfig;
-import io.qjfs.common.memory.HeapShare;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import io.qjfs.common.memory.HeapShare;
 
 /**
  * Timeouts and sizes of the journal. No value affects safety.
@@ -35,12 +35,11 @@ public record JournalOptions(
     int readBytes) {
 
   private static final int MIN_LEASE_MILLIS = 20;
-  private static final long DEFAULT_RESPONSE_TIMEOUT_NANOS = 400_000_000;
 
   /** The production defaults. */
   public static final JournalOptions DEFAULTS =
       new JournalOptions(
-          Duration.ofSeconds(1),
+          Duration.ofMillis(400),
           Duration.ofSeconds(2),
           Duration.ofSeconds(10),
           Duration.ofSeconds(5),
@@ -84,15 +83,6 @@ public record JournalOptions(
     return Math.min(4L * windowBytes, HeapShare.REPLAY.getLimitBytes());
   }
 
-  /**
-   * Returns the wait for a peer before another is used: 400 ms by default. It is shorter than the
-   * lease timeout, because its expiry deposes nobody.
-   */
-  public long getResponseTimeoutNanos() {
-    long leaseNanos = leaseTimeout.toNanos();
-    return Math.clamp(DEFAULT_RESPONSE_TIMEOUT_NANOS, leaseNanos / 5 * 2, leaseNanos);
-  }
-
   /** Returns the limit for each step of a takeover that waits for journal disks. */
   public long getSyncTimeoutNanos() {
     return Math.max(confirmTimeout.toNanos(), commitTimeout.toNanos());
@@ -100,11 +90,11 @@ public record JournalOptions(
 
   /** Returns the period at which timeouts are checked: 10 ms by default. */
   public long getTickNanos() {
-    return getResponseTimeoutNanos() / 40;
+    return leaseTimeout.toNanos() / 40;
   }
 
   /** Returns the period of heartbeats on every journal connection: 50 ms by default. */
   public long getHeartbeatNanos() {
-    return getResponseTimeoutNanos() / 8;
+    return leaseTimeout.toNanos() / 8;
   }
 }

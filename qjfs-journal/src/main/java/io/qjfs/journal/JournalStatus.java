@@ -15,7 +15,7 @@ import tools.jackson.databind.annotation.JsonSerialize;
 /**
  * Snapshot of a {@link JournalClient}.
  *
- * @param journalId the journal that the client uses; missing in the JSON of release 0.2.0
+ * @param journalId the journal that the client uses
  * @param role what the client is doing
  * @param epoch the epoch that it writes, or else the highest promised epoch that it has seen
  * @param commitTxid highest txid known to be committed
@@ -40,23 +40,19 @@ public record JournalStatus(
     List<Server> servers,
     List<JournalServerStatus.Standby> standbys,
     @Nullable Takeover lastTakeover,
-    @JsonSerialize(using = EventCountsSerializer.class) Map<JournalEvent, Long> eventCounts) {
+    Map<JournalEvent, Long> eventCounts) {
 
-  public JournalStatus {
-    journalId = Objects.requireNonNullElse(journalId, JournalId.LEGACY);
-  }
 
   @JsonIgnore
   public LogPosition getAppliedPosition() {
     return new LogPosition(appliedEpoch, appliedTxid);
   }
 
-<<<<<<< HEAD
   /** Returns whether {@code serverId} is one of the configured journal servers. */
   public boolean containsServer(String serverId) {
     return servers.stream().anyMatch(server -> server.id().equals(serverId));
-||||||| 988b1ed
-=======
+  }
+
   /** Returns whether a majority of voters has promised the incarnation of the applied edits. */
   @JsonIgnore
   public boolean isIncarnationCurrent() {
@@ -71,7 +67,6 @@ public record JournalStatus(
                         && Epochs.getIncarnation(status.promisedEpoch()) == incarnation)
             .count();
     return voterCount >= Majority.computeSize(servers.size());
->>>>>>> unreleased
   }
 
   /** Roles in the order of a takeover. */

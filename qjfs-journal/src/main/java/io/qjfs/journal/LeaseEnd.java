@@ -6,7 +6,6 @@ public record LeaseEnd(long epoch, String holderId, Reason reason) {
   public enum Reason {
     HANDOVER,
     CONNECTION_CLOSED,
-    PROCESS_SILENT,
-    MACHINE_SILENT
+    EXPIRED
   }
 }

@@ -1,6 +1,5 @@
 package io.qjfs.journal;
 
-<<<<<<< HEAD
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import io.qjfs.journal.protocol.JournalServerStatus;
 
 /**
  * An incarnation and the earlier ones that it supersedes. Epochs order logs only within one
@@ -58,51 +58,6 @@ public record Lineage(long incarnation, Set<Long> knownIncarnations, long upgrad
 
   private static boolean matchesNonce(JournalServerStatus server, long upgradeNonce) {
     return upgradeNonce == 0 || server.supersessions().upgradeNonce() == upgradeNonce;
-||||||| 988b1ed
-=======
-import io.qjfs.journal.protocol.JournalServerStatus;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashSet;
-import java.util.List;
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.TreeMap;
-
-/**
- * An incarnation and the earlier ones that it supersedes. Epochs order logs only within one
- * lineage: a forced claim that is unaware of an earlier one may draw a lower incarnation.
- */
-public record Lineage(long incarnation, Set<Long> knownIncarnations) {
-  /** Explains why no log can be adopted from servers of several lineages. */
-  public static final String CONFLICT_DESCRIPTION =
-      "the journal servers hold logs of forced claims that are unaware of each other; start all"
-          + " journal servers, or stop those with the abandoned log and force a claim that excludes"
-          + " them";
-
-  /** Returns the lineages of those logs that no other log supersedes, highest first. */
-  public static List<Lineage> findLineages(Collection<JournalServerStatus> servers) {
-    NavigableMap<Long, Set<Long>> knownByIncarnation = new TreeMap<>();
-    for (JournalServerStatus server : servers) {
-      knownByIncarnation
-          .computeIfAbsent(server.getLogEnd().getIncarnation(), _ -> new HashSet<>())
-          .addAll(server.supersessions().incarnations());
-    }
-    List<Lineage> lineages = new ArrayList<>();
-    knownByIncarnation
-        .descendingMap()
-        .forEach(
-            (incarnation, known) -> {
-              if (lineages.stream().noneMatch(higher -> higher.includesIncarnation(incarnation))) {
-                lineages.add(new Lineage(incarnation, known));
-              }
-            });
-    return lineages;
-  }
-
-  public boolean includesLog(JournalServerStatus server) {
-    return includesIncarnation(server.getLogEnd().getIncarnation());
->>>>>>> unreleased
   }
 
   public boolean includesIncarnation(long other) {

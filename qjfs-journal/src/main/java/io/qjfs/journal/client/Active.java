@@ -3,7 +3,6 @@ package io.qjfs.journal.client;
 import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.journal.protocol.Batch;
-import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Message;
 import java.nio.ByteBuffer;
@@ -11,6 +10,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import io.qjfs.journal.protocol.JournalServerStatus;
 
 /**
  * Appends and confirms for the namespace server, until it steps down. It never resumes an epoch.
@@ -111,19 +111,11 @@ final class Active implements ClientRole {
         writer.countHigherPromises() > 0
             || context.claimPolicy().getEpochSelector().isIncarnationEnded(writer.getEpoch());
     reclaiming = needsEpoch && context.claimPolicy().wouldClaimSucceed(0);
-<<<<<<< HEAD
-    if (context.contactMonitor().isTimedOut()
-        && selectSuccessor(standby -> standby.hasRetriedCalls() && isReady(standby))) {
-||||||| 988b1ed
-    if (context.contactMonitor().isTimedOut()
-        && startHandover(JournalServerStatus.Standby::hasRetriedCalls)) {
-=======
     boolean hasPeerRetries =
         context.claimPolicy().getOtherStandbys().stream()
             .anyMatch(JournalServerStatus.Standby::hasRetriedCalls);
     if (context.contactMonitor().pollTimeout(hasPeerRetries)
-        && startHandover(JournalServerStatus.Standby::hasRetriedCalls)) {
->>>>>>> unreleased
+        && selectSuccessor(standby -> standby.hasRetriedCalls() && isReady(standby))) {
       LOG.warn("No client has reached this active, and a standby receives retried calls");
       context.countEvent(JournalEvent.HANDOVER_FOR_CLIENT_CONTACT);
       context.contactMonitor().backOff();

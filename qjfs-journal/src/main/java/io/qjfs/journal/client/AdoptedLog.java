@@ -6,11 +6,7 @@ import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Message;
 import io.qjfs.journal.protocol.Supersessions;
 import java.util.Collection;
-<<<<<<< HEAD
 import java.util.Comparator;
-||||||| 988b1ed
-=======
->>>>>>> unreleased
 import java.util.List;
 
 /**
@@ -21,25 +17,15 @@ import java.util.List;
  * @param commitTxid the end of the prefix that earlier writers are known to have committed
  * @param purgedTxid the highest purge point in the claim quorum
  * @param supersessions those of the whole claim quorum
-<<<<<<< HEAD
  * @param isNonceAgreed whether a majority has stored the upgrade nonce of {@code supersessions}
-||||||| 988b1ed
-=======
->>>>>>> unreleased
  */
 record AdoptedLog(
     EpochHistory history,
     long lastTxid,
     long commitTxid,
     long purgedTxid,
-<<<<<<< HEAD
     Supersessions supersessions,
     boolean isNonceAgreed) {
-||||||| 988b1ed
-record AdoptedLog(EpochHistory history, long lastTxid, long commitTxid, long purgedTxid) {
-=======
-    Supersessions supersessions) {
->>>>>>> unreleased
 
   /**
    * Takes a claim quorum's log with the highest {@code (lastLogEpoch, lastTxid)} in the lineage.
@@ -69,7 +55,6 @@ record AdoptedLog(EpochHistory history, long lastTxid, long commitTxid, long pur
                 server ->
                     server.supersessions().withIncarnation(server.getLogEnd().getIncarnation()))
             .reduce(Supersessions.NONE, Supersessions::mergeWith);
-<<<<<<< HEAD
     long upgradeNonce =
         promises.stream()
             .filter(promise -> promise.server().supersessions().upgradeNonce() != 0)
@@ -83,12 +68,6 @@ record AdoptedLog(EpochHistory history, long lastTxid, long commitTxid, long pur
         purgedTxid,
         known.withUpgradeNonce(upgradeNonce),
         lineage.upgradeNonce() != 0);
-||||||| 988b1ed
-    return new AdoptedLog(best.history(), best.server().syncedTxid(), commitTxid, purgedTxid);
-=======
-    return new AdoptedLog(
-        best.history(), best.server().syncedTxid(), commitTxid, purgedTxid, known);
->>>>>>> unreleased
   }
 
   private static LogPosition getLogEnd(Message.Promise promise) {
@@ -107,7 +86,6 @@ record AdoptedLog(EpochHistory history, long lastTxid, long commitTxid, long pur
     long txid = applied.txid();
     var start = new LogPosition(Math.max(applied.epoch(), end.epoch()), txid);
     Supersessions known = supersessions.withIncarnation(applied.getIncarnation());
-<<<<<<< HEAD
     return new AdoptedLog(EpochHistory.startAt(start), txid, txid, txid, known, isNonceAgreed);
   }
 
@@ -124,24 +102,5 @@ record AdoptedLog(EpochHistory history, long lastTxid, long commitTxid, long pur
     }
     return new AdoptedLog(
         history, lastTxid, Math.max(commitTxid, txid), txid, supersessions, isNonceAgreed);
-||||||| 988b1ed
-    return new AdoptedLog(EpochHistory.startAt(start), txid, txid, txid);
-=======
-    return new AdoptedLog(EpochHistory.startAt(start), txid, txid, txid, known);
-  }
-
-  /**
-   * For a forced claim: lets empty servers start at a checkpoint of this log, because a damaged
-   * segment before it may have no other copy.
-   */
-  AdoptedLog purgeThrough(LogPosition checkpoint) {
-    long txid = checkpoint.txid();
-    if (txid <= purgedTxid
-        || txid > lastTxid
-        || !checkpoint.matchesEpoch(history.getPositionAt(txid).epoch())) {
-      return this;
-    }
-    return new AdoptedLog(history, lastTxid, Math.max(commitTxid, txid), txid, supersessions);
->>>>>>> unreleased
   }
 }

@@ -1,15 +1,7 @@
 package io.qjfs.journal.client;
 
 import io.qjfs.journal.JournalEvent;
-<<<<<<< HEAD
-import io.qjfs.journal.JournalServerStatus;
 import io.qjfs.journal.Lineage;
-||||||| 988b1ed
-import io.qjfs.journal.JournalServerStatus;
-=======
-import io.qjfs.journal.Lineage;
-import io.qjfs.journal.protocol.JournalServerStatus;
->>>>>>> unreleased
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Message;
 import java.util.Collection;
@@ -21,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import io.qjfs.journal.protocol.JournalServerStatus;
 
 /** Claims an epoch in three rounds: probe, promise and confirm. It changes no log. */
 final class Candidate implements ClientRole {
@@ -84,17 +77,9 @@ final class Candidate implements ClientRole {
       promises.put(link, promise);
     } else if (reply instanceof Message.Rejected && awaited.remove(link)) {
       // Probably a split vote: do not hold the lease for long while waiting for a silent server.
-<<<<<<< HEAD
       long timeoutNanos = context.getOptions().leaseTimeout().toNanos();
       splitVoteDeadlineNanos =
           Math.min(splitVoteDeadlineNanos, context.clock().getNanos() + timeoutNanos);
-||||||| 988b1ed
-      long timeoutNanos = context.getOptions().leaseTimeout().toNanos();
-      deadlineNanos = Math.min(deadlineNanos, context.clock().getNanos() + timeoutNanos);
-=======
-      long timeoutNanos = context.getOptions().getResponseTimeoutNanos();
-      deadlineNanos = Math.min(deadlineNanos, context.clock().getNanos() + timeoutNanos);
->>>>>>> unreleased
     }
   }
 
@@ -136,13 +121,8 @@ final class Candidate implements ClientRole {
     forced = !policy.isSafe(servers);
     boolean isForeign = EpochSelector.isForeignEpoch(highestEpoch, lineage.get(), servers);
     epoch = policy.getEpochSelector().selectEpoch(highestEpoch, forced || isForeign);
-<<<<<<< HEAD
     // A promise needs a sync, which may take as long as that of a commit.
     deadlineNanos = context.clock().getNanos() + context.getOptions().getSyncTimeoutNanos();
-||||||| 988b1ed
-    epoch = policy.getEpochSelector().selectEpoch(highestEpoch, forced);
-=======
->>>>>>> unreleased
     startPhase(Phase.PROMISING, context.links().getOpenLinks(), new Message.NewEpoch(epoch));
     return this;
   }

@@ -4,11 +4,6 @@ import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.journal.Lineage;
 import io.qjfs.journal.io.TickClock;
-<<<<<<< HEAD
-||||||| 988b1ed
-=======
-import io.qjfs.journal.protocol.JournalServerStatus;
->>>>>>> unreleased
 import io.qjfs.journal.protocol.LogPosition;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +12,7 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import io.qjfs.journal.protocol.JournalServerStatus;
 
 /** Decides whether and when this client claims an epoch. */
 final class ClaimPolicy {
@@ -127,14 +123,6 @@ final class ClaimPolicy {
     if (override == null) {
       return;
     }
-<<<<<<< HEAD
-||||||| 988b1ed
-    Map<ServerLink, JournalServerStatus> reachable = new LinkedHashMap<>();
-    links.getOpenLinks().forEach(link -> reachable.put(link, link.getStatus()));
-    if (isSafe(getReachableServers()) || !isSufficient(reachable)) {
-=======
-
->>>>>>> unreleased
     if (isSafe(getReachableServers()) || !isSufficient(links.getLinkStatuses(0))) {
       override = null;
     }
@@ -158,15 +146,11 @@ final class ClaimPolicy {
     if (Lineage.findLineages(reachable).size() > 1) {
       return Lineage.CONFLICT_DESCRIPTION;
     }
-<<<<<<< HEAD
     if (quorums.findUpgradeNonce(reachable).isEmpty() && quorums.hasVoterMajority(reachable)) {
       return "a journal server has missed the upgrade of this journal, and its log may be from"
           + " another format, so all must be running; unreachable: "
           + unreachable;
     }
-||||||| 988b1ed
-=======
->>>>>>> unreleased
     if (quorums.hasLostMajority(reachable) || quorums.isClaimQuorum(reachable)) {
       return "a majority of journal servers has lost data; restore their disks, or force a claim,"
           + " which may lose acknowledged changes";
@@ -197,31 +181,7 @@ final class ClaimPolicy {
 
   /** Returns whether to claim a lease that has been free since {@code freeSinceNanos}. */
   boolean isClaimDue(long freeSinceNanos) {
-    return clock.getNanos() >= retryNanos
-        && clock.hasElapsed(freeSinceNanos, getDelayNanos())
-        && !isHolderRetransmitting();
-  }
-
-  /**
-   * Returns whether some servers have ended the lease early while another still hears the holder.
-   * Its machine is then not lost, and a TCP retransmission takes longer than the early timeout.
-   */
-  private boolean isHolderRetransmitting() {
-    long thresholdNanos = 2 * options.getHeartbeatNanos();
-    long minFreeSilenceNanos = Long.MAX_VALUE;
-    boolean isHeard = false;
-    for (ServerLink link : links.getOpenLinks()) {
-      long silenceNanos = clock.getNanos() - link.getHolderContactNanos();
-      String holderId = link.getStatus().leaseHolderId();
-      if (holderId == null || holderId.equals(clientId)) {
-        minFreeSilenceNanos = Math.min(minFreeSilenceNanos, silenceNanos);
-      } else {
-        isHeard |= silenceNanos < thresholdNanos;
-      }
-    }
-    return isHeard
-        && minFreeSilenceNanos > thresholdNanos
-        && minFreeSilenceNanos < options.leaseTimeout().toNanos();
+    return clock.getNanos() >= retryNanos && clock.hasElapsed(freeSinceNanos, getDelayNanos());
   }
 
   /** Lets the most caught-up standby claim first, and breaks ties by ID. */
@@ -248,7 +208,7 @@ final class ClaimPolicy {
       backoffNanos = 0;
     }
     backoffNanos =
-        Math.clamp(2 * backoffNanos, 4 * options.getTickNanos(), options.getResponseTimeoutNanos());
+        Math.clamp(2 * backoffNanos, 4 * options.getTickNanos(), options.leaseTimeout().toNanos());
     retryNanos = clock.getNanos() + random.nextLong(backoffNanos);
   }
 }

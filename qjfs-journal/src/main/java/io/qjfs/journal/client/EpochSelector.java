@@ -1,16 +1,10 @@
 package io.qjfs.journal.client;
 
 import io.qjfs.common.Epochs;
-<<<<<<< HEAD
-import io.qjfs.journal.JournalServerStatus;
 import io.qjfs.journal.Lineage;
-||||||| 988b1ed
-=======
-import io.qjfs.journal.Lineage;
-import io.qjfs.journal.protocol.JournalServerStatus;
->>>>>>> unreleased
 import java.util.List;
 import java.util.random.RandomGenerator;
+import io.qjfs.journal.protocol.JournalServerStatus;
 
 /** Chooses the epoch of a claim: the next one, or the first of a new incarnation. */
 final class EpochSelector {

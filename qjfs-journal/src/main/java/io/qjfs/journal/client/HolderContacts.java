@@ -3,6 +3,7 @@ package io.qjfs.journal.client;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import io.qjfs.common.Majority;
 
 /** Remembers when each journal server last heard from a lease holder, also across its restarts. */
 final class HolderContacts {
@@ -10,7 +11,7 @@ final class HolderContacts {
   private final Map<String, Long> contactNanosByServer = new HashMap<>();
 
   HolderContacts(int serverCount) {
-    majority = serverCount / 2 + 1;
+    majority = Majority.computeSize(serverCount);
   }
 
   /** Without a holder, a server may be reporting the time since its own start. */

@@ -1,15 +1,9 @@
 package io.qjfs.journal.client;
 
 import io.qjfs.common.Epochs;
-<<<<<<< HEAD
-import io.qjfs.journal.JournalServerStatus;
 import io.qjfs.journal.Lineage;
-||||||| 988b1ed
-=======
-import io.qjfs.journal.Lineage;
-import io.qjfs.journal.protocol.JournalServerStatus;
->>>>>>> unreleased
 import java.util.List;
+import io.qjfs.journal.protocol.JournalServerStatus;
 
 /** Decides from the logs of which incarnation a standby reads. Only a majority changes it. */
 final class IncarnationSelector {

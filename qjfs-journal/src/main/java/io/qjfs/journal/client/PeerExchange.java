@@ -51,8 +51,10 @@ final class PeerExchange {
     hasReadingPeer = getReports().stream().anyMatch(PeerReport::servesReads);
     boolean servesReads = scheduler.getTimeNanos() - lastReadNanos < READ_DEMAND_NANOS;
     var report = new PeerReport(clientId, isPreferred, servesReads, getRoundTripNanos(), values);
-    var message = new Message.Publish(scheduler.getTimeNanos(), report);
-    links.getOpenLinks().forEach(link -> link.connection.send(message));
+    long sentNanos = scheduler.getTimeNanos();
+    for (ServerLink link : links.getOpenLinks()) {
+      link.connection.send(new Message.Publish(sentNanos, report.restrictTo(link.protocolVersion)));
+    }
   }
 
   void recordStandbyRead() {
@@ -83,7 +85,7 @@ final class PeerExchange {
     return !isPreferred && getReports().stream().anyMatch(PeerReport::isPreferred);
   }
 
-  /** Returns false for a server without a current report, such as one of release 0.2.0. */
+  /** Returns false for a server without a current report. */
   boolean isReportedUnready(String serverId) {
     return getReports().stream()
         .anyMatch(report -> report.id().equals(serverId) && !report.isPreferred());

@@ -1,17 +1,11 @@
 package io.qjfs.journal.client;
 
 import io.qjfs.journal.JournalEvent;
-import io.qjfs.journal.protocol.Batch;
 import io.qjfs.journal.protocol.Message;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Fetches batches for one server from the others, moving to the next one after a failure. Servers
- * that catch up together share each read.
- */
+/** Fetches batches for one server from the others, moving to the next one after a failure. */
 final class PeerFetch {
   private static final long IDLE = -1;
 
@@ -19,8 +13,6 @@ final class PeerFetch {
   private final long epoch;
   private final ServerLink target;
   private final List<ServerStream> streams;
-  private final Deque<Message.Fetched> retainedReplies = new ArrayDeque<>();
-  private long retainedBytes;
   private long afterTxid = IDLE;
   private long retryNanos;
   private int sourceIndex;
@@ -31,34 +23,6 @@ final class PeerFetch {
     this.epoch = epoch;
     this.target = target;
     this.streams = streams;
-  }
-
-  /** Keeps one window of replies for a server that is slightly further behind. */
-  void retainReply(Message.Fetched reply) {
-    retainedReplies.add(reply);
-    retainedBytes += getSizeBytes(reply);
-    while (retainedBytes > context.getOptions().windowBytes()) {
-      retainedBytes -= getSizeBytes(retainedReplies.removeFirst());
-    }
-  }
-
-  private static long getSizeBytes(Message.Fetched reply) {
-    return reply.batches().stream().mapToLong(Batch::getSizeBytes).sum();
-  }
-
-  void discardReplies() {
-    retainedReplies.clear();
-    retainedBytes = 0;
-  }
-
-  /** Returns the batches after {@code txid} if a stream has just fetched them. */
-  List<Batch> findSharedBatches(long txid) {
-    return streams.stream()
-        .flatMap(stream -> stream.catchUpFetch.retainedReplies.stream())
-        .filter(reply -> reply.afterTxid() == txid)
-        .findFirst()
-        .map(Message.Fetched::batches)
-        .orElse(List.of());
   }
 
   /** Requests the batches after {@code txid}, unless that request is already in flight. */
@@ -72,34 +36,17 @@ final class PeerFetch {
       sourceIndex++;
     }
     afterTxid = IDLE;
-    for (ServerStream stream : streams) {
-      if (joinRequest(stream.catchUpFetch, txid, nowNanos)) {
-        return;
-      }
-    }
     for (int attempt = 0; attempt < streams.size(); attempt++) {
       sourceIndex %= streams.size();
       source = streams.get(sourceIndex);
       if (!source.link.equals(target) && source.getSentTxid() > txid) {
         afterTxid = txid;
-        retryNanos = nowNanos + context.getOptions().getResponseTimeoutNanos() / 2;
+        retryNanos = nowNanos + context.getOptions().leaseTimeout().toNanos() / 2;
         source.link.connection.send(new Message.Fetch(epoch, txid));
         return;
       }
       sourceIndex++;
     }
-  }
-
-  /** Waits for the reply to {@code other}'s request if that is for the same batches. */
-  private boolean joinRequest(PeerFetch other, long txid, long nowNanos) {
-    if (other.afterTxid != txid || nowNanos >= other.retryNanos) {
-      return false;
-    }
-    afterTxid = txid;
-    retryNanos = other.retryNanos;
-    sourceIndex = other.sourceIndex;
-    source = other.source;
-    return true;
   }
 
   /** Returns whether {@code reply} carries the requested batches, which completes the request. */

@@ -46,7 +46,7 @@ public final class QuorumJournalClient implements JournalClient {
     Quorums quorums = new Quorums(serverIds.size());
     var contactMonitor =
         new ClientContactMonitor(
-            clock, options.clientContactTimeout(), options.getResponseTimeoutNanos());
+            clock, options.clientContactTimeout(), options.leaseTimeout().toNanos());
     this.listener = listener;
     links = new ServerLinks(binding, clientId, serverIds, environment, clock, new LinkListener());
     tailer = new Tailer(links, quorums, clock, environment, listener);
@@ -216,7 +216,6 @@ public final class QuorumJournalClient implements JournalClient {
   private void reportExpectedTakeover() {
     if (role.isTakeoverExpected() != reportedTakeoverExpected) {
       reportedTakeoverExpected = !reportedTakeoverExpected;
-
       listener.onActiveSuspected(reportedTakeoverExpected);
     }
   }

@@ -39,7 +39,6 @@ final class QuorumWriter {
     this.context = context;
     clock = context.clock();
     log = new WriterLog(epoch, adopted);
-<<<<<<< HEAD
     admissions =
         new AdmissionRounds(
             log,
@@ -48,17 +47,12 @@ final class QuorumWriter {
             assignUpgradeNonce(context, adopted.supersessions()));
     isNonceAgreed = adopted.isNonceAgreed();
     epochStartTxid = log.getLastTxid();
-||||||| 988b1ed
-=======
-    admissions = new AdmissionRounds(log, context.quorums(), claimMembers, adopted.supersessions());
->>>>>>> unreleased
     serverValues = new long[context.quorums().serverCount()];
     streamProgressNanos = clock.getNanos();
     context.links().assignJournalId();
     context.links().getOpenLinks().forEach(this::openStream);
   }
 
-<<<<<<< HEAD
   /** Every format by release 0.1.0 or 0.2.0 has the same journal ID, and needs another identity. */
   private static Supersessions assignUpgradeNonce(ClientContext context, Supersessions adopted) {
     return adopted.upgradeNonce() == 0 && context.links().getJournalId().equals(JournalId.LEGACY)
@@ -86,26 +80,6 @@ final class QuorumWriter {
             log.getPurgedTxid(),
             admissions.getSupersessions(),
             requiresNonce));
-||||||| 988b1ed
-  private ServerStream openStream(ServerLink link) {
-    ServerStream stream = new ServerStream(context, link, log, streams);
-    streams.add(stream);
-    return stream;
-=======
-  private void openStream(ServerLink link) {
-    if (admissions.getSupersessions().omitsIncarnation(link.getIncarnation(), log.getEpoch())) {
-      // Either lineage may be the abandoned one, so a majority must first confirm this one.
-      long round = lineageRounds.computeIfAbsent(link.getIncarnation(), _ -> rounds.requestRound());
-      if (rounds.getConfirmedRound() < round) {
-        return;
-      }
-      admissions.addIncarnation(link.getIncarnation());
-    }
-    streams.add(new ServerStream(context, link, log, streams));
-    link.connection.send(
-        new Message.OpenStream(
-            log.getEpoch(), log.getHistory(), log.getPurgedTxid(), admissions.getSupersessions()));
->>>>>>> unreleased
   }
 
   void appendBatch(Batch batch) {

@@ -1,50 +1,21 @@
 package io.qjfs.journal.client;
 
-<<<<<<< HEAD
-import io.qjfs.journal.JournalServerStatus;
 import io.qjfs.journal.Lineage;
 import io.qjfs.journal.protocol.Admission;
-||||||| 988b1ed
-import io.qjfs.journal.JournalServerStatus;
-=======
-import io.qjfs.common.Majority;
-import io.qjfs.journal.Lineage;
-import io.qjfs.journal.protocol.Admission;
-import io.qjfs.journal.protocol.JournalServerStatus;
->>>>>>> unreleased
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-<<<<<<< HEAD
 import java.util.OptionalLong;
-||||||| 988b1ed
-=======
->>>>>>> unreleased
+import io.qjfs.journal.protocol.JournalServerStatus;
+import io.qjfs.common.Majority;
 
 /** The sets of journal servers that may decide. A majority is one of all configured servers. */
 record Quorums(int serverCount) {
   int getMajority() {
     return Majority.computeSize(serverCount);
-  }
-
-  /** Returns the statuses, without the vote of a disk that another member knows to be replaced. */
-  static List<JournalServerStatus> revokeReplacedVotes(
-      Map<ServerLink, JournalServerStatus> members) {
-    List<JournalServerStatus> statuses = new ArrayList<>();
-    members.forEach(
-        (link, status) -> {
-          Admission own = status.supersessions().getAdmission(link.serverId);
-          boolean isReplaced =
-              members.values().stream()
-                  .anyMatch(
-                      other ->
-                          other.supersessions().getAdmission(link.serverId).compareTo(own) > 0);
-          statuses.add(isReplaced ? status.withoutVote() : status);
-        });
-    return statuses;
   }
 
   /** Returns the statuses, without the vote of a disk that another member knows to be replaced. */
@@ -78,7 +49,6 @@ record Quorums(int serverCount) {
 
   /** Returns the lineage for which {@code members} are a claim quorum, if there is exactly one. */
   Optional<Lineage> findClaimLineage(List<JournalServerStatus> members) {
-<<<<<<< HEAD
     OptionalLong nonce = findUpgradeNonce(members);
     if (nonce.isEmpty()) {
       return Optional.empty();
@@ -95,21 +65,6 @@ record Quorums(int serverCount) {
    */
   Optional<Lineage> findCurrentLineage(List<JournalServerStatus> servers) {
     List<Lineage> lineages = Lineage.findLineages(servers, findUpgradeNonce(servers).orElse(0));
-||||||| 988b1ed
-=======
-    List<Lineage> lineages =
-        Lineage.findLineages(members).stream()
-            .filter(lineage -> isClaimQuorumFor(lineage, members))
-            .toList();
-    return lineages.size() == 1 ? Optional.of(lineages.getFirst()) : Optional.empty();
-  }
-
-  /**
-   * Returns the lineage of a claim quorum or else, for a forced claim, that of a whole majority.
-   */
-  Optional<Lineage> findCurrentLineage(List<JournalServerStatus> servers) {
-    List<Lineage> lineages = Lineage.findLineages(servers);
->>>>>>> unreleased
     return lineages.size() == 1 && servers.size() >= getMajority()
         ? Optional.of(lineages.getFirst())
         : findClaimLineage(servers);
@@ -127,7 +82,6 @@ record Quorums(int serverCount) {
             .toList();
     return hasVoterMajority(intact)
         || (members.size() == serverCount && intact.size() >= getMajority());
-<<<<<<< HEAD
   }
 
   /**
@@ -148,12 +102,6 @@ record Quorums(int serverCount) {
       }
     }
     return servers.size() == serverCount ? OptionalLong.of(0) : OptionalLong.empty();
-||||||| 988b1ed
-  boolean isClaimQuorum(List<JournalServerStatus> members) {
-    return hasVoterMajority(members)
-        || (members.size() == serverCount && !hasLostMajority(members));
-=======
->>>>>>> unreleased
   }
 
   boolean hasLostMajority(List<JournalServerStatus> members) {

@@ -1,15 +1,9 @@
 package io.qjfs.journal.client;
 
 import io.qjfs.common.Epochs;
-<<<<<<< HEAD
-import io.qjfs.journal.JournalServerStatus;
-||||||| 988b1ed
-import io.qjfs.journal.JournalServerStatus;
-=======
->>>>>>> unreleased
 import io.qjfs.journal.io.Connection;
-import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.Message;
+import io.qjfs.journal.protocol.JournalServerStatus;
 
 /**
  * One connection to a journal server. A reconnect creates a new link, so state that is keyed by
@@ -18,14 +12,16 @@ import io.qjfs.journal.protocol.Message;
 final class ServerLink {
   final String serverId;
   final Connection connection;
+  final int protocolVersion;
   private Message.Status status;
   private long statusNanos;
   private long commitTxid;
   private boolean hasSeenHolder;
 
-  ServerLink(String serverId, Connection connection, Message.Status status, long nowNanos) {
+  ServerLink(String serverId, Connection connection, int protocolVersion, Message.Status status, long nowNanos) {
     this.serverId = serverId;
     this.connection = connection;
+    this.protocolVersion = protocolVersion;
     this.status = status;
     updateStatus(status, nowNanos);
   }

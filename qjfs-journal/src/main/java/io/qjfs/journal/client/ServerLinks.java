@@ -3,14 +3,12 @@ package io.qjfs.journal.client;
 import io.qjfs.common.JournalId;
 import io.qjfs.journal.JournalBinding;
 import io.qjfs.journal.JournalOptions;
-import io.qjfs.journal.JournalServerStatus;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.journal.io.Connection;
 import io.qjfs.journal.io.ConnectionHandler;
 import io.qjfs.journal.io.Connector;
 import io.qjfs.journal.io.TickClock;
 import io.qjfs.journal.protocol.JournalIdentity;
-import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.Message;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -22,6 +20,9 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import io.qjfs.journal.protocol.JournalServerStatus;
+import io.qjfs.common.Majority;
+import io.qjfs.journal.protocol.MessageCodec;
 
 /**
  * Keeps a connection open to every journal server. A link exists from its first status on, and only
@@ -97,14 +98,10 @@ final class ServerLinks {
     return statuses;
   }
 
-<<<<<<< HEAD
   HolderContacts getHolderContacts() {
     return holderContacts;
   }
 
-||||||| 988b1ed
-=======
->>>>>>> unreleased
   boolean isJournalIdFinal() {
     return selector.isFinal();
   }
@@ -169,7 +166,7 @@ final class ServerLinks {
                 endpoint ->
                     endpoint.hasAnswered && selector.getIdentity().equals(endpoint.identity))
             .count();
-    return selector.hasNonce() && 2 * serverCount > endpoints.size();
+    return selector.hasNonce() && serverCount >= Majority.computeSize(endpoints.size());
   }
 
   private void announceIdentity() {
@@ -224,6 +221,7 @@ final class ServerLinks {
     @Nullable JournalIdentity identity;
 
     boolean hasAnswered;
+    int protocolVersion;
 
     /** The server had {@link #identity} at some time after this probe was created. */
     long confirmedProbeId;
@@ -247,6 +245,7 @@ final class ServerLinks {
     void openConnection() {
       lastEventNanos = clock.getNanos();
       confirmedProbeId = probeId;
+      protocolVersion = MessageCodec.MIN_VERSION;
       connection = connector.connect(serverId, this);
       connection.send(
           new Message.Hello(
@@ -323,6 +322,11 @@ final class ServerLinks {
         return;
       }
       lastEventNanos = clock.getNanos();
+      if (message instanceof Message.Version offer) {
+        protocolVersion = Math.min(offer.version(), MessageCodec.VERSION);
+        source.send(new Message.Version(protocolVersion));
+        return;
+      }
       if (message instanceof Message.Identity answer) {
         handleIdentity(answer.identity());
         return;
@@ -338,7 +342,7 @@ final class ServerLinks {
         if (link != null) {
           link.updateStatus(status, lastEventNanos);
         } else if (isUsable()) {
-          link = new ServerLink(serverId, source, status, lastEventNanos);
+          link = new ServerLink(serverId, source, protocolVersion, status, lastEventNanos);
           updateOpenLinks();
         }
         if (link != null) {

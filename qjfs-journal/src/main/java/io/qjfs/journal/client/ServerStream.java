@@ -16,9 +16,9 @@ final class ServerStream {
   private static final int MAX_UNANSWERED_CONFIRMS = 32;
 
   final ServerLink link;
-  final PeerFetch catchUpFetch;
   private final ClientContext context;
   private final WriterLog log;
+  private final PeerFetch catchUpFetch;
   private final PeerFetch repairFetch;
   private final Deque<Batch> unsynced = new ArrayDeque<>();
 
@@ -61,18 +61,13 @@ final class ServerStream {
         && unsyncedBytes < context.getOptions().windowBytes()) {
       Batch batch = log.getCache().findBatch(sentTxid + 1);
       if (batch != null) {
-        catchUpFetch.discardReplies();
         sendBatch(batch);
       } else if (sentTxid < log.getPurgedTxid()) {
         sentTxid = log.getPurgedTxid();
         sendPurgePoint();
       } else {
-        List<Batch> fetched = catchUpFetch.findSharedBatches(sentTxid);
-        if (fetched.isEmpty()) {
-          catchUpFetch.requestBatches(sentTxid);
-          return;
-        }
-        fetched.forEach(this::sendBatch);
+        catchUpFetch.requestBatches(sentTxid);
+        return;
       }
     }
   }
@@ -104,7 +99,6 @@ final class ServerStream {
     }
     if (catchUpFetch.acceptReply(source, fetched) && fetched.afterTxid() == sentTxid) {
       context.countEvent(JournalEvent.CATCH_UP_FROM_PEER);
-      catchUpFetch.retainReply(fetched);
       for (Batch batch : fetched.batches()) {
         log.checkBatch(batch);
         sendBatch(batch);

@@ -45,7 +45,7 @@ final class Standby implements ClientRole {
     if (freeSinceNanos == LEASE_NOT_FREE) {
       freeSinceNanos = context.clock().getNanos();
     }
-    long deferralNanos = context.getOptions().getResponseTimeoutNanos() / 2;
+    long deferralNanos = context.getOptions().leaseTimeout().toNanos() / 2;
     if (context.peers().isPeerPreferred()
         && !context.clock().hasElapsed(freeSinceNanos, deferralNanos)) {
       return this;

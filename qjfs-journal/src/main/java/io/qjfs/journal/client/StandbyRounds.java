@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import java.util.Iterator;
 
 /**
  * Confirms that a standby's state is current. A round asks for the journal servers' log ends: every
@@ -84,9 +85,11 @@ final class StandbyRounds {
     long incarnation = tailer.getReceivedPosition().getIncarnation();
     LogPosition logEnd = LogPosition.ORIGIN;
     int voterCount = 0;
-    for (JournalServerStatus server : Quorums.revokeReplacedVotes(answers)) {
+    Iterator<JournalServerStatus> statuses = Quorums.revokeReplacedVotes(answers).iterator();
+    for (ServerLink link : answers.keySet()) {
+      JournalServerStatus server = statuses.next();
       LogPosition serverEnd = server.getLogEnd();
-      if (server.voter() && serverEnd.getIncarnation() == incarnation) {
+      if (server.voter() && serverEnd.getIncarnation() == incarnation && !tailer.isOutdated(link)) {
         voterCount++;
         logEnd = serverEnd.compareTo(logEnd) > 0 ? serverEnd : logEnd;
       }
@@ -106,7 +109,6 @@ final class StandbyRounds {
 
   void handleTick() {
     if (isTimedOut()) {
-      context.countEvent(JournalEvent.STANDBY_ROUND_TIMED_OUT);
       isFailing = true;
       failRequests();
     }
@@ -115,7 +117,7 @@ final class StandbyRounds {
 
   /** An uncommitted edit may wait for a takeover, during which no other server would be faster. */
   private boolean isTimedOut() {
-    long lagTimeoutNanos = context.getOptions().getResponseTimeoutNanos() / 2;
+    long lagTimeoutNanos = context.getOptions().leaseTimeout().toNanos() / 2;
     if (openRound != null && context.clock().hasElapsed(openRound.startNanos(), lagTimeoutNanos)) {
       return true;
     }

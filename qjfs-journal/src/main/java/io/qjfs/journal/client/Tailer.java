@@ -89,6 +89,7 @@ final class Tailer {
     urgent = newUrgent;
   }
 
+
   LogPosition getReceivedPosition() {
     return new LogPosition(receivedEpoch, receivedTxid);
   }
@@ -107,15 +108,8 @@ final class Tailer {
     return commitTxid;
   }
 
-<<<<<<< HEAD
   /** Returns whether the server's txids may denote edits that the journal does not contain. */
-||||||| 988b1ed
-  /** Returns whether the server has missed a rollback, so that its txids may denote other edits. */
-=======
-  /** Returns whether the server's txids may denote edits that a rollback has dropped. */
->>>>>>> unreleased
-  private boolean isOutdated(ServerLink link) {
-<<<<<<< HEAD
+  boolean isOutdated(ServerLink link) {
     if (mayBeOfAnotherFormat(link)) {
       return true;
     }
@@ -131,16 +125,6 @@ final class Tailer {
     return nonce.isEmpty()
         || (nonce.getAsLong() != 0
             && nonce.getAsLong() != link.getStatus().supersessions().upgradeNonce());
-||||||| 988b1ed
-    long highestEpoch = receivedEpoch;
-    for (ServerLink other : links.getOpenLinks()) {
-      highestEpoch = Math.max(highestEpoch, other.getStatus().lastLogEpoch());
-    }
-    return Epochs.getIncarnation(link.getStatus().lastLogEpoch())
-        < Epochs.getIncarnation(highestEpoch);
-=======
-    return link.getIncarnation() != incarnations.selectIncarnation();
->>>>>>> unreleased
   }
 
   /** A forgotten state must be told so, because its checkpoints outrank the current ones. */
@@ -199,15 +183,6 @@ final class Tailer {
     long sizeBytes = 0;
     for (Batch batch : edits.batches()) {
       if (!belongsToReceivedLog(batch)) {
-<<<<<<< HEAD
-||||||| 988b1ed
-        if (batch.getEpoch() < receivedEpoch && newBatches.isEmpty()) {
-          // A forced claim has adopted a suffix that the local state's lost epoch had replaced.
-          handleRolledBack(link, new LogPosition(link.getStatus().lastLogEpoch(), receivedTxid));
-        }
-=======
-
->>>>>>> unreleased
         failedRequests.put(link, new Request(receivedTxid, clock.getNanos()));
         break;
       }
@@ -332,8 +307,7 @@ final class Tailer {
         && !hasPurgedNextBatch(link)
         && (failed == null
             || failed.afterTxid() != receivedTxid
-            || clock.hasElapsed(
-                failed.sentNanos(), environment.options().getResponseTimeoutNanos()));
+            || clock.hasElapsed(failed.sentNanos(), environment.options().leaseTimeout()));
   }
 
   /** Stops if the next batch is purged on one server and known to be on no reachable one. */

@@ -10,7 +10,6 @@ final class WriterLog {
   private final long epoch;
   private final long epochStartTxid;
   private final EpochHistory history;
-
   private final BatchCache cache = new BatchCache();
   private long lastTxid;
   private long commitTxid;
@@ -23,7 +22,6 @@ final class WriterLog {
     lastTxid = adopted.lastTxid();
     commitTxid = adopted.commitTxid();
     purgedTxid = adopted.purgedTxid();
-
     Batch epochStart = Batch.encode(epoch, epochStartTxid, 1, ByteBuffer.allocate(0));
     history = adopted.history().withBatch(epochStart);
     appendBatch(epochStart);

@@ -114,7 +114,6 @@ public final class JournalLog {
   public void adoptSupersessions(Supersessions writer, Runnable onDurable) {
     // The writer knows every completed admission of its lineage.
     var adopted =
-<<<<<<< HEAD
         new Supersessions(
             supersessions.mergeWith(writer).incarnations(),
             writer.admissions(),
@@ -128,10 +127,6 @@ public final class JournalLog {
   }
 
   private void setSupersessions(Supersessions adopted, Runnable onDurable) {
-||||||| 988b1ed
-=======
-        new Supersessions(supersessions.mergeWith(writer).incarnations(), writer.admissions());
->>>>>>> unreleased
     if (!adopted.equals(supersessions)) {
       supersessions = adopted;
       refreshState();

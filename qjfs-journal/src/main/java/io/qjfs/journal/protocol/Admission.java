@@ -4,12 +4,7 @@ import java.util.Comparator;
 
 /** Identifies one admission of a server as a voter: the writer's epoch and its sequence number. */
 public record Admission(long epoch, long sequence) implements Comparable<Admission> {
-<<<<<<< HEAD
-  /** Precedes every admission. A writer of protocol version 1 or 2 records none. */
-||||||| 988b1ed
-=======
-  /** Precedes every admission. A writer of release 0.2.0 records none. */
->>>>>>> unreleased
+  /** Precedes every admission. The state file of release 0.2.0 records none. */
   public static final Admission NONE = new Admission(0, 0);
 
   private static final Comparator<Admission> ORDER =

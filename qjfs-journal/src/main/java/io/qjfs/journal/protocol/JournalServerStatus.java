@@ -1,13 +1,6 @@
 package io.qjfs.journal.protocol;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
-<<<<<<< HEAD:qjfs-journal/src/main/java/io/qjfs/journal/JournalServerStatus.java
-import io.qjfs.journal.protocol.LogPosition;
-import io.qjfs.journal.protocol.Supersessions;
-||||||| 988b1ed:qjfs-journal/src/main/java/io/qjfs/journal/JournalServerStatus.java
-import io.qjfs.journal.protocol.LogPosition;
-=======
->>>>>>> unreleased:qjfs-journal/src/main/java/io/qjfs/journal/protocol/JournalServerStatus.java
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +9,7 @@ import org.jspecify.annotations.Nullable;
  * State of one journal server, as it reports it.
  *
  * @param voter false while the server is recovering
- * @param dataLost the disk was found empty or behind the durability record, and the server is not
- *     yet admitted
+ * @param dataLost the disk was found empty or behind the durability record, and the server is not yet admitted
  * @param promisedEpoch highest epoch that the server has accepted
  * @param lastLogEpoch epoch of the record at {@code syncedTxid}
  * @param syncedTxid end of the durable log
@@ -28,12 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param syncLatencyMicros moving average of the duration of a group write and its sync
  * @param leaseHolderId namespace server that holds the lease, or null if the lease is free
  * @param standbys connected namespace servers that are ready to take over
-<<<<<<< HEAD:qjfs-journal/src/main/java/io/qjfs/journal/JournalServerStatus.java
  * @param supersessions the incarnations and admissions that the server has stored
-||||||| 988b1ed:qjfs-journal/src/main/java/io/qjfs/journal/JournalServerStatus.java
-=======
- * @param supersessions missing in the JSON of release 0.2.0
->>>>>>> unreleased:qjfs-journal/src/main/java/io/qjfs/journal/protocol/JournalServerStatus.java
  */
 public record JournalServerStatus(
     boolean voter,
@@ -50,15 +37,6 @@ public record JournalServerStatus(
     List<Standby> standbys,
     Supersessions supersessions) {
 
-  public JournalServerStatus {
-<<<<<<< HEAD:qjfs-journal/src/main/java/io/qjfs/journal/JournalServerStatus.java
-    // The JSON of an earlier release lacks the field.
-||||||| 988b1ed:qjfs-journal/src/main/java/io/qjfs/journal/JournalServerStatus.java
-    List<Standby> standbys) {
-=======
->>>>>>> unreleased:qjfs-journal/src/main/java/io/qjfs/journal/protocol/JournalServerStatus.java
-    supersessions = Objects.requireNonNullElse(supersessions, Supersessions.NONE);
-  }
 
   public JournalServerStatus withSupersessions(Supersessions newSupersessions) {
     return copyWith(voter, newSupersessions);

@@ -20,46 +20,22 @@ public sealed interface Message {
    *
    * @param serverId the server that it expects to reach
    * @param isIdAgreed whether a majority of the servers has answered with the client's journal ID
-   * @param leaseTimeoutNanos the timeout from which the client derives its heartbeat period, or 0
+   * @param leaseTimeoutNanos the timeout from which the client derives its heartbeat period
    */
   record Hello(
-      int version,
       String clusterId,
       String serverId,
       String clientId,
       JournalIdentity identity,
       boolean isIdAgreed,
       long leaseTimeoutNanos)
-      implements Message {
-    public Hello(
-        String clusterId,
-        String serverId,
-        String clientId,
-        JournalIdentity identity,
-        boolean isIdAgreed,
-        long leaseTimeoutNanos) {
-      this(
-          MessageCodec.VERSION,
-          clusterId,
-          serverId,
-          clientId,
-          identity,
-          isIdAgreed,
-          leaseTimeoutNanos);
-    }
+      implements Message {}
 
-    /**
-     * Returns whether the client encodes and decodes {@link Supersessions} and {@link Rollback}.
-     */
-    public boolean supportsLineage() {
-      return version >= MessageCodec.LINEAGE_VERSION;
-    }
-
-    /** Returns whether the client expects several answers to one {@link Publish}. */
-    public boolean supportsPushedReports() {
-      return version > MessageCodec.LINEAGE_VERSION;
-    }
-  }
+  /**
+   * A server's first message, with its highest protocol version, or the client's answer, with the
+   * version that both use from then on. Without it they use {@link MessageCodec#MIN_VERSION}.
+   */
+  record Version(int version) implements Message {}
 
   /** A server's answer to {@link Hello}, or a client's notice that it now has a journal ID. */
   record Identity(JournalIdentity identity) implements Message {}
@@ -108,7 +84,6 @@ public sealed interface Message {
    *
    * @param purgedTxid the highest purge point that the writer's checkpoints cover
    * @param supersessions those of the claim quorum, and the writer's own admissions
-<<<<<<< HEAD
    * @param requiresNonce a majority has the writer's upgrade nonce, and any other log is set aside
    */
   record OpenStream(
@@ -117,13 +92,6 @@ public sealed interface Message {
       long purgedTxid,
       Supersessions supersessions,
       boolean requiresNonce)
-||||||| 988b1ed
-  /** Opens the stream of a writer that has won {@code epoch}. Answered by {@link Synced}. */
-  record OpenStream(long epoch, EpochHistory history) implements Message {}
-=======
-   */
-  record OpenStream(long epoch, EpochHistory history, long purgedTxid, Supersessions supersessions)
->>>>>>> unreleased
       implements Message {}
 
   /** Appends the next batch, and announces the commit txid. */
@@ -170,15 +138,7 @@ public sealed interface Message {
 
   /** Answers a {@link Tail} from a state that is no prefix of the committed log. */
   record RolledBack(Rollback rollback) implements Message {}
-<<<<<<< HEAD
 
-  /** {@link RolledBack} in protocol version 2; {@code start} is the first replacing record. */
-  record LegacyRolledBack(LogPosition start) implements Message {}
-||||||| 988b1ed
-  /** Answers a {@link Tail} from a state that the committed record at {@code rollback} replaces. */
-  record RolledBack(LogPosition rollback) implements Message {}
-=======
->>>>>>> unreleased
 
   /**
    * Committed batches after {@code afterTxid}; empty if they are purged or damaged.

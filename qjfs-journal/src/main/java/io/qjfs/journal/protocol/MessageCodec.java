@@ -1,17 +1,8 @@
 package io.qjfs.journal.protocol;
 
 import io.netty.buffer.ByteBuf;
-<<<<<<< HEAD
 import io.qjfs.common.Epochs;
 import io.qjfs.journal.JournalClient;
-import io.qjfs.journal.JournalServerStatus;
-import io.qjfs.journal.PeerReport;
-||||||| 988b1ed
-import io.qjfs.journal.JournalClient;
-import io.qjfs.journal.JournalServerStatus;
-import io.qjfs.journal.PeerReport;
-=======
->>>>>>> unreleased
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -22,20 +13,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a {@link Message} as a type byte followed by its fields in declaration order, big-endian.
- * {@link Message.Hello} starts with the protocol version.
+ * {@link Message.Hello} starts with {@link #MIN_VERSION}.
  */
 public final class MessageCodec {
   /** Largest encoded message: a full read plus the largest batch fit with room to spare. */
   public static final int MAX_MESSAGE_BYTES = 2 * Batch.MAX_PAYLOAD_BYTES;
 
-  /** Releases 0.1.0 and 0.2.0: no identity in {@link Message.Hello}, and no answer to it. */
-  private static final int LEGACY_VERSION = 1;
+  /** That of release 0.3.0, in which every connection starts. */
+  public static final int MIN_VERSION = 4;
 
-  /** Adds {@link Supersessions}, {@link Rollback} and the epoch in {@link Message.Tail}. */
-  static final int LINEAGE_VERSION = 3;
-
-  /** Adds the upgrade nonce, and the last two fields of {@link Message.Hello}. */
-  static final int VERSION = 4;
+  /** Adds {@link Message.Version} and {@link PeerReport#servesReads}. */
+  public static final int VERSION = 5;
 
   private static final int MAX_STRING_BYTES = 0xFFFF;
 
@@ -57,34 +45,20 @@ public final class MessageCodec {
   private static final int REPAIR_NEEDED = 16;
   private static final int REPAIR = 17;
   private static final int RELEASE = 18;
-  private static final int LEGACY_TAIL = 19;
   private static final int EDITS = 20;
   private static final int IDENTITY = 40;
   private static final int TAIL = 41;
   private static final int STORE_ADMISSIONS = 42;
   private static final int ADMISSIONS_STORED = 43;
-<<<<<<< HEAD
   private static final int ROLLED_BACK = 44;
-||||||| 988b1ed
-=======
->>>>>>> unreleased
-
-  // Sent only after a rollback, so a server that predates incarnations stops instead of
-  // misapplying.
   private static final int INCARNATION_PROBE = 45;
-<<<<<<< HEAD
-  private static final int LEGACY_INCARNATION_TAIL = 46;
-  private static final int LEGACY_ROLLED_BACK = 47;
-||||||| 988b1ed
-  private static final int INCARNATION_TAIL = 46;
-  private static final int ROLLED_BACK = 47;
-=======
-
-  private static final int ROLLED_BACK = 47;
->>>>>>> unreleased
   private static final int PUBLISH = 50;
   private static final int PUBLISHED = 51;
   private static final int OPEN_STREAM_REQUIRING_NONCE = 52;
+
+  // Version 5. Used only if a report has servesReads.
+  private static final int PUBLISH_WITH_READS = 53;
+  private static final int PUBLISHED_WITH_READS = 54;
 
   private MessageCodec() {}
 
@@ -92,28 +66,10 @@ public final class MessageCodec {
   public static void encodeMessage(Message message, ByteBuf output) {
     switch (message) {
       case Message.Hello hello -> writeHello(output, hello);
+      // A client of version 4 fails on an unknown type, but ignores a rejection before any status.
+      case Message.Version(int version) -> output.writeByte(REJECTED).writeLong(-version);
       case Message.Identity notice -> notice.identity().encode(output.writeByte(IDENTITY));
-<<<<<<< HEAD
       case Message.Probe probe -> writeProbe(output, probe);
-||||||| 988b1ed
-      case Message.Probe probe -> {
-        writeType(output, PROBE, INCARNATION_PROBE, probe.incarnation());
-        output.writeLong(probe.probeId()).writeBoolean(probe.eligible());
-        output.writeLong(probe.appliedTxid()).writeBoolean(probe.hasRetriedCalls());
-        output.writeLong(probe.purgeTxid());
-      }
-=======
-      case Message.Probe probe -> {
-        if (probe.incarnation() == 0) {
-          output.writeByte(PROBE);
-        } else {
-          output.writeByte(INCARNATION_PROBE).writeLong(probe.incarnation());
-        }
-        output.writeLong(probe.probeId()).writeBoolean(probe.eligible());
-        output.writeLong(probe.appliedTxid()).writeBoolean(probe.hasRetriedCalls());
-        output.writeLong(probe.purgeTxid());
-      }
->>>>>>> unreleased
       case Message.Status status -> {
         output.writeByte(STATUS).writeLong(status.probeId()).writeLong(status.holderSilenceNanos());
         writeServerStatus(output, status.server());
@@ -135,15 +91,8 @@ public final class MessageCodec {
         output.writeLong(confirmed.round()).writeBoolean(confirmed.voter());
       }
       case Message.OpenStream open -> {
-<<<<<<< HEAD
         output.writeByte(open.requiresNonce() ? OPEN_STREAM_REQUIRING_NONCE : OPEN_STREAM);
         open.history().encode(output.writeLong(open.epoch()));
-||||||| 988b1ed
-      case Message.OpenStream open ->
-          open.history().encode(output.writeByte(OPEN_STREAM).writeLong(open.epoch()));
-=======
-        open.history().encode(output.writeByte(OPEN_STREAM).writeLong(open.epoch()));
->>>>>>> unreleased
         open.supersessions().encode(output.writeLong(open.purgedTxid()));
       }
       case Message.Append append -> {
@@ -186,26 +135,11 @@ public final class MessageCodec {
         output.writeByte(RELEASE).writeLong(release.epoch()).writeLong(release.commitTxid());
         writeString(output, release.successorId());
       }
-      case Message.Publish publish ->
-          writeReport(output.writeByte(PUBLISH).writeLong(publish.sentNanos()), publish.report());
-      case Message.Published published -> {
-        output.writeByte(PUBLISHED).writeLong(published.sentNanos());
-        output.writeLong(published.commitTxid()).writeShort(published.reports().size());
-        published.reports().forEach(report -> writeReport(output, report));
-      }
+      case Message.Publish publish -> writePublish(output, publish);
+      case Message.Published published -> writePublished(output, published);
       case Message.Tail(LogPosition state) ->
           output.writeByte(TAIL).writeLong(state.epoch()).writeLong(state.txid());
       case Message.RolledBack(Rollback rollback) -> rollback.encode(output.writeByte(ROLLED_BACK));
-<<<<<<< HEAD
-      case Message.LegacyRolledBack(LogPosition start) ->
-          output.writeByte(LEGACY_ROLLED_BACK).writeLong(start.epoch()).writeLong(start.txid());
-||||||| 988b1ed
-      case Message.Tail tail ->
-          writeType(output, TAIL, INCARNATION_TAIL, tail.incarnation()).writeLong(tail.afterTxid());
-      case Message.RolledBack(LogPosition rollback) ->
-          output.writeByte(ROLLED_BACK).writeLong(rollback.epoch()).writeLong(rollback.txid());
-=======
->>>>>>> unreleased
       case Message.Edits edits -> {
         output.writeByte(EDITS).writeLong(edits.afterTxid()).writeLong(edits.commitTxid());
         writeBatches(output.writeBoolean(edits.continued()), edits.batches());
@@ -213,18 +147,13 @@ public final class MessageCodec {
     }
   }
 
-<<<<<<< HEAD
   private static void writeHello(ByteBuf output, Message.Hello hello) {
-    output.writeByte(HELLO).writeInt(hello.version());
+    output.writeByte(HELLO).writeInt(MIN_VERSION);
     writeString(output, hello.clusterId());
     writeString(output, hello.serverId());
     writeString(output, hello.clientId());
-    if (hello.version() != LEGACY_VERSION) {
-      hello.identity().encode(output);
-    }
-    if (hello.version() > LINEAGE_VERSION) {
-      output.writeBoolean(hello.isIdAgreed()).writeLong(hello.leaseTimeoutNanos());
-    }
+    hello.identity().encode(output);
+    output.writeBoolean(hello.isIdAgreed()).writeLong(hello.leaseTimeoutNanos());
   }
 
   private static void writeProbe(ByteBuf output, Message.Probe probe) {
@@ -238,16 +167,6 @@ public final class MessageCodec {
     output.writeLong(probe.purgeTxid());
   }
 
-||||||| 988b1ed
-  private static ByteBuf writeType(
-      ByteBuf output, int type, int incarnationType, long incarnation) {
-    return incarnation == 0
-        ? output.writeByte(type)
-        : output.writeByte(incarnationType).writeLong(incarnation);
-  }
-
-=======
->>>>>>> unreleased
   /**
    * Decodes all readable bytes of {@code input} as one message.
    *
@@ -280,30 +199,17 @@ public final class MessageCodec {
               readServerStatus(input).withSupersessions(Supersessions.decode(input)));
       case NEW_EPOCH -> new Message.NewEpoch(input.readLong());
       case PROMISE -> readPromise(input);
-      case REJECTED -> new Message.Rejected(input.readLong());
+      case REJECTED -> readRejectedOrVersion(input);
       case CONFIRM -> new Message.Confirm(input.readLong(), input.readLong(), input.readLong());
       case CONFIRMED ->
           new Message.Confirmed(input.readLong(), input.readLong(), input.readBoolean());
-<<<<<<< HEAD
       case OPEN_STREAM, OPEN_STREAM_REQUIRING_NONCE ->
           new Message.OpenStream(
               input.readLong(),
               EpochHistory.decode(input),
-              // Versions 1 and 2 end here.
-              input.isReadable() ? input.readLong() : Long.MAX_VALUE,
+              input.readLong(),
               Supersessions.decode(input),
               type == OPEN_STREAM_REQUIRING_NONCE);
-||||||| 988b1ed
-      case OPEN_STREAM -> new Message.OpenStream(input.readLong(), EpochHistory.decode(input));
-=======
-      case OPEN_STREAM ->
-          new Message.OpenStream(
-              input.readLong(),
-              EpochHistory.decode(input),
-              // Version 1 ends here.
-              input.isReadable() ? input.readLong() : Long.MAX_VALUE,
-              Supersessions.decode(input));
->>>>>>> unreleased
       case APPEND -> new Message.Append(input.readLong(), input.readLong(), readBatch(input));
       case SYNCED ->
           new Message.Synced(
@@ -321,26 +227,15 @@ public final class MessageCodec {
       case REPAIR_NEEDED -> new Message.RepairNeeded(input.readLong(), input.readLong());
       case REPAIR -> new Message.Repair(input.readLong(), readBatches(input));
       case RELEASE -> new Message.Release(input.readLong(), input.readLong(), readString(input));
-      case PUBLISH -> new Message.Publish(input.readLong(), readReport(input));
-      case PUBLISHED ->
+      case PUBLISH, PUBLISH_WITH_READS ->
+          new Message.Publish(input.readLong(), readReport(input, type == PUBLISH_WITH_READS));
+      case PUBLISHED, PUBLISHED_WITH_READS ->
           new Message.Published(
-              input.readLong(), input.readLong(), readList(input, MessageCodec::readReport));
-      case LEGACY_TAIL -> new Message.Tail(new LogPosition(0, input.readLong()));
+              input.readLong(),
+              input.readLong(),
+              readList(input, report -> readReport(report, type == PUBLISHED_WITH_READS)));
       case TAIL -> new Message.Tail(new LogPosition(input.readLong(), input.readLong()));
       case ROLLED_BACK -> new Message.RolledBack(Rollback.decode(input));
-<<<<<<< HEAD
-      case LEGACY_INCARNATION_TAIL ->
-          new Message.Tail(
-              new LogPosition(Epochs.getFirstEpoch(input.readLong()), input.readLong()));
-      case LEGACY_ROLLED_BACK ->
-          new Message.LegacyRolledBack(new LogPosition(input.readLong(), input.readLong()));
-||||||| 988b1ed
-      case TAIL -> readTail(input, 0);
-      case INCARNATION_TAIL -> readTail(input, input.readLong());
-      case ROLLED_BACK ->
-          new Message.RolledBack(new LogPosition(input.readLong(), input.readLong()));
-=======
->>>>>>> unreleased
       case EDITS ->
           new Message.Edits(
               input.readLong(), input.readLong(), input.readBoolean(), readBatches(input));
@@ -366,21 +261,31 @@ public final class MessageCodec {
         epoch, server.withSupersessions(Supersessions.decode(input)), history);
   }
 
+  private static Message readRejectedOrVersion(ByteBuf input) {
+    long value = input.readLong();
+    if (value >= 0) {
+      return new Message.Rejected(value);
+    }
+    if (value < -Integer.MAX_VALUE || value > -MIN_VERSION) {
+      throw new JournalFormatException("Invalid journal protocol: version=" + -value);
+    }
+    return new Message.Version((int) -value);
+  }
+
   private static Message readHello(ByteBuf input) {
     int version = input.readInt();
-    if (version < LEGACY_VERSION || version > VERSION) {
+    if (version != MIN_VERSION) {
       throw new JournalFormatException(
           "Unsupported journal protocol: version=%d, expectedVersion=%d"
-              .formatted(version, VERSION));
+              .formatted(version, MIN_VERSION));
     }
     return new Message.Hello(
-        version,
         readString(input),
         readString(input),
         readString(input),
-        version == LEGACY_VERSION ? JournalIdentity.LEGACY : JournalIdentity.decode(input),
-        version > LINEAGE_VERSION && input.readBoolean(),
-        version > LINEAGE_VERSION ? input.readLong() : 0);
+        JournalIdentity.decode(input),
+        input.readBoolean(),
+        input.readLong());
   }
 
   private static void writeServerStatus(ByteBuf output, JournalServerStatus status) {
@@ -419,19 +324,35 @@ public final class MessageCodec {
         readString(input), input.readLong(), input.readBoolean());
   }
 
-  private static void writeReport(ByteBuf output, PeerReport report) {
+  private static void writePublish(ByteBuf output, Message.Publish publish) {
+    boolean includesReads = publish.report().servesReads();
+    output.writeByte(includesReads ? PUBLISH_WITH_READS : PUBLISH).writeLong(publish.sentNanos());
+    writeReport(output, publish.report(), includesReads);
+  }
+
+  private static void writePublished(ByteBuf output, Message.Published published) {
+    boolean includesReads = published.reports().stream().anyMatch(PeerReport::servesReads);
+    output.writeByte(includesReads ? PUBLISHED_WITH_READS : PUBLISHED);
+    output.writeLong(published.sentNanos()).writeLong(published.commitTxid());
+    output.writeShort(published.reports().size());
+    published.reports().forEach(report -> writeReport(output, report, includesReads));
+  }
+
+  private static void writeReport(ByteBuf output, PeerReport report, boolean includesReads) {
     writeString(output, report.id());
-    output.writeBoolean(report.isPreferred()).writeBoolean(report.servesReads());
+    output.writeBoolean(report.isPreferred());
+    if (includesReads) {
+      output.writeBoolean(report.servesReads());
+    }
     output.writeLong(report.roundTripNanos());
     output.writeShort(report.values().size());
     report.values().forEach(output::writeLong);
   }
 
-  private static PeerReport readReport(ByteBuf input) {
+  private static PeerReport readReport(ByteBuf input, boolean includesReads) {
     return new PeerReport(
         readString(input),
-        input.readBoolean(),
-        input.readBoolean(),
+        input.readBoolean(), includesReads && input.readBoolean(),
         input.readLong(),
         readList(input, ByteBuf::readLong));
   }

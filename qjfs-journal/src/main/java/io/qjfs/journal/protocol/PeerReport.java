@@ -11,4 +11,11 @@ import java.util.List;
  * @param values opaque to the journal
  */
 public record PeerReport(
-    String id, boolean isPreferred, boolean servesReads, long roundTripNanos, List<Long> values) {}
+    String id, boolean isPreferred, boolean servesReads, long roundTripNanos, List<Long> values) {
+  /** Returns the report without the fields that {@code protocolVersion} cannot encode. */
+  public PeerReport restrictTo(int protocolVersion) {
+    return protocolVersion > MessageCodec.MIN_VERSION
+        ? this
+        : new PeerReport(id, isPreferred, false, roundTripNanos, values);
+  }
+}

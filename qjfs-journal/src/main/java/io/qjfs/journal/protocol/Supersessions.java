@@ -16,7 +16,6 @@ import java.util.stream.Stream;
  * @param incarnations those above 0 that were promised or superseded; see {@link
  *     io.qjfs.journal.Lineage}
  * @param admissions each server's latest admission, by ID; a disk with an earlier one was replaced
-<<<<<<< HEAD
  * @param upgradeNonce identifies a journal whose ID has the nonce 0; in a log, 0 until it holds the
  *     epoch-start record of a writer with that nonce.
  */
@@ -100,67 +99,5 @@ public record Supersessions(
       }
     }
     return new Supersessions(incarnations, Collections.unmodifiableMap(admissions), upgradeNonce);
-||||||| 988b1ed
-=======
- */
-public record Supersessions(List<Long> incarnations, Map<String, Admission> admissions) {
-  public static final Supersessions NONE = new Supersessions(List.of(), Map.of());
-
-  public Admission getAdmission(String serverId) {
-    return admissions.getOrDefault(serverId, Admission.NONE);
-  }
-
-  /** Returns whether a writer of {@code epoch} would roll back a log that it knows nothing of. */
-  public boolean omitsIncarnation(long logIncarnation, long epoch) {
-    return logIncarnation > 0
-        && logIncarnation < Epochs.getIncarnation(epoch)
-        && !incarnations.contains(logIncarnation);
-  }
-
-  public Supersessions withIncarnation(long incarnation) {
-    return incarnation == 0 ? this : mergeWith(new Supersessions(List.of(incarnation), Map.of()));
-  }
-
-  public Supersessions withAdmission(String serverId, Admission admission) {
-    return mergeWith(new Supersessions(List.of(), Map.of(serverId, admission)));
-  }
-
-  /** Returns the incarnations of both, and each server's later admission. */
-  public Supersessions mergeWith(Supersessions other) {
-    Map<String, Admission> merged = new TreeMap<>(admissions);
-    other.admissions.forEach(
-        (id, admission) -> merged.merge(id, admission, BinaryOperator.maxBy(Admission::compareTo)));
-    return new Supersessions(
-        Stream.concat(incarnations.stream(), other.incarnations.stream()).distinct().toList(),
-        Collections.unmodifiableMap(merged));
-  }
-
-  /** Writes the last field of a message or file. {@link #NONE} occupies no byte. */
-  public void encode(ByteBuf output) {
-    if (equals(NONE)) {
-      return;
-    }
-    output.writeShort(incarnations.size());
-    incarnations.forEach(output::writeLong);
-    admissions.forEach(
-        (serverId, admission) -> {
-          MessageCodec.writeString(output, serverId);
-          output.writeLong(admission.epoch()).writeLong(admission.sequence());
-        });
-  }
-
-  /** Reads what {@link #encode} wrote. */
-  public static Supersessions decode(ByteBuf input) {
-    if (!input.isReadable()) {
-      return NONE;
-    }
-    List<Long> incarnations = MessageCodec.readList(input, ByteBuf::readLong);
-    Map<String, Admission> admissions = new TreeMap<>();
-    while (input.isReadable()) {
-      admissions.put(
-          MessageCodec.readString(input), new Admission(input.readLong(), input.readLong()));
-    }
-    return new Supersessions(incarnations, Collections.unmodifiableMap(admissions));
->>>>>>> unreleased
   }
 }

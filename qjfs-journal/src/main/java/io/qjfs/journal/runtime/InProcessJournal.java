@@ -46,7 +46,7 @@ public final class InProcessJournal {
     server =
         new JournalServer(
             new JournalMember(clusterId, SERVER_ID, List.of(SERVER_ID)),
-            new LogEnvironment(scheduler, disk, executors, options, new JournalCounters()),
+            new LogEnvironment(scheduler, disk, executors, options, new JournalCounters(), _ -> {}),
             disk);
     scheduler.execute(server::start);
   }

@@ -13,7 +13,6 @@ import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.JournalMember;
 import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.LeaseEnd;
-import io.qjfs.journal.LeaseSilences;
 import io.qjfs.journal.io.Disk;
 import io.qjfs.journal.io.DiskExecutors;
 import io.qjfs.journal.io.DurabilityStore;
@@ -38,14 +37,8 @@ public final class JournalServerRuntime implements AutoCloseable {
       @Nullable JournalIdentity identity,
       @Nullable String diskError,
       Map<JournalEvent, Long> eventCounts,
-<<<<<<< HEAD
       long maxLeaseSilenceNanos,
       long pendingWriteNanos) {}
-||||||| 988b1ed
-      long maxLeaseSilenceNanos) {}
-=======
-      LeaseSilences leaseSilences) {}
->>>>>>> unreleased
 
   private final EventLoopScheduler scheduler;
   private final JournalServer server;
@@ -59,15 +52,8 @@ public final class JournalServerRuntime implements AutoCloseable {
     this.scheduler = scheduler;
     this.server = server;
     this.environment = environment;
-<<<<<<< HEAD
-    this.snapshot = new Snapshot(null, null, null, environment.counters().getCounts(), 0, 0);
-||||||| 988b1ed
-    this.snapshot = new Snapshot(null, null, null, environment.counters().getCounts(), 0);
-=======
     this.counters = environment.counters();
-    this.snapshot =
-        new Snapshot(null, null, null, environment.counters().getCounts(), LeaseSilences.NONE);
->>>>>>> unreleased
+    this.snapshot = new Snapshot(null, null, null, environment.counters().getCounts(), 0, 0);
   }
 
   /**
@@ -99,17 +85,9 @@ public final class JournalServerRuntime implements AutoCloseable {
             scheduler.createWorker("journal-background"));
     executors.writer().execute(ThreadScheduling::setLowLatencyPolicy);
     var environment =
-<<<<<<< HEAD
         new LogEnvironment(
             scheduler, disk, executors, options, new JournalCounters(), checkpointArchiver);
-    JournalServer server = new JournalServer(member, environment, markStore);
-||||||| 988b1ed
-        new LogEnvironment(scheduler, disk, executors, options, new JournalCounters());
-    JournalServer server = new JournalServer(member, environment, markStore);
-=======
-        new LogEnvironment(scheduler, disk, executors, options, new JournalCounters());
     JournalServer server = new JournalServer(member, environment, durabilityStore);
->>>>>>> unreleased
     JournalServerRuntime runtime = new JournalServerRuntime(scheduler, server, environment);
     runtime.bindPort(bindAddress, sslContext);
     scheduler.execute(server::start);
@@ -162,14 +140,8 @@ public final class JournalServerRuntime implements AutoCloseable {
             server.getIdentity(),
             server.getDiskError(),
             environment.counters().getCounts(),
-<<<<<<< HEAD
             environment.counters().getMaxLeaseSilenceNanos(),
             server.probeDisk());
-||||||| 988b1ed
-            environment.counters().getMaxLeaseSilenceNanos());
-=======
-            environment.counters().getLeaseSilences());
->>>>>>> unreleased
     scheduler.schedule(environment.options().getHeartbeatNanos(), this::publishSnapshot);
   }
 
@@ -198,8 +170,8 @@ public final class JournalServerRuntime implements AutoCloseable {
     return snapshot.eventCounts();
   }
 
-  public LeaseSilences getLeaseSilences() {
-    return snapshot.leaseSilences();
+  public long getMaxLeaseSilenceNanos() {
+    return snapshot.maxLeaseSilenceNanos();
   }
 
   public @Nullable LeaseEnd getLastLeaseEnd() {

@@ -5,8 +5,6 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
@@ -15,7 +13,6 @@ import io.qjfs.journal.io.ConnectionHandler;
 import io.qjfs.journal.protocol.Message;
 import io.qjfs.journal.protocol.MessageCodec;
 import java.io.IOException;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,9 +23,6 @@ import org.slf4j.LoggerFactory;
  */
 final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> implements Connection {
   private static final Logger LOG = LoggerFactory.getLogger(NettyConnection.class);
-
-  /** The coarsest resolution of the times in TCP_INFO. */
-  private static final long KERNEL_TICK_MILLIS = 10;
 
   private final EventLoopScheduler scheduler;
   private final ConnectionHandler handler;
@@ -71,23 +65,6 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
       pendingOutput = null;
       channel.writeAndFlush(output, channel.voidPromise());
     }
-  }
-
-  @Override
-  public long getUnansweredNanos() {
-    return channel instanceof EpollSocketChannel socket && socket.isOpen()
-        ? TimeUnit.MILLISECONDS.toNanos(getUnansweredMillis(socket.tcpInfo()))
-        : 0;
-  }
-
-  /**
-   * Once lost segments fill the congestion window, TCP sends nothing until its retransmission
-   * timeout of at least 200 ms. That wait says nothing about the peer.
-   */
-  private static long getUnansweredMillis(EpollTcpInfo info) {
-    long answerMillis = TimeUnit.MICROSECONDS.toMillis(info.rtt()) + KERNEL_TICK_MILLIS;
-    boolean awaitsAnswer = info.retransmits() > 0 && info.lastDataSent() <= answerMillis;
-    return awaitsAnswer ? 0 : Math.max(0, info.lastAckRecv() - info.lastDataSent());
   }
 
   @Override

@@ -12,7 +12,6 @@ import io.qjfs.journal.log.JournalLog;
 import io.qjfs.journal.log.LogEnvironment;
 import io.qjfs.journal.log.LogListener;
 import io.qjfs.journal.protocol.JournalIdentity;
-import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.Message;
 import io.qjfs.journal.storage.BadSectorDisk;
 import io.qjfs.journal.storage.LogFiles;
@@ -21,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import io.qjfs.journal.protocol.JournalServerStatus;
 
 /**
  * A journal server. It recovers its log, serves it, and after a disk failure closes every
@@ -46,17 +46,10 @@ public final class JournalServer implements ConnectionHandler, LogListener {
   private final TickClock clock;
   private State state = new Opening(null);
 
-<<<<<<< HEAD
   /** Confined to the writer executor. */
   private int recoveryFailureCount;
 
-  public JournalServer(JournalMember member, LogEnvironment environment, MarkStore markStore) {
-||||||| 988b1ed
-  public JournalServer(JournalMember member, LogEnvironment environment, MarkStore markStore) {
-=======
-  public JournalServer(
-      JournalMember member, LogEnvironment environment, DurabilityStore durabilityStore) {
->>>>>>> unreleased
+  public JournalServer(JournalMember member, LogEnvironment environment, DurabilityStore durabilityStore) {
     this.member = member;
     this.environment = environment;
     this.durabilityStore = durabilityStore;
@@ -121,7 +114,7 @@ public final class JournalServer implements ConnectionHandler, LogListener {
     environment
         .scheduler()
         .schedule(
-            environment.options().getResponseTimeoutNanos(),
+            environment.options().leaseTimeout().toNanos(),
             () ->
                 executors.background().execute(() -> executors.writer().execute(this::recoverLog)));
   }

@@ -6,21 +6,14 @@ import io.qjfs.journal.JournalCounters;
 import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.JournalMember;
 import io.qjfs.journal.JournalOptions;
-import io.qjfs.journal.LeaseEnd;
 import io.qjfs.journal.io.Connection;
 import io.qjfs.journal.io.TickClock;
 import io.qjfs.journal.log.JournalLog;
 import io.qjfs.journal.log.LogEnvironment;
 import io.qjfs.journal.protocol.Batch;
 import io.qjfs.journal.protocol.JournalIdentity;
-import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Message;
-<<<<<<< HEAD
-||||||| 988b1ed
-=======
-import io.qjfs.journal.protocol.PeerReport;
->>>>>>> unreleased
 import io.qjfs.journal.protocol.Rollback;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -32,6 +25,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import io.qjfs.journal.protocol.JournalServerStatus;
+import io.qjfs.journal.LeaseEnd;
+import io.qjfs.journal.protocol.MessageCodec;
+import io.qjfs.journal.protocol.PeerReport;
 
 /** Serves an open log to connected namespace servers: status, lease, epochs and tailing. */
 final class LogService {
@@ -70,29 +67,18 @@ final class LogService {
     this.clock = clock;
     this.options = environment.options();
     this.counters = environment.counters();
-<<<<<<< HEAD
     this.lease = new Lease(clock);
-||||||| 988b1ed
-    this.lease = new Lease(clock, options.leaseTimeout());
-=======
-    this.lease = new Lease(clock, options, counters);
->>>>>>> unreleased
   }
 
   void addPeer(Connection connection, Message.Hello hello) {
-<<<<<<< HEAD
     if (hello.isIdAgreed() && identityGuard.isInterruptedFirstStart(hello.identity())) {
       List.copyOf(peers.values()).forEach(this::closePeer);
       voterState.revokeVote();
       identityGuard.discardIdentity();
     }
     Peer peer = new Peer(connection, hello, clock.getNanos(), options.leaseTimeout().toNanos());
-||||||| 988b1ed
-    Peer peer = new Peer(connection, hello.clientId(), clock.getNanos());
-=======
-    Peer peer = new Peer(connection, hello, clock.getNanos());
->>>>>>> unreleased
     if (peers.putIfAbsent(connection, peer) == null) {
+      connection.send(new Message.Version(MessageCodec.VERSION));
       handleIdentity(peer, hello.identity());
     }
   }
@@ -100,9 +86,7 @@ final class LogService {
   /** Answers also a refused client, so that it can report the reason. */
   private void handleIdentity(Peer peer, JournalIdentity client) {
     boolean accepted = identityGuard.acceptClient(peer.clientId, client);
-    if (!peer.isLegacy) {
       peer.connection.send(new Message.Identity(getIdentity()));
-    }
     if (accepted) {
       peer.journalId = client.journalId();
     } else {
@@ -122,19 +106,10 @@ final class LogService {
     }
     peer.lastMessageNanos = clock.getNanos();
     if (isWriter(peer)) {
-<<<<<<< HEAD
       if (lease.getHolderId() != null) {
         counters.recordLeaseSilence(lease.getSilenceNanos());
       }
       lease.grantTo(peer.clientId, peer.leaseTimeoutNanos);
-||||||| 988b1ed
-      if (lease.getHolderId() != null) {
-        counters.recordLeaseSilence(lease.getSilenceNanos());
-      }
-      lease.grantTo(peer.clientId);
-=======
-      lease.renewFor(peer.clientId);
->>>>>>> unreleased
     }
     switch (message) {
       case Message.WriterRequest request -> handleWriterRequest(peer, request);
@@ -144,6 +119,7 @@ final class LogService {
       case Message.NewEpoch request -> handleNewEpoch(peer, request.epoch());
       case Message.OpenStream request -> handleOpenStream(peer, request);
       case Message.Identity notice -> handleIdentity(peer, notice.identity());
+      case Message.Version(int version) -> peer.protocolVersion = version;
       default -> rejectMessage(peer, message);
     }
     pushEdits();
@@ -162,21 +138,16 @@ final class LogService {
     boolean isPushed = wasPreferred != publish.report().isPreferred();
     for (Peer peer : peers.values()) {
       if (peer.lastPublish != null
-          && (peer.equals(sender) || (isPushed && peer.supportsPushedReports))) {
-        peer.connection.send(
-            new Message.Published(peer.lastPublish.sentNanos(), log.getCommitTxid(), reports));
+          && (peer.equals(sender) || isPushed)) {
+        List<PeerReport> encodable =
+            reports.stream().map(report -> report.restrictTo(peer.protocolVersion)).toList();
+        peer.connection.send(new Message.Published(peer.lastPublish.sentNanos(), log.getCommitTxid(), encodable));
       }
     }
   }
 
   private boolean isSilent(Peer peer) {
-<<<<<<< HEAD
     return clock.hasElapsed(peer.lastMessageNanos, peer.leaseTimeoutNanos);
-||||||| 988b1ed
-    return clock.hasElapsed(peer.lastMessageNanos, options.leaseTimeout());
-=======
-    return clock.hasElapsed(peer.lastMessageNanos, options.getResponseTimeoutNanos());
->>>>>>> unreleased
   }
 
   private void handleProbe(Peer peer, Message.Probe probe) {
@@ -186,13 +157,7 @@ final class LogService {
     boolean coversLog = probe.incarnation() == log.getSyncedPosition().getIncarnation();
     // A rollback reuses segment names, so a purge's deletions must not overlap it.
     boolean isRollbackPending = Epochs.getIncarnation(log.getPromisedEpoch()) > probe.incarnation();
-<<<<<<< HEAD
     if (coversLog && !isRollbackPending && deferredStreamCount == 0) {
-||||||| 988b1ed
-    if (probe.incarnation() == log.getSyncedPosition().getIncarnation()) {
-=======
-    if (coversLog && !isRollbackPending) {
->>>>>>> unreleased
       log.purgeSegments(probe.purgeTxid());
     }
     sendStatus(eligibilityChanged ? peers.values() : List.of(peer));
@@ -207,16 +172,9 @@ final class LogService {
         peer,
         epoch,
         _ -> {
-<<<<<<< HEAD
-          voterState.recordMark(log.getSyncedPosition());
-||||||| 988b1ed
-          voterState.recordMark(log.getSyncedPosition());
-          peer.connection.send(new Message.Promise(epoch, getStatus(), log.getHistory()));
-=======
           voterState.recordDurability(log.getSyncedPosition());
->>>>>>> unreleased
           peer.connection.send(
-              new Message.Promise(epoch, peer.adaptStatus(getStatus()), log.getHistory()));
+              new Message.Promise(epoch, getStatus(), log.getHistory()));
         });
   }
 
@@ -228,14 +186,7 @@ final class LogService {
     }
     long logIncarnation = Epochs.getIncarnation(log.getHistory().entries().getLast().epoch());
     if (!peer.journalId.hasNonce()
-<<<<<<< HEAD
-        || (peer.supportsLineage
-            && request.supersessions().omitsIncarnation(logIncarnation, request.epoch()))) {
-||||||| 988b1ed
-    if (!peer.journalId.hasNonce()) {
-=======
         || request.supersessions().omitsIncarnation(logIncarnation, request.epoch())) {
->>>>>>> unreleased
       rejectMessage(peer, request);
       return;
     }
@@ -244,7 +195,7 @@ final class LogService {
       for (Peer other : List.copyOf(peers.values())) {
         if (!other.journalId.equals(peer.journalId)) {
           closePeer(other);
-        } else if (!other.journalId.equals(JournalId.LEGACY)) {
+        } else {
           other.connection.send(new Message.Identity(getIdentity()));
         }
       }
@@ -253,15 +204,7 @@ final class LogService {
   }
 
   private void openStream(WriterSession started, Message.OpenStream request) {
-<<<<<<< HEAD
     if (!started.startsIncarnation() && !started.lacksRequiredNonce(request)) {
-||||||| 988b1ed
-  private void openStream(WriterSession started, EpochHistory writerHistory) {
-    if (!started.startsIncarnation()) {
-      started.openStream(writerHistory);
-=======
-    if (!started.startsIncarnation()) {
->>>>>>> unreleased
       started.openStream(request);
       return;
     }
@@ -308,14 +251,8 @@ final class LogService {
       rejectMessage(peer, request);
     } else if (request instanceof Message.Release release) {
       session = null;
-<<<<<<< HEAD
       lease.grantTo(release.successorId(), peer.leaseTimeoutNanos);
-||||||| 988b1ed
-      lease.grantTo(release.successorId());
-=======
-      lease.reserveFor(release.successorId());
       recordLeaseEnd(peer, LeaseEnd.Reason.HANDOVER);
->>>>>>> unreleased
       sendStatus(peers.values());
     }
   }
@@ -334,26 +271,10 @@ final class LogService {
       if (tail == null) {
         continue;
       }
-<<<<<<< HEAD
-      Message refusal =
-          peer.supportsLineage ? findRollback(tail.state()) : findLegacyRollback(tail.state());
-      if (refusal != null) {
-||||||| 988b1ed
-      LogPosition rollback = log.getHistory().findRollbackAfter(tail.incarnation());
-      if (rollback != null && rollback.txid() <= Math.min(tail.afterTxid(), commitTxid)) {
-=======
       Rollback rollback = findRollback(tail.state());
       if (rollback != null) {
->>>>>>> unreleased
         peer.pendingTail = null;
-<<<<<<< HEAD
-        peer.connection.send(refusal);
-||||||| 988b1ed
         peer.connection.send(new Message.RolledBack(rollback));
-      } else if (tail.afterTxid() < commitTxid) {
-=======
-        peer.connection.send(new Message.RolledBack(rollback));
->>>>>>> unreleased
       } else if (tail.state().txid() < commitTxid) {
         peer.pendingTail = null;
         sendEdits(peer.connection, tail.state().txid(), commitTxid, MESSAGES_PER_TAIL_REQUEST);
@@ -362,30 +283,6 @@ final class LogService {
   }
 
   /** Returns null unless the committed log contradicts {@code state}. */
-<<<<<<< HEAD
-  private @Nullable Message findRollback(LogPosition state) {
-    if (state.epoch() == log.getHistory().entries().getLast().epoch()
-        && log.getCommitTxid() <= state.txid()) {
-      return null;
-    }
-    long purgedTxid = log.getPurgedTxid();
-    long commitTxid = log.getCommitTxid();
-    var rollback =
-        new Rollback(
-            state, purgedTxid, commitTxid, log.getHistory().selectRange(purgedTxid, commitTxid));
-    return rollback.dropsPosition(state) ? new Message.RolledBack(rollback) : null;
-  }
-
-  /**
-   * In protocol versions 1 and 2, {@code state} has the first epoch of the client's incarnation.
-   */
-  private @Nullable Message findLegacyRollback(LogPosition state) {
-    LogPosition start = log.getHistory().findRollbackAfter(state.getIncarnation());
-    return start != null && start.txid() <= Math.min(state.txid(), log.getCommitTxid())
-        ? new Message.LegacyRolledBack(start)
-        : null;
-||||||| 988b1ed
-=======
   private @Nullable Rollback findRollback(LogPosition state) {
     if (state.epoch() == log.getHistory().entries().getLast().epoch()
         && log.getCommitTxid() <= state.txid()) {
@@ -397,8 +294,8 @@ final class LogService {
         new Rollback(
             state, purgedTxid, commitTxid, log.getHistory().selectRange(purgedTxid, commitTxid));
     return rollback.dropsPosition(state) ? rollback : null;
->>>>>>> unreleased
   }
+
 
   private void sendEdits(Connection connection, long afterTxid, long limitTxid, int messageLimit) {
     log.readBatches(
@@ -428,24 +325,11 @@ final class LogService {
   }
 
   void handleTick() {
-    if (session != null && lease.checkMachine(session.peer.connection)) {
-      sendStatus(List.of(session.peer));
-    }
     if (lease.isExpired()) {
-      LOG.warn(
-          "The lease has expired: holderId={}, isMachineSilent={}",
-          lease.getHolderId(),
-          lease.isMachineSilent());
-      if (lease.isMachineSilent()) {
-        counters.countEvent(JournalEvent.HOLDER_MACHINE_SILENT);
-      }
+      LOG.warn("The lease has expired: holderId={}", lease.getHolderId());
       counters.countEvent(JournalEvent.LEASE_EXPIRED);
       if (session != null) {
-        recordLeaseEnd(
-            session.peer,
-            lease.isMachineSilent()
-                ? LeaseEnd.Reason.MACHINE_SILENT
-                : LeaseEnd.Reason.PROCESS_SILENT);
+        recordLeaseEnd(session.peer, LeaseEnd.Reason.EXPIRED);
       }
       endLease();
     }
@@ -504,7 +388,7 @@ final class LogService {
     for (Peer peer : recipients) {
       peer.connection.send(
           new Message.Status(
-              peer.lastProbe.probeId(), lease.getSilenceNanos(), peer.adaptStatus(status)));
+              peer.lastProbe.probeId(), lease.getSilenceNanos(), status));
     }
   }
 

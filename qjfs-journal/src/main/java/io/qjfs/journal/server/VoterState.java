@@ -94,18 +94,10 @@ final class VoterState {
 
   /** Ends the vote, because another disk has been admitted under this server's ID. */
   void revokeVote() {
-<<<<<<< HEAD
     if (voter) {
       LOG.warn("Another disk has replaced this one, which votes only after a new admission");
 
-      markStore.deleteMark();
-||||||| 988b1ed
-=======
-    if (isVoter()) {
-      LOG.warn("Another disk has replaced this one, which votes only after a new admission");
-      counters.countEvent(JournalEvent.VOTE_REVOKED);
       durabilityStore.deleteRecord();
->>>>>>> unreleased
       voter = false;
     }
   }

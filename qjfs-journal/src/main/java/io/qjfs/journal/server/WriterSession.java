@@ -50,7 +50,6 @@ final class WriterSession {
 
   /** Truncates the records that contradict the writer's history. The log must be synced. */
   void openStream(Message.OpenStream request) {
-<<<<<<< HEAD
     writerNonce = request.supersessions().upgradeNonce();
     if (lacksRequiredNonce(request)) {
       // The log may be from another format, in which equal epochs denote other edits.
@@ -60,10 +59,6 @@ final class WriterSession {
       rollBackAfter(-1);
       log.setUpgradeNonce(writerNonce, () -> {});
     }
-||||||| 988b1ed
-  void openStream(EpochHistory writerHistory) {
-=======
->>>>>>> unreleased
     EpochHistory writerHistory = request.history();
     long matchTxid = log.getHistory().findMatchTxid(log.getLastTxid(), writerHistory);
     if (startsIncarnation()) {
@@ -76,26 +71,15 @@ final class WriterSession {
     } else {
       truncateAfter(matchTxid);
     }
-<<<<<<< HEAD
-    if (peer.supportsLineage) {
-||||||| 988b1ed
-=======
-    if (!peer.isLegacy) {
->>>>>>> unreleased
       adoptSupersessions(request.supersessions(), () -> {});
-    }
     streaming = true;
   }
 
-<<<<<<< HEAD
   boolean lacksRequiredNonce(Message.OpenStream request) {
     return request.requiresNonce()
         && request.supersessions().upgradeNonce() != log.getSupersessions().upgradeNonce();
   }
 
-||||||| 988b1ed
-=======
->>>>>>> unreleased
   private void adoptSupersessions(Supersessions writer, Runnable onDurable) {
     if (!writer
         .getAdmission(peer.serverId)
@@ -211,7 +195,7 @@ final class WriterSession {
     if (streaming
         && repairTxid.isPresent()
         && (repairTxid.getAsLong() != requestedRepairTxid
-            || clock.hasElapsed(repairRequestNanos, options.getResponseTimeoutNanos()))) {
+            || clock.hasElapsed(repairRequestNanos, options.leaseTimeout()))) {
       requestedRepairTxid = repairTxid.getAsLong();
       repairRequestNanos = clock.getNanos();
       peer.connection.send(new Message.RepairNeeded(epoch, requestedRepairTxid));

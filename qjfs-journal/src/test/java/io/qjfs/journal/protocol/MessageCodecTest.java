@@ -21,12 +21,12 @@ class MessageCodecTest {
   private static final JournalIdentity IDENTITY =
       new JournalIdentity(new JournalId(1, 2, 3), List.of("jn1", "jn2"));
   private static final PeerReport REPORT = new PeerReport("ns1", true, false, 1, List.of(2L, 3L));
+  private static final PeerReport READER_REPORT = new PeerReport("ns2", false, true, 1, List.of());
   private static final List<Message> SAMPLES =
       List.of(
           new Message.Hello("cluster", "jn1", "ns\u00e9", IDENTITY, true, 4),
           new Message.Identity(IDENTITY),
-          new Message.Hello(2, "cluster", "jn1", "ns1", IDENTITY, false, 0),
-          new Message.LegacyRolledBack(new LogPosition(1, 2)),
+          new Message.Version(MessageCodec.VERSION),
           new Message.Probe(1, true, 2, false, 3, 0),
           new Message.Probe(1, true, 2, false, 3, 4),
           new Message.Status(1, 2, createStatus(null)),
@@ -35,14 +35,8 @@ class MessageCodecTest {
           new Message.Rejected(1),
           new Message.Confirm(1, 2, 3),
           new Message.Confirmed(1, 2, true),
-<<<<<<< HEAD
           new Message.OpenStream(1, HISTORY, 2, Supersessions.NONE, false),
           new Message.OpenStream(1, HISTORY, 2, Supersessions.NONE.withUpgradeNonce(3), true),
-||||||| 988b1ed
-          new Message.OpenStream(1, HISTORY),
-=======
-          new Message.OpenStream(1, HISTORY, 2, Supersessions.NONE),
->>>>>>> unreleased
           new Message.Append(1, 2, BATCH),
           new Message.Synced(1, 2, 3, true),
           new Message.StoreAdmissions(
@@ -60,6 +54,8 @@ class MessageCodecTest {
           new Message.Tail(new LogPosition(1, 2)),
           new Message.Publish(1, REPORT),
           new Message.Published(1, 2, List.of(REPORT, REPORT)),
+          new Message.Publish(1, READER_REPORT),
+          new Message.Published(1, 2, List.of(REPORT, READER_REPORT)),
           new Message.RolledBack(new Rollback(new LogPosition(1, 2), 30, 40, HISTORY)),
           new Message.Edits(1, 2, true, List.of(BATCH, BATCH)));
 
@@ -136,15 +132,26 @@ class MessageCodecTest {
   }
 
   @Test
-  void decodesTheRequestsOfProtocolVersion2() {
-    assertThat(MessageCodec.decodeMessage(Unpooled.buffer().writeByte(19).writeLong(7)))
-        .isEqualTo(new Message.Tail(new LogPosition(0, 7)));
-    assertThat(
-            MessageCodec.decodeMessage(Unpooled.buffer().writeByte(46).writeLong(2).writeLong(7)))
-        .isEqualTo(new Message.Tail(new LogPosition(2L << 24, 7)));
-    ByteBuf openStream = Unpooled.buffer().writeByte(9).writeLong(5);
-    HISTORY.encode(openStream);
-    assertThat(MessageCodec.decodeMessage(openStream))
-        .isEqualTo(new Message.OpenStream(5, HISTORY, Long.MAX_VALUE, Supersessions.NONE, false));
+  void refusesProtocolVersion3() {
+    byte[] hello = encodeMessage(SAMPLES.getFirst());
+    hello[4] = 3;
+    assertThatThrownBy(() -> decodeMessage(hello))
+        .hasMessageContaining("version=3, expectedVersion=4");
+  }
+
+  @Test
+  void encodesTheHandshakeAndRestrictedReportsAsVersion4() {
+    PeerReport report = READER_REPORT.restrictTo(MessageCodec.MIN_VERSION);
+    String reportHex = "00036e7332" + "00" + "0000000000000001" + "0000";
+
+    assertThat(encodeMessage(SAMPLES.getFirst())).startsWith(1, 0, 0, 0, 4);
+    assertThat(encodeMessage(new Message.Version(5)))
+        .isEqualTo(encodeMessage(new Message.Rejected(-5)));
+    assertThat(encodeMessage(new Message.Publish(7, report)))
+        .asHexString()
+        .isEqualToIgnoringCase("32" + "0000000000000007" + reportHex);
+    assertThat(encodeMessage(new Message.Published(7, 8, List.of(report))))
+        .asHexString()
+        .isEqualToIgnoringCase("33" + "0000000000000007" + "0000000000000008" + "0001" + reportHex);
   }
 }
