@@ -51,12 +51,7 @@ final class ReportComparison {
         .decodeFullReport(
             request,
             batch -> {
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/ReportComparison.java
               node.getReports().getProcess().recordReplicas(batch, true);
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/ReportComparison.java
-=======
-              node.getReports().recordReportedReplicas(batch);
->>>>>>> unreleased:experiments/report-comparison/ReportComparison.java
               batch.computeHashes();
               addHashes(batch);
             });

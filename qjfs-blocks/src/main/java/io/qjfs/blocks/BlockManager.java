@@ -15,8 +15,10 @@ import io.qjfs.blocks.event.BlockEventApplier;
 import io.qjfs.blocks.event.CurrentIndex;
 import io.qjfs.blocks.event.IndexUpdateQueue;
 import io.qjfs.blocks.format.BlockRecord;
+import io.qjfs.blocks.format.GenerationStamps;
 import io.qjfs.blocks.health.BlockHealth;
 import io.qjfs.blocks.health.BlockStatistics;
+import io.qjfs.blocks.health.FailedAppends;
 import io.qjfs.blocks.health.LocationCoverage;
 import io.qjfs.blocks.health.ScanRequests;
 import io.qjfs.blocks.health.StorageReach;
@@ -28,6 +30,7 @@ import io.qjfs.blocks.node.NodeAdministration;
 import io.qjfs.blocks.node.NodeRegistry;
 import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.node.StoredAddresses;
+import io.qjfs.blocks.node.StoredProcesses;
 import io.qjfs.blocks.policy.DeletionPolicy;
 import io.qjfs.blocks.policy.ExclusionTable;
 import io.qjfs.blocks.policy.OrphanedReplicas;
@@ -36,6 +39,7 @@ import io.qjfs.blocks.policy.ReplicaPlacement;
 import io.qjfs.blocks.policy.RetainedBlocks;
 import io.qjfs.blocks.query.BlockLocator;
 import io.qjfs.blocks.query.NodeReport;
+import io.qjfs.blocks.query.OpenBlockHolders;
 import io.qjfs.blocks.query.OpenBlockLocator;
 import io.qjfs.blocks.query.StorageSummary;
 import io.qjfs.blocks.query.StorageTotals;
@@ -63,18 +67,11 @@ import io.qjfs.blocks.transfer.ReplicaReader;
 import io.qjfs.common.StorageIdentity;
 import io.qjfs.common.ThreadScheduling;
 import io.qjfs.protocol.RpcCall;
-<<<<<<< HEAD
-import io.qjfs.store.BlockConstruction;
-import io.qjfs.store.BlockListener;
-||||||| 988b1ed
-import io.qjfs.store.BlockListener;
-=======
 import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.inode.BlockConstruction;
 import io.qjfs.store.inode.BlockListener;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
->>>>>>> unreleased
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -90,7 +87,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -126,6 +122,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
   private final BlockIdAllocator allocator;
   private final ReplicaPlacement placement;
   private final ExclusionTable exclusions = new ExclusionTable();
+  private final FailedAppends failedAppends = new FailedAppends();
   private final RetainedBlocks retainedBlocks;
   private final OrphanedReplicas orphans;
   private final UnhealthyBlockCounts counts;
@@ -141,12 +138,8 @@ public final class BlockManager implements BlockService, AutoCloseable {
   private final DatanodeService datanodeService;
   private final BlockMaintenance maintenance;
   private final BlockLocator locator;
-<<<<<<< HEAD
   private final OpenBlockLocator openBlockLocator;
-||||||| 988b1ed
-=======
   private final StorageSummary summary;
->>>>>>> unreleased
   private final List<ExecutorService> ownedExecutors = new ArrayList<>();
   private volatile @Nullable ActiveEpoch activeEpoch;
 
@@ -169,20 +162,6 @@ public final class BlockManager implements BlockService, AutoCloseable {
     index = new BlockIndex(registry);
     allocator = new BlockIdAllocator(index, options.minReusableSlots());
 
-<<<<<<< HEAD
-    updater = new ReplicaUpdater(context);
-    reportProcessor = new ReportProcessor(context, updater, workers);
-    datanodeService = new DatanodeService(context, reportProcessor, updater);
-    maintenance = new BlockMaintenance(context, reportProcessor);
-    locator = new BlockLocator(context, maintenance);
-    openBlockLocator = new OpenBlockLocator(context, maintenance);
-||||||| 988b1ed
-    updater = new ReplicaUpdater(context);
-    reportProcessor = new ReportProcessor(context, updater, workers);
-    datanodeService = new DatanodeService(context, reportProcessor, updater);
-    maintenance = new BlockMaintenance(context, reportProcessor);
-    locator = new BlockLocator(context, maintenance);
-=======
     placement = new ReplicaPlacement(registry, randomSource);
     retainedBlocks = new RetainedBlocks(registry);
     orphans = new OrphanedReplicas(retainedBlocks, options.maxQueuedDeletions());
@@ -194,7 +173,8 @@ public final class BlockManager implements BlockService, AutoCloseable {
     scans = new ScanRequests(index, counts, this::isActive);
 
     eventApplier =
-        new BlockEventApplier(registry, index, orphans, counts, scans, this::startRecovery);
+        new BlockEventApplier(
+            registry, index, orphans, counts, scans, this::isActive, this::startRecovery);
     updates = new IndexUpdateQueue(index, lifecycle, eventApplier);
     currentIndex = new CurrentIndex(index, updates);
     coverage =
@@ -209,6 +189,8 @@ public final class BlockManager implements BlockService, AutoCloseable {
             retainedBlocks,
             orphans,
             deletionPolicy,
+            exclusions,
+            failedAppends,
             scans,
             reportedIds,
             this::isActive);
@@ -241,6 +223,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
     datanodeService = createDatanodeService();
     maintenance = createBlockMaintenance();
     locator = createBlockLocator();
+    openBlockLocator = new OpenBlockLocator(currentIndex, coverage, this::findActiveEpoch);
     summary =
         new StorageSummary(
             clock,
@@ -295,7 +278,6 @@ public final class BlockManager implements BlockService, AutoCloseable {
   }
 
   private BlockLocator createBlockLocator() {
-    var openBlocks = new OpenBlockLocator(clock, options.heartbeatIntervalMillis(), leases);
     return new BlockLocator(
         randomSource,
         pool,
@@ -304,7 +286,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
         placement,
         exclusions,
         coverage,
-        openBlocks,
+        failedAppends,
         this::isActive);
   }
 
@@ -328,7 +310,6 @@ public final class BlockManager implements BlockService, AutoCloseable {
         lifecycle,
         reportApplier,
         workers);
->>>>>>> unreleased
   }
 
   /**
@@ -471,7 +452,9 @@ public final class BlockManager implements BlockService, AutoCloseable {
             exclusions,
             orphans,
             deletionPolicy,
-            exclusionScanner);
+            exclusionScanner,
+            failedAppends,
+            recoveries);
     activeEpoch = new ActiveEpoch(epoch, clock.getTimeMillis(), confirmer, recoveries, repairs);
     scans.requestScan();
   }
@@ -493,10 +476,12 @@ public final class BlockManager implements BlockService, AutoCloseable {
     return ActiveEpoch.getEpoch(activeEpoch);
   }
 
-  private void startRecovery(long blockId, BlockConstruction recovery) {
+  private void startRecovery(long blockId, BlockConstruction recovery, boolean wasUnderRecovery) {
     ActiveEpoch active = activeEpoch;
     if (active != null) {
-      active.recoveries().addAttempt(blockId, recovery);
+      active
+          .recoveries()
+          .addAttempt(blockId, recovery.recoveryId(), recovery.targetKeys(), wasUnderRecovery);
     }
   }
 
@@ -567,8 +552,18 @@ public final class BlockManager implements BlockService, AutoCloseable {
 
   @Override
   public @Nullable UUID findProcessId(long nodeKey) {
-    StorageNode node = context.registry.findNode(nodeKey);
+    StorageNode node = registry.findNode(nodeKey);
     return node == null ? null : node.getReports().findProcessId();
+  }
+
+  @Override
+  public boolean hasRecentHeartbeat(long[] nodeKeys, long maxAgeMillis) {
+    long sinceMillis = clock.getTimeMillis() - maxAgeMillis;
+    return registry.findRegisteredNodes(nodeKeys).stream()
+        .anyMatch(
+            node ->
+                !node.mayHaveUnreportedReplicas()
+                    && node.getHeartbeats().hasIntervalSince(sinceMillis));
   }
 
   @Override
@@ -589,32 +584,6 @@ public final class BlockManager implements BlockService, AutoCloseable {
   }
 
   @Override
-  public boolean hasRecentHeartbeat(long[] nodeKeys, long maxAgeMillis) {
-    long sinceMillis = context.clock.getTimeMillis() - maxAgeMillis;
-    return findRegisteredNodes(nodeKeys).stream()
-        .anyMatch(
-            node ->
-                !node.mayHaveUnreportedReplicas()
-                    && node.getHeartbeats().hasIntervalSince(sinceMillis));
-  }
-
-  @Override
-  public boolean hasReportedBytes(long blockId) {
-    BlockRecord block = ThreadBuffers.getBuffers().block();
-    return context.index.readBlock(blockId, block)
-        && block.countReplicas(each -> each.state != ReplicaState.EXPECTED && each.length > 0) > 0;
-  }
-
-  @Override
-  public boolean hasShorterReplica(long blockId) {
-    context.edits.applyChanges();
-    BlockRecord block = ThreadBuffers.getBuffers().block();
-    return context.index.readBlock(blockId, block)
-        && block.selectNodes(block::isShorterWithSameStamp).stream()
-            .anyMatch(StorageNode::isResponsive);
-  }
-
-  @Override
   public void notifyOnReport(long blockId, Runnable callback) {
     reportWaiters.setCallback(blockId, callback);
   }
@@ -629,83 +598,47 @@ public final class BlockManager implements BlockService, AutoCloseable {
 
   @Override
   public long[] getReplicaNodeKeys(long blockId) {
-<<<<<<< HEAD
-    return selectNodeKeys(
-        blockId,
-        block ->
-            block.isComplete()
-                ? block.selectNodes(block::isReadable)
-                : block.selectPossibleHolders());
+    return locator.getReplicaNodeKeys(blockId);
   }
 
   @Override
   public long[] getSourceNodeKeys(long blockId) {
-    return selectNodeKeys(blockId, BlockRecord::selectTruncationTargets);
+    return locator.getSourceNodeKeys(blockId);
+  }
+
+  @Override
+  public boolean hasReportedBytes(long blockId) {
+    return locator.hasReportedBytes(blockId);
+  }
+
+  @Override
+  public boolean hasShorterReplica(long blockId) {
+    return locator.hasShorterReplica(blockId);
   }
 
   @Override
   public boolean hasFailedAppend(long blockId) {
-    BlockRecord block = ThreadBuffers.getBuffers().block();
-    return context.index.readBlock(blockId, block)
-        && context.failedAppends.containsBlock(block)
-        && block.hasRepairSource();
+    return locator.hasFailedAppend(blockId);
   }
 
   @Override
   public boolean hasLostAppend(long blockId) {
-    BlockRecord block = ThreadBuffers.getBuffers().block();
-    return isMissing(blockId)
-        && context.index.snapshotBlock(blockId, block)
-        && block.hasLostAppend();
+    return locator.hasLostAppend(blockId);
   }
 
   @Override
   public long findMaxReplicaStamp(long blockId) {
-    BlockRecord block = ThreadBuffers.getBuffers().block();
-    return context.index.readBlock(blockId, block)
-        ? block.getReplicas().stream().mapToLong(replica -> replica.generationStamp).max().orElse(0)
-        : 0;
+    return locator.findMaxReplicaStamp(blockId);
   }
 
   @Override
   public GenerationStamps getGenerationStamps() {
-    return context.index.stamps;
+    return index.getStamps();
   }
 
   @Override
   public void setGenerationStamps(GenerationStamps stamps) {
-    context.index.forcedBlockIds.clear();
-    context.index.stamps = stamps;
-  }
-
-  private long[] selectNodeKeys(long blockId, Function<BlockRecord, List<StorageNode>> selector) {
-    context.edits.applyChanges();
-    BlockRecord block = ThreadBuffers.getBuffers().block();
-    if (!context.index.lockBlock(blockId, block)) {
-      return new long[0];
-    }
-    try {
-      return collectKeys(selector.apply(block));
-    } finally {
-      context.index.unlockBlock(block);
-    }
-||||||| 988b1ed
-    context.edits.applyChanges();
-    BlockRecord block = ThreadBuffers.getBuffers().block();
-    if (!context.index.lockBlock(blockId, block)) {
-      return new long[0];
-    }
-    try {
-      return collectKeys(
-          block.isComplete()
-              ? block.selectNodes(block::isReadable)
-              : block.selectPossibleHolders());
-    } finally {
-      context.index.unlockBlock(block);
-    }
-=======
-    return locator.getReplicaNodeKeys(blockId);
->>>>>>> unreleased
+    index.setStamps(stamps);
   }
 
   @Override
@@ -730,16 +663,10 @@ public final class BlockManager implements BlockService, AutoCloseable {
 
   @Override
   public void loadExclusions(Collection<ReplicaExclusion> committed) {
-<<<<<<< HEAD
-    context.corruptReplicas.loadExclusions(committed, context.suspects);
-||||||| 988b1ed
-    context.corruptReplicas.loadExclusions(committed);
-=======
-    corruptReplicas.loadExclusions(committed);
+    corruptReplicas.loadExclusions(committed, suspects);
     if (committed.stream().anyMatch(each -> each.reason() == ReplicaExclusion.Reason.DELETION)) {
       counts.invalidateCounts();
     }
->>>>>>> unreleased
   }
 
   @Override
@@ -753,7 +680,6 @@ public final class BlockManager implements BlockService, AutoCloseable {
   }
 
   @Override
-<<<<<<< HEAD
   public @Nullable OpenBlockHolders findOpenBlockHolders(
       long blockId,
       long generationStamp,
@@ -762,14 +688,6 @@ public final class BlockManager implements BlockService, AutoCloseable {
       StoredProcesses storedProcesses) {
     return openBlockLocator.findHolders(
         blockId, generationStamp, journaledLength, construction, storedProcesses);
-||||||| 988b1ed
-  public long @Nullable [] findHoldersIncludingAbsent(long blockId) {
-    List<StorageNode> holders = locator.findPossibleHolders(blockId);
-    return holders.stream().allMatch(StorageNode::isLive) ? null : collectKeys(holders);
-=======
-  public long @Nullable [] findOpenBlockLocations(long blockId, long minLength, long maxLength) {
-    return locator.findOpenBlockLocations(blockId, minLength, maxLength);
->>>>>>> unreleased
   }
 
   @Override
@@ -810,116 +728,12 @@ public final class BlockManager implements BlockService, AutoCloseable {
 
   @Override
   public BlockStatistics getStatistics() {
-<<<<<<< HEAD
-    List<StorageNode> nodes = context.registry.getNodes();
-    List<StorageNode> liveNodes = nodes.stream().filter(StorageNode::isLive).toList();
-    UnhealthyBlockCounts.Snapshot scan = maintenance.getCounts();
-    return new BlockStatistics(
-        context.index.getBlockCount(),
-        liveNodes.stream().mapToLong(StorageNode::getReplicaCount).sum(),
-        scan.missingCount(),
-        scan.underReplicatedCount(),
-        scan.corruptCount(),
-        context.orphans.getReplicaCount(),
-        updater.getDeferredCount(),
-        liveNodes.size(),
-        (int) liveNodes.stream().filter(node -> !node.isResponsive()).count(),
-        (int) nodes.stream().filter(StorageNode::isListedAsDead).count(),
-        context.registry.getDeclaredDeadCount(),
-        (int) liveNodes.stream().filter(node -> !node.getReports().hasReported()).count(),
-        reportProcessor.getFullReportCount(),
-        liveNodes.stream().mapToLong(node -> node.getUsage().capacityBytes()).sum(),
-        liveNodes.stream().mapToLong(node -> node.getUsage().usedBytes()).sum(),
-        liveNodes.stream().mapToLong(node -> node.getUsage().remainingBytes()).sum(),
-        getIndexBytes());
-||||||| 988b1ed
-    List<StorageNode> nodes = context.registry.getNodes();
-    List<StorageNode> liveNodes = nodes.stream().filter(StorageNode::isLive).toList();
-    UnhealthyBlockCounts.Snapshot scan = maintenance.getCounts();
-    return new BlockStatistics(
-        context.index.getBlockCount(),
-        liveNodes.stream().mapToLong(StorageNode::getReplicaCount).sum(),
-        scan.missingCount(),
-        scan.underReplicatedCount(),
-        scan.corruptCount(),
-        context.orphans.getReplicaCount(),
-        updater.getDeferredCount(),
-        liveNodes.size(),
-        (int) liveNodes.stream().filter(node -> !node.isResponsive()).count(),
-        (int) nodes.stream().filter(StorageNode::isDead).count(),
-        context.registry.getDeclaredDeadCount(),
-        (int) liveNodes.stream().filter(node -> !node.getReports().hasReported()).count(),
-        reportProcessor.getFullReportCount(),
-        liveNodes.stream().mapToLong(node -> node.getUsage().capacityBytes()).sum(),
-        liveNodes.stream().mapToLong(node -> node.getUsage().usedBytes()).sum(),
-        liveNodes.stream().mapToLong(node -> node.getUsage().remainingBytes()).sum(),
-        getIndexBytes());
-=======
     return summary.getStatistics();
->>>>>>> unreleased
   }
 
   @Override
-<<<<<<< HEAD
-  public List<DatanodeStorageReportProto> getNodeReports(boolean isLive) {
-    return context.registry.getNodes().stream()
-        .filter(node -> isLive ? node.isLive() : node.isListedAsDead())
-        .map(this::buildNodeReport)
-        .toList();
-  }
-
-  private DatanodeStorageReportProto buildNodeReport(StorageNode node) {
-    NodeUsage usage = node.getUsage();
-    long silenceMillis = context.clock.getTimeMillis() - node.getLastContactMillis();
-    DatanodeInfoProto.Builder info =
-        node.getLocation().info().toBuilder()
-            .setCapacity(usage.capacityBytes())
-            .setDfsUsed(usage.usedBytes())
-            .setRemaining(usage.remainingBytes())
-            .setBlockPoolUsed(
-                usage.storages().stream().mapToLong(StorageReportProto::getBlockPoolUsed).sum())
-            .setNonDfsUsed(
-                usage.storages().stream().mapToLong(StorageReportProto::getNonDfsUsed).sum())
-            .setXceiverCount(usage.streamCount())
-            .setNumBlocks(Math.clamp(node.getReplicaCount(), 0, Integer.MAX_VALUE))
-            // For display only: no decision depends on the wall clock.
-            .setLastUpdate(System.currentTimeMillis() - silenceMillis);
-    return DatanodeStorageReportProto.newBuilder()
-        .setDatanodeInfo(info)
-        .addAllStorageReports(usage.storages())
-        .build();
-||||||| 988b1ed
-  public List<DatanodeStorageReportProto> getNodeReports(boolean isLive) {
-    return context.registry.getNodes().stream()
-        .filter(node -> isLive ? node.isLive() : node.isDead())
-        .map(this::buildNodeReport)
-        .toList();
-  }
-
-  private DatanodeStorageReportProto buildNodeReport(StorageNode node) {
-    NodeUsage usage = node.getUsage();
-    long silenceMillis = context.clock.getTimeMillis() - node.getLastContactMillis();
-    DatanodeInfoProto.Builder info =
-        node.getLocation().info().toBuilder()
-            .setCapacity(usage.capacityBytes())
-            .setDfsUsed(usage.usedBytes())
-            .setRemaining(usage.remainingBytes())
-            .setBlockPoolUsed(
-                usage.storages().stream().mapToLong(StorageReportProto::getBlockPoolUsed).sum())
-            .setNonDfsUsed(
-                usage.storages().stream().mapToLong(StorageReportProto::getNonDfsUsed).sum())
-            .setXceiverCount(usage.streamCount())
-            .setNumBlocks(Math.clamp(node.getReplicaCount(), 0, Integer.MAX_VALUE))
-            // For display only: no decision depends on the wall clock.
-            .setLastUpdate(System.currentTimeMillis() - silenceMillis);
-    return DatanodeStorageReportProto.newBuilder()
-        .setDatanodeInfo(info)
-        .addAllStorageReports(usage.storages())
-        .build();
-=======
   public List<NodeReport> getNodeReports(boolean isLive) {
     return summary.getNodeReports(isLive);
->>>>>>> unreleased
   }
 
   /** Frees the index. No thread may use the listener or the {@link BlockService} afterwards. */

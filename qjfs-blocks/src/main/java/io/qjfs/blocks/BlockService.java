@@ -1,33 +1,24 @@
 package io.qjfs.blocks;
 
 import io.netty.buffer.ByteBuf;
-<<<<<<< HEAD
-import io.qjfs.protocol.RemoteError;
-import io.qjfs.store.BlockConstruction;
-||||||| 988b1ed
-import io.qjfs.protocol.RemoteError;
-=======
+import io.qjfs.blocks.format.GenerationStamps;
 import io.qjfs.blocks.health.BlockHealth;
 import io.qjfs.blocks.health.BlockStatistics;
 import io.qjfs.blocks.node.StoredAddresses;
+import io.qjfs.blocks.node.StoredProcesses;
 import io.qjfs.blocks.policy.ExclusionTable;
 import io.qjfs.blocks.policy.ReplicaExclusion;
 import io.qjfs.blocks.query.NodeReport;
+import io.qjfs.blocks.query.OpenBlockHolders;
 import io.qjfs.blocks.query.StorageTotals;
 import io.qjfs.blocks.recovery.BlockRecoveries;
 import io.qjfs.protocol.wire.RemoteError;
->>>>>>> unreleased
+import io.qjfs.store.inode.BlockConstruction;
 import java.net.InetAddress;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
-<<<<<<< HEAD
 import java.util.UUID;
-import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DatanodeStorageReportProto;
-||||||| 988b1ed
-import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DatanodeStorageReportProto;
-=======
->>>>>>> unreleased
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,21 +130,9 @@ public interface BlockService {
   long[] getReplicaNodeKeys(long blockId);
 
   /**
-<<<<<<< HEAD
    * Returns the live holders of a complete block or, without any, those of replicas that an append
    * has extended before a rollback.
-||||||| 988b1ed
-   * Returns every node that may hold a block under construction, responsive ones first, or null if
-   * all of them are live.
-=======
-   * Returns the nodes that a reader may ask for the length of a block under construction, or null
-   * if those are its ordinary locations.
-   *
-   * @param minLength the journaled length
-   * @param maxLength an upper bound on the synced bytes
->>>>>>> unreleased
    */
-<<<<<<< HEAD
   long[] getSourceNodeKeys(long blockId);
 
   /** Returns whether a complete block only has replicas whose append a rollback has lost. */
@@ -180,11 +159,6 @@ public interface BlockService {
       long journaledLength,
       BlockConstruction construction,
       StoredProcesses storedProcesses);
-||||||| 988b1ed
-  long @Nullable [] findHoldersIncludingAbsent(long blockId);
-=======
-  long @Nullable [] findOpenBlockLocations(long blockId, long minLength, long maxLength);
->>>>>>> unreleased
 
   /** Returns the recoveries of the current epoch, or null on a standby. */
   @Nullable BlockRecoveries findRecoveries();

@@ -29,6 +29,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -155,7 +156,7 @@ public final class IndexImport implements ChunkSink, AutoCloseable {
       return;
     }
     try {
-      registry.registerNode(registration.id(), registration.caller());
+      registry.registerNode(registration.id(), registration.caller(), UUID.randomUUID());
       registration.node().setUsage(registration.usage());
       registration.node().getHeartbeats().clearArrivals();
       registration.node().getReports().recordCopy();

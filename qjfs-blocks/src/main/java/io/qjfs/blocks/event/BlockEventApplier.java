@@ -8,12 +8,14 @@ import io.qjfs.blocks.health.ScanRequests;
 import io.qjfs.blocks.health.UnhealthyBlockCounts;
 import io.qjfs.blocks.index.BlockIndex;
 import io.qjfs.blocks.index.InlineRows;
+import io.qjfs.blocks.node.NodeProcess;
 import io.qjfs.blocks.node.NodeRegistry;
 import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.policy.OrphanedReplicas;
 import io.qjfs.blocks.wire.ReplicaState;
 import io.qjfs.store.inode.BlockConstruction;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +26,7 @@ public final class BlockEventApplier {
   /** Receives each recovery that an edit starts. */
   @FunctionalInterface
   public interface RecoveryListener {
-    void onRecoveryStarted(long blockId, BlockConstruction recovery);
+    void onRecoveryStarted(long blockId, BlockConstruction recovery, boolean wasUnderRecovery);
   }
 
   private static final ThreadLocal<BlockRecord> NEW_BLOCKS =
@@ -35,6 +37,7 @@ public final class BlockEventApplier {
   private final OrphanedReplicas orphans;
   private final UnhealthyBlockCounts counts;
   private final ScanRequests scans;
+  private final BooleanSupplier isActive;
   private final RecoveryListener recoveryListener;
   private final InlineRows inlineRows;
   private final LongAdder requiredReplicaCount = new LongAdder();
@@ -45,12 +48,14 @@ public final class BlockEventApplier {
       OrphanedReplicas orphans,
       UnhealthyBlockCounts counts,
       ScanRequests scans,
+      BooleanSupplier isActive,
       RecoveryListener recoveryListener) {
     this.registry = registry;
     this.index = index;
     this.orphans = orphans;
     this.counts = counts;
     this.scans = scans;
+    this.isActive = isActive;
     this.recoveryListener = recoveryListener;
     inlineRows = new InlineRows(index.getTable(), registry);
   }
@@ -156,27 +161,8 @@ public final class BlockEventApplier {
     } finally {
       index.unlockBlock(block);
     }
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/EditApplier.java
-    RepairScheduler scheduler = context.scheduler;
-    if (construction != null
-        && block.isUnderRecovery()
-        && block.recoveryId != previousRecoveryId
-        && scheduler != null) {
-      scheduler
-          .getRecoveries()
-          .addAttempt(
-              blockId, block.recoveryId, construction.targetKeys(), previousRecoveryId != 0);
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/EditApplier.java
-    RepairScheduler scheduler = context.scheduler;
-    if (construction != null
-        && block.isUnderRecovery()
-        && block.recoveryId != previousRecoveryId
-        && scheduler != null) {
-      scheduler.getRecoveries().addAttempt(blockId, block.recoveryId, construction.targetKeys());
-=======
     if (construction != null && block.isUnderRecovery() && block.recoveryId != previousRecoveryId) {
-      recoveryListener.onRecoveryStarted(blockId, construction);
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/event/BlockEventApplier.java
+      recoveryListener.onRecoveryStarted(blockId, construction, previousRecoveryId != 0);
     }
   }
 
@@ -186,7 +172,7 @@ public final class BlockEventApplier {
       NodeProcess process = replica.node.getReports().getProcess();
       if (!block.isComplete()) {
         process.removeOpenedBlock(block.blockId);
-      } else if (context.scheduler != null && process.hasReported() && block.isReadable(replica)) {
+      } else if (isActive.getAsBoolean() && process.hasReported() && block.isReadable(replica)) {
         // A standby lags, so it cannot tell whether the process is older than the edit.
         process.addOpenedBlock(block.blockId);
       }

@@ -1,12 +1,12 @@
 package io.qjfs.blocks.event;
 
+import io.qjfs.blocks.format.BlockIds;
 import io.qjfs.blocks.format.BlockRecord;
 import io.qjfs.blocks.format.RecordFormat;
 import io.qjfs.blocks.index.BlockIndex;
 import io.qjfs.blocks.index.BlockPrefetcher;
 import io.qjfs.blocks.index.IndexLifecycle;
 import io.qjfs.blocks.index.InlineRows;
-import io.qjfs.blocks.index.ReplicaChecksums;
 import io.qjfs.blocks.memory.LongRing;
 import io.qjfs.blocks.table.BlockTable;
 import io.qjfs.blocks.wire.ReplicaBatch;
@@ -138,7 +138,7 @@ public final class IndexUpdateQueue implements BlockListener, AutoCloseable {
 
   /** Returns a block's term in the digest of the set of block IDs. */
   public static long hashBlockId(long blockId) {
-    return ReplicaChecksums.mixBits(blockId);
+    return BlockIds.mixBits(blockId);
   }
 
   /** Adds the terms of imported blocks. */

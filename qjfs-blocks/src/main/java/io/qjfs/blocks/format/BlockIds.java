@@ -23,4 +23,11 @@ public final class BlockIds {
   public static long composeId(long wrapCount, long slot) {
     return (wrapCount << SLOT_BITS) | slot;
   }
+
+  /** The finalizer of SplitMix64. */
+  public static long mixBits(long input) {
+    long value = (input ^ (input >>> 30)) * 0xBF58476D1CE4E5B9L;
+    value = (value ^ (value >>> 27)) * 0x94D049BB133111EBL;
+    return value ^ (value >>> 31);
+  }
 }

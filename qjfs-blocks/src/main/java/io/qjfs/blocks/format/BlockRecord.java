@@ -3,12 +3,14 @@ package io.qjfs.blocks.format;
 import static io.qjfs.store.inode.NamespaceView.INITIAL_GENERATION_STAMP;
 
 import io.qjfs.blocks.node.StorageNode;
+import io.qjfs.blocks.node.StoredProcesses;
 import io.qjfs.blocks.wire.ReplicaState;
 import io.qjfs.store.inode.BlockConstruction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -25,18 +27,10 @@ public final class BlockRecord {
   /** The number of replicas of one block that a row holds. */
   public static final int INLINE_REPLICA_COUNT = 3;
 
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/BlockRecord.java
-  static final GenerationStamps INITIAL_STAMPS = GenerationStamps.forIncarnation(0);
+  public static final GenerationStamps INITIAL_STAMPS = GenerationStamps.forIncarnation(0);
 
-  long blockId;
-  long generationStamp;
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/BlockRecord.java
-  long blockId;
-  long generationStamp;
-=======
   public long blockId;
   public long generationStamp;
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/format/BlockRecord.java
 
   /** Unspecified while a client writes the block. */
   public long length;
@@ -48,22 +42,14 @@ public final class BlockRecord {
 
   public long recoveryId;
 
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/BlockRecord.java
   /** Interprets the stamps of replicas that are newer than the block. */
-  GenerationStamps stamps = INITIAL_STAMPS;
+  public GenerationStamps stamps = INITIAL_STAMPS;
 
   /** The blocks whose newer replicas are accepted with any stamp. */
-  Set<Long> forcedBlockIds = Set.of();
+  public Set<Long> forcedBlockIds = Set.of();
 
-  /** The stored form, and the lock that {@link BlockIndex} holds for this record. */
-  final Row row = new Row();
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/BlockRecord.java
-  /** The stored form, and the lock that {@link BlockIndex} holds for this record. */
-  final Row row = new Row();
-=======
   /** The stored form, and the lock that {@code BlockIndex} holds for this record. */
   public final Row row = new Row();
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/format/BlockRecord.java
 
   private Replica[] replicas = new Replica[INLINE_REPLICA_COUNT];
   private int replicaCount;
@@ -127,29 +113,28 @@ public final class BlockRecord {
         : nodes;
   }
 
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/BlockRecord.java
   /** Returns the readable holders or, without any, the nodes that have the bytes and more. */
-  List<StorageNode> selectCopySources() {
+  public List<StorageNode> selectCopySources() {
     List<StorageNode> nodes = selectNodes(this::isReadable);
     return nodes.isEmpty() ? selectNodes(this::hasAllBytes) : nodes;
   }
 
   /** Like {@link #selectCopySources}, but includes replicas whose lost append was still open. */
-  List<StorageNode> selectTruncationTargets() {
+  public List<StorageNode> selectTruncationTargets() {
     List<StorageNode> nodes =
         hasLostAppend() ? selectNodes(this::startsWithBlock) : selectCopySources();
     return nodes.isEmpty() ? selectNodes(this::isLeftOpen) : nodes;
   }
 
   /** Returns whether a responsive node has reported the bytes of a complete block. */
-  boolean hasRepairSource() {
+  public boolean hasRepairSource() {
     return countReplicas(
             replica -> replica.node.isResponsive() && (hasAllBytes(replica) || isLeftOpen(replica)))
         > 0;
   }
 
   /** Returns whether a replica has exactly the bytes of a complete block, but is not finalized. */
-  boolean isLeftOpen(Replica replica) {
+  public boolean isLeftOpen(Replica replica) {
     // The node may have finalized the replica after it created its last full report.
     return startsWithBlock(replica)
         && replica.state != ReplicaState.FINALIZED
@@ -160,24 +145,19 @@ public final class BlockRecord {
   }
 
   /** Returns whether a complete block has no readable replica until a truncation repairs it. */
-  boolean hasLostAppend() {
+  public boolean hasLostAppend() {
     return stamps.predatesRollback(blockId, generationStamp)
         && countReplicas(this::isReadable) == 0
         && countReplicas(this::startsWithBlock) > 0;
   }
 
   /** Returns whether a client that reads the replica to its end may get bytes of lost edits. */
-  boolean mayHaveLostBytes(Replica replica) {
+  public boolean mayHaveLostBytes(Replica replica) {
     return mayBeRewritten(replica)
         || (replica.length > length && stamps.predatesRollback(blockId, generationStamp));
   }
 
-  @Nullable Replica findReplica(StorageNode node) {
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/BlockRecord.java
-  @Nullable Replica findReplica(StorageNode node) {
-=======
   public @Nullable Replica findReplica(StorageNode node) {
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/format/BlockRecord.java
     for (int i = 0; i < replicaCount; i++) {
       if (replicas[i].node.getIndex() == node.getIndex()) {
         return replicas[i];
@@ -200,16 +180,15 @@ public final class BlockRecord {
     };
   }
 
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/BlockRecord.java
   /** After an append that keeps the stamp, such a replica may only be late with its report. */
-  boolean isShorterWithSameStamp(Replica replica) {
+  public boolean isShorterWithSameStamp(Replica replica) {
     return replica.state == ReplicaState.FINALIZED
         && replica.generationStamp == generationStamp
         && replica.length < length;
   }
 
   /** Returns whether an edit that a rollback has lost may have replaced bytes of the replica. */
-  boolean mayBeRewritten(Replica replica) {
+  public boolean mayBeRewritten(Replica replica) {
     return stamps.mayBeRewritten(
             new GenerationStamps.BlockState(blockId, generationStamp, length, recoveryId),
             replica.generationStamp)
@@ -230,30 +209,6 @@ public final class BlockRecord {
         && replica.generationStamp >= generationStamp
         && replica.length >= length
         && !mayBeRewritten(replica);
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/BlockRecord.java
-=======
-  /**
-   * Returns whether a power failure may have shortened a finalized replica of an open block. A
-   * DataNode finalizes a replica with all bytes, but does not sync it.
-   */
-  public boolean mayHaveLostTail(Replica replica) {
-    return !isComplete()
-        && replica.state == ReplicaState.FINALIZED
-        && countReplicas(other -> confirmsLength(other) && other.length <= replica.length) == 0;
-  }
-
-  /** Returns whether the replica has executed the current recovery, and has lost no byte since. */
-  public boolean isRecovered(Replica replica) {
-    return replica.generationStamp == recoveryId && confirmsLength(replica);
-  }
-
-  /** Returns whether the process that reported the replica has finalized it. */
-  private boolean confirmsLength(Replica replica) {
-    return replica.state == ReplicaState.FINALIZED
-        && isValid(replica)
-        && replica.length >= length
-        && replica.node.getReports().isNewerThanInitialReport(blockId, replica.generationStamp);
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/format/BlockRecord.java
   }
 
   /** Returns whether clients are directed to the replica. */
@@ -262,14 +217,9 @@ public final class BlockRecord {
     return isValid(replica) && (isComplete() ? replica.isPresent() : replica.node.isLive());
   }
 
-  /**
-   * Returns whether the replica is listed first: a client takes the length of an open block from
-   * the first location that answers.
-   */
+  /** Returns whether the replica is listed first. */
   public boolean isPreferred(Replica replica) {
-    return replica.node.isResponsive()
-        && (replica.node.isInService() || !isComplete())
-        && !mayHaveLostTail(replica);
+    return replica.node.isResponsive() && (replica.node.isInService() || !isComplete());
   }
 
   /** Returns whether a complete block has too few, too many or invalid replicas. */
@@ -377,5 +327,14 @@ public final class BlockRecord {
         putReplica(replica.node).setContent(ReplicaState.EXPECTED, stamp, 0);
       }
     }
+  }
+
+  /** Returns the ID of the node's process if it provably has run since the block was opened. */
+  public @Nullable UUID findOpeningProcessId(StorageNode node, StoredProcesses storedProcesses) {
+    UUID processId = node.getReports().findProcessId();
+    return processId != null
+            && storedProcesses.predatesOpening(node.getKey(), processId, blockId, generationStamp)
+        ? processId
+        : null;
   }
 }

@@ -32,6 +32,7 @@ public final class LocationCoverage {
   private final LongSupplier activeEpoch;
   private final ReportProgress reportProgress = new ReportProgress();
   private final AtomicLong fullReportCount = new AtomicLong();
+  private boolean hasFinishedStart;
   private volatile long loadEndMillis;
   private volatile long lastInitialReportMillis;
   private volatile boolean hasMostLocations;
@@ -149,7 +150,14 @@ public final class LocationCoverage {
     if (!hasInitialReports && isSettled) {
       scans.requestScan();
     }
-    hasInitialReports = isSettled || hasMostLocations;
+    // An active replays no blocks, so its start lasts only until it has had the locations once.
+    hasFinishedStart =
+        activeEpoch.getAsLong() != StorageNode.NO_EPOCH
+            && replicaCount > 0
+            && (hasFinishedStart
+                || hasMostLocations
+                || (isSettled && getMillisSinceLoad() > options.deadTimeoutMillis()));
+    hasInitialReports = isSettled || hasMostLocations || hasFinishedStart;
     evaluatedReplicaCount = requiredCount;
     if (!hasInitialReports) {
       reportProgress.addSample(

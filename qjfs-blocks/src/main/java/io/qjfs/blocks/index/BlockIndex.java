@@ -2,6 +2,7 @@ package io.qjfs.blocks.index;
 
 import io.qjfs.blocks.format.BlockIds;
 import io.qjfs.blocks.format.BlockRecord;
+import io.qjfs.blocks.format.GenerationStamps;
 import io.qjfs.blocks.format.RecordFormat;
 import io.qjfs.blocks.format.Replica;
 import io.qjfs.blocks.format.Row;
@@ -42,20 +43,29 @@ public final class BlockIndex implements AutoCloseable {
   private final AtomicLong lastBlockId = new AtomicLong();
   private volatile boolean isImported;
 
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/BlockIndex.java
   /** Those of the last epoch in which this server was the active. */
-  volatile GenerationStamps stamps = BlockRecord.INITIAL_STAMPS;
+  private volatile GenerationStamps stamps = BlockRecord.INITIAL_STAMPS;
 
   /** The complete blocks whose repair an operator has forced since this server's last takeover. */
-  final Set<Long> forcedBlockIds = ConcurrentHashMap.newKeySet();
+  private final Set<Long> forcedBlockIds = ConcurrentHashMap.newKeySet();
 
-  BlockIndex(NodeRegistry registry) {
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/BlockIndex.java
-  BlockIndex(NodeRegistry registry) {
-=======
   public BlockIndex(NodeRegistry registry) {
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/index/BlockIndex.java
     this.registry = registry;
+  }
+
+  public GenerationStamps getStamps() {
+    return stamps;
+  }
+
+  /** Call it at a takeover. Forgets the forced repairs. */
+  public void setStamps(GenerationStamps stamps) {
+    forcedBlockIds.clear();
+    this.stamps = stamps;
+  }
+
+  /** Accepts the block's newer replicas with any stamp. */
+  public void forceRepair(long blockId) {
+    forcedBlockIds.add(blockId);
   }
 
   public BlockTable getTable() {

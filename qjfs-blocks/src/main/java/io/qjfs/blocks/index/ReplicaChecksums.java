@@ -61,7 +61,7 @@ public final class ReplicaChecksums implements AutoCloseable {
 
   public static long hashReplica(
       long blockId, long generationStamp, long length, int stateOrdinal) {
-    return mixBits(
+    return BlockIds.mixBits(
         blockId * ID_KEY + length * LENGTH_KEY + generationStamp * STAMP_KEY + stateOrdinal);
   }
 
@@ -79,19 +79,6 @@ public final class ReplicaChecksums implements AutoCloseable {
         ? 0
         : hashReplica(
             block.blockId, replica.generationStamp, replica.length, replica.state.ordinal());
-  }
-
-  /** The finalizer of SplitMix64. */
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/ReplicaChecksums.java
-  static long mixBits(long input) {
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/ReplicaChecksums.java
-  private static long mixBits(long input) {
-=======
-  public static long mixBits(long input) {
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/index/ReplicaChecksums.java
-    long value = (input ^ (input >>> 30)) * 0xBF58476D1CE4E5B9L;
-    value = (value ^ (value >>> 27)) * 0x94D049BB133111EBL;
-    return value ^ (value >>> 31);
   }
 
   public long getChecksum(int nodeIndex, int rangeIndex) {

@@ -11,11 +11,13 @@ public final class HeartbeatSchedule {
 
   private final AtomicInteger queuedReportCount = new AtomicInteger();
   private long lastMillis = Long.MAX_VALUE;
+  private long previousMillis = Long.MAX_VALUE;
   private volatile long deadlineMillis = -1;
 
   /** Records a heartbeat or a registration. */
   public synchronized void recordArrival(long timeMillis, BlockOptions options) {
     long observedMillis = Math.min(timeMillis - lastMillis, options.staleTimeoutMillis());
+    previousMillis = lastMillis;
     lastMillis = timeMillis;
     deadlineMillis =
         timeMillis + Math.max(observedMillis, options.heartbeatIntervalMillis()) + TOLERANCE_MILLIS;
@@ -33,6 +35,11 @@ public final class HeartbeatSchedule {
     queuedReportCount.decrementAndGet();
   }
 
+  /** Returns whether the last two arrivals are both later than {@code sinceMillis}. */
+  public synchronized boolean hasIntervalSince(long sinceMillis) {
+    return previousMillis != Long.MAX_VALUE && previousMillis > sinceMillis;
+  }
+
   public boolean isOverdue(long timeMillis) {
     return queuedReportCount.get() == 0 && timeMillis > deadlineMillis;
   }
@@ -42,6 +49,7 @@ public final class HeartbeatSchedule {
   }
 
   public synchronized void clearArrivals() {
+    previousMillis = Long.MAX_VALUE;
     lastMillis = Long.MAX_VALUE;
     deadlineMillis = -1;
   }

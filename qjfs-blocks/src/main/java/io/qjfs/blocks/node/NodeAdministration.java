@@ -112,8 +112,9 @@ public final class NodeAdministration {
     absentNodes.forEach(
         (key, info) -> {
           StorageNode node = registry.findNode(key);
-          if ((node != null && node.isForgotten())
-              || liveEndpoints.contains(NodeLocation.formatEndpoint(info.getId()))) {
+          if (node != null && node.hasLocation()
+              ? node.isForgotten()
+              : liveEndpoints.contains(NodeLocation.formatEndpoint(info.getId()))) {
             keys.add(key);
           }
         });

@@ -180,14 +180,8 @@ public final class NodeRegistry {
   }
 
   /** Registers a node. Its known replicas stay readable, but are unverified until it reports. */
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/NodeRegistry.java
-  synchronized void registerNode(DatanodeIDProto id, Caller caller, UUID clientId)
+  public synchronized void registerNode(DatanodeIDProto id, Caller caller, UUID clientId)
       throws RemoteError {
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/NodeRegistry.java
-  synchronized void registerNode(DatanodeIDProto id, Caller caller) throws RemoteError {
-=======
-  public synchronized void registerNode(DatanodeIDProto id, Caller caller) throws RemoteError {
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/node/NodeRegistry.java
     NodeLocation location = NodeLocation.resolveLocation(id, caller, options.topology());
     checkNoConflict(id.getDatanodeUuid(), location, caller);
     StorageNode node = addNode(NodeKeys.computeKey(id.getDatanodeUuid()), StorageNode.MAX_INDEX);
@@ -200,9 +194,10 @@ public final class NodeRegistry {
       nodesByEndpoint.remove(getEndpoint(node.getLocation()), node);
     }
     StorageNode replacedNode = nodesByEndpoint.put(getEndpoint(location), node);
-    node.setReplaced(false);
+    node.setForgotten(false);
     if (replacedNode != null) {
-      replacedNode.setReplaced(
+      // Only a new UUID can be the same node with an empty disk.
+      replacedNode.setForgotten(
           !node.hasLocation()
               && replacedNode.getLocation().getEndpoint().equals(location.getEndpoint()));
     }
@@ -210,18 +205,9 @@ public final class NodeRegistry {
       LOG.warn("Storage node was replaced by one with another UUID: node={}", replacedNode);
       declareDead(replacedNode);
     }
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/NodeRegistry.java
-    node.getReports().recordRegistration(clientId);
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/NodeRegistry.java
-    node.getReports().recordRegistration();
-=======
-    if (replacedNode != null) {
-      replacedNode.setForgotten(true);
-    }
-    node.setForgotten(false);
+
     node.setAdminState(roster.getAdminState(node.getKey(), id));
-    node.getReports().recordRegistration();
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/node/NodeRegistry.java
+    node.getReports().recordRegistration(clientId);
     node.getHeartbeats().recordArrival(clock.getTimeMillis(), options);
     node.getRegisterBackoff().recordRegistration();
     node.setLocation(location);

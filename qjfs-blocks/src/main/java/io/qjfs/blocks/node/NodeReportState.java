@@ -1,9 +1,9 @@
 package io.qjfs.blocks.node;
 
-import io.qjfs.blocks.wire.ReplicaBatch;
 import io.qjfs.blocks.wire.ReportHeader;
 import java.util.BitSet;
 import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Progress of one node's block reports. Thread-safe unless noted. */
@@ -17,9 +17,6 @@ public final class NodeReportState {
   /** Until this service time, a client call waits for a report of this node. */
   public volatile long priorityDeadlineMillis;
 
-  /** The last block ID in the index at the first full report after the registration. */
-  public volatile long initialLastBlockId = Long.MAX_VALUE;
-
   private @Nullable PartialReport partialReport;
   private boolean isRewriting;
 
@@ -29,6 +26,10 @@ public final class NodeReportState {
   private int registrationCount;
   private long leaseId;
   private long leaseEpoch = StorageNode.NO_EPOCH;
+  private volatile NodeProcess process = new NodeProcess(null);
+  private @Nullable UUID registeredClientId;
+  private volatile @Nullable UUID processId;
+  private long heartbeatCount;
   private volatile long verifiedEpoch = StorageNode.NO_EPOCH;
   private volatile int heartbeatsSinceReport;
   private volatile boolean hasReported;
@@ -37,36 +38,18 @@ public final class NodeReportState {
   private volatile boolean isRegistrationCopied;
   private volatile boolean isCopyUsable;
 
-  // Maxima over each first full report after a registration. Written under the report lock.
-  private volatile long maxInitialBlockId;
-  private volatile long maxInitialStamp;
-
   /** Returns whether a full report has been applied since the registration. */
   public boolean hasReported() {
     return hasReported;
   }
 
-  /** Must precede applying a batch of a full report. */
-  public void recordReportedReplicas(ReplicaBatch batch) {
-    if (hasReported) {
-      return;
-    }
-    long maxBlockId = maxInitialBlockId;
-    long maxStamp = maxInitialStamp;
-    for (int i = 0; i < batch.count; i++) {
-      maxBlockId = Math.max(maxBlockId, batch.blockIds[i]);
-      maxStamp = Math.max(maxStamp, batch.generationStamps[i]);
-    }
-    maxInitialBlockId = maxBlockId;
-    maxInitialStamp = maxStamp;
+  public NodeProcess getProcess() {
+    return process;
   }
 
-  /**
-   * Returns true only if the node did not have this replica when its process started. That depends
-   * neither on a clock nor on how far this server's replay lags.
-   */
-  public boolean isNewerThanInitialReport(long blockId, long generationStamp) {
-    return hasEverReported && (blockId > maxInitialBlockId || generationStamp > maxInitialStamp);
+  /** Implements {@code BlockService.findProcessId}. */
+  public @Nullable UUID findProcessId() {
+    return processId;
   }
 
   /**
@@ -74,9 +57,7 @@ public final class NodeReportState {
    * node's first full report.
    */
   public boolean predatesInitialReport(long blockId) {
-    return hasEverReported
-        ? blockId > initialLastBlockId && blockId < maxInitialBlockId
-        : !isRegistrationCopied;
+    return hasEverReported ? process.predatesInitialReport(blockId) : !isRegistrationCopied;
   }
 
   /** Adopts the registration and the locations that another server had. */
@@ -135,7 +116,13 @@ public final class NodeReportState {
   }
 
   /** The index does not record storages, so only a full report tells which replicas are lost. */
-  public void recordStorageLoss() {
+  public synchronized void recordStorageLoss() {
+    process.recordStorageLoss();
+    UUID oldId = processId;
+    if (oldId != null) {
+      // The disk may return with shorter replicas.
+      processId = new UUID(oldId.getMostSignificantBits() + 1, oldId.getLeastSignificantBits());
+    }
     revokeVerification();
     requireReport();
   }
@@ -144,7 +131,14 @@ public final class NodeReportState {
     return registrationCount;
   }
 
-  synchronized void recordRegistration() {
+  synchronized void recordRegistration(UUID clientId) {
+    if (!clientId.equals(registeredClientId)) {
+      registeredClientId = clientId;
+      processId = clientId;
+    }
+    if (!process.hasClientId(clientId)) {
+      process = new NodeProcess(clientId);
+    }
     registrationCount++;
     revokeVerification();
     isCopyUsable &= isReportRequired;
@@ -155,6 +149,11 @@ public final class NodeReportState {
 
   public synchronized void recordHeartbeat() {
     heartbeatsSinceReport = Math.min(2, heartbeatsSinceReport + 1);
+    heartbeatCount++;
+  }
+
+  public synchronized long getHeartbeatCount() {
+    return heartbeatCount;
   }
 
   /**

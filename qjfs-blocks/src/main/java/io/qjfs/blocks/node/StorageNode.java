@@ -89,6 +89,10 @@ public final class StorageNode {
     return key;
   }
 
+  public boolean isAmong(long[] nodeKeys) {
+    return Arrays.stream(nodeKeys).anyMatch(nodeKey -> nodeKey == key);
+  }
+
   public NodeReportState getReports() {
     return reports;
   }

@@ -29,36 +29,22 @@ import java.util.concurrent.ConcurrentHashMap;
  * <p>The other conditions preserve the full replication, and protect blocks whose replicas are lost
  * or damaged. See journal/replica-deletion.md.
  */
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/DeletionPolicy.java
-final class DeletionPolicy {
-  private static final int MAX_TRACKED_DELETIONS = 1 << 20;
-  private static final int MAX_TRACKED_MISMATCHES = 1 << 16;
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/DeletionPolicy.java
-final class DeletionPolicy {
-  private static final int MAX_TRACKED_DELETIONS = 1 << 20;
-=======
 public final class DeletionPolicy {
   private static final int MAX_TRACKED_DELETIONS =
       HeapShare.TRACKED_DELETIONS.getEntryLimit(256, 1 << 20);
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/policy/DeletionPolicy.java
+  private static final int MAX_TRACKED_MISMATCHES = 1 << 16;
   private static final int COMMAND_TIMEOUT_HEARTBEATS = 20;
   private static final int HISTORY_HEARTBEATS = 1200;
 
   private record ReplicaId(StorageNode node, long blockId) {}
 
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/DeletionPolicy.java
   private record LengthMismatch(ReplicaId replica, long blockLength) {}
 
-  private final BlockContext context;
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/DeletionPolicy.java
-  private final BlockContext context;
-=======
   private final ServiceClock clock;
   private final long heartbeatIntervalMillis;
   private final ReplicaPlacement placement;
   private final ExclusionTable exclusions;
   private final RetainedBlocks retainedBlocks;
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/policy/DeletionPolicy.java
 
   /** The node's heartbeat count when each mismatch was first seen, oldest first. */
   private final LinkedHashMap<LengthMismatch, Long> mismatches = new LinkedHashMap<>();
@@ -196,12 +182,11 @@ public final class DeletionPolicy {
     return survivors.size() >= block.replication || !placement.hasSpareNode(block);
   }
 
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/DeletionPolicy.java
   /**
    * Returns whether the entry may only lack the report of an append. A node sends its pending
    * reports between two heartbeats, which count from the first call for this length of the block.
    */
-  synchronized boolean trackLateReport(BlockRecord block, Replica replica) {
+  public synchronized boolean trackLateReport(BlockRecord block, Replica replica) {
     if (!block.isShorterWithSameStamp(replica)) {
       return false;
     }
@@ -213,12 +198,7 @@ public final class DeletionPolicy {
     return heartbeatCount - mismatches.computeIfAbsent(mismatch, _ -> heartbeatCount) < 2;
   }
 
-  private boolean isSurvivor(BlockRecord block, Replica replica, long epoch) {
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/DeletionPolicy.java
-  private boolean isSurvivor(BlockRecord block, Replica replica, long epoch) {
-=======
   public boolean isSurvivor(BlockRecord block, Replica replica, long epoch) {
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/policy/DeletionPolicy.java
     // The order matters: a report omits replicas before it sets the verification.
     return replica.state == ReplicaState.FINALIZED
         && replica.node.getReports().isVerifiedIn(epoch)
@@ -263,7 +243,6 @@ public final class DeletionPolicy {
     if (outstanding.size() >= MAX_TRACKED_DELETIONS
         || !replica.node.getReports().hasReported()
         || hasOutstandingDeletion(block, replica.node)
-        || !replica.node.getReports().hasReported()
         || trackLateReport(block, replica)
         || !isDeletable(block, replica, epoch)) {
       return false;
@@ -300,13 +279,7 @@ public final class DeletionPolicy {
       outstanding.forEach(
           (replica, deadlineMillis) -> {
             if (deadlineMillis < nowMillis && outstanding.remove(replica, deadlineMillis)) {
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/DeletionPolicy.java
-              replica.node().getReports().overdueCommands.recordTimeout();
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/DeletionPolicy.java
-      outstanding.values().removeIf(deadlineMillis -> deadlineMillis < nowMillis);
-=======
               replica.node().getOverdueCommands().recordTimeout();
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/policy/DeletionPolicy.java
             }
           });
     }

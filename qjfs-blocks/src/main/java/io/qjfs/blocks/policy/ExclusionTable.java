@@ -68,19 +68,9 @@ public final class ExclusionTable {
     return remaining;
   }
 
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/ExclusionTable.java
   /** Starts an epoch. Returns the previous exclusions that have no record. */
-  synchronized List<ReplicaExclusion> replaceEntries(Collection<ReplicaExclusion> committed) {
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/ExclusionTable.java
-  /** Starts an epoch. Returns the exclusions whose records other epochs have removed. */
-  synchronized List<ReplicaExclusion> replaceEntries(Collection<ReplicaExclusion> committed) {
-    states.values().removeIf(state -> state == State.ADDING);
-=======
-  /** Starts an epoch. Returns the exclusions whose records other epochs have removed. */
   public synchronized List<ReplicaExclusion> replaceEntries(
       Collection<ReplicaExclusion> committed) {
-    states.values().removeIf(state -> state == State.ADDING);
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/policy/ExclusionTable.java
     List<ReplicaExclusion> previous = getExclusions();
     states.clear();
     exclusionsByNode.clear();
@@ -122,7 +112,7 @@ public final class ExclusionTable {
   }
 
   /** Standby only: an active may already have journaled the addition. */
-  synchronized void cancelAddition(ReplicaExclusion exclusion) {
+  public synchronized void cancelAddition(ReplicaExclusion exclusion) {
     if (states.get(exclusion) == State.ADDING) {
       uncommitted.remove(exclusion);
       removeEntry(exclusion);

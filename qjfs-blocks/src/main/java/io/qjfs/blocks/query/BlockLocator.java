@@ -8,6 +8,7 @@ import io.qjfs.blocks.format.Replica;
 import io.qjfs.blocks.format.Row;
 import io.qjfs.blocks.format.RowFormat;
 import io.qjfs.blocks.health.BlockHealth;
+import io.qjfs.blocks.health.FailedAppends;
 import io.qjfs.blocks.health.LocationCoverage;
 import io.qjfs.blocks.index.BlockIndex;
 import io.qjfs.blocks.index.BlockPrefetcher;
@@ -28,6 +29,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +48,7 @@ public final class BlockLocator {
   private final ReplicaPlacement placement;
   private final ExclusionTable exclusions;
   private final LocationCoverage coverage;
-  private final OpenBlockLocator openBlocks;
+  private final FailedAppends failedAppends;
   private final BooleanSupplier isActive;
 
   public BlockLocator(
@@ -57,7 +59,7 @@ public final class BlockLocator {
       ReplicaPlacement placement,
       ExclusionTable exclusions,
       LocationCoverage coverage,
-      OpenBlockLocator openBlocks,
+      FailedAppends failedAppends,
       BooleanSupplier isActive) {
     this.randomSource = randomSource;
     this.pool = pool;
@@ -66,7 +68,7 @@ public final class BlockLocator {
     this.placement = placement;
     this.exclusions = exclusions;
     this.coverage = coverage;
-    this.openBlocks = openBlocks;
+    this.failedAppends = failedAppends;
     this.isActive = isActive;
   }
 
@@ -97,11 +99,16 @@ public final class BlockLocator {
           // As in HDFS, a client that disables checksum verification can still read these.
           block
               .selectNodes(
-                  replica -> replica.isPresent() && replica.generationStamp >= generationStamp)
+                  replica ->
+                      replica.isPresent()
+                          && replica.generationStamp >= generationStamp
+                          && !block.mayHaveLostBytes(replica))
               .forEach(node -> locations.add(node.getLocation().encodedInfo()));
           isCorrupt = !locations.isEmpty();
-          // On a standby, only the active may have received the report.
-          isCurrent &= isCorrupt || (isActive.getAsBoolean() && !coverage.isAwaitingReports());
+          // Only the active repairs blocks, knows the last rollback and has the latest reports.
+          isCurrent &= isActive.getAsBoolean();
+          isCurrent &= isCorrupt || !coverage.isAwaitingReports();
+          isCurrent &= !block.hasLostAppend();
         }
       }
     }
@@ -152,15 +159,62 @@ public final class BlockLocator {
             > 0;
   }
 
+  /** Implements {@code BlockService.hasReportedBytes}. */
+  public boolean hasReportedBytes(long blockId) {
+    BlockRecord block = BUFFERS.get().block();
+    return index.getPossiblyStaleIndex().readBlock(blockId, block)
+        && block.countReplicas(each -> each.state != ReplicaState.EXPECTED && each.length > 0) > 0;
+  }
+
+  /** Implements {@code BlockService.hasShorterReplica}. */
+  public boolean hasShorterReplica(long blockId) {
+    BlockRecord block = BUFFERS.get().block();
+    return index.readBlock(blockId, block)
+        && block.selectNodes(block::isShorterWithSameStamp).stream()
+            .anyMatch(StorageNode::isResponsive);
+  }
+
+  /** Implements {@code BlockService.hasFailedAppend}. */
+  public boolean hasFailedAppend(long blockId) {
+    BlockRecord block = BUFFERS.get().block();
+    return index.getPossiblyStaleIndex().readBlock(blockId, block)
+        && failedAppends.containsBlock(block)
+        && block.hasRepairSource();
+  }
+
+  /** Implements {@code BlockService.hasLostAppend}. */
+  public boolean hasLostAppend(long blockId) {
+    BlockRecord block = BUFFERS.get().block();
+    return isMissing(blockId) && index.snapshotBlock(blockId, block) && block.hasLostAppend();
+  }
+
+  /** Implements {@code BlockService.findMaxReplicaStamp}. */
+  public long findMaxReplicaStamp(long blockId) {
+    BlockRecord block = BUFFERS.get().block();
+    return index.getPossiblyStaleIndex().readBlock(blockId, block)
+        ? block.getReplicas().stream().mapToLong(replica -> replica.generationStamp).max().orElse(0)
+        : 0;
+  }
+
   /** Implements {@code BlockService.getReplicaNodeKeys}. */
   public long[] getReplicaNodeKeys(long blockId) {
+    return selectNodeKeys(
+        blockId,
+        block -> block.isComplete() ? selectAppendTargets(block) : block.selectPossibleHolders());
+  }
+
+  /** Implements {@code BlockService.getSourceNodeKeys}. */
+  public long[] getSourceNodeKeys(long blockId) {
+    return selectNodeKeys(blockId, BlockRecord::selectTruncationTargets);
+  }
+
+  private long[] selectNodeKeys(long blockId, Function<BlockRecord, List<StorageNode>> selector) {
     BlockRecord block = BUFFERS.get().block();
     if (!index.lockBlock(blockId, block)) {
       return new long[0];
     }
     try {
-      return StorageNode.collectKeys(
-          block.isComplete() ? selectAppendTargets(block) : block.selectPossibleHolders());
+      return StorageNode.collectKeys(selector.apply(block));
     } finally {
       index.unlockBlock(block);
     }
@@ -172,16 +226,6 @@ public final class BlockLocator {
     return index.readBlock(blockId, block)
         && block.isComplete()
         && block.countReplicas(block::isReadable) == 0;
-  }
-
-  /** Implements {@code BlockService.findOpenBlockLocations}. */
-  public long @Nullable [] findOpenBlockLocations(long blockId, long minLength, long maxLength) {
-    BlockRecord block = BUFFERS.get().block();
-    List<StorageNode> holders =
-        index.snapshotBlock(blockId, block)
-            ? openBlocks.findLocations(block, minLength, maxLength)
-            : null;
-    return holders == null ? null : StorageNode.collectKeys(holders);
   }
 
   /** Implements {@code BlockService.findHealthyBlocks}. */

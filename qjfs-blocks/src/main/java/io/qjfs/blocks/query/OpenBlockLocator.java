@@ -1,93 +1,184 @@
 package io.qjfs.blocks.query;
 
-import static java.util.Objects.requireNonNull;
-
-import io.qjfs.blocks.config.ServiceClock;
+import io.qjfs.blocks.event.CurrentIndex;
 import io.qjfs.blocks.format.BlockRecord;
 import io.qjfs.blocks.format.Replica;
+import io.qjfs.blocks.health.LocationCoverage;
 import io.qjfs.blocks.node.StorageNode;
-import io.qjfs.blocks.report.ReportLeases;
+import io.qjfs.blocks.node.StoredProcesses;
+import io.qjfs.blocks.repair.ActiveEpoch;
 import io.qjfs.blocks.wire.ReplicaState;
+import io.qjfs.store.inode.BlockConstruction;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps readers of a block under construction away from replicas that may be too short.
- * Thread-safe.
+ * Selects the locations of incomplete blocks. Thread-safe.
+ *
+ * <p>A client takes the length of such a block from the first location that has a replica, and
+ * reads the block as empty if none has one. So a replica that may lack synced bytes is omitted, an
+ * absent holder is listed, and the block has no location unless a live node can have the bytes.
  */
 public final class OpenBlockLocator {
+  private static final ThreadLocal<BlockRecord> BLOCKS = ThreadLocal.withInitial(BlockRecord::new);
 
-  private final ServiceClock clock;
-  private final long heartbeatIntervalMillis;
-  private final ReportLeases leases;
+  private final CurrentIndex index;
+  private final LocationCoverage coverage;
+  private final Supplier<@Nullable ActiveEpoch> activeEpoch;
 
-  public OpenBlockLocator(ServiceClock clock, long heartbeatIntervalMillis, ReportLeases leases) {
-    this.clock = clock;
-    this.heartbeatIntervalMillis = heartbeatIntervalMillis;
-    this.leases = leases;
+  public OpenBlockLocator(
+      CurrentIndex index, LocationCoverage coverage, Supplier<@Nullable ActiveEpoch> activeEpoch) {
+    this.index = index;
+    this.coverage = coverage;
+    this.activeEpoch = activeEpoch;
   }
 
-  /** Implements {@code BlockService.findOpenBlockLocations}. */
-  @Nullable List<StorageNode> findLocations(BlockRecord block, long minLength, long maxLength) {
-    Predicate<Replica> isSuspect =
-        replica -> replica.length < maxLength && block.mayHaveLostTail(replica);
-    List<Replica> replicas = block.getReplicas().stream().filter(block::isValid).toList();
-    long maxKnownLength =
-        replicas.stream()
-            .filter(replica -> hasKnownLength(replica) && !isSilent(replica.node))
-            .mapToLong(replica -> replica.length)
-            .max()
-            .orElse(0);
-    if (replicas.stream().anyMatch(isSuspect.and(replica -> replica.length >= maxKnownLength))) {
-      List<StorageNode> possiblyLonger =
-          replicas.stream()
-              .filter(replica -> !hasKnownLength(replica) || replica.length > maxKnownLength)
-              .map(replica -> replica.node)
-              .toList();
-      if (!possiblyLonger.isEmpty() || maxKnownLength < minLength) {
-        // Without a location, the read of a block with journaled bytes fails.
-        return minLength == 0 ? possiblyLonger : List.of();
-      }
-    }
-    List<StorageNode> holders = block.selectPossibleHolders();
-    boolean omitsHolder =
-        holders.removeAll(
-            block.selectNodes(isSuspect.and(replica -> replica.length < maxKnownLength)));
-    // A restarted DataNode answers readers from its registration on.
-    List<StorageNode> unreported = holders.stream().filter(StorageNode::isUnreported).toList();
-    if (minLength > 0 && !unreported.isEmpty()) {
-      unreported.forEach(leases::prioritizeNode);
-      omitsHolder |= holders.removeAll(unreported);
-      // The others may have lost the block, unless one has reported it or predates it.
-      if (replicas.stream()
-          .filter(replica -> holders.contains(replica.node) && !isSilent(replica.node))
-          .noneMatch(
-              replica ->
-                  hasKnownLength(replica)
-                      || replica.node.getReports().initialLastBlockId < block.blockId)) {
-        return List.of();
-      }
-    }
-    // A client reads the block as empty if no listed node has it, so absent ones are listed too.
-    if (!omitsHolder && (minLength == 0 || holders.stream().allMatch(StorageNode::isLive))) {
+  /** Implements {@code BlockService.findOpenBlockHolders}. */
+  public @Nullable OpenBlockHolders findHolders(
+      long blockId,
+      long generationStamp,
+      long journaledLength,
+      BlockConstruction construction,
+      StoredProcesses storedProcesses) {
+    BlockRecord block = BLOCKS.get();
+    if (!index.snapshotBlock(blockId, block)
+        || block.isComplete()
+        || block.generationStamp != generationStamp) {
       return null;
     }
-    holders.sort(
-        Comparator.comparing(node -> !block.isPreferred(requireNonNull(block.findReplica(node)))));
-    return holders;
+    if (block.constructionState != construction.state()) {
+      // The caller's view is older, and its reply would make the client ask a holder for the
+      // length.
+      return new OpenBlockHolders(new long[0], true);
+    }
+    if (block.constructionState == BlockConstruction.State.UNDER_RECOVERY) {
+      // A command makes a holder's unacknowledged bytes visible, and the recovery may discard them.
+      return new OpenBlockHolders(new long[0], !isRecoveryOverdue(block));
+    }
+    List<StorageNode> possibleHolders = block.selectPossibleHolders();
+    List<Replica> pipeline =
+        block.getReplicas().stream()
+            .filter(replica -> possibleHolders.contains(replica.node))
+            .filter(replica -> replica.node.isAmong(construction.targetKeys()))
+            .toList();
+    if (pipeline.stream().anyMatch(block::mayBeRewritten)) {
+      return new OpenBlockHolders(new long[0], false);
+    }
+    if (block.constructionState == BlockConstruction.State.UNDER_TRUNCATION
+        && construction.excessBytes() == 0) {
+      return findTruncatedHolders(block, pipeline);
+    }
+    List<Replica> offered =
+        block.constructionState == BlockConstruction.State.UNDER_TRUNCATION
+            ? pipeline
+            : selectLengthSources(block, pipeline, journaledLength, storedProcesses);
+    if (!offered.isEmpty()
+        && offered.size() == possibleHolders.size()
+        && possibleHolders.stream().allMatch(StorageNode::isLive)) {
+      return null;
+    }
+    return new OpenBlockHolders(
+        offered.stream()
+            .map(replica -> replica.node)
+            .sorted(Comparator.comparing(node -> !node.isResponsive()))
+            .mapToLong(StorageNode::getKey)
+            .toArray(),
+        offered.isEmpty()
+            && (!coverage.hasInitialReports()
+                || pipeline.stream().anyMatch(OpenBlockLocator::isUnreported)));
   }
 
-  private static boolean hasKnownLength(Replica replica) {
-    return !replica.isOmitted()
-        && !replica.node.isUnreported()
-        && (replica.state == ReplicaState.FINALIZED
-            || replica.state == ReplicaState.AWAITING_RECOVERY);
+  /** The Go client returns a replica's last checksum chunk whole, with the bytes to be removed. */
+  private OpenBlockHolders findTruncatedHolders(BlockRecord block, List<Replica> pipeline) {
+    long[] nodeKeys =
+        pipeline.stream()
+            .filter(
+                replica ->
+                    replica.state == ReplicaState.FINALIZED && replica.length == block.length)
+            .mapToLong(replica -> replica.node.getKey())
+            .toArray();
+    return new OpenBlockHolders(nodeKeys, nodeKeys.length == 0 && !isRecoveryOverdue(block));
   }
 
-  private boolean isSilent(StorageNode node) {
-    long silenceMillis = clock.getTimeMillis() - node.getLastContactMillis();
-    return !node.isLive() || silenceMillis > 2 * heartbeatIntervalMillis;
+  private boolean isRecoveryOverdue(BlockRecord block) {
+    ActiveEpoch active = activeEpoch.get();
+    return active != null && active.recoveries().isOverdue(block.blockId);
+  }
+
+  private static List<Replica> selectLengthSources(
+      BlockRecord block,
+      List<Replica> pipeline,
+      long journaledLength,
+      StoredProcesses storedProcesses) {
+    List<Replica> trusted =
+        pipeline.stream()
+            .filter(
+                replica ->
+                    !mayHaveLostTail(block, replica)
+                        || (!isUnreported(replica)
+                            && replica.length >= journaledLength
+                            && block.findOpeningProcessId(replica.node, storedProcesses) != null))
+            .toList();
+    List<Replica> sources =
+        trusted.stream().filter(replica -> canSupplyLength(block, replica)).toList();
+    if (!sources.isEmpty()) {
+      // If no source had a replica, the bytes of an omitted holder would be read as none.
+      boolean isSafe =
+          trusted.size() == pipeline.size()
+              || sources.stream()
+                  .anyMatch(
+                      replica ->
+                          replica.state != ReplicaState.EXPECTED
+                              || replica
+                                  .node
+                                  .getReports()
+                                  .getProcess()
+                                  .hasWrittenSince(block.blockId));
+      return isSafe ? trusted : List.of();
+    }
+    if (trusted.size() == pipeline.size()) {
+      // Without a journaled byte, the writer may not have created the replicas yet. Another node
+      // may answer at the address of an absent one.
+      boolean mayBeEmpty =
+          journaledLength == 0 && pipeline.stream().allMatch(replica -> replica.node.isLive());
+      return mayBeEmpty ? pipeline : List.of();
+    }
+    if (trusted.stream().anyMatch(replica -> !replica.node.isLive())
+        || pipeline.stream().anyMatch(OpenBlockLocator::isUnreported)) {
+      return List.of();
+    }
+    // Every holder has reported, so none has more than the longest replica.
+    long maxLength =
+        pipeline.stream()
+            .filter(replica -> replica.state != ReplicaState.EXPECTED)
+            .mapToLong(replica -> replica.length)
+            .reduce(journaledLength, Math::max);
+    return pipeline.stream()
+        .filter(replica -> replica.state == ReplicaState.FINALIZED && replica.isPresent())
+        .filter(replica -> replica.length == maxLength)
+        .toList();
+  }
+
+  private static boolean mayHaveLostTail(BlockRecord block, Replica replica) {
+    return isUnreported(replica)
+        || (replica.state == ReplicaState.FINALIZED
+            && !replica
+                .node
+                .getReports()
+                .getProcess()
+                .hasRunSinceOpening(block.blockId, block.generationStamp));
+  }
+
+  private static boolean isUnreported(Replica replica) {
+    return replica.node.isLive() && !replica.node.getReports().getProcess().hasReported();
+  }
+
+  private static boolean canSupplyLength(BlockRecord block, Replica replica) {
+    return replica.state == ReplicaState.EXPECTED
+        ? replica.node.isLive()
+            && replica.node.getReports().getProcess().mayHaveOpenReplica(block.blockId)
+        : replica.state != ReplicaState.AWAITING_RECOVERY && replica.isPresent();
   }
 }

@@ -1,25 +1,42 @@
 package io.qjfs.blocks.recovery;
 
 import io.qjfs.blocks.node.StoredAddresses;
-import io.qjfs.store.inode.BlockConstruction;
+import io.qjfs.blocks.node.StoredProcesses;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The block recoveries of this server's current epoch. Thread-safe. */
+/** The block recoveries that this server has journaled in its current epoch. Thread-safe. */
 public interface BlockRecoveries {
   /**
-   * Adopts a recovery that an earlier epoch has journaled, if a holder has already executed it.
-   *
-   * @return false if it needs a new recovery ID instead, and a storage node has registered
+   * Returns whether an earlier epoch journaled {@code recoveryId}, and a storage node has
+   * registered that could execute a new attempt.
    */
-  boolean tryContinueRecovery(long blockId, BlockConstruction recovery);
+  boolean needsNewId(long blockId, long recoveryId);
 
   /** Returns the decisions that are due. Each recurs until its edit is committed. */
-  List<RecoveryDecision> collectDecisions(StoredAddresses storedAddresses);
+  List<RecoveryDecision> collectDecisions(
+      StoredAddresses storedAddresses, StoredProcesses storedProcesses);
 
-  /** Returns what an overdue recovery waits for, or null if it is not overdue. */
+  /**
+   * Returns what a recovery waits for, or null if this epoch has begun it and it is not overdue.
+   */
   @Nullable String findOverdueReason(long blockId);
 
-  /** Ends a recovery with the replicas that are reachable now. It can lose synced bytes. */
+  int getAttemptCount();
+
+  /** Returns whether a block with a lost append has been seen since the previous call. */
+  boolean pollLostAppends();
+
+  /** Replaces the blocks that {@link #pollLostAppends} ignores. */
+  void setUnrepairableBlocks(Set<Long> blockIds);
+
+  /** Returns whether a complete block only has replicas that lost edits may have rewritten. */
+  boolean hasOnlyUnverifiedReplicas(long blockId);
+
+  /**
+   * Ends a recovery with the replicas that are reachable now. It can lose synced bytes. For a
+   * complete block, accepts the replicas that lost edits may have rewritten.
+   */
   void forceRecovery(long blockId);
 }

@@ -7,10 +7,10 @@ import io.qjfs.blocks.node.NodeRegistry;
 import io.qjfs.blocks.node.NodeReportState;
 import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.node.StoredAddresses;
+import io.qjfs.blocks.node.StoredProcesses;
 import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
-import io.qjfs.store.inode.BlockConstruction;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,14 +20,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/PendingRecoveries.java
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.agrona.collections.LongHashSet;
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/PendingRecoveries.java
-=======
 import java.util.function.BiConsumer;
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/PendingRecoveries.java
+import org.agrona.collections.LongHashSet;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.CommitBlockSynchronizationRequestProto;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -76,27 +72,16 @@ public final class PendingRecoveries implements BlockRecoveries {
     this.heartbeatIntervalMillis = heartbeatIntervalMillis;
   }
 
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/PendingRecoveries.java
   /** Starts the attempt that a committed edit of this epoch describes. */
-  synchronized void addAttempt(
+  public synchronized void addAttempt(
       long blockId, long recoveryId, long[] targetKeys, boolean wasUnderRecovery) {
     // The attempt of a finished recovery remains until its next evaluation.
     RecoveryAttempt previous = wasUnderRecovery ? findAttempt(blockId) : null;
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/PendingRecoveries.java
-  /** Starts the attempt that a committed edit of this epoch describes. */
-  synchronized void addAttempt(long blockId, long recoveryId, long[] targetKeys) {
-    RecoveryAttempt previous = findAttempt(blockId);
-=======
-  /** Starts the attempt that a committed edit describes. */
-  public synchronized void addAttempt(long blockId, BlockConstruction recovery) {
-    RecoveryAttempt previous = findAttempt(blockId);
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/PendingRecoveries.java
     removeAttempt(blockId);
     scheduleAtOnce(
         blockId,
         previous == null
             ? new RecoveryAttempt(
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/PendingRecoveries.java
                 registry, new RecoveryTimer(clock, heartbeatIntervalMillis), recoveryId, targetKeys)
             : previous.createSuccessor(recoveryId, targetKeys));
     if (!wasUnderRecovery) {
@@ -107,17 +92,6 @@ public final class PendingRecoveries implements BlockRecoveries {
     if (forcedBlockIds.remove(blockId) && wasUnderRecovery) {
       forceRecovery(blockId);
     }
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/PendingRecoveries.java
-                registry,
-                endpoints,
-                new RecoveryTimer(clock, heartbeatIntervalMillis),
-                recoveryId,
-                targetKeys)
-            : previous.createSuccessor(recoveryId, targetKeys));
-=======
-                registry, endpoints, new RecoveryTimer(clock, heartbeatIntervalMillis), recovery)
-            : previous.createSuccessor(recovery));
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/PendingRecoveries.java
   }
 
   private void removeAttempt(long blockId) {
@@ -151,13 +125,6 @@ public final class PendingRecoveries implements BlockRecoveries {
     return index.snapshotBlock(blockId, block) && block.recoveryId == attempt.getRecoveryId();
   }
 
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/PendingRecoveries.java
-  synchronized void collectCommands(StorageNode node, NodeCommands commands) {
-    // Only the first report of a process shows what the restart has done to its replicas.
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/PendingRecoveries.java
-  synchronized void collectCommands(StorageNode node, NodeCommands commands) {
-    // Only the report after a registration shows that the node has restarted.
-=======
   /** Returns whether a recovery is waiting to send the node a command. */
   public synchronized boolean hasQueuedCommands(StorageNode node) {
     SequencedSet<Long> blockIds = blocksByHolder.get(node);
@@ -166,8 +133,7 @@ public final class PendingRecoveries implements BlockRecoveries {
 
   public synchronized void collectCommands(
       StorageNode node, BiConsumer<BlockRecord, StorageNode> commandSink) {
-    // Only the report after a registration shows that the node has restarted.
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/PendingRecoveries.java
+    // Only the first report of a process shows what the restart has done to its replicas.
     NodeReportState reports = node.getReports();
     if (!reports.getProcess().hasReported()
         || reports.deferredReplicas.getMinBlockId() <= index.getLastBlockId()) {
@@ -259,19 +225,10 @@ public final class PendingRecoveries implements BlockRecoveries {
   }
 
   @Override
-  public synchronized boolean tryContinueRecovery(long blockId, BlockConstruction recovery) {
+  public synchronized boolean needsNewId(long blockId, long recoveryId) {
     RecoveryAttempt attempt = findAttempt(blockId);
-    if (attempt != null) {
-      // The caller's view may be older or newer than the attempt, which this epoch has started.
-      return true;
-    }
-    if (index.snapshotBlock(blockId, block)
-        && block.recoveryId == recovery.recoveryId()
-        && block.countReplicas(block::isRecovered) > 0) {
-      addAttempt(blockId, recovery);
-      return true;
-    }
-    return registry.getMembershipVersion() == 0;
+    return (attempt == null || attempt.getRecoveryId() != recoveryId)
+        && registry.getMembershipVersion() > 0;
   }
 
   @Override
@@ -290,11 +247,11 @@ public final class PendingRecoveries implements BlockRecoveries {
     return attemptsByBlock.size();
   }
 
-  void recordLostAppend() {
+  public void recordLostAppend() {
     hasLostAppends.set(true);
   }
 
-  boolean isUnrepairable(long blockId) {
+  public boolean isUnrepairable(long blockId) {
     return unrepairableBlockIds.contains(blockId);
   }
 
@@ -308,7 +265,7 @@ public final class PendingRecoveries implements BlockRecoveries {
     return hasLostAppends.getAndSet(false);
   }
 
-  synchronized boolean isOverdue(long blockId) {
+  public synchronized boolean isOverdue(long blockId) {
     RecoveryAttempt attempt = findAttempt(blockId);
     return attempt != null && attempt.isOverdue();
   }
@@ -329,7 +286,7 @@ public final class PendingRecoveries implements BlockRecoveries {
   @Override
   public synchronized void forceRecovery(long blockId) {
     if (hasOnlyUnverifiedReplicas(blockId)) {
-      index.forcedBlockIds.add(blockId);
+      index.forceRepair(blockId);
       recordLostAppend();
       return;
     }

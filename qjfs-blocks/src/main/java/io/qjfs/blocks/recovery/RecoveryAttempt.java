@@ -5,6 +5,7 @@ import io.qjfs.blocks.format.Replica;
 import io.qjfs.blocks.node.NodeRegistry;
 import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.node.StoredAddresses;
+import io.qjfs.blocks.node.StoredProcesses;
 import io.qjfs.blocks.recovery.RecoveryDecision.Action;
 import io.qjfs.blocks.recovery.RecoveryHolder.Condition;
 import io.qjfs.blocks.wire.ReplicaState;
@@ -23,22 +24,15 @@ import org.jspecify.annotations.Nullable;
  * that coordinated several would wait a minute for each silent one, and would truncate the others
  * before the server could refuse the result. See journal/block-recovery.md.
  *
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
  * <p>The attempt ends without an absent holder only if a result provably has all synced bytes. A
  * command changes what later attempts see of a replica, so one that is known to be restarted or
  * outside the pipeline gets none until no holder can have more.
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
- * <p>A finalized replica counts as intact in every later attempt, on any server. A replica that may
- * lack synced bytes therefore gets no command until no holder can have more.
-=======
- * <p>A replica that a command has finalized counts as intact in later attempts, on any server. One
- * that may lack synced bytes therefore gets no command until no holder can have more.
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryAttempt.java
  */
 final class RecoveryAttempt {
   private final NodeRegistry registry;
   private final RecoveryTimer timer;
-  private final BlockConstruction recovery;
+  private final long recoveryId;
+  private final long[] targetKeys;
   private final List<RecoveryHolder> holders = new ArrayList<>(BlockRecord.INLINE_REPLICA_COUNT);
 
   /** The length from which a replica that is restarted or outside the pipeline gets a command. */
@@ -47,40 +41,20 @@ final class RecoveryAttempt {
   private boolean usesCorruptReplicas;
   private boolean isForced;
 
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
   RecoveryAttempt(NodeRegistry registry, RecoveryTimer timer, long recoveryId, long[] targetKeys) {
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
-  RecoveryAttempt(
-      NodeRegistry registry,
-      NodeEndpoints endpoints,
-      RecoveryTimer timer,
-      long recoveryId,
-      long[] targetKeys) {
-=======
-  RecoveryAttempt(
-      NodeRegistry registry,
-      NodeEndpoints endpoints,
-      RecoveryTimer timer,
-      BlockConstruction recovery) {
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryAttempt.java
     this.registry = registry;
     this.timer = timer;
-    this.recovery = recovery;
+    this.recoveryId = recoveryId;
+    this.targetKeys = targetKeys;
   }
 
   long getRecoveryId() {
-    return recovery.recoveryId();
+    return recoveryId;
   }
 
-  RecoveryAttempt createSuccessor(BlockConstruction newRecovery) {
+  RecoveryAttempt createSuccessor(long newRecoveryId, long[] newTargetKeys) {
     timer.doubleTimeout();
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
     var successor = new RecoveryAttempt(registry, timer, newRecoveryId, newTargetKeys);
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
-    var successor = new RecoveryAttempt(registry, endpoints, timer, newRecoveryId, newTargetKeys);
-=======
-    var successor = new RecoveryAttempt(registry, endpoints, timer, newRecovery);
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryAttempt.java
     successor.isForced = isForced;
     return successor;
   }
@@ -95,9 +69,7 @@ final class RecoveryAttempt {
 
   String describeHolders() {
     return holders.stream().map(RecoveryHolder::toString).collect(Collectors.joining(", "))
-        + (recovery.targetKeys().length == 0
-            ? " (an imported block may have further holders)"
-            : "");
+        + (targetKeys.length == 0 ? " (an imported block may have further holders)" : "");
   }
 
   /** Gives up the unreachable holders and the journaled length. */
@@ -113,13 +85,7 @@ final class RecoveryAttempt {
   /** Records a command. Returns false if the node must not get one now. */
   boolean tryBeginCommand(BlockRecord block, StorageNode node) {
     RecoveryHolder holder = findOrAddHolder(node);
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
     holder.updateCondition(block);
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
-    holder.updateCondition(block, endpoints);
-=======
-    holder.updateCondition(block, endpoints, isLengthFinal(block));
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryAttempt.java
     if (!needsCommand(holder)) {
       return false;
     }
@@ -177,38 +143,16 @@ final class RecoveryAttempt {
     }
     List<RecoveryHolder> awaited =
         selectHolders(holder -> isEligible(holder) && isAvailable(holder));
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
-    boolean expectsResult = selectHolders(this::isEligible).stream().anyMatch(this::isAvailable);
-=======
-    boolean expectsResult = !awaited.isEmpty();
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryAttempt.java
     List<RecoveryHolder> results =
         selectHolders(Condition.RECOVERED).stream()
             .filter(holder -> holder.getLength() >= block.length)
             .toList();
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
     if (results.stream().anyMatch(holder -> isTruncation(block) || holder.hasAllSyncedBytes())) {
       // Further results only save re-replication, so they get one heartbeat.
       return awaited.stream().anyMatch(holder -> holder.getNode().isAmong(targetKeys))
               && results.stream().allMatch(holder -> timer.isWithinWindow(holder.getResultMillis()))
           ? null
           : chooseLength(block, results);
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
-    if (!results.isEmpty()) {
-      // Further results only save re-replication, so they get one heartbeat.
-      return expectsResult
-              && results.stream().allMatch(holder -> timer.isWithinWindow(holder.getResultMillis()))
-          ? null
-          : chooseLength(block, results);
-=======
-    if (!results.isEmpty()) {
-      // A holder that takes no part loses its replica, so each gets one heartbeat for its result.
-      boolean isEarly =
-          results.stream().allMatch(holder -> timer.isWithinWindow(holder.getResultMillis()))
-              || awaited.stream().anyMatch(RecoveryHolder::needsMoreTime);
-      return expectsResult && isEarly ? null : chooseLength(block, results);
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryAttempt.java
     }
     if (!awaited.isEmpty()) {
       return null;
@@ -218,17 +162,9 @@ final class RecoveryAttempt {
   }
 
   /** Returns false if the registry has no index for a target. */
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
   private boolean tryUpdateHolders(
       BlockRecord block, StoredAddresses storedAddresses, StoredProcesses storedProcesses) {
     for (long targetKey : targetKeys) {
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
-  private boolean tryUpdateHolders(BlockRecord block, StoredAddresses storedAddresses) {
-    for (long targetKey : targetKeys) {
-=======
-  private boolean tryUpdateHolders(BlockRecord block, StoredAddresses storedAddresses) {
-    for (long targetKey : recovery.targetKeys()) {
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryAttempt.java
       StorageNode node = registry.findOrAddNode(targetKey);
       if (node != null) {
         findOrAddHolder(node);
@@ -238,17 +174,9 @@ final class RecoveryAttempt {
     }
     block.selectNodes(replica -> mayHaveContent(block, replica)).forEach(this::findOrAddHolder);
     for (RecoveryHolder holder : holders) {
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
       holder.updateEndpoint(storedAddresses);
-      holder.setOpeningProcessId(holder.getNode().findOpeningProcessId(block, storedProcesses));
+      holder.setOpeningProcessId(block.findOpeningProcessId(holder.getNode(), storedProcesses));
       holder.updateCondition(block);
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
-      holder.setEndpoint(NodeEndpoints.findEndpoint(holder.getNode(), storedAddresses));
-      holder.updateCondition(block, endpoints);
-=======
-      holder.setEndpoint(NodeEndpoints.findEndpoint(holder.getNode(), storedAddresses));
-      holder.updateCondition(block, endpoints, isLengthFinal(block));
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryAttempt.java
     }
     return true;
   }
@@ -302,19 +230,11 @@ final class RecoveryAttempt {
       BlockRecord block, boolean isInherited) {
     minRestartedLength = Long.MAX_VALUE;
     usesCorruptReplicas = false;
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
-    int unknownCount = selectCandidates(Condition.INTACT).size();
+    int unknownCount = selectCandidates(Condition.INTACT).size() + countUnnamedHolders(block);
     long restartedLength =
         Math.max(
             findMaxLength(selectCandidates(Condition.RESTARTED)),
             findMaxLength(selectCandidates(Condition.OUTSIDE_PIPELINE)));
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
-    int unknownCount = selectCandidates(Condition.INTACT).size();
-    long restartedLength = findMaxLength(selectCandidates(Condition.RESTARTED));
-=======
-    int unknownCount = selectCandidates(Condition.INTACT).size() + countUnnamedHolders(block);
-    long restartedLength = findMaxLength(selectCandidates(Condition.RESTARTED));
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryAttempt.java
     boolean hasCorruptReplica = !selectCandidates(Condition.CORRUPT).isEmpty();
     List<RecoveryHolder> results = selectHolders(Condition.RECOVERED);
     if (restartedLength == 0 && !hasCorruptReplica && results.isEmpty()) {
@@ -357,20 +277,14 @@ final class RecoveryAttempt {
     return null;
   }
 
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
-  private boolean mayCloseWithoutReplica(BlockRecord block, boolean isUnsynced, int unknownCount) {
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryAttempt.java
-  private boolean mayCloseWithoutReplica(BlockRecord block, boolean isInherited, int unknownCount) {
-=======
   /** An imported block has no targets, so each replica that nobody has reported may still exist. */
   private int countUnnamedHolders(BlockRecord block) {
-    return recovery.targetKeys().length == 0 && !isForced
+    return targetKeys.length == 0 && !isForced
         ? Math.max(0, block.replication - holders.size())
         : 0;
   }
 
-  private boolean mayCloseWithoutReplica(BlockRecord block, boolean isInherited, int unknownCount) {
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryAttempt.java
+  private boolean mayCloseWithoutReplica(BlockRecord block, boolean isUnsynced, int unknownCount) {
     if (block.length == 0) {
       if (!isForced && !selectHolders(Condition.REWRITTEN).isEmpty()) {
         // Without the block, readers would miss its synced bytes and get no error.
@@ -381,11 +295,6 @@ final class RecoveryAttempt {
     }
     // The truncated length would invalidate every replica that returns.
     return unknownCount == 0 && (!isTruncation(block) || isForced);
-  }
-
-  /** A writer that appends calls updatePipeline or fsync before its first sync returns. */
-  private boolean isLengthFinal(BlockRecord block) {
-    return recovery.isUnwritten() || isTruncation(block);
   }
 
   private static boolean isTruncation(BlockRecord block) {
@@ -428,6 +337,6 @@ final class RecoveryAttempt {
   private RecoveryDecision createDecision(
       BlockRecord block, Action action, long length, List<RecoveryHolder> results) {
     long[] holderKeys = results.stream().mapToLong(holder -> holder.getNode().getKey()).toArray();
-    return new RecoveryDecision(block.blockId, getRecoveryId(), action, length, holderKeys);
+    return new RecoveryDecision(block.blockId, recoveryId, action, length, holderKeys);
   }
 }

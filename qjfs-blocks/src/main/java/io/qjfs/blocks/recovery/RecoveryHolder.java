@@ -1,30 +1,20 @@
 package io.qjfs.blocks.recovery;
 
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
-import io.qjfs.store.BlockConstruction;
-import java.util.UUID;
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
-import io.qjfs.store.BlockConstruction;
-=======
 import io.qjfs.blocks.format.BlockRecord;
 import io.qjfs.blocks.format.Replica;
 import io.qjfs.blocks.node.StorageNode;
+import io.qjfs.blocks.node.StoredAddresses;
 import io.qjfs.blocks.wire.ReplicaState;
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryHolder.java
+import io.qjfs.store.inode.BlockConstruction;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** What one {@link RecoveryAttempt} knows about one node's replica. Not thread-safe. */
 final class RecoveryHolder {
   enum Condition {
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
     /** The replica may have every synced byte, and only a command yields its length. */
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
-    /** The replica has every synced byte if it exists: it is finalized, or its process is alive. */
-=======
-    /** The replica has every synced byte if it exists. */
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryHolder.java
     INTACT,
-    /** The node may have restarted while the block was open, so the tail may be lost. */
+    /** The node restarted while the replica was open, so its tail may be lost. */
     RESTARTED,
     /**
      * The node is no journaled target, so it may have missed synced bytes. Its stamp proves
@@ -102,16 +92,10 @@ final class RecoveryHolder {
     return timer.isResponsive(node);
   }
 
-  /** Returns whether the node has had no time yet to receive and execute its command. */
-  boolean needsMoreTime() {
-    return hasCommand() ? timer.isWithinWindow(commandMillis) : timer.mayAwaitReport();
-  }
-
   boolean isTimedOut() {
     return hasCommand() && timer.isTimedOut(node, commandMillis);
   }
 
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
   /** A late heartbeat or a few unanswered commands do not make a replica unreachable. */
   boolean isUnreachable() {
     return (!isResponsive() && !node.isResponsive()) || (isTimedOut() && timer.hasMaxTimeout());
@@ -119,73 +103,38 @@ final class RecoveryHolder {
 
   /** Only for {@link #toString}. Another UUID at that endpoint proves nothing about the replica. */
   void updateEndpoint(StoredAddresses storedAddresses) {
-    endpoint =
+    String found =
         node.isLive() || node.isDead()
             ? node.getLocation().getEndpoint()
             : storedAddresses.findEndpoint(node.getKey());
+    // One copy for all blocks of the node.
+    endpoint = found == null ? null : found.intern();
   }
 
   void setOpeningProcessId(@Nullable UUID openingProcessId) {
     this.openingProcessId = openingProcessId;
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
-  void setEndpoint(@Nullable String endpoint) {
-    this.endpoint = endpoint;
-=======
-  void setEndpoint(@Nullable String endpoint) {
-    // One copy for all blocks of the node.
-    this.endpoint = endpoint == null ? null : endpoint.intern();
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryHolder.java
   }
 
   /** Derives the condition from the node's reports, unless it has answered. */
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
   void updateCondition(BlockRecord block) {
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
-  void updateCondition(BlockRecord block, NodeEndpoints endpoints) {
-=======
-  void updateCondition(BlockRecord block, NodeEndpoints endpoints, boolean isLengthFinal) {
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryHolder.java
     if (condition == Condition.EMPTY || condition == Condition.RECOVERED) {
       return;
     }
     Replica replica = block.findReplica(node);
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
-    if (replica == null) {
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
-    if (endpoint != null && endpoints.isReplaced(node, endpoint)) {
-      condition = Condition.LOST;
-    } else if (replica == null) {
-=======
-    if (endpoint != null && endpoints.isReplaced(node, endpoint)) {
-      condition = Condition.LOST;
-    } else if (replica == null || !node.getReports().hasEverReported()) {
+    if (replica == null || !node.getReports().hasEverReported()) {
       // An entry that was copied from another server may be outdated.
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryHolder.java
       condition = Condition.INTACT;
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
     } else if (block.mayBeRewritten(replica)) {
       condition = Condition.REWRITTEN;
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
-=======
-    } else if (block.isRecovered(replica)) {
-      // The result may be lost, or have reached the previous active.
-      recordResult(replica.length);
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryHolder.java
     } else if (replica.generationStamp < block.generationStamp) {
       // A DataNode does not answer for such a replica. The report alone may predate the pipeline.
       boolean isConfirmed = isTimedOut() && node.getReports().hasSentLaterChanges();
       condition = isConfirmed ? Condition.LOST : Condition.INTACT;
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
     } else if (isOutsidePipeline(block, replica)) {
       condition = Condition.OUTSIDE_PIPELINE;
       // An open replica may have grown since its report, so it never counts as empty.
       length = Math.max(1, replica.length);
     } else if (replica.state == ReplicaState.AWAITING_RECOVERY || hasLostTail(block, replica)) {
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
-    } else if (replica.state == ReplicaState.AWAITING_RECOVERY || hasLostTail(block, replica)) {
-=======
-    } else if (mayLackSyncedBytes(block, replica, isLengthFinal)) {
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryHolder.java
       condition = Condition.RESTARTED;
       length = replica.length;
     } else {
@@ -193,7 +142,6 @@ final class RecoveryHolder {
     }
   }
 
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
   /** A truncation has a fixed length, so the late holders of a lease recovery can still join it. */
   private boolean isOutsidePipeline(BlockRecord block, Replica replica) {
     return !node.isAmong(targetKeys)
@@ -208,26 +156,6 @@ final class RecoveryHolder {
     return block.constructionState == BlockConstruction.State.UNDER_TRUNCATION
         && replica.state == ReplicaState.FINALIZED
         && replica.length < block.length;
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RecoveryHolder.java
-  /** A writer finalizes a replica only with all bytes, so a longer replica proves a loss. */
-  private static boolean hasLostTail(BlockRecord block, Replica replica) {
-    return block.constructionState == BlockConstruction.State.UNDER_RECOVERY
-        && replica.state == ReplicaState.FINALIZED
-        && replica.generationStamp == block.generationStamp
-        && block.getReplicas().stream()
-            .filter(
-                other ->
-                    other.state == ReplicaState.FINALIZED
-                        || other.state == ReplicaState.AWAITING_RECOVERY)
-            .anyMatch(other -> block.isValid(other) && other.length > replica.length);
-=======
-  private static boolean mayLackSyncedBytes(
-      BlockRecord block, Replica replica, boolean isLengthFinal) {
-    // Such a replica may get a command, because only a result of the journaled length is accepted.
-    boolean isCheckedByJournal = isLengthFinal || replica.length < block.length;
-    return replica.state == ReplicaState.AWAITING_RECOVERY
-        || (!isCheckedByJournal && block.mayHaveLostTail(replica));
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/recovery/RecoveryHolder.java
   }
 
   /** Valid only for a block that this server has allocated in its current epoch. */
@@ -239,7 +167,8 @@ final class RecoveryHolder {
     Replica replica = block.findReplica(node);
     commandMillis = timer.getTimeMillis();
     wasIntact = condition == Condition.INTACT && node.isAmong(targetKeys);
-    hadRunSinceOpening = node.getReports().getProcess().hasRunSinceOpening(block);
+    hadRunSinceOpening =
+        node.getReports().getProcess().hasRunSinceOpening(block.blockId, block.generationStamp);
     hadRunSinceOpening |=
         openingProcessId != null && openingProcessId.equals(node.getReports().findProcessId());
     finalizedLength =

@@ -9,7 +9,6 @@ import io.qjfs.blocks.node.StorageNode;
  */
 final class RecoveryTimer {
   private static final long HEARTBEAT_TOLERANCE_MILLIS = 2000;
-  private static final int REPORT_WINDOW_COUNT = 6;
 
   /** Well above the 60 s for which a DataNode waits for a writer's thread. */
   private static final long MAX_COMMAND_TIMEOUT_MILLIS = 300_000;
@@ -57,11 +56,6 @@ final class RecoveryTimer {
   /** Returns whether the node has sent a heartbeat after the deadline of its command. */
   boolean isTimedOut(StorageNode node, long commandMillis) {
     return node.getLastContactMillis() - commandMillis > commandTimeoutMillis;
-  }
-
-  /** Returns whether the recovery may still wait for the report that precedes a command. */
-  boolean mayAwaitReport() {
-    return clock.getTimeMillis() - startMillis <= REPORT_WINDOW_COUNT * windowMillis;
   }
 
   boolean isOverdue() {

@@ -47,30 +47,16 @@ public final class CorruptReplicas {
         });
   }
 
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/CorruptReplicas.java
   /**
-   * Adopts the committed exclusions at a takeover. Any other mark may concern a replica that has
-   * been replaced since, so it becomes one of the {@code suspects}.
+   * Adopts the committed exclusions at a takeover. Any other corrupt state may concern a replica
+   * that has been replaced since, so it becomes one of the {@code suspects}.
    */
-  void loadExclusions(Collection<ReplicaExclusion> committed, SuspectedReplicas suspects) {
+  public void loadExclusions(Collection<ReplicaExclusion> committed, SuspectedReplicas suspects) {
     for (ReplicaExclusion exclusion : exclusions.replaceEntries(committed)) {
-      if (exclusion.reason() == Reason.CORRUPT && clearMark(exclusion)) {
+      if (exclusion.reason() == Reason.CORRUPT && clearCorruptState(exclusion)) {
         suspects.addReplica(Long.toHexString(exclusion.nodeKey()), exclusion);
       }
     }
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/CorruptReplicas.java
-  /** Adopts the committed exclusions at a takeover. */
-  void loadExclusions(Collection<ReplicaExclusion> committed) {
-    exclusions.replaceEntries(committed).stream()
-        .filter(exclusion -> exclusion.reason() == Reason.CORRUPT)
-        .forEach(this::clearMark);
-=======
-  /** Adopts the committed exclusions at a takeover. */
-  public void loadExclusions(Collection<ReplicaExclusion> committed) {
-    exclusions.replaceEntries(committed).stream()
-        .filter(exclusion -> exclusion.reason() == Reason.CORRUPT)
-        .forEach(this::clearCorruptState);
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/repair/CorruptReplicas.java
     committed.stream()
         .filter(exclusion -> exclusion.reason() == Reason.CORRUPT)
         .forEach(this::restoreCorruptState);
@@ -97,19 +83,9 @@ public final class CorruptReplicas {
         });
   }
 
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/CorruptReplicas.java
-  /** Returns whether the entry was marked. It may be outdated, so its node must report. */
-  private boolean clearMark(ReplicaExclusion exclusion) {
+  /** Returns whether the entry was corrupt. It may be outdated, so its node must report. */
+  private boolean clearCorruptState(ReplicaExclusion exclusion) {
     return updateBlock(
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/CorruptReplicas.java
-  /** Another active has seen the replica disappear, so the entry is outdated or is a new copy. */
-  private void clearMark(ReplicaExclusion exclusion) {
-    updateBlock(
-=======
-  /** Another active has seen the replica disappear, so the entry is outdated or is a new copy. */
-  private void clearCorruptState(ReplicaExclusion exclusion) {
-    updateBlock(
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/repair/CorruptReplicas.java
         exclusion,
         (block, node) -> {
           Replica replica = block.findReplica(node);
@@ -134,18 +110,20 @@ public final class CorruptReplicas {
     return true;
   }
 
-  /** Stores the block if it exists and {@code update} returns true. */
-  private void updateBlock(
+  /** Stores the block if it exists and {@code update} returns true. Returns whether it did. */
+  private boolean updateBlock(
       ReplicaExclusion exclusion, BiPredicate<BlockRecord, StorageNode> update) {
     StorageNode node = registry.findOrAddNode(exclusion.nodeKey());
     BlockRecord block = new BlockRecord();
     if (node == null || !index.lockBlock(exclusion.blockId(), block)) {
-      return;
+      return false;
     }
     try {
-      if (update.test(block, node)) {
+      boolean isUpdated = update.test(block, node);
+      if (isUpdated) {
         scans.storeAndCheckBlock(block);
       }
+      return isUpdated;
     } finally {
       index.unlockBlock(block);
     }

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.qjfs.blocks.config.BlockPool;
 import io.qjfs.blocks.format.BlockRecord;
+import io.qjfs.blocks.format.Replica;
 import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.wire.LocatedBlockEncoder;
 import io.qjfs.protocol.wire.ProtoWriter;

@@ -20,8 +20,8 @@ final class PendingTransfers {
   private static final int CHECKS_PER_STEP = 1024;
 
   /** A node between two registrations. A restart ends its transfers. */
-  private record NodeProcess(StorageNode node, int registrationCount) {
-    NodeProcess(StorageNode node) {
+  private record Registration(StorageNode node, int registrationCount) {
+    Registration(StorageNode node) {
       this(node, node.getReports().getRegistrationCount());
     }
 
@@ -31,12 +31,12 @@ final class PendingTransfers {
   }
 
   private record Transfer(
-      NodeProcess source, NodeProcess target, long generationStamp, long deadlineMillis) {
+      Registration source, Registration target, long generationStamp, long deadlineMillis) {
     boolean maySucceed(BlockRecord block) {
       return generationStamp == block.generationStamp
           && source.isRunning()
           && target.isRunning()
-          && block.selectNodes(block::isReadable).contains(source.node());
+          && block.selectCopySources().contains(source.node());
     }
   }
 
@@ -56,8 +56,8 @@ final class PendingTransfers {
   synchronized void addTransfer(BlockRecord block, StorageNode source, StorageNode target) {
     var transfer =
         new Transfer(
-            new NodeProcess(source),
-            new NodeProcess(target),
+            new Registration(source),
+            new Registration(target),
             block.generationStamp,
             clock.getTimeMillis() + timeoutMillis);
     transfersByBlock.computeIfAbsent(block.blockId, _ -> new ArrayList<>(1)).add(transfer);

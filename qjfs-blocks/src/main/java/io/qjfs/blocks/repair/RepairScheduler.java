@@ -1,16 +1,12 @@
 package io.qjfs.blocks.repair;
 
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RepairScheduler.java
 import static java.util.Objects.requireNonNull;
 
-import io.qjfs.blocks.ReplicaExclusion.Reason;
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RepairScheduler.java
-import io.qjfs.blocks.ReplicaExclusion.Reason;
-=======
 import io.qjfs.blocks.config.BlockOptions;
 import io.qjfs.blocks.config.ServiceClock;
 import io.qjfs.blocks.format.BlockRecord;
 import io.qjfs.blocks.format.Replica;
+import io.qjfs.blocks.health.FailedAppends;
 import io.qjfs.blocks.index.BlockIndex;
 import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.policy.DeletionPolicy;
@@ -19,8 +15,8 @@ import io.qjfs.blocks.policy.OrphanedReplicas;
 import io.qjfs.blocks.policy.ReplicaExclusion;
 import io.qjfs.blocks.policy.ReplicaExclusion.Reason;
 import io.qjfs.blocks.policy.ReplicaPlacement;
+import io.qjfs.blocks.recovery.PendingRecoveries;
 import io.qjfs.blocks.wire.ReplicaState;
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/repair/RepairScheduler.java
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -52,16 +48,6 @@ public final class RepairScheduler {
     final LongHashSet deletions = new LongHashSet();
   }
 
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RepairScheduler.java
-  private record Transfer(StorageNode source, List<StorageNode> targets, long deadlineMillis) {}
-
-  private final BlockContext context;
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RepairScheduler.java
-  private record Transfer(List<StorageNode> targets, long deadlineMillis) {}
-
-  private final BlockContext context;
-=======
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/repair/RepairScheduler.java
   private final long epoch;
   private final BlockOptions options;
   private final ServiceClock clock;
@@ -72,6 +58,8 @@ public final class RepairScheduler {
   private final OrphanedReplicas orphans;
   private final DeletionPolicy deletionPolicy;
   private final ExclusionScanner exclusionScanner;
+  private final FailedAppends failedAppends;
+  private final PendingRecoveries recoveries;
   private final Map<StorageNode, Candidates> candidatesByNode = new HashMap<>();
 
   private final PendingTransfers transfers;
@@ -90,7 +78,9 @@ public final class RepairScheduler {
       ExclusionTable exclusions,
       OrphanedReplicas orphans,
       DeletionPolicy deletionPolicy,
-      ExclusionScanner exclusionScanner) {
+      ExclusionScanner exclusionScanner,
+      FailedAppends failedAppends,
+      PendingRecoveries recoveries) {
     this.epoch = epoch;
     this.options = options;
     this.clock = clock;
@@ -101,6 +91,8 @@ public final class RepairScheduler {
     this.orphans = orphans;
     this.deletionPolicy = deletionPolicy;
     this.exclusionScanner = exclusionScanner;
+    this.failedAppends = failedAppends;
+    this.recoveries = recoveries;
     transfers = new PendingTransfers(index, clock, options.transferTimeoutMillis());
   }
 
@@ -116,7 +108,7 @@ public final class RepairScheduler {
     if (clock.getTimeMillis() >= nextExclusionPassMillis) {
       nextExclusionPassMillis = clock.getTimeMillis() + options.heartbeatIntervalMillis() / 2;
       exclusionScanner.beginPass();
-      if (context.failedAppends.pollFailures(context.index, epoch)) {
+      if (failedAppends.pollFailures(index, epoch)) {
         recoveries.recordLostAppend();
       }
     }
@@ -125,43 +117,6 @@ public final class RepairScheduler {
     }
   }
 
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RepairScheduler.java
-  private synchronized void expireCommands() {
-    while (!transfersByBlock.isEmpty()
-        && transfersByBlock.firstEntry().getValue().deadlineMillis()
-            < context.clock.getTimeMillis()) {
-      Map.Entry<Long, Transfer> expired = transfersByBlock.pollFirstEntry();
-      checkExpiredTransfer(expired.getKey(), expired.getValue());
-    }
-    deletionPolicy.expireDeletions();
-  }
-
-  /** A transfer fails if its source has lost the replica or its target has an unreported one. */
-  private void checkExpiredTransfer(long blockId, Transfer transfer) {
-    BlockRecord block = candidateBlock;
-    if (!context.index.snapshotBlock(blockId, block) || !block.needsRepair()) {
-      return;
-    }
-    for (StorageNode target : transfer.targets()) {
-      if (target.isResponsive() && block.findReplica(target) == null) {
-        transfer.source().getReports().overdueCommands.recordTimeout();
-        target.getReports().overdueCommands.recordTimeout();
-      }
-    }
-  }
-
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RepairScheduler.java
-  private synchronized void expireCommands() {
-    while (!transfersByBlock.isEmpty()
-        && transfersByBlock.firstEntry().getValue().deadlineMillis()
-            < context.clock.getTimeMillis()) {
-      transfersByBlock.pollFirstEntry();
-    }
-    deletionPolicy.expireDeletions();
-  }
-
-=======
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/repair/RepairScheduler.java
   /** Proposes a block that needs repair. Returns whether a command could improve it. */
   synchronized boolean proposeBlock(BlockRecord block) {
     for (Replica replica : block.getReplicas()) {
@@ -181,28 +136,19 @@ public final class RepairScheduler {
     if (holders.isEmpty()) {
       block.getReplicas().stream()
           .filter(block::isLeftOpen)
-          .forEach(replica -> context.failedAppends.addReplica(block, replica));
+          .forEach(replica -> failedAppends.addReplica(block, replica));
       return false;
     }
     List<StorageNode> counted = selectCountedHolders(block);
     boolean needsTransfer =
         countRequiredCopies(block, counted) > 0 && placement.hasSpareNode(block);
     boolean needsDeletion =
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RepairScheduler.java
         block.countReplicas(block::isReadable) > 0
-            && block.countReplicas(Replica::isPresent)
-                > Math.min(counted.size(), block.replication);
-    if (needsTransfer && !hasPendingTransfer(block)) {
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RepairScheduler.java
-        block.countReplicas(Replica::isPresent) > Math.min(counted.size(), block.replication);
-    if (needsTransfer && !hasPendingTransfer(block)) {
-=======
-        block.countReplicas(
-                    replica -> replica.isPresent() && !deletionPolicy.isCounted(block, replica))
-                > 0
-            || counted.stream().filter(StorageNode::isInService).count() > block.replication;
+            && (block.countReplicas(
+                        replica -> replica.isPresent() && !deletionPolicy.isCounted(block, replica))
+                    > 0
+                || counted.stream().filter(StorageNode::isInService).count() > block.replication);
     if (needsTransfer && countRequiredCopies(block, selectFutureHolders(block)) > 0) {
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/repair/RepairScheduler.java
       proposeTransfer(block, holders);
     }
     if (needsDeletion) {
@@ -215,15 +161,10 @@ public final class RepairScheduler {
    * A node in maintenance counts only next to one in service, and never toward a decommissioning.
    */
   private List<StorageNode> selectCountedHolders(BlockRecord block) {
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RepairScheduler.java
-    return block.countReplicas(block::isReadable) == 0
-        ? block.selectCopySources()
-        : block.selectNodes(replica -> deletionPolicy.isCounted(block, replica));
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RepairScheduler.java
-    return block.selectNodes(replica -> deletionPolicy.isCounted(block, replica));
-=======
     List<StorageNode> holders =
-        block.selectNodes(replica -> deletionPolicy.isCounted(block, replica));
+        block.countReplicas(block::isReadable) == 0
+            ? block.selectCopySources()
+            : block.selectNodes(replica -> deletionPolicy.isCounted(block, replica));
     if (holders.stream().noneMatch(StorageNode::isInService)
         || !holders.stream().allMatch(node -> node.isInService() || node.hasMaintenanceRule())) {
       holders.removeIf(node -> !node.isInService());
@@ -235,7 +176,6 @@ public final class RepairScheduler {
     List<StorageNode> nodes = selectCountedHolders(block);
     nodes.addAll(transfers.findTargets(block));
     return nodes;
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/repair/RepairScheduler.java
   }
 
   private int countRequiredCopies(BlockRecord block, List<StorageNode> counted) {
@@ -327,18 +267,8 @@ public final class RepairScheduler {
     List<StorageNode> targets =
         block.selectCopySources().contains(source) ? chooseCopyTargets(block) : List.of();
     if (!targets.isEmpty()) {
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/RepairScheduler.java
-      long deadlineMillis = context.clock.getTimeMillis() + context.options.transferTimeoutMillis();
-      transfersByBlock.putLast(blockId, new Transfer(source, targets, deadlineMillis));
-      commands.addTransfer(block, requireNonNull(block.findReplica(source)), targets);
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/RepairScheduler.java
-      long deadlineMillis = context.clock.getTimeMillis() + context.options.transferTimeoutMillis();
-      transfersByBlock.putLast(blockId, new Transfer(targets, deadlineMillis));
-      commands.addTransfer(block, targets);
-=======
       targets.forEach(target -> transfers.addTransfer(block, source, target));
-      commands.addTransfer(block, targets);
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/repair/RepairScheduler.java
+      commands.addTransfer(block, requireNonNull(block.findReplica(source)), targets);
     }
   }
 

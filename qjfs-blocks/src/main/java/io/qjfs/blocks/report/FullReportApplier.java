@@ -74,7 +74,7 @@ public final class FullReportApplier implements AutoCloseable {
   }
 
   private void addBatch(StorageNode node, ReplicaBatch batch) {
-    node.getReports().recordReportedReplicas(batch);
+    node.getReports().getProcess().recordReplicas(batch, true);
     SortedReport report = collectedReports.get(node);
     if (report == null || !report.tryAddBatch(batch)) {
       rewriteEntries(node);

@@ -3,6 +3,7 @@ package io.qjfs.blocks.report;
 import io.qjfs.blocks.config.BlockOptions;
 import io.qjfs.blocks.format.BlockRecord;
 import io.qjfs.blocks.format.Replica;
+import io.qjfs.blocks.health.FailedAppends;
 import io.qjfs.blocks.health.ScanRequests;
 import io.qjfs.blocks.index.BlockIndex;
 import io.qjfs.blocks.index.ReplicaBatchWriter;
@@ -10,7 +11,9 @@ import io.qjfs.blocks.index.ReplicaChecksums;
 import io.qjfs.blocks.node.DeferredReplicas;
 import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.policy.DeletionPolicy;
+import io.qjfs.blocks.policy.ExclusionTable;
 import io.qjfs.blocks.policy.OrphanedReplicas;
+import io.qjfs.blocks.policy.ReplicaExclusion;
 import io.qjfs.blocks.policy.RetainedBlocks;
 import io.qjfs.blocks.wire.ReplicaBatch;
 import io.qjfs.blocks.wire.ReplicaState;
@@ -34,6 +37,8 @@ public final class ReplicaUpdater {
   private final RetainedBlocks retainedBlocks;
   private final OrphanedReplicas orphans;
   private final DeletionPolicy deletionPolicy;
+  private final ExclusionTable exclusions;
+  private final FailedAppends failedAppends;
   private final ScanRequests scans;
   private final ReportedIds reportedIds;
   private final BooleanSupplier isActive;
@@ -46,6 +51,8 @@ public final class ReplicaUpdater {
       RetainedBlocks retainedBlocks,
       OrphanedReplicas orphans,
       DeletionPolicy deletionPolicy,
+      ExclusionTable exclusions,
+      FailedAppends failedAppends,
       ScanRequests scans,
       ReportedIds reportedIds,
       BooleanSupplier isActive) {
@@ -54,6 +61,8 @@ public final class ReplicaUpdater {
     this.retainedBlocks = retainedBlocks;
     this.orphans = orphans;
     this.deletionPolicy = deletionPolicy;
+    this.exclusions = exclusions;
+    this.failedAppends = failedAppends;
     this.scans = scans;
     this.reportedIds = reportedIds;
     this.isActive = isActive;
@@ -65,14 +74,7 @@ public final class ReplicaUpdater {
   }
 
   /** Leaves the term of each resulting index entry in {@link ReplicaBatch#hashes}. */
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/ReplicaUpdater.java
-  void applyBatch(StorageNode node, ReplicaBatch batch, boolean isFullReport, BlockRecord block) {
-    node.getReports().getProcess().recordReplicas(batch, isFullReport);
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/ReplicaUpdater.java
-  void applyBatch(StorageNode node, ReplicaBatch batch, boolean isFullReport, BlockRecord block) {
-=======
   public void applyBatch(StorageNode node, ReplicaBatch batch, boolean isFullReport) {
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/report/ReplicaUpdater.java
     // One value for both steps, so that no deferred entry follows a later report of its block.
     long lastBlockId = index.getLastBlockId();
     applyDeferredReplicas(node, lastBlockId);
@@ -88,19 +90,14 @@ public final class ReplicaUpdater {
     // The shared counter changes once per batch, so each thread may exceed the limit by one batch.
     int newDeferredCount = 0;
     for (int i = 0; i < batch.count; i++) {
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/ReplicaUpdater.java
       int startIndex = i;
-      i = standardRows.markFinalizedReplicas(node, batch, i, lastBlockId);
-      if (!isFullReport) {
-        context.failedAppends.removeFinalizedReplicas(
-            node, batch, startIndex, Math.min(i + 1, batch.count));
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/ReplicaUpdater.java
-      i = standardRows.markFinalizedReplicas(node, batch, i, lastBlockId);
-=======
       i = writer.storeFinalizedReplicas(index, node, batch, i, lastBlockId);
+      if (!isFullReport) {
+        failedAppends.removeFinalizedReplicas(
+            node, batch, startIndex, Math.min(i + 1, batch.count));
+      }
       if (writer.hasAddedReplicas()) {
         scans.requestScan();
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/report/ReplicaUpdater.java
       }
       if (i == batch.count) {
         break;
@@ -153,19 +150,7 @@ public final class ReplicaUpdater {
         deletionPolicy.finishDeletion(node, blockId);
       }
     } else if (state == ReplicaState.DELETED) {
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/ReplicaUpdater.java
       removeReplica(block, node, generationStamp);
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/ReplicaUpdater.java
-      block.removeReplicas(entry -> entry.node.equals(node));
-      index.storeAndUnlock(block);
-      context.requestCheck(block);
-      context.deletionPolicy.finishDeletion(node, blockId);
-=======
-      block.removeReplicas(entry -> entry.node.equals(node));
-      index.storeAndUnlock(block);
-      scans.requestCheck(block);
-      deletionPolicy.finishDeletion(node, blockId);
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/report/ReplicaUpdater.java
     } else {
       if (block.needsRepair()) {
         // The counts of unhealthy blocks may change.
@@ -193,10 +178,10 @@ public final class ReplicaUpdater {
     }
     block.removeReplicas(entry -> entry.node.equals(node));
     index.storeAndUnlock(block);
-    context.requestCheck(block);
-    context.deletionPolicy.finishDeletion(node, block.blockId);
-    if (wasCorrupt && context.scheduler == null) {
-      context.exclusions.cancelAddition(
+    scans.requestCheck(block);
+    deletionPolicy.finishDeletion(node, block.blockId);
+    if (wasCorrupt && !isActive.getAsBoolean()) {
+      exclusions.cancelAddition(
           new ReplicaExclusion(
               ReplicaExclusion.Reason.CORRUPT, block.blockId, generationStamp, node.getKey()));
     }
@@ -221,7 +206,7 @@ public final class ReplicaUpdater {
               case UNFINALIZED, AWAITING_RECOVERY, DELETED -> false;
             };
     if (isRetained && replica.state == ReplicaState.FINALIZED) {
-      context.failedAppends.addReplica(block, replica);
+      failedAppends.addReplica(block, replica);
     }
     // A recovery must learn of a target that has returned with an old disk.
     boolean isLostTarget = block.isUnderRecovery() && state != ReplicaState.UNFINALIZED;

@@ -3,6 +3,7 @@ package io.qjfs.blocks.report;
 import io.qjfs.blocks.event.CurrentIndex;
 import io.qjfs.blocks.health.LocationCoverage;
 import io.qjfs.blocks.index.IndexLifecycle;
+import io.qjfs.blocks.node.NodeProcess;
 import io.qjfs.blocks.node.NodeRegistry;
 import io.qjfs.blocks.node.NodeReportState;
 import io.qjfs.blocks.node.StorageNode;
@@ -69,6 +70,7 @@ public final class ReportApplier {
           if (isInline) {
             index.applyChangesFor(batch);
           }
+          node.getReports().getProcess().recordReplicas(batch, false);
           updater.applyBatch(node, batch, false);
           waiters.runCallbacks(batch);
         });
@@ -77,13 +79,13 @@ public final class ReportApplier {
   void applyFullReport(StorageNode node, ReportHeader header, ByteBuffer request) {
     NodeReportState reports = node.getReports();
     boolean isInitialReport = !reports.hasReported();
-    if (isInitialReport) {
-      reports.initialLastBlockId = index.getPossiblyStaleIndex().getLastBlockId();
-    }
+    NodeProcess process = reports.getProcess();
+    long lastBlockId = index.getPossiblyStaleIndex().getLastBlockId();
     boolean isComplete = fullReports.applyRpc(node, header, request, DECODERS.get());
     // A DataNode sends no heartbeat while it waits for this reply.
     registry.recordContact(node);
     if (isComplete) {
+      process.finishFullReport(lastBlockId);
       leases.releaseLease(node, header.leaseId());
       coverage.recordFullReport(isInitialReport);
     }

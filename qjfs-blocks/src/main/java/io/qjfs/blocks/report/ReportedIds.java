@@ -1,6 +1,7 @@
 package io.qjfs.blocks.report;
 
 import io.qjfs.blocks.format.BlockIds;
+import io.qjfs.blocks.format.GenerationStamps;
 import io.qjfs.common.Epochs;
 import java.util.concurrent.atomic.LongAccumulator;
 
@@ -13,16 +14,8 @@ public final class ReportedIds {
   private final LongAccumulator generationStamp = new LongAccumulator(Math::max, 0);
 
   void recordReplica(long reportedId, long reportedStamp) {
-<<<<<<< HEAD:qjfs-blocks/src/main/java/io/qjfs/blocks/ReportedIds.java
-    if (BlockIds.getLap(reportedId) < MAX_INCARNATION
-        && GenerationStamps.findIncarnation(reportedStamp) < MAX_INCARNATION) {
-||||||| 988b1ed:qjfs-blocks/src/main/java/io/qjfs/blocks/ReportedIds.java
-    if (BlockIds.getLap(reportedId) < MAX_INCARNATION
-        && Epochs.getIncarnation(reportedStamp) < MAX_INCARNATION) {
-=======
     if (BlockIds.getWrapCount(reportedId) < MAX_INCARNATION
-        && Epochs.getIncarnation(reportedStamp) < MAX_INCARNATION) {
->>>>>>> unreleased:qjfs-blocks/src/main/java/io/qjfs/blocks/report/ReportedIds.java
+        && GenerationStamps.findIncarnation(reportedStamp) < MAX_INCARNATION) {
       blockId.accumulate(reportedId);
       generationStamp.accumulate(reportedStamp);
     }

@@ -1,6 +1,6 @@
-package io.qjfs.blocks;
+package io.qjfs.blocks.format;
 
-import static io.qjfs.blocks.ReplicaChecksums.mixBits;
+import static io.qjfs.blocks.format.BlockIds.mixBits;
 
 import io.qjfs.common.Epochs;
 
@@ -46,7 +46,7 @@ public record GenerationStamps(long incarnation, long floor) {
 
   /** Returns whether a block has had no new stamp since the last rollback. */
   public boolean predatesRollback(long blockId, long stamp) {
-    return BlockIds.getLap(blockId) < incarnation && stamp < floor;
+    return BlockIds.getWrapCount(blockId) < incarnation && stamp < floor;
   }
 
   /**

@@ -1,5 +1,11 @@
-package io.qjfs.blocks;
+package io.qjfs.blocks.health;
 
+import io.qjfs.blocks.format.BlockRecord;
+import io.qjfs.blocks.format.Replica;
+import io.qjfs.blocks.index.BlockIndex;
+import io.qjfs.blocks.node.StorageNode;
+import io.qjfs.blocks.wire.ReplicaBatch;
+import io.qjfs.blocks.wire.ReplicaState;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -14,7 +20,7 @@ import java.util.SequencedMap;
  * <p>A RECEIVING entry of the original write looks the same if it is resent, or if a full report
  * has overtaken it. Its RECEIVED entry then follows before the node's second heartbeat.
  */
-final class FailedAppends {
+public final class FailedAppends {
   private static final int MAX_REPLICA_COUNT = 1 << 15;
   private static final int CONFIRMING_HEARTBEAT_COUNT = 2;
 
@@ -34,7 +40,7 @@ final class FailedAppends {
   private volatile boolean isEmpty = true;
 
   /** Records that {@code replica}, with its last reported length, is open. */
-  synchronized void addReplica(BlockRecord block, Replica replica) {
+  public synchronized void addReplica(BlockRecord block, Replica replica) {
     observations.putIfAbsent(
         new OpenReplica(replica.node, block.blockId, replica.generationStamp, replica.length),
         new Observation(replica.node.getReports().getHeartbeatCount(), StorageNode.NO_EPOCH));
@@ -47,7 +53,8 @@ final class FailedAppends {
   /**
    * Drops the finalized replicas of {@code batch} from {@code startIndex} until {@code endIndex}.
    */
-  void removeFinalizedReplicas(StorageNode node, ReplicaBatch batch, int startIndex, int endIndex) {
+  public void removeFinalizedReplicas(
+      StorageNode node, ReplicaBatch batch, int startIndex, int endIndex) {
     for (int i = startIndex; i < endIndex && !isEmpty; i++) {
       if (batch.getState(i) == ReplicaState.FINALIZED) {
         removeReplica(
@@ -56,7 +63,7 @@ final class FailedAppends {
     }
   }
 
-  boolean containsBlock(BlockRecord block) {
+  public boolean containsBlock(BlockRecord block) {
     return !isEmpty
         && block.isComplete()
         && block.countReplicas(replica -> isConfirmed(OpenReplica.fromBlock(replica.node, block)))
@@ -64,7 +71,7 @@ final class FailedAppends {
   }
 
   /** Drops outdated replicas. Returns whether a failed append is new to {@code epoch}. */
-  boolean pollFailures(BlockIndex index, long epoch) {
+  public boolean pollFailures(BlockIndex index, long epoch) {
     BlockRecord block = new BlockRecord();
     boolean hasNewFailure = false;
     for (OpenReplica replica : getReplicas()) {

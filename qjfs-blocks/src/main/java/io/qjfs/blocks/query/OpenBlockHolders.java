@@ -1,4 +1,4 @@
-package io.qjfs.blocks;
+package io.qjfs.blocks.query;
 
 /**
  * The locations of an incomplete block.

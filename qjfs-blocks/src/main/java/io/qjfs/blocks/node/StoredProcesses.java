@@ -1,4 +1,4 @@
-package io.qjfs.blocks;
+package io.qjfs.blocks.node;
 
 import java.util.UUID;
 
@@ -10,7 +10,7 @@ public interface StoredProcesses {
   /**
    * Returns whether a process was running when the pipeline of an incomplete block was opened.
    *
-   * @param processId a result of {@link BlockService#findProcessId}
+   * @param processId a result of {@link NodeReportState#findProcessId}
    */
   boolean predatesOpening(long nodeKey, UUID processId, long blockId, long generationStamp);
 }

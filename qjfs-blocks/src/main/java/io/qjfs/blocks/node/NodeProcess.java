@@ -1,5 +1,7 @@
-package io.qjfs.blocks;
+package io.qjfs.blocks.node;
 
+import io.qjfs.blocks.wire.ReplicaBatch;
+import io.qjfs.blocks.wire.ReplicaState;
 import java.util.UUID;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * may therefore have lost its tail, whereas one that the process has written has every synced byte.
  * The first full report bounds the IDs and stamps of the former, in any order of reports and edits.
  */
-final class NodeProcess {
+public final class NodeProcess {
   private static final int MAX_OPENED_BLOCK_COUNT = 1024;
 
   /** The older blocks whose replicas this process has had open for a writer, oldest first. */
@@ -44,12 +46,12 @@ final class NodeProcess {
   }
 
   /** Returns whether the index reflects a full report of this process. */
-  boolean hasReported() {
+  public boolean hasReported() {
     return hasReported;
   }
 
   /** Call it before {@code batch} is applied to the index. */
-  void recordReplicas(ReplicaBatch batch, boolean isFullReport) {
+  public void recordReplicas(ReplicaBatch batch, boolean isFullReport) {
     long maxBlockId = 0;
     long maxStamp = 0;
     for (int i = 0; i < batch.count; i++) {
@@ -69,7 +71,7 @@ final class NodeProcess {
     maxInitialStamp = Math.max(maxInitialStamp, generationStamp);
   }
 
-  synchronized void finishFullReport(long lastBlockId) {
+  public synchronized void finishFullReport(long lastBlockId) {
     if (!hasReported) {
       initialLastBlockId = lastBlockId;
       raiseInitialBounds(lastBlockId, 0);
@@ -77,7 +79,7 @@ final class NodeProcess {
     }
   }
 
-  synchronized void addOpenedBlock(long blockId) {
+  public synchronized void addOpenedBlock(long blockId) {
     if (isNewOrOpened(blockId)) {
       if (blockId > maxInitialBlockId) {
         minNewOpenedBlockId = Math.min(minNewOpenedBlockId, blockId);
@@ -91,7 +93,7 @@ final class NodeProcess {
     openedBlockIds.addLong(blockId);
   }
 
-  synchronized void removeOpenedBlock(long blockId) {
+  public synchronized void removeOpenedBlock(long blockId) {
     if (blockId <= maxInitialBlockId) {
       openedBlockIds.removeLong(blockId);
     }
@@ -102,12 +104,12 @@ final class NodeProcess {
   }
 
   /** Returns whether a valid replica of an incomplete block cannot have lost bytes in a restart. */
-  synchronized boolean hasRunSinceOpening(BlockRecord block) {
-    return hasReported && (block.generationStamp > maxInitialStamp || isNewOrOpened(block.blockId));
+  public synchronized boolean hasRunSinceOpening(long blockId, long generationStamp) {
+    return hasReported && (generationStamp > maxInitialStamp || isNewOrOpened(blockId));
   }
 
   /** Returns false if the block predates this process, which has not reported it as open. */
-  synchronized boolean mayHaveOpenReplica(long blockId) {
+  public synchronized boolean mayHaveOpenReplica(long blockId) {
     return hasEvictedBlockIds || isNewOrOpened(blockId);
   }
 
@@ -115,12 +117,17 @@ final class NodeProcess {
    * Stricter than {@link #mayHaveOpenReplica}: on a standby that lags, a block whose replica the
    * node has lost in its restart looks new.
    */
-  synchronized boolean hasWrittenSince(long blockId) {
+  public synchronized boolean hasWrittenSince(long blockId) {
     return blockId >= minNewOpenedBlockId || openedBlockIds.containsLong(blockId);
   }
 
   /** Valid only for a block that this server has allocated in its current epoch. */
-  synchronized boolean hasRunSinceAllocation(long blockId) {
+  public synchronized boolean hasRunSinceAllocation(long blockId) {
     return initialLastBlockId < blockId;
+  }
+
+  /** Implements {@link NodeReportState#predatesInitialReport}. */
+  synchronized boolean predatesInitialReport(long blockId) {
+    return blockId > initialLastBlockId && blockId < maxInitialBlockId;
   }
 }
