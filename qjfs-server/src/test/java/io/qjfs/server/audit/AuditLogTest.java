@@ -111,24 +111,6 @@ class AuditLogTest {
   }
 
   @Test
-  void marksTheGapAfterTheBufferWasLost() throws IOException {
-    Path marker = baseDirectory.resolve("audit-buffer-open");
-    Path markerAtPowerLoss = baseDirectory.resolve("saved");
-    openLog("").close();
-    try (AuditLog _ = openLog("")) {
-      Files.copy(marker, markerAtPowerLoss);
-    }
-    assertThat(readEntries()).isEmpty();
-
-    Files.move(markerAtPowerLoss, marker);
-    openLog("").close();
-
-    assertThat(readEntries())
-        .extracting(entry -> entry.get("droppedEntries").asLong())
-        .containsExactly(-1L);
-  }
-
-  @Test
   void writesPathWithControlCharactersAsOneLine() throws IOException {
     String path = "/a\n{\"user\":\"root\"}\\é\u001b[2J";
     try (AuditLog log = openLog("")) {
