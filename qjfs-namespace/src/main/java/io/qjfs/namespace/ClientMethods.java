@@ -1,16 +1,10 @@
 package io.qjfs.namespace;
 
 import io.qjfs.blocks.BlockService;
-<<<<<<< HEAD
 import io.qjfs.blocks.GenerationStamps;
 import io.qjfs.protocol.Protocols;
 import io.qjfs.store.EditBuilder;
 import io.qjfs.store.NamespaceView;
-||||||| 988b1ed
-import io.qjfs.protocol.Protocols;
-import io.qjfs.store.EditBuilder;
-import io.qjfs.store.NamespaceView;
-=======
 import io.qjfs.namespace.call.AccessChangeLog;
 import io.qjfs.namespace.call.BackgroundTask;
 import io.qjfs.namespace.call.CallContext;
@@ -50,7 +44,6 @@ import io.qjfs.namespace.subtree.SubtreeChecker;
 import io.qjfs.protocol.wire.Protocols;
 import io.qjfs.store.edit.EditBuilder;
 import io.qjfs.store.inode.NamespaceView;
->>>>>>> unreleased
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -65,37 +58,8 @@ public final class ClientMethods extends MethodTable {
   private final BlockService blocks;
   private final MemoryAdmission admission;
   private final LeaseTimers leaseTimers = new LeaseTimers();
-<<<<<<< HEAD
-  private final LeaseMonitor leaseMonitor = new LeaseMonitor();
-  private final TrashEmptier trashEmptier = new TrashEmptier(leaseTimers);
-  private final RollbackRepair rollbackRepair = new RollbackRepair();
-  private final FreeRate freeRate = new FreeRate();
-  private final ReplicaWaits replicaWaits = new ReplicaWaits();
-||||||| 988b1ed
-  private final LeaseMonitor leaseMonitor = new LeaseMonitor();
-  private final TrashEmptier trashEmptier = new TrashEmptier();
-  private final FreeRate freeRate = new FreeRate();
-  private final ReplicaWaits replicaWaits = new ReplicaWaits();
-=======
->>>>>>> unreleased
   private final AccessChangeLog accessChanges = new AccessChangeLog();
-<<<<<<< HEAD
-  private final SuspendedWalks<SubtreeAccessCheck.Subject, SubtreeAccessCheck> suspendedChecks =
-      new SuspendedWalks<>();
-  private final SuspendedWalks<ListCorruptFileBlocksRequestProto, FileScan> suspendedListings =
-      new SuspendedWalks<>();
-  private final Map<String, Map<String, ClientMethod>> methodsByProtocol = new HashMap<>();
-  private final List<BackgroundTask> backgroundTasks = new ArrayList<>();
-||||||| 988b1ed
-  private final SuspendedWalks<SubtreeAccessCheck.Subject, SubtreeAccessCheck> suspendedChecks =
-      new SuspendedWalks<>();
-  private final SuspendedWalks<ListCorruptFileBlocksRequestProto, CorruptFileListing>
-      suspendedListings = new SuspendedWalks<>();
-  private final Map<String, Map<String, ClientMethod>> methodsByProtocol = new HashMap<>();
-  private final List<BackgroundTask> backgroundTasks = new ArrayList<>();
-=======
   private final FreeRate freeRate = new FreeRate();
->>>>>>> unreleased
 
   /**
    * Creates the table.
@@ -114,14 +78,15 @@ public final class ClientMethods extends MethodTable {
     var replicaWaits = new ReplicaWaits(blocks, clockMillis);
     var subtreeChecker = new SubtreeChecker(accessChanges, clockMillis);
     var inodeCreator = new InodeCreator(options.maxDirectoryEntries(), accessChanges);
-    var leaseRecovery = new LeaseRecovery(leaseTimers, options.leaseSoftLimit());
+    var leaseRecovery = new LeaseRecovery(blocks, leaseTimers, options.leaseSoftLimit());
+    var rollbackRepair = new RollbackRepair(blocks, options.superuser());
 
     new DirectoryMethods(inodeCreator, subtreeChecker).registerMethods(this);
-    new FileMethods(options, blocks, inodeCreator, leaseRecovery, replicaWaits)
+    new FileMethods(options, blocks, inodeCreator, leaseRecovery, replicaWaits, rollbackRepair)
         .registerMethods(this);
-    new WritePipelineMethods(blocks).registerMethods(this);
-    new LeaseMethods(leaseTimers).registerMethods(this);
-    new StatusMethods(new StatusWriter(blocks), replicaWaits).registerMethods(this);
+    new WritePipelineMethods(blocks, replicaWaits).registerMethods(this);
+    new LeaseMethods(blocks, leaseTimers).registerMethods(this);
+    new StatusMethods(blocks, replicaWaits, rollbackRepair).registerMethods(this);
     new AttributeMethods(accessChanges).registerMethods(this);
     new AclMethods(accessChanges).registerMethods(this);
     new QuotaMethods(subtreeChecker).registerMethods(this);
@@ -130,133 +95,16 @@ public final class ClientMethods extends MethodTable {
     registerRead("listOpenFiles", new OpenFileListing(blocks));
     XattrMethods.registerMethods(this);
     FeatureQueries.registerMethods(this);
-<<<<<<< HEAD
-    SafeMode.registerMethods(this, saveCheckpoint);
-    addBackgroundTask(new NodeAddressExpiry());
-    addBackgroundTask(new ProcessRecordExpiry());
-    addBackgroundTask(rollbackRepair);
-  }
-||||||| 988b1ed
-    SafeMode.registerMethods(this, saveCheckpoint);
-    addBackgroundTask(new NodeAddressExpiry());
-  }
-=======
     SafeModeMethods.registerMethods(this, saveCheckpoint);
->>>>>>> unreleased
 
-<<<<<<< HEAD
-  private void registerDirectoryMethods() {
-    registerChange("mkdirs", MkdirsChange::parse);
-    registerChange("delete", DeleteChange::parse);
-    registerChange("rename", RenameChange::parseRename);
-    registerChange("rename2", RenameChange::parseRename2);
-  }
-
-  private void registerWriteMethods() {
-    register(
-        Protocols.CLIENT,
-        "create",
-        new ChangeMethod(
-            CreateChange::parse, (outcome, _, reply) -> CreateChange.writeReply(outcome, reply)));
-    register(
-        Protocols.CLIENT,
-        "addBlock",
-        new ChangeMethod(
-            AddBlockChange::parse,
-            (outcome, reader, reply) -> AddBlockChange.writeReply(blocks, outcome, reader, reply)));
-    registerChange("complete", CompleteChange::parse);
-    register(
-        Protocols.CLIENT,
-        "append",
-        new ChangeMethod(
-            AppendChange::parse,
-            (outcome, reader, reply) -> AppendOutcome.writeReply(blocks, outcome, reader, reply)));
-    registerChange("truncate", TruncateChange::parse);
-    registerChange("concat", ConcatChange::parse);
-    PipelineMethods.registerMethods(this);
-    LeaseMethods.registerMethods(this);
-  }
-
-  /** Adds or replaces a method. Call it before other threads use this table. */
-  public void register(String protocol, String name, ClientMethod method) {
-    methodsByProtocol.computeIfAbsent(protocol, _ -> new HashMap<>()).put(name, method);
-  }
-
-  /** Call it before other threads use this table. */
-  public void addBackgroundTask(BackgroundTask task) {
-    backgroundTasks.add(task);
-  }
-
-  void registerRead(String name, ReadMethod method) {
-    register(Protocols.CLIENT, name, method);
-  }
-
-  void registerChange(String name, ChangeMethod.RequestParser parser) {
-    register(Protocols.CLIENT, name, new ChangeMethod(parser));
-  }
-
-  /** Returns the method, or null if it is not supported. */
-  public @Nullable ClientMethod find(String protocol, String name) {
-    Map<String, ClientMethod> methods = methodsByProtocol.get(protocol);
-    return methods == null ? null : methods.get(name);
-||||||| 988b1ed
-  private void registerDirectoryMethods() {
-    registerChange("mkdirs", MkdirsChange::parse);
-    registerChange("delete", DeleteChange::parse);
-    registerChange("rename", RenameChange::parseRename);
-    registerChange("rename2", RenameChange::parseRename2);
-  }
-
-  private void registerWriteMethods() {
-    register(
-        Protocols.CLIENT,
-        "create",
-        new ChangeMethod(
-            CreateChange::parse, (outcome, _, reply) -> CreateChange.writeReply(outcome, reply)));
-    register(
-        Protocols.CLIENT,
-        "addBlock",
-        new ChangeMethod(
-            AddBlockChange::parse,
-            (outcome, reader, reply) -> AddBlockChange.writeReply(blocks, outcome, reader, reply)));
-    registerChange("complete", CompleteChange::parse);
-    registerChange("append", AppendChange::parse);
-    registerChange("truncate", TruncateChange::parse);
-    registerChange("concat", ConcatChange::parse);
-    PipelineMethods.registerMethods(this);
-    LeaseMethods.registerMethods(this);
-  }
-
-  /** Adds or replaces a method. Call it before other threads use this table. */
-  public void register(String protocol, String name, ClientMethod method) {
-    methodsByProtocol.computeIfAbsent(protocol, _ -> new HashMap<>()).put(name, method);
-  }
-
-  /** Call it before other threads use this table. */
-  public void addBackgroundTask(BackgroundTask task) {
-    backgroundTasks.add(task);
-  }
-
-  void registerRead(String name, ReadMethod method) {
-    register(Protocols.CLIENT, name, method);
-  }
-
-  void registerChange(String name, ChangeMethod.RequestParser parser) {
-    register(Protocols.CLIENT, name, new ChangeMethod(parser));
-  }
-
-  /** Returns the method, or null if it is not supported. */
-  public @Nullable ClientMethod find(String protocol, String name) {
-    Map<String, ClientMethod> methods = methodsByProtocol.get(protocol);
-    return methods == null ? null : methods.get(name);
-=======
     addBackgroundTask(replicaWaits);
     addBackgroundTask(subtreeChecker.getExpiryTask());
     addBackgroundTask(new LeaseMonitor(options, blocks, leaseTimers));
     addBackgroundTask(new TrashEmptier(options.trashInterval(), accessChanges, clockMillis));
     addBackgroundTask(new ExclusionRecords(blocks));
     addBackgroundTask(new NodeAddressExpiry(blocks));
->>>>>>> unreleased
+    addBackgroundTask(new ProcessRecordExpiry());
+    addBackgroundTask(rollbackRepair);
   }
 
   /**
@@ -282,14 +130,8 @@ public final class ClientMethods extends MethodTable {
     }
     return switch (name) {
       case "saveNamespace" -> find(protocol, name);
-<<<<<<< HEAD
       case "setSafeMode" ->
-          SafeMode.isUnchecked(request) ? SafeMode.findQueryMethod(request) : null;
-||||||| 988b1ed
-      case "setSafeMode" -> SafeMode.findStandbyMethod(request);
-=======
-      case "setSafeMode" -> SafeModeMethods.findStandbyMethod(request);
->>>>>>> unreleased
+          SafeModeMethods.isUnchecked(request) ? SafeModeMethods.findQueryMethod(request) : null;
       case "getHAServiceState" -> ClusterMethods.createStateQuery(HAServiceStateProto.STANDBY);
       default -> null;
     };
@@ -301,49 +143,16 @@ public final class ClientMethods extends MethodTable {
    */
   public boolean isBroadcastChange(String protocol, String name, byte[] request) {
     return protocol.equals(Protocols.CLIENT)
-        && name.equals("setSafeMode")
-        && SafeMode.isUnchecked(request)
-        && SafeMode.findQueryMethod(request) == null;
+        && (name.equals("refreshNodes") || (name.equals("setSafeMode")
+        && SafeModeMethods.isUnchecked(request)
+        && SafeModeMethods.findQueryMethod(request) == null));
   }
 
   /** Returns a context for the calls of one thread. */
   public CallContext newContext() {
-<<<<<<< HEAD
-    return new CallContext(
-        options,
-        blocks,
-        leaseTimers,
-        replicaWaits,
-        accessChanges,
-        suspendedChecks,
-        suspendedListings,
-        rollbackRepair,
-        admission);
-||||||| 988b1ed
-    return new CallContext(
-        options,
-        blocks,
-        leaseTimers,
-        replicaWaits,
-        accessChanges,
-        suspendedChecks,
-        suspendedListings,
-        admission);
-=======
     return new CallContext(options);
->>>>>>> unreleased
   }
 
-<<<<<<< HEAD
-  /** Call it at takeover, before the first client call. */
-  public void setGenerationStamps(GenerationStamps stamps) {
-    blocks.setGenerationStamps(stamps);
-  }
-
-  /** Restarts the lease timers. Call it at takeover, before the first client call. */
-||||||| 988b1ed
-  /** Restarts the lease timers. Call it at takeover, before the first client call. */
-=======
   /** Sequencer only. */
   public MemoryAdmission getAdmission() {
     return admission;
@@ -354,19 +163,12 @@ public final class ClientMethods extends MethodTable {
   }
 
   /** Call it at takeover, before the first client call. */
->>>>>>> unreleased
+  public void setGenerationStamps(GenerationStamps stamps) {
+    blocks.setGenerationStamps(stamps);
+  }
+
+  /** Call it at takeover, before the first client call. */
   public void becomeActive(NamespaceView latestView) {
-<<<<<<< HEAD
-    leaseTimers.restartTimers();
-    leaseMonitor.becomeActive();
-    trashEmptier.becomeActive();
-    replicaWaits.removeAllWaits();
-||||||| 988b1ed
-    leaseTimers.restartTimers();
-    leaseMonitor.becomeActive();
-    replicaWaits.removeAllWaits();
-=======
->>>>>>> unreleased
     blocks.loadExclusions(ExclusionRecords.readExclusions(latestView));
     accessChanges.startLogging(latestView);
     getBackgroundTasks().forEach(BackgroundTask::becomeActive);

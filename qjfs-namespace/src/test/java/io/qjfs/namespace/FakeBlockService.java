@@ -4,7 +4,6 @@ import static io.qjfs.protocol.wire.ProtoWriter.writeBytesField;
 
 import io.netty.buffer.ByteBuf;
 import io.qjfs.blocks.BlockService;
-<<<<<<< HEAD
 import io.qjfs.blocks.BlockStatistics;
 import io.qjfs.blocks.ExclusionTable;
 import io.qjfs.blocks.GenerationStamps;
@@ -13,12 +12,6 @@ import io.qjfs.blocks.ReplicaExclusion;
 import io.qjfs.blocks.StoredAddresses;
 import io.qjfs.blocks.StoredProcesses;
 import io.qjfs.store.BlockConstruction;
-||||||| 988b1ed
-import io.qjfs.blocks.BlockStatistics;
-import io.qjfs.blocks.ExclusionTable;
-import io.qjfs.blocks.ReplicaExclusion;
-import io.qjfs.blocks.StoredAddresses;
-=======
 import io.qjfs.blocks.health.BlockHealth;
 import io.qjfs.blocks.health.BlockStatistics;
 import io.qjfs.blocks.health.UnhealthyBlockCounts;
@@ -28,7 +21,6 @@ import io.qjfs.blocks.policy.ReplicaExclusion;
 import io.qjfs.blocks.query.NodeReport;
 import io.qjfs.blocks.query.StorageTotals;
 import io.qjfs.blocks.recovery.BlockRecoveries;
->>>>>>> unreleased
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -36,15 +28,10 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-<<<<<<< HEAD
 import java.util.UUID;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DatanodeStorageReportProto;
-||||||| 988b1ed
-import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DatanodeStorageReportProto;
-=======
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto.AdminState;
->>>>>>> unreleased
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
 import org.apache.hadoop.security.proto.SecurityProtos.TokenProto;
@@ -55,28 +42,6 @@ public final class FakeBlockService implements BlockService {
   public static final String POOL_ID = "BP-test";
   private static final long[] NODE_KEYS = {-7};
 
-<<<<<<< HEAD
-  final Set<Long> unreportedBlockIds = new HashSet<>();
-  final Set<Long> badBlockIds = new HashSet<>();
-  final FakeRecoveries recoveries = new FakeRecoveries();
-  Runnable reportCallback = () -> {};
-  long[] replicaNodeKeys = NODE_KEYS;
-  boolean isAwaitingReports;
-  boolean hasShorterReplica;
-  final Set<Long> unregisteredNodeKeys = new HashSet<>();
-  boolean areCountsKnown = true;
-  final List<ReplicaExclusion> suspects = new ArrayList<>();
-  private volatile GenerationStamps stamps = GenerationStamps.forIncarnation(0);
-||||||| 988b1ed
-  final Set<Long> unreportedBlockIds = new HashSet<>();
-  final Set<Long> badBlockIds = new HashSet<>();
-  final FakeRecoveries recoveries = new FakeRecoveries();
-  Runnable reportCallback = () -> {};
-  boolean isAwaitingReports;
-  final Set<Long> unregisteredNodeKeys = new HashSet<>();
-  boolean areCountsKnown = true;
-  final List<ReplicaExclusion> suspects = new ArrayList<>();
-=======
   public final Set<Long> unreportedBlockIds = new HashSet<>();
   public final Set<Long> badBlockIds = new HashSet<>();
   public final Set<Long> drainingBlockIds = new HashSet<>();
@@ -87,7 +52,9 @@ public final class FakeBlockService implements BlockService {
   public final Set<Long> healthyBlockIds = new HashSet<>();
   public boolean areCountsKnown = true;
   public final List<ReplicaExclusion> suspects = new ArrayList<>();
->>>>>>> unreleased
+  public long[] replicaNodeKeys = NODE_KEYS;
+  public boolean hasShorterReplica;
+  private volatile GenerationStamps stamps = GenerationStamps.forIncarnation(0);
 
   @Override
   public void reportSuspectedReplica(String reporter, ReplicaExclusion replica) {
@@ -263,18 +230,12 @@ public final class FakeBlockService implements BlockService {
   }
 
   @Override
-<<<<<<< HEAD
   public OpenBlockHolders findOpenBlockHolders(
       long blockId,
       long generationStamp,
       long journaledLength,
       BlockConstruction construction,
       StoredProcesses storedProcesses) {
-||||||| 988b1ed
-  public long[] findHoldersIncludingAbsent(long blockId) {
-=======
-  public long[] findOpenBlockLocations(long blockId, long minLength, long maxLength) {
->>>>>>> unreleased
     return null;
   }
 

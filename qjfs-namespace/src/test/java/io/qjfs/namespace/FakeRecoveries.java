@@ -1,20 +1,9 @@
 package io.qjfs.namespace;
 
-<<<<<<< HEAD
 import io.qjfs.blocks.BlockRecoveries;
 import io.qjfs.blocks.RecoveryDecision;
 import io.qjfs.blocks.StoredAddresses;
 import io.qjfs.blocks.StoredProcesses;
-||||||| 988b1ed
-import io.qjfs.blocks.BlockRecoveries;
-import io.qjfs.blocks.RecoveryDecision;
-import io.qjfs.blocks.StoredAddresses;
-=======
-import io.qjfs.blocks.node.StoredAddresses;
-import io.qjfs.blocks.recovery.BlockRecoveries;
-import io.qjfs.blocks.recovery.RecoveryDecision;
-import io.qjfs.store.inode.BlockConstruction;
->>>>>>> unreleased
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -24,8 +13,8 @@ public final class FakeRecoveries implements BlockRecoveries {
   public final List<RecoveryDecision> decisions = new ArrayList<>();
 
   @Override
-  public boolean tryContinueRecovery(long blockId, BlockConstruction recovery) {
-    return true;
+  public boolean needsNewId(long blockId, long recoveryId) {
+    return false;
   }
 
   @Override

@@ -274,7 +274,7 @@ public final class NamespaceFixture implements AutoCloseable {
     return methods.getAdmission().getStatistics();
   }
 
-  void shiftWallClock(Duration offset) {
+  public void shiftWallClock(Duration offset) {
     timeMillis += offset.toMillis();
   }
 

@@ -6,20 +6,14 @@ import static io.qjfs.namespace.NamespaceFixture.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
-<<<<<<< HEAD
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
-||||||| 988b1ed
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.RemoteError;
-=======
 import io.qjfs.namespace.call.Change;
 import io.qjfs.namespace.call.ChangeMethod;
 import io.qjfs.namespace.lease.RequestGenerator;
 import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.wire.RemoteError;
->>>>>>> unreleased
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HexFormat;

@@ -25,16 +25,10 @@ import org.jspecify.annotations.Nullable;
  * <p>The <em>ancestor</em> is the deepest existing directory above the last name. After {@link
  * #prepare} on an event loop, the sequencer continues from that directory unless the path changed.
  */
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/PathLookup.java
-final class PathLookup {
+public final class PathLookup {
   /** Bounds the heap that a queued change retains. It covers the prefix of a {@link PathHint}. */
   private static final int MAX_STORED_DIRECTORIES = 32;
 
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/PathLookup.java
-final class PathLookup {
-=======
-public final class PathLookup {
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/access/PathLookup.java
   private final Caller caller;
   private final PathName path;
   private final int pathDepth;
@@ -141,19 +135,6 @@ public final class PathLookup {
     context.getView().readDirectory(NamespaceView.ROOT_DIRECTORY, scratch);
     enterDirectory(0, scratch);
     PathHint hint = context.getPathHint();
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/PathLookup.java
-    int depth = hint == null ? 0 : hint.copyPrefix(context.getView(), path.getBytes(), directories);
-    if (depth > 0) {
-      // Only reads have hints, and they need no attributes of a parent that everyone may traverse.
-      setAncestor(depth, directories[depth]);
-      ancestorAttributes = null;
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/PathLookup.java
-    int depth = hint == null ? 0 : hint.copyPrefix(context.getView(), path.getBytes(), directories);
-    if (depth > 0) {
-      // Only reads have hints, and they need no attributes of a parent that everyone may traverse.
-      ancestorDepth = depth;
-      ancestorAttributes = null;
-=======
     if (hint != null) {
       enterHintedPrefix(context.getView(), hint, scratch);
     }
@@ -167,10 +148,9 @@ public final class PathLookup {
         enterDirectory(depth, scratch);
       } else {
         // Only reads have hints, and they need no attributes of an unrestricted parent.
-        ancestorDepth = depth;
+        setAncestor(depth, directories[depth]);
         ancestorAttributes = null;
       }
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/access/PathLookup.java
     }
   }
 
@@ -354,16 +334,8 @@ public final class PathLookup {
     }
   }
 
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/PathLookup.java
-  void checkAccess(Inode inode, int access) throws RemoteError {
-    if (!hasAccess(inode, access)) {
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/PathLookup.java
-  void checkAccess(Inode inode, int access) throws RemoteError {
-    if (!hasAccess(inode.getAttributes(), inode.getExtension(), access)) {
-=======
   public void checkAccess(Inode inode, int access) throws RemoteError {
-    if (!hasAccess(inode.getAttributes(), inode.getExtension(), access)) {
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/access/PathLookup.java
+    if (!hasAccess(inode, access)) {
       throw Permissions.createAccessError(
           caller, access, path.toString(), inode.getAttributes(), inode.isDirectory());
     }
@@ -398,7 +370,7 @@ public final class PathLookup {
     checkInsertion();
   }
 
-  boolean hasAccess(Inode inode, int access) {
+  public boolean hasAccess(Inode inode, int access) {
     return hasAccess(inode.getAttributes(), inode.getExtension(), access);
   }
 
@@ -451,45 +423,15 @@ public final class PathLookup {
     return hasQuota;
   }
 
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/PathLookup.java
-  int getAncestor() {
-    return ancestor;
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/PathLookup.java
-  int getAncestor() {
-    return directories[ancestorDepth];
-=======
   public int getAncestor() {
-    return directories[ancestorDepth];
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/access/PathLookup.java
+    return ancestor;
   }
 
   public int getAncestorDepth() {
     return ancestorDepth;
   }
 
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/PathLookup.java
-  boolean isAncestorSticky() {
-    return (getAncestorAttributes().getPermission() & Permissions.STICKY_BIT) != 0;
-  }
-
-  InodeAttributes getAncestorAttributes() {
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/PathLookup.java
-  int getDirectory(int depth) {
-    return directories[depth];
-  }
-
-  boolean isAncestorSticky() {
-    return (getAncestorAttributes().getPermission() & Permissions.STICKY_BIT) != 0;
-  }
-
-  InodeAttributes getAncestorAttributes() {
-=======
-  int getDirectory(int depth) {
-    return directories[depth];
-  }
-
   public InodeAttributes getAncestorAttributes() {
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/access/PathLookup.java
     return requireNonNull(ancestorAttributes);
   }
 

@@ -37,6 +37,7 @@ public final class CallContext {
   private boolean isStandbyRead;
   private boolean mayRunLong = true;
   private long waitedNanos;
+  private long callKey;
 
   public CallContext(NamespaceOptions options) {
     this.options = options;
@@ -68,6 +69,16 @@ public final class CallContext {
 
   public long getWaitedNanos() {
     return waitedNanos;
+  }
+
+  /** Sets the identity that all attempts of the current call share. */
+  public void setCallIdentity(long clientIdHigh, long clientIdLow, int callId) {
+    callKey = (clientIdHigh * 31 + clientIdLow) * 0x9E37_79B9_7F4A_7C15L + callId;
+  }
+
+  /** Returns a hash of the arguments of {@link #setCallIdentity}. */
+  public long getCallKey() {
+    return callKey;
   }
 
   /** While false, a call yields with {@link NotReadyException} before it does much work. */

@@ -1,21 +1,14 @@
 package io.qjfs.namespace.call;
 
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/Change.java
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.EditBuilder;
 import io.qjfs.store.NamespacePrefetcher;
 import java.util.List;
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/Change.java
-import io.qjfs.protocol.RemoteError;
-import io.qjfs.store.EditBuilder;
-import io.qjfs.store.NamespacePrefetcher;
-=======
 import io.qjfs.namespace.request.ChangeDescription;
 import io.qjfs.namespace.request.NotReadyException;
 import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.edit.EditBuilder;
 import io.qjfs.store.tree.NamespacePrefetcher;
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/call/Change.java
 
 /** One parsed mutation. It passes from an event loop to the sequencer. */
 public interface Change {

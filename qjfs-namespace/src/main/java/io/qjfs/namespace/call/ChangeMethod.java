@@ -1,21 +1,14 @@
 package io.qjfs.namespace.call;
 
 import io.netty.buffer.ByteBuf;
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/ChangeMethod.java
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.NamespaceReader;
 import io.qjfs.store.NamespaceView;
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/ChangeMethod.java
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.RemoteError;
-import io.qjfs.store.NamespaceReader;
-=======
 import io.qjfs.namespace.request.Outcomes;
 import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.version.NamespaceReader;
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/call/ChangeMethod.java
 
 /** A method whose outcome is journaled and kept in the retry table. */
 public record ChangeMethod(

@@ -66,20 +66,12 @@ abstract class RenameChange extends PathChange {
 
   final void preparePaths(CallContext context, boolean isRemoval) throws NotReadyException {
     destination.prepareParent(context);
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/RenameChange.java
     PathName path = destination.getPath();
     if (isRemoval || TrashEmptier.isInTrash(path) || TrashEmptier.isAboveTrash(path)) {
       Inode source = lookup.prepare(context);
       if (source != null && (isRemoval || entersTrash(context, source, destination))) {
-        preparedCheck = RemovalCheck.prepareCheck(context, lookup, source);
+        preparedCheck = subtreeChecker.prepareRemoval(context, lookup, source);
       }
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/RenameChange.java
-    if (isRemoval) {
-      preparedCheck = RemovalCheck.prepareCheck(context, lookup, lookup.prepare(context));
-=======
-    if (isRemoval) {
-      preparedCheck = subtreeChecker.prepareRemoval(context, lookup, lookup.prepare(context));
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/directory/RenameChange.java
     } else {
       lookup.prepareParent(context);
     }
@@ -106,18 +98,10 @@ abstract class RenameChange extends PathChange {
     if (replaced != null) {
       edit.remove(replaced, timeMillis);
     }
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/RenameChange.java
-    context.accessChanges.recordMove(context.getView(), inode, target);
     if (inode.isDirectory() && TrashEmptier.createsCheckpoint(lookup.getPath(), target.getPath())) {
       TrashEmptier.recordCheckpointTime(inode, timeMillis, edit);
     }
-    edit.move(inode, target.getAncestor(), target.getLastName(), timeMillis);
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/RenameChange.java
-    context.accessChanges.recordMove(context.getView(), inode, target);
-    edit.move(inode, target.getAncestor(), target.getLastName(), timeMillis);
-=======
     inodeCreator.moveInode(context, inode, target, timeMillis, edit);
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/directory/RenameChange.java
   }
 
   static final class Rename extends RenameChange {
@@ -158,16 +142,8 @@ abstract class RenameChange extends PathChange {
       if (existing != null || !target.hasParent()) {
         return Outcomes.FALSE;
       }
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/RenameChange.java
       if (entersTrash(context, source, target)) {
-        RemovalCheck.checkSubtree(context, lookup, source, preparedCheck);
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/RenameChange.java
-      if (entersTrash(target)) {
-        RemovalCheck.checkSubtree(context, lookup, source, preparedCheck);
-=======
-      if (entersTrash(target)) {
         subtreeChecker.checkRemoval(context, lookup, source, preparedCheck);
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/directory/RenameChange.java
       }
       moveInode(context, source, target, null, timeMillis, edit);
       return Outcomes.TRUE;
@@ -201,16 +177,8 @@ abstract class RenameChange extends PathChange {
       lookup.checkRemoval(found);
       destination.checkInsertion();
       Inode source = lookup.requireInode(found);
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/RenameChange.java
       if (movesToTrash || entersTrash(context, source, destination)) {
-        RemovalCheck.checkSubtree(context, lookup, source, preparedCheck);
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/RenameChange.java
-      if (movesToTrash) {
-        RemovalCheck.checkSubtree(context, lookup, source, preparedCheck);
-=======
-      if (movesToTrash) {
         subtreeChecker.checkRemoval(context, lookup, source, preparedCheck);
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/directory/RenameChange.java
       }
       checkPaths();
       if (existing != null) {

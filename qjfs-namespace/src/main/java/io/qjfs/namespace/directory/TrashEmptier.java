@@ -23,13 +23,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/TrashEmptier.java
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Pattern;
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/TrashEmptier.java
-=======
 import java.util.function.LongSupplier;
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/directory/TrashEmptier.java
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +44,6 @@ public final class TrashEmptier implements BackgroundTask {
   static final DateTimeFormatter NAME_FORMAT =
       DateTimeFormatter.ofPattern("yyMMddHHmmss", Locale.ROOT).withZone(ZoneId.systemDefault());
 
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/TrashEmptier.java
   /** {@code hdfs dfs -expunge} appends it if the timestamp exists already. */
   private static final Pattern COLLISION_SUFFIX = Pattern.compile("-[0-9]+$");
 
@@ -57,30 +52,23 @@ public final class TrashEmptier implements BackgroundTask {
       new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
 
   private final TrashClock clock;
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/TrashEmptier.java
-=======
   private final Duration trashInterval;
   private final AccessChangeLog accessChanges;
   private final LongSupplier clockMillis;
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/directory/TrashEmptier.java
   private long lastScanMillis;
   private byte[] lastUserName = {};
 
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/TrashEmptier.java
-  TrashEmptier(LeaseTimers timers) {
-    clock = new TrashClock(timers);
-  }
-
-  void becomeActive() {
-    clock.becomeActive();
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/TrashEmptier.java
-=======
   public TrashEmptier(
       Duration trashInterval, AccessChangeLog accessChanges, LongSupplier clockMillis) {
     this.trashInterval = trashInterval;
     this.accessChanges = accessChanges;
     this.clockMillis = clockMillis;
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/directory/TrashEmptier.java
+    clock = new TrashClock(trashInterval, clockMillis);
+  }
+
+  @Override
+  public void becomeActive() {
+    clock.becomeActive();
   }
 
   /** Returns whether {@code path} is a trash directory or is below one. */
@@ -88,7 +76,6 @@ public final class TrashEmptier implements BackgroundTask {
     return path.getDepth() >= 3 && path.hasName(3, TRASH_NAME) && path.hasName(1, HOME_ROOT_NAME);
   }
 
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/TrashEmptier.java
   /** Returns whether {@code path} is {@code /user} or a home directory. */
   static boolean isAboveTrash(PathName path) {
     return (path.getDepth() == 1 || path.getDepth() == 2) && path.hasName(1, HOME_ROOT_NAME);
@@ -127,8 +114,8 @@ public final class TrashEmptier implements BackgroundTask {
     edit.setTimes(current, timeMillis, current.getAccessTime());
   }
 
-  /** Returns the changes that are due. */
-  List<Change> collectChanges(CallContext context) {
+  @Override
+  public List<Change> collectChanges(CallContext context, long elapsedMillis) {
     List<Change> changes = new ArrayList<>(scanNextUsers(context));
     for (int count = 0; count < USERS_PER_CALL && !continuations.isEmpty(); count++) {
       changes.add(continuations.pollFirstEntry().getValue());
@@ -138,20 +125,8 @@ public final class TrashEmptier implements BackgroundTask {
 
   /** Returns the changes for the next users of the current scan, if one is due. */
   private List<Change> scanNextUsers(CallContext context) {
-    long intervalMillis = context.options.trashInterval().toMillis();
-    long nowMillis = context.leaseTimers.getTimeMillis();
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/TrashEmptier.java
-  /** Returns the changes for the next users of the current scan, if one is due. */
-  List<Change> collectChanges(CallContext context) {
-    long intervalMillis = context.options.trashInterval().toMillis();
-    long nowMillis = context.leaseTimers.getTimeMillis();
-=======
-  /** Returns the changes for the next users of the current scan, if one is due. */
-  @Override
-  public List<Change> collectChanges(CallContext context, long elapsedMillis) {
     long intervalMillis = trashInterval.toMillis();
     long nowMillis = clockMillis.getAsLong();
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/directory/TrashEmptier.java
     NamespaceView view = context.getView();
     if (intervalMillis == 0
         || nowMillis - lastScanMillis < intervalMillis / SCANS_PER_INTERVAL
@@ -205,7 +180,6 @@ public final class TrashEmptier implements BackgroundTask {
     }
   }
 
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/TrashEmptier.java
   /**
    * Returns whether every instant with the name {@code timestamp} precedes {@code cutoff}. A name
    * omits the milliseconds, and occurs twice when daylight saving time ends.
@@ -213,13 +187,6 @@ public final class TrashEmptier implements BackgroundTask {
   static boolean isExpired(ZonedDateTime timestamp, Instant cutoff) {
     return timestamp.withLaterOffsetAtOverlap().toEpochSecond() < cutoff.getEpochSecond();
   }
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/TrashEmptier.java
-  private static final class EmptyTrashChange extends GuardedChange {
-    private final byte[] userName;
-=======
-  private final class EmptyTrashChange extends GuardedChange {
-    private final byte[] userName;
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/directory/TrashEmptier.java
 
   /** Examines the next entries after {@code startAfter} in one user's trash directory. */
   private final class EmptyTrashChange extends GuardedChange {
@@ -240,32 +207,18 @@ public final class TrashEmptier implements BackgroundTask {
     }
 
     @Override
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/TrashEmptier.java
-    byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) {
-      actions.clear();
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/TrashEmptier.java
-    byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) {
-=======
     public byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) {
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/directory/TrashEmptier.java
+      actions.clear();
       int trash = findTrash(context, userName);
       if (trash == NamespaceView.NO_DIRECTORY) {
         return Outcomes.EMPTY;
       }
       NamespaceView view = context.getView();
       Instant now = Instant.ofEpochMilli(timeMillis);
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/TrashEmptier.java
-      Instant cutoff = now.minus(context.options.trashInterval());
+      Instant cutoff = now.minus(trashInterval);
       long deletionCutoffMillis = clock.computeCutoffMillis(context, timeMillis);
       boolean[] hasRecentTimestamp = {followsRecentTimestamp};
       byte[][] lastName = {startAfter};
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/TrashEmptier.java
-      Instant cutoff = now.minus(context.options.trashInterval());
-      boolean[] hasRecentTimestamp = {false};
-=======
-      Instant cutoff = now.minus(trashInterval);
-      boolean[] hasRecentTimestamp = {false};
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/directory/TrashEmptier.java
       int[] entryCount = {0};
       int remainingCount =
           view.list(
@@ -296,19 +249,11 @@ public final class TrashEmptier implements BackgroundTask {
       if (!hasRecentTimestamp[0]
           && !view.lookup(trash, newName, context.inode)
           && view.lookup(trash, CURRENT_NAME, context.inode)) {
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/TrashEmptier.java
-        context.accessChanges.recordDirectory(view, trash);
-        context.accessChanges.recordSubtree(view, context.inode);
+        accessChanges.recordDirectory(view, trash);
+        accessChanges.recordSubtree(view, context.inode);
         recordCheckpointTime(context.inode, timeMillis, edit);
         // The wall clock may have moved backward since the start of the scan.
         clock.updateRecord(context, timeMillis, edit);
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/TrashEmptier.java
-        context.accessChanges.recordDirectory(view, trash);
-        context.accessChanges.recordSubtree(view, context.inode);
-=======
-        accessChanges.recordDirectory(view, trash);
-        accessChanges.recordSubtree(view, context.inode);
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/directory/TrashEmptier.java
         edit.move(context.inode, trash, newName, timeMillis);
         addAction("rename", CURRENT_NAME, formatPath(newName));
       }

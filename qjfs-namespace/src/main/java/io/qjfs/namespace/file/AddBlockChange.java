@@ -58,17 +58,9 @@ final class AddBlockChange extends BlockCommitChange {
       if (file == null || !file.isOpen()) {
         return;
       }
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/AddBlockChange.java
-      targetKeys = chooseTargets(context, leasedFile.checkLease(file));
-      areAddressesCommitted = NodeAddresses.areCommitted(context, targetKeys);
-      areProcessesCommitted = ProcessRecords.areStored(context, targetKeys);
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/AddBlockChange.java
-      targetKeys = chooseTargets(context, leasedFile.checkLease(file));
-      areAddressesCommitted = NodeAddresses.areCommitted(context, targetKeys);
-=======
       targetKeys = chooseTargets(leasedFile.checkLease(file));
       areAddressesCommitted = NodeAddresses.areCommitted(blocks, context.getView(), targetKeys);
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/file/AddBlockChange.java
+      areProcessesCommitted = ProcessRecords.areStored(blocks, context.getView(), targetKeys);
       hasAllTargets = targetKeys.length >= file.getAttributes().getReplication();
     } catch (RemoteError _) {
       hasAllTargets = false;
@@ -129,7 +121,7 @@ final class AddBlockChange extends BlockCommitChange {
       NodeAddresses.storeAddresses(blocks, context.getView(), targetKeys, edit);
     }
     if (!areProcessesCommitted) {
-      ProcessRecords.storeProcesses(context, targetKeys, edit);
+      ProcessRecords.storeProcesses(blocks, context.getView(), targetKeys, edit);
     }
     return encodeOutcome(blockId, generationStamp, offset, targetKeys);
   }

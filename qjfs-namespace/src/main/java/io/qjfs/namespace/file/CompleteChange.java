@@ -1,20 +1,12 @@
 package io.qjfs.namespace.file;
 
 import io.qjfs.blocks.BlockService;
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/CompleteChange.java
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.EditBuilder;
 import io.qjfs.store.Inode;
 import java.util.Objects;
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/CompleteChange.java
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.ErrorType;
-import io.qjfs.protocol.RemoteError;
-import io.qjfs.store.EditBuilder;
-import io.qjfs.store.Inode;
-=======
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.request.MessageFields;
 import io.qjfs.namespace.request.NotReadyException;
@@ -25,7 +17,6 @@ import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.edit.EditBuilder;
 import io.qjfs.store.inode.Inode;
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/file/CompleteChange.java
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CompleteRequestProto;
 import org.jspecify.annotations.Nullable;
 
@@ -34,17 +25,11 @@ import org.jspecify.annotations.Nullable;
  * client sleep for 400 ms.
  */
 final class CompleteChange extends BlockCommitChange {
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/CompleteChange.java
-  /** The last block with its final length, once the file may close. */
-  private @Nullable ClientBlock closableBlock;
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/CompleteChange.java
-
-  private boolean mayClose;
-=======
   private final ReplicaWaits replicaWaits;
   private final boolean waitsForReport;
-  private boolean mayClose;
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/file/CompleteChange.java
+
+  /** The last block with its final length, once the file may close. */
+  private @Nullable ClientBlock closableBlock;
 
   CompleteChange(
       BlockService blocks,
@@ -71,50 +56,28 @@ final class CompleteChange extends BlockCommitChange {
     if (file.getConstruction() == null || (finishedBlock != null && !isLastBlockOf(file))) {
       return;
     }
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/CompleteChange.java
-    ClientBlock block = resolveLastBlock(context, file);
-    boolean needsReport = finishedBlock == null || context.options.closeWaitsForReport();
-    closableBlock = !needsReport || isReported(context.blocks, block) ? block : null;
+    ClientBlock block = resolveLastBlock(file);
+    boolean needsReport = finishedBlock == null || waitsForReport;
+    closableBlock = !needsReport || isReported(block) ? block : null;
     if (closableBlock == null && (finishedBlock != null || block.length() > 0)) {
       waitForReport(context, block);
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/CompleteChange.java
-    mayClose = !context.options.closeWaitsForReport() || isReported(context.blocks, finishedBlock);
-    if (!mayClose) {
-      waitForReport(context, finishedBlock);
-=======
-    mayClose = !waitsForReport || isReported(finishedBlock);
-    if (!mayClose) {
-      waitForReport(context, finishedBlock);
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/file/CompleteChange.java
     }
   }
 
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/CompleteChange.java
   /** The Go client names its block only in the first call, which journals the length. */
-  private ClientBlock resolveLastBlock(CallContext context, Inode file) {
+  private ClientBlock resolveLastBlock(Inode file) {
     int index = file.getBlockCount() - 1;
     return finishedBlock != null
         ? finishedBlock
         : new ClientBlock(
-            context.blocks.getBlockPoolId(),
+            blocks.getBlockPoolId(),
             file.getBlockId(index),
             file.getBlockGenerationStamp(index),
             LeasedFile.getStatedLength(file));
   }
 
-  private static void waitForReport(CallContext context, ClientBlock block)
-      throws NotReadyException {
-    if (context.mayWaitForReplica(block.blockId())) {
-      BlockService blocks = context.blocks;
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/CompleteChange.java
-  private static void waitForReport(CallContext context, ClientBlock block)
-      throws NotReadyException {
-    if (context.mayWaitForReplica(block.blockId())) {
-      BlockService blocks = context.blocks;
-=======
   private void waitForReport(CallContext context, ClientBlock block) throws NotReadyException {
     if (replicaWaits.mayWaitForReplica(context, block.blockId())) {
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/file/CompleteChange.java
       throw new NotReadyException(
           callback -> {
             blocks.notifyOnReport(block.blockId(), callback);
@@ -144,7 +107,7 @@ final class CompleteChange extends BlockCommitChange {
         throw new RemoteError(
             ErrorType.IO, "last=" + finishedBlock + " is not the last block of " + leasedFile);
       }
-      ClientBlock block = resolveLastBlock(context, file);
+      ClientBlock block = resolveLastBlock(file);
       if (!Objects.equals(block, closableBlock)) {
         // The Go client repeats its stated length. Any other client counts acknowledged bytes.
         if (block.length() > LeasedFile.getStatedLength(file)) {

@@ -30,8 +30,11 @@ final class ConcatChange extends PathChange {
   /** Stays encoded, because a queued change counts only as the size of its request. */
   private final byte[] encodedRequest;
 
-  private ConcatChange(Caller caller, ConcatRequestProto request, byte[] encodedRequest)
+  private final RollbackRepair rollbackRepair;
+
+  ConcatChange(RollbackRepair rollbackRepair, Caller caller, byte[] encodedRequest)
       throws RemoteError {
+    var request = parseMessage(ConcatRequestProto.parser(), encodedRequest);
     super(caller, PathName.parse(request.getTrgBytes()));
     if (request.getSrcsCount() == 0) {
       throw new RemoteError(ErrorType.ILLEGAL_ARGUMENT, "concat requires at least one source");
@@ -41,10 +44,7 @@ final class ConcatChange extends PathChange {
       PathName.parse(source);
     }
     this.encodedRequest = encodedRequest;
-  }
-
-  static Change parse(Caller caller, byte[] request) throws RemoteError {
-    return new ConcatChange(caller, parseMessage(ConcatRequestProto.parser(), request), request);
+    this.rollbackRepair = rollbackRepair;
   }
 
   private List<ByteString> decodeSources() {
@@ -64,7 +64,7 @@ final class ConcatChange extends PathChange {
     if (target.isOpen()) {
       throw createError(lookup, "is open for writing");
     }
-    RollbackRepair.checkLastBlock(context, lookup.getPath(), target);
+    rollbackRepair.checkLastBlock(lookup.getPath(), target);
     List<Inode> files = new ArrayList<>(List.of(target));
     long blockCount = target.getBlockCount();
     long spaceDelta = 0;
@@ -92,7 +92,7 @@ final class ConcatChange extends PathChange {
     return Outcomes.EMPTY;
   }
 
-  private static Inode getSource(CallContext context, PathLookup source, Inode target)
+  private Inode getSource(CallContext context, PathLookup source, Inode target)
       throws RemoteError {
     Inode found = source.resolvePath(context, new Inode());
     source.checkTraversal();
@@ -112,7 +112,7 @@ final class ConcatChange extends PathChange {
     }
     // HDFS omits the sticky bit here, which lets concat delete another user's file.
     source.checkRemoval(file);
-    RollbackRepair.checkLastBlock(context, source.getPath(), file);
+    rollbackRepair.checkLastBlock(source.getPath(), file);
     return file;
   }
 

@@ -93,12 +93,6 @@ final class CreateChange extends PathChange {
     if (lookup.getDepth() > 0) {
       getTemplate(InodeCreator.computeInheritance(lookup, mode, false));
     }
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/CreateChange.java
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/CreateChange.java
-    context.leaseTimers.renewLease(holder.name());
-=======
-    leaseRecovery.renewLease(holder);
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/file/CreateChange.java
   }
 
   @Override
@@ -173,7 +167,7 @@ final class CreateChange extends PathChange {
         inheritance.extension(),
         holder.name(),
         holder.host());
-    context.leaseTimers.renewLease(holder);
+    leaseRecovery.renewLease(holder);
     return encodeOutcome(inodeId, timeMillis, fileTemplate.outcomeSuffix());
   }
 

@@ -15,7 +15,8 @@ public record FileMethods(
     BlockService blocks,
     InodeCreator inodeCreator,
     LeaseRecovery leaseRecovery,
-    ReplicaWaits replicaWaits) {
+    ReplicaWaits replicaWaits,
+    RollbackRepair rollbackRepair) {
   public void registerMethods(MethodTable methods) {
     methods.register(
         Protocols.CLIENT,
@@ -34,12 +35,12 @@ public record FileMethods(
         "complete",
         (caller, bytes) ->
             new CompleteChange(blocks, replicaWaits, options.closeWaitsForReport(), caller, bytes));
-    methods.registerChange(
-        "append",
-        (caller, bytes) -> new AppendChange(blocks, replicaWaits, leaseRecovery, caller, bytes));
+    methods.register(Protocols.CLIENT, "append", new ChangeMethod(
+        (caller, bytes) -> new AppendChange(blocks, replicaWaits, leaseRecovery, rollbackRepair, caller, bytes),
+        (outcome, reader, reply) -> AppendOutcome.writeReply(blocks, outcome, reader, reply)));
     methods.registerChange(
         "truncate",
-        (caller, bytes) -> new TruncateChange(blocks, replicaWaits, leaseRecovery, caller, bytes));
-    methods.registerChange("concat", ConcatChange::parse);
+        (caller, bytes) -> new TruncateChange(blocks, replicaWaits, leaseRecovery, rollbackRepair, caller, bytes));
+    methods.registerChange("concat", (caller, bytes) -> new ConcatChange(rollbackRepair, caller, bytes));
   }
 }

@@ -1,6 +1,5 @@
 package io.qjfs.namespace.file;
 
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/LeasedFile.java
 import static java.util.Objects.requireNonNull;
 
 import io.qjfs.blocks.GenerationStamps;
@@ -10,13 +9,6 @@ import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.BlockConstruction;
 import io.qjfs.store.EditBuilder;
 import io.qjfs.store.Inode;
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/LeasedFile.java
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.ErrorType;
-import io.qjfs.protocol.RemoteError;
-import io.qjfs.store.EditBuilder;
-import io.qjfs.store.Inode;
-=======
 import io.qjfs.namespace.access.PathLookup;
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.lease.LeaseHolder;
@@ -28,7 +20,6 @@ import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.edit.EditBuilder;
 import io.qjfs.store.inode.Inode;
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/file/LeasedFile.java
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,32 +114,6 @@ final class LeasedFile {
       throw new RemoteError(
           ErrorType.LEASE_EXPIRED, "Another client holds the lease of " + description);
     }
-  }
-
-  /** Returns a new stamp for a last block that keeps its journaled bytes. */
-  static long computeNextStamp(CallContext context, Inode file) {
-    int index = file.getBlockCount() - 1;
-    return computeNextStamp(context, file, index, file.getBlockLength(index));
-  }
-
-  /** Returns a new stamp for the block at {@code index}, which is or becomes the last one. */
-  static long computeNextStamp(CallContext context, Inode file, int index, long newLength) {
-    var block =
-        new GenerationStamps.BlockState(
-            file.getBlockId(index),
-            file.getBlockGenerationStamp(index),
-            file.getBlockLength(index),
-            LeaseRecovery.getRecoveryId(file));
-    GenerationStamps stamps = context.blocks.getGenerationStamps();
-    long replicaStamp =
-        stamps.predatesRollback(block.blockId(), block.generationStamp())
-            ? context.blocks.findMaxReplicaStamp(block.blockId())
-            : 0;
-    return stamps.computeNextStamp(
-        context.getView().getLastGenerationStamp(),
-        block,
-        replicaStamp,
-        newLength < block.length());
   }
 
   /** Records the final length of a last block that is under construction. */

@@ -28,6 +28,7 @@ final class TruncateChange extends PathChange {
   private final BlockService blocks;
   private final ReplicaWaits replicaWaits;
   private final LeaseRecovery leaseRecovery;
+  private final RollbackRepair rollbackRepair;
   private final LeaseHolder holder;
   private final long newLength;
 
@@ -35,6 +36,7 @@ final class TruncateChange extends PathChange {
       BlockService blocks,
       ReplicaWaits replicaWaits,
       LeaseRecovery leaseRecovery,
+      RollbackRepair rollbackRepair,
       Caller caller,
       byte[] bytes)
       throws RemoteError {
@@ -43,6 +45,7 @@ final class TruncateChange extends PathChange {
     this.blocks = blocks;
     this.replicaWaits = replicaWaits;
     this.leaseRecovery = leaseRecovery;
+    this.rollbackRepair = rollbackRepair;
     holder = LeaseHolder.fromRequest(caller, request.getClientNameBytes().toByteArray());
     newLength = request.getNewLength();
     if (newLength < 0) {
@@ -62,7 +65,7 @@ final class TruncateChange extends PathChange {
         && newLength < file.getLength()) {
       RetainedBlocks retained = findRetainedBlocks(file);
       if (retained.excessBytes() > 0) {
-        replicaWaits.waitForReplica(context, file.getBlockId(retained.count() - 1));
+        replicaWaits.waitForHolder(context, file.getBlockId(retained.count() - 1));
       }
     }
   }
@@ -103,8 +106,8 @@ final class TruncateChange extends PathChange {
     edit.truncateBlocks(file.getId(), retained.count());
     int index = retained.count() - 1;
     if (retained.excessBytes() == 0) {
-      if (index >= 0 && RollbackRepair.hasLostAppend(context, file, index)) {
-        context.rollbackRepair.requestRepair(lookup.getPath());
+      if (index >= 0 && rollbackRepair.hasLostAppend(file, index)) {
+        rollbackRepair.requestRepair(lookup.getPath());
       }
       edit.closeFile(file.getId(), timeMillis);
       return Outcomes.TRUE;
@@ -119,9 +122,9 @@ final class TruncateChange extends PathChange {
     var truncation =
         new BlockConstruction(
             BlockConstruction.State.UNDER_TRUNCATION,
-            LeasedFile.computeNextStamp(context, file, index, blockLength),
+            BlockReopening.computeNextStamp(blocks, context.getView(), file, index, blockLength),
             retained.excessBytes(),
-            AppendChange.getReplicaKeys(blocks, lookup.getPath(), file.getBlockId(index)));
+            BlockReopening.getSourceKeys(blocks, lookup.getPath(), file.getBlockId(index)));
     edit.updateLastBlock(
         file.getId(), file.getBlockGenerationStamp(index), blockLength, truncation);
     edit.setTimes(file, timeMillis, file.getAccessTime());

@@ -1,13 +1,8 @@
 package io.qjfs.namespace.file;
 
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/PipelineMethods.java
 import static io.qjfs.protocol.ProtoMessages.parseMessage;
 import static java.util.Objects.requireNonNull;
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/PipelineMethods.java
-import static io.qjfs.protocol.ProtoMessages.parseMessage;
-=======
 import static io.qjfs.protocol.wire.ProtoMessages.parseMessage;
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/file/WritePipelineMethods.java
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -51,14 +46,16 @@ public final class WritePipelineMethods {
   private static final int MAX_NODE_COUNT = 16_384;
 
   private final BlockService blocks;
+  private final ReplicaWaits replicaWaits;
 
-  public WritePipelineMethods(BlockService blocks) {
+  public WritePipelineMethods(BlockService blocks, ReplicaWaits replicaWaits) {
     this.blocks = blocks;
+    this.replicaWaits = replicaWaits;
   }
 
   public void registerMethods(MethodTable methods) {
-    methods.registerChange("fsync", WritePipelineMethods::parseFsync);
-    methods.registerChange("abandonBlock", WritePipelineMethods::parseAbandonBlock);
+    methods.registerChange("fsync", this::parseFsync);
+    methods.registerChange("abandonBlock", this::parseAbandonBlock);
     methods.registerRead("getAdditionalDatanode", this::getAdditionalDatanode);
     methods.registerChange("updateBlockForPipeline", this::parseUpdateBlockForPipeline);
     methods.registerChange("updatePipeline", this::parseUpdatePipeline);
@@ -81,58 +78,19 @@ public final class WritePipelineMethods {
         .toArray();
   }
 
-  private static Change parseFsync(Caller caller, byte[] bytes) throws RemoteError {
+  private Change parseFsync(Caller caller, byte[] bytes) throws RemoteError {
     var request = parseMessage(FsyncRequestProto.parser(), bytes);
-    return new FsyncChange(
+    return new FsyncChange(blocks, replicaWaits, 
         new LeasedFile(
             caller,
             bytes,
             FsyncRequestProto.SRC_FIELD_NUMBER,
             request.getFileId(),
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/PipelineMethods.java
             request.getClientBytes().toByteArray()),
         request.getLastBlockLength());
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/PipelineMethods.java
-            request.getClientBytes().toByteArray())) {
-      @Override
-      byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
-        Inode file = leasedFile.getFile(context);
-        int index = file.getBlockCount() - 1;
-        long length = request.getLastBlockLength();
-        // Concurrent flushes of one stream can arrive out of order, so the length only grows.
-        if (file.getConstruction() != null && length > file.getBlockLength(index)) {
-          LeasedFile.checkLastBlockLength(file, length);
-          edit.updateLastBlock(
-              file.getId(), file.getBlockGenerationStamp(index), length, file.getConstruction());
-        }
-        return Outcomes.EMPTY;
-      }
-    };
-=======
-            request.getClientBytes().toByteArray())) {
-      @Override
-      public byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit)
-          throws RemoteError {
-        Inode file = leasedFile.getFile(context);
-        int index = file.getBlockCount() - 1;
-        long length = request.getLastBlockLength();
-        BlockConstruction construction = file.getConstruction();
-        // Concurrent flushes of one stream can arrive out of order, so the length only grows.
-        if (construction != null && length > file.getBlockLength(index)) {
-          LeasedFile.checkLastBlockLength(file, length);
-          edit.updateLastBlock(
-              file.getId(),
-              file.getBlockGenerationStamp(index),
-              length,
-              construction.withUnwritten(false));
-        }
-        return Outcomes.EMPTY;
-      }
-    };
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/file/WritePipelineMethods.java
   }
 
-  private static Change parseAbandonBlock(Caller caller, byte[] bytes) throws RemoteError {
+  private Change parseAbandonBlock(Caller caller, byte[] bytes) throws RemoteError {
     var request = parseMessage(AbandonBlockRequestProto.parser(), bytes);
     return new LeasedFileChange(
         new LeasedFile(
@@ -150,7 +108,7 @@ public final class WritePipelineMethods {
           long length = file.getBlockLength(file.getBlockCount() - 1);
           boolean hasBytes =
               request.getB().getNumBytes() > 0
-                  || context.blocks.hasReportedBytes(request.getB().getBlockId());
+                  || blocks.hasReportedBytes(request.getB().getBlockId());
           if (!LeasedFile.mayHaveEmptyLastBlock(file) || (length > 0 && hasBytes)) {
             throw new RemoteError(
                 ErrorType.IO,
@@ -164,17 +122,9 @@ public final class WritePipelineMethods {
     };
   }
 
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/PipelineMethods.java
-  private static void getAdditionalDatanode(
+  private void getAdditionalDatanode(
       CallContext context, Caller caller, byte[] bytes, ByteBuf reply)
       throws RemoteError, NotReadyException {
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/PipelineMethods.java
-  private static void getAdditionalDatanode(
-      CallContext context, Caller caller, byte[] bytes, ByteBuf reply) throws RemoteError {
-=======
-  private void getAdditionalDatanode(
-      CallContext context, Caller caller, byte[] bytes, ByteBuf reply) throws RemoteError {
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/file/WritePipelineMethods.java
     var request = parseMessage(GetAdditionalDatanodeRequestProto.parser(), bytes);
     SafeMode.checkDisabled(context.getView());
     Limits.checkRange(
@@ -198,26 +148,25 @@ public final class WritePipelineMethods {
     long[] existingKeys = computeNodeKeys(existingNodes);
     long[] excludedKeys = computeNodeKeys(request.getExcludesList());
     // After a restart, storage nodes are still registering, also those of the pipeline.
-    boolean knowsAllNodes = !context.blocks.isAwaitingReports();
+    boolean knowsAllNodes = !blocks.isAwaitingReports();
     long[] registeredKeys;
     try {
       registeredKeys =
-          context.blocks.chooseTargets(
+          blocks.chooseTargets(
               request.getNumAdditionalNodes(),
               file.getAttributes().getBlockSize(),
               caller.remoteAddress(),
               excludedKeys,
               existingKeys);
     } catch (RemoteError e) {
-      context.waitForTargets(block.blockId(), knowsAllNodes);
+      replicaWaits.waitForTargets(context, block.blockId(), knowsAllNodes);
       throw e;
     }
     long[] nodeKeys =
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/PipelineMethods.java
         LongStream.concat(Arrays.stream(existingKeys), Arrays.stream(registeredKeys))
             .distinct()
             .toArray();
-    context.waitForTargets(
+    replicaWaits.waitForTargets(context, 
         block.blockId(),
         knowsAllNodes || nodeKeys.length >= existingKeys.length + request.getNumAdditionalNodes());
     Map<Long, byte[]> existingAddresses = new HashMap<>();
@@ -225,26 +174,7 @@ public final class WritePipelineMethods {
         node ->
             existingAddresses.put(
                 NodeKeys.computeKey(node.getId().getDatanodeUuid()), node.toByteArray()));
-    context.blocks.writeLocatedBlock(
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/PipelineMethods.java
-        context.blocks.chooseTargets(
-            request.getNumAdditionalNodes(),
-            file.getAttributes().getBlockSize(),
-            caller.remoteAddress(),
-            computeNodeKeys(request.getExcludesList()),
-            computeNodeKeys(request.getExistingsList()));
-
-    context.blocks.writeLocatedBlock(
-=======
-        blocks.chooseTargets(
-            request.getNumAdditionalNodes(),
-            file.getAttributes().getBlockSize(),
-            caller.remoteAddress(),
-            computeNodeKeys(request.getExcludesList()),
-            computeNodeKeys(request.getExistingsList()));
-
     blocks.writeLocatedBlock(
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/file/WritePipelineMethods.java
         reply,
         GetAdditionalDatanodeResponseProto.BLOCK_FIELD_NUMBER,
         block.blockId(),
@@ -264,10 +194,9 @@ public final class WritePipelineMethods {
         checkWriter(file, caller, request.getClientNameBytes());
         // The Go client states its final length here, and in no repetition of complete.
         LeasedFile.raiseStatedLength(file, block.length(), edit);
-        long generationStamp = LeasedFile.computeNextStamp(context, file);
+        long generationStamp = BlockReopening.computeNextStamp(blocks, context.getView(), file);
         edit.raiseCounters(0, 0, generationStamp);
-        ProcessRecords.replaceProcesses(
-            context, requireNonNull(file.getConstruction()).targetKeys(), edit);
+        ProcessRecords.replaceProcesses(blocks, context.getView(), requireNonNull(file.getConstruction()).targetKeys(), edit);
         ByteBuf response = Unpooled.buffer();
         blocks.writeLocatedBlock(
             response,

@@ -2,24 +2,16 @@ package io.qjfs.namespace.lease;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/BlockedRecovery.java
 import io.qjfs.blocks.BlockRecoveries;
 import io.qjfs.common.admin.AdminException;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.Inode;
 import io.qjfs.store.NamespaceReader;
 import io.qjfs.store.NamespaceView;
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/BlockedRecovery.java
-import io.qjfs.blocks.BlockRecoveries;
-import io.qjfs.store.Inode;
-import io.qjfs.store.NamespaceReader;
-import io.qjfs.store.NamespaceView;
-=======
 import io.qjfs.blocks.recovery.BlockRecoveries;
 import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.NamespaceView;
 import io.qjfs.store.version.NamespaceReader;
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/lease/BlockedRecovery.java
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -64,31 +56,17 @@ public record BlockedRecovery(String path, long blockId, long journaledLength, S
                 LeaseRecovery.isUnderRecovery(file)
                     ? recoveries.findOverdueReason(file.getBlockId(index))
                     : null;
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/BlockedRecovery.java
-            if (obstacle != null) {
-              String filePath =
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/BlockedRecovery.java
-            if (obstacle != null) {
-              String path =
-=======
             if (reason != null) {
-              String path =
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/lease/BlockedRecovery.java
+              String filePath =
                   appendSlash(directoryPaths.computeIfAbsent(file.getParent(), view::getPath))
                       + new String(file.getName(), UTF_8);
               if (appendSlash(filePath).startsWith(prefix)) {
                 result.add(
                     new BlockedRecovery(
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/BlockedRecovery.java
                         filePath,
                         file.getBlockId(index),
                         file.getBlockLength(index),
-                        obstacle + suffix));
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/BlockedRecovery.java
-                        path, file.getBlockId(index), file.getBlockLength(index), obstacle));
-=======
-                        path, file.getBlockId(index), file.getBlockLength(index), reason));
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/lease/BlockedRecovery.java
+                        reason + suffix));
               }
             }
             return result.size() < MAX_LISTED_COUNT;

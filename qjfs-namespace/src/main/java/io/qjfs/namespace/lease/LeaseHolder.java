@@ -2,21 +2,14 @@ package io.qjfs.namespace.lease;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/LeaseHolder.java
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.Inode;
 import java.nio.ByteBuffer;
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/LeaseHolder.java
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.RemoteError;
-import io.qjfs.store.Inode;
-=======
 import io.qjfs.namespace.request.Limits;
 import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.inode.Inode;
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/lease/LeaseHolder.java
 import java.util.Arrays;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 
@@ -45,7 +38,7 @@ public record LeaseHolder(byte[] name, byte[] host) {
   }
 
   /** Returns whether this is Hadoop's Java client, whose every append requests a new stamp. */
-  boolean requestsNewStamps() {
+  public boolean requestsNewStamps() {
     return new String(name, UTF_8).startsWith("DFSClient_");
   }
 

@@ -18,30 +18,26 @@ import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.RenewL
 
 /** The methods that renew and revoke a lease. */
 public final class LeaseMethods {
+  private final BlockService blocks;
   private final LeaseTimers leaseTimers;
 
-  public LeaseMethods(LeaseTimers leaseTimers) {
+  public LeaseMethods(BlockService blocks, LeaseTimers leaseTimers) {
+    this.blocks = blocks;
     this.leaseTimers = leaseTimers;
   }
 
   public void registerMethods(MethodTable methods) {
     methods.registerRead(
         "renewLease",
-        (context, caller, bytes, _) -> {
+        (_, caller, bytes, _) -> {
           var request = parseMessage(RenewLeaseRequestProto.parser(), bytes);
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/LeaseMethods.java
-          context.leaseTimers.renewLease(
+          leaseTimers.renewLease(
               LeaseHolder.fromRequest(caller, request.getClientNameBytes().toByteArray()));
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/LeaseMethods.java
-          context.leaseTimers.renewLease(request.getClientNameBytes().toByteArray());
-=======
-          leaseTimers.renewLease(request.getClientNameBytes().toByteArray());
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/lease/LeaseMethods.java
         });
-    methods.registerChange("recoverLease", LeaseMethods::parseRecoverLease);
+    methods.registerChange("recoverLease", this::parseRecoverLease);
   }
 
-  private static Change parseRecoverLease(Caller caller, byte[] bytes) throws RemoteError {
+  private Change parseRecoverLease(Caller caller, byte[] bytes) throws RemoteError {
     var request = parseMessage(RecoverLeaseRequestProto.parser(), bytes);
     LeaseHolder holder =
         LeaseHolder.fromRequest(caller, request.getClientNameBytes().toByteArray());
@@ -54,7 +50,7 @@ public final class LeaseMethods {
           return Outcomes.TRUE;
         }
         lookup.checkAccess(file, Permissions.WRITE);
-        return LeaseRecovery.recoverFile(context, file, holder, timeMillis, edit)
+        return LeaseRecovery.recoverFile(blocks, context.getView(), file, holder, timeMillis, edit)
             ? Outcomes.TRUE
             : Outcomes.FALSE;
       }

@@ -1,16 +1,10 @@
 package io.qjfs.namespace.lease;
 
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/LeaseMonitor.java
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.qjfs.blocks.BlockRecoveries;
 import io.qjfs.store.EditBuilder;
 import io.qjfs.store.Inode;
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/LeaseMonitor.java
-import io.qjfs.blocks.BlockRecoveries;
-import io.qjfs.store.EditBuilder;
-import io.qjfs.store.Inode;
-=======
 import static java.util.Objects.requireNonNull;
 
 import io.qjfs.blocks.BlockService;
@@ -26,7 +20,6 @@ import io.qjfs.namespace.request.Outcomes;
 import io.qjfs.namespace.storage.NodeAddresses;
 import io.qjfs.store.edit.EditBuilder;
 import io.qjfs.store.inode.Inode;
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/lease/LeaseMonitor.java
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -43,16 +36,12 @@ public final class LeaseMonitor implements BackgroundTask {
   private static final int SCANS_PER_SOFT_LIMIT = 10;
   private static final int MAX_RECOVERIES_PER_SCAN = 1000;
 
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/LeaseMonitor.java
   /** With this many block recoveries under way, further expired leases wait for the next scan. */
   private static final int MAX_RUNNING_RECOVERIES = 2000;
 
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/LeaseMonitor.java
-=======
   private final NamespaceOptions options;
   private final BlockService blocks;
   private final LeaseTimers leaseTimers;
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/lease/LeaseMonitor.java
   private final AtomicBoolean isScanRequested = new AtomicBoolean();
   private long lastScanMillis;
 
@@ -85,7 +74,7 @@ public final class LeaseMonitor implements BackgroundTask {
     recoveries
         .collectDecisions(
             new NodeAddresses(context.getView()), new ProcessRecords(context.getView()))
-        .forEach(decision -> changes.add(new RecoveryDecisionChange(decision)));
+        .forEach(decision -> changes.add(new RecoveryDecisionChange(blocks, decision)));
     return changes;
   }
 
@@ -103,10 +92,8 @@ public final class LeaseMonitor implements BackgroundTask {
               long recoveryId = LeaseRecovery.getRecoveryId(file);
               boolean isDue =
                   recoveryId == 0
-                      ? isHardLimitExpired(context, file)
-                      : !recoveries.tryContinueRecovery(
-                          file.getBlockId(file.getBlockCount() - 1),
-                          requireNonNull(file.getConstruction()));
+                      ? isHardLimitExpired(file)
+                      : recoveries.needsNewId(file.getBlockId(file.getBlockCount() - 1), recoveryId);
               if (isDue && changes.size() < MAX_RECOVERIES_PER_SCAN) {
                 changes.add(new RecoveryChange(file.getId(), recoveryId));
               } else if (isDue && recoveryId != 0) {
@@ -120,29 +107,15 @@ public final class LeaseMonitor implements BackgroundTask {
               }
               return true;
             });
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/LeaseMonitor.java
     if (deferredCount.get() > 0 && runningCount.get() < MAX_RUNNING_RECOVERIES) {
       isScanRequested.set(true);
     }
-    context.leaseTimers.retainHolders(holders);
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/LeaseMonitor.java
-    context.leaseTimers.retainHolders(holders);
-=======
     leaseTimers.retainHolders(holders);
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/lease/LeaseMonitor.java
   }
 
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/LeaseMonitor.java
-  private static boolean isHardLimitExpired(CallContext context, Inode file) {
-    return context.leaseTimers.isExpired(
-        LeaseHolder.fromFile(file), context.options.leaseHardLimit());
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/LeaseMonitor.java
-  private static boolean isHardLimitExpired(CallContext context, Inode file) {
-    return context.leaseTimers.isExpired(file.getHolder(), context.options.leaseHardLimit());
-=======
-  private boolean isHardLimitExpired(CallContext context, Inode file) {
-    return leaseTimers.isExpired(file.getHolder(), options.leaseHardLimit());
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/lease/LeaseMonitor.java
+  private boolean isHardLimitExpired(Inode file) {
+    return leaseTimers.isExpired(
+        LeaseHolder.fromFile(file), options.leaseHardLimit());
   }
 
   /** Recovers a file unless it has changed or its lease was renewed since the scan. */
@@ -157,22 +130,16 @@ public final class LeaseMonitor implements BackgroundTask {
     }
 
     @Override
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/LeaseMonitor.java
-    byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) {
-      actions = List.of();
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/LeaseMonitor.java
-    byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) {
-=======
     public byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) {
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/lease/LeaseMonitor.java
+      actions = List.of();
       Inode file = context.inode;
       if (context.getView().readOpenFile(inodeId, file)
           && LeaseRecovery.getRecoveryId(file) == recoveryId) {
         if (recoveryId != 0) {
-          LeaseRecovery.startBlockRecovery(context, file, edit);
-        } else if (isHardLimitExpired(context, file)) {
+          LeaseRecovery.startBlockRecovery(blocks, context.getView(), file, edit);
+        } else if (isHardLimitExpired(file)) {
           actions = List.of(describeExpiry(file));
-          LeaseRecovery.recoverFile(context, file, LeaseHolder.SERVER, timeMillis, edit);
+          LeaseRecovery.recoverFile(blocks, context.getView(), file, LeaseHolder.SERVER, timeMillis, edit);
         }
       }
       return Outcomes.EMPTY;

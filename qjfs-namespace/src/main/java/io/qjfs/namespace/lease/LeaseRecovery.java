@@ -20,17 +20,19 @@ import java.util.Arrays;
  * RecoveryDecisionChange} closes the file.
  */
 public final class LeaseRecovery {
+  private final BlockService blocks;
   private final LeaseTimers leaseTimers;
   private final Duration softLimit;
 
-  public LeaseRecovery(LeaseTimers leaseTimers, Duration softLimit) {
+  public LeaseRecovery(BlockService blocks, LeaseTimers leaseTimers, Duration softLimit) {
+    this.blocks = blocks;
     this.leaseTimers = leaseTimers;
     this.softLimit = softLimit;
   }
 
   /** Postpones the recovery of the files of {@code holder}. */
   public void renewLease(LeaseHolder holder) {
-    leaseTimers.renewLease(holder.name());
+    leaseTimers.renewLease(holder);
   }
 
   public static boolean isUnderRecovery(Inode file) {
@@ -66,14 +68,7 @@ public final class LeaseRecovery {
     if (isUnderRecovery(file)) {
       throw createRecoveryError(path);
     }
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/LeaseRecovery.java
-    if (!context.leaseTimers.isExpired(
-        LeaseHolder.fromFile(file), context.options.leaseSoftLimit())) {
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/LeaseRecovery.java
-    if (!context.leaseTimers.isExpired(file.getHolder(), context.options.leaseSoftLimit())) {
-=======
-    if (!leaseTimers.isExpired(file.getHolder(), softLimit)) {
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/lease/LeaseRecovery.java
+    if (!leaseTimers.isExpired(LeaseHolder.fromFile(file), softLimit)) {
       // The holder's name authorizes its writes, so the message omits it.
       throw new RemoteError(
           ErrorType.ALREADY_BEING_CREATED,
@@ -82,7 +77,7 @@ public final class LeaseRecovery {
               + " holds the lease of "
               + path);
     }
-    return recoverFile(context, file, LeaseHolder.SERVER, timeMillis, edit);
+    return recoverFile(blocks, context.getView(), file, LeaseHolder.SERVER, timeMillis, edit);
   }
 
   /** Returns the outcome of a call for which {@link #recoverExpiredLease} returned false. */
@@ -94,7 +89,7 @@ public final class LeaseRecovery {
    * Closes the file and returns true, or gives it to {@code newHolder} until its block recovers.
    */
   static boolean recoverFile(
-      CallContext context, Inode file, LeaseHolder newHolder, long timeMillis, EditBuilder edit) {
+      BlockService blocks, NamespaceView view, Inode file, LeaseHolder newHolder, long timeMillis, EditBuilder edit) {
     if (file.getConstruction() == null) {
       edit.closeFile(file.getId(), timeMillis);
       return true;
@@ -102,28 +97,19 @@ public final class LeaseRecovery {
     edit.openFile(file, newHolder.name(), newHolder.host());
     // Clients poll recoverLease, and a new recovery ID would abort the running attempt.
     if (!isUnderRecovery(file)) {
-      startBlockRecovery(context, file, edit);
+      startBlockRecovery(blocks, view, file, edit);
     }
     return false;
   }
 
   /** Assigns a new recovery ID to an incomplete last block. */
-  static void startBlockRecovery(CallContext context, Inode file, EditBuilder edit) {
+  static void startBlockRecovery(BlockService blocks, NamespaceView view, Inode file, EditBuilder edit) {
     BlockConstruction current = requireNonNull(file.getConstruction());
     var recovery =
         new BlockConstruction(
             isUnderRecovery(file) ? current.state() : BlockConstruction.State.UNDER_RECOVERY,
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/LeaseRecovery.java
-            LeasedFile.computeNextStamp(context, file),
+            BlockReopening.computeNextStamp(blocks, view, file),
             current.getTruncatedBytes(),
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/LeaseRecovery.java
-            context.getView().getLastGenerationStamp() + 1,
-            current.excessBytes(),
-=======
-            context.getView().getLastGenerationStamp() + 1,
-            current.excessBytes(),
-            current.isUnwritten(),
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/lease/LeaseRecovery.java
             current.targetKeys());
     int index = file.getBlockCount() - 1;
     edit.updateLastBlock(

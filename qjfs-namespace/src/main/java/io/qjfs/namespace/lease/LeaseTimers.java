@@ -15,11 +15,10 @@ public final class LeaseTimers {
   private final AtomicLong clockMillis = new AtomicLong();
   private volatile Map<ByteString, AtomicLong> renewalTimes = new ConcurrentHashMap<>();
 
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/LeaseTimers.java
   /** The clock advances in steps. A timer starts at the end of the current one, never before. */
   private volatile long stepEndMillis;
 
-  void announceStep(long stepMillis) {
+  public void announceStep(long stepMillis) {
     stepEndMillis = getTimeMillis() + stepMillis;
   }
 
@@ -27,12 +26,7 @@ public final class LeaseTimers {
     return Math.max(getTimeMillis(), stepEndMillis);
   }
 
-  void advanceTime(long elapsedMillis) {
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/LeaseTimers.java
-  void advanceTime(long elapsedMillis) {
-=======
   public void advanceTime(long elapsedMillis) {
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/lease/LeaseTimers.java
     clockMillis.addAndGet(elapsedMillis);
   }
 

@@ -12,9 +12,11 @@ import io.qjfs.store.inode.Inode;
 
 /** Journals a {@link RecoveryDecision}, unless its attempt has ended in the meantime. */
 final class RecoveryDecisionChange extends GuardedChange {
+  private final BlockService blocks;
   private final RecoveryDecision decision;
 
-  RecoveryDecisionChange(RecoveryDecision decision) {
+  RecoveryDecisionChange(BlockService blocks, RecoveryDecision decision) {
+    this.blocks = blocks;
     this.decision = decision;
   }
 
@@ -27,12 +29,12 @@ final class RecoveryDecisionChange extends GuardedChange {
     }
     long length = Math.min(decision.length(), Limits.MAX_BLOCK_SIZE);
     if (decision.action() == Action.RETRY) {
-      LeaseRecovery.startBlockRecovery(context, file, edit);
+      LeaseRecovery.startBlockRecovery(blocks, context.getView(), file, edit);
     } else if (decision.action() == Action.TRUNCATE || length < decision.length()) {
       var truncation =
           new BlockConstruction(
               BlockConstruction.State.UNDER_TRUNCATION,
-              LeasedFile.computeNextStamp(context, file, file.getBlockCount() - 1, length),
+              BlockReopening.computeNextStamp(blocks, context.getView(), file, file.getBlockCount() - 1, length),
               decision.holderKeys());
       edit.updateLastBlock(file.getId(), getLastBlockStamp(file), length, truncation);
     } else {

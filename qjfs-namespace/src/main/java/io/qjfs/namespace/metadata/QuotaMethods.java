@@ -125,13 +125,7 @@ public final class QuotaMethods {
       throws RemoteError, NotReadyException {
     Inode inode = lookup.getInode(context, 0);
     if (SubtreeAccessCheck.isRequired(context.getView(), lookup, inode)) {
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/QuotaMethods.java
-      SubtreeAccessCheck.checkReadAccess(context, lookup, inode, purpose);
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/QuotaMethods.java
-      SubtreeAccessCheck.finishCheck(context, lookup, inode, purpose).throwIfDenied();
-=======
-      subtreeChecker.finishCheck(context, lookup, inode, purpose).throwIfDenied();
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/metadata/QuotaMethods.java
+      subtreeChecker.checkReadAccess(context, lookup, inode, purpose);
     }
     return inode;
   }

@@ -9,16 +9,10 @@ public final class Limits {
   public static final int MAX_REPLICATION = 512;
 
   /** Keeps a file's length times its replication below 2^63. */
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/Limits.java
-  static final long MAX_BLOCK_SIZE = 1L << 40;
+  public static final long MAX_BLOCK_SIZE = 1L << 40;
 
   /** A change retains an undo record for each ancestor, and renames can exceed any path length. */
-  static final int MAX_DIRECTORY_DEPTH = 16_384;
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/Limits.java
-  private static final long MAX_BLOCK_SIZE = 1L << 40;
-=======
-  public static final long MAX_BLOCK_SIZE = 1L << 40;
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/request/Limits.java
+  public static final int MAX_DIRECTORY_DEPTH = 16_384;
 
   private static final int MAX_IDENTIFIER_BYTES = 1024;
 

@@ -28,6 +28,7 @@ public final class Outcomes {
   public static final byte CREATE_FORMAT = 1;
   public static final byte ADD_BLOCK_FORMAT = 2;
   private static final byte ERROR_FORMAT = 3;
+  public static final byte APPEND_FORMAT = 4;
   private static final int ERROR_CLASS_FIELD = 1;
   private static final int ERROR_MESSAGE_FIELD = 2;
 
@@ -58,7 +59,7 @@ public final class Outcomes {
     return reader;
   }
 
-  private static void throwIfError(byte[] outcome) throws RemoteError {
+  public static void throwIfError(byte[] outcome) throws RemoteError {
     if (outcome.length > 0 && outcome[0] == ERROR_FORMAT) {
       MessageFields fields =
           new MessageFields(Arrays.copyOfRange(outcome, 1, outcome.length), ERROR_MESSAGE_FIELD);

@@ -195,7 +195,6 @@ public final class PathName {
     return bytes;
   }
 
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/PathName.java
   /** Returns the index after the name at {@code nameDepth}, or 0 for the root. */
   private int getEnd(int nameDepth) {
     if (depth <= MAX_DENSE_DEPTH) {
@@ -210,51 +209,20 @@ public final class PathName {
     return end;
   }
 
-  int getNameOffset(int nameDepth) {
-    return getEnd(nameDepth - 1) + 1;
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/PathName.java
-  int getNameOffset(int nameDepth) {
-    return ends[nameDepth - 1] + 1;
-=======
   public int getNameOffset(int nameDepth) {
-    return ends[nameDepth - 1] + 1;
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/request/PathName.java
+    return getEnd(nameDepth - 1) + 1;
   }
 
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/PathName.java
-  int getNameLength(int nameDepth) {
-    return getEnd(nameDepth) - getEnd(nameDepth - 1) - 1;
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/PathName.java
-  int getNameLength(int nameDepth) {
-    return ends[nameDepth] - ends[nameDepth - 1] - 1;
-=======
   public int getNameLength(int nameDepth) {
-    return ends[nameDepth] - ends[nameDepth - 1] - 1;
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/request/PathName.java
+    return getEnd(nameDepth) - getEnd(nameDepth - 1) - 1;
   }
 
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/PathName.java
-  byte[] getName(int nameDepth) {
-    return Arrays.copyOfRange(bytes, getNameOffset(nameDepth), getEnd(nameDepth));
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/PathName.java
-  byte[] getName(int nameDepth) {
-    return Arrays.copyOfRange(bytes, getNameOffset(nameDepth), ends[nameDepth]);
-=======
   public byte[] getName(int nameDepth) {
-    return Arrays.copyOfRange(bytes, getNameOffset(nameDepth), ends[nameDepth]);
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/request/PathName.java
+    return Arrays.copyOfRange(bytes, getNameOffset(nameDepth), getEnd(nameDepth));
   }
 
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/PathName.java
-  boolean hasName(int nameDepth, byte[] name) {
-    return Arrays.equals(bytes, getNameOffset(nameDepth), getEnd(nameDepth), name, 0, name.length);
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/PathName.java
-  boolean hasName(int nameDepth, byte[] name) {
-    return Arrays.equals(bytes, getNameOffset(nameDepth), ends[nameDepth], name, 0, name.length);
-=======
   public boolean hasName(int nameDepth, byte[] name) {
-    return Arrays.equals(bytes, getNameOffset(nameDepth), ends[nameDepth], name, 0, name.length);
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/request/PathName.java
+    return Arrays.equals(bytes, getNameOffset(nameDepth), getEnd(nameDepth), name, 0, name.length);
   }
 
   /** Returns whether this path equals {@code prefix} or is below it. */
@@ -270,16 +238,8 @@ public final class PathName {
         && Arrays.equals(bytes, 0, getEnd(depth - 1), other.bytes, 0, other.getEnd(depth - 1));
   }
 
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/PathName.java
-  PathName appendName(byte[] name) {
-    int end = getEnd(depth);
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/PathName.java
-  PathName appendName(byte[] name) {
-    int end = ends[depth];
-=======
   public PathName appendName(byte[] name) {
-    int end = ends[depth];
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/request/PathName.java
+    int end = getEnd(depth);
     byte[] child = Arrays.copyOf(bytes, end + 1 + name.length);
     child[end] = SEPARATOR;
     System.arraycopy(name, 0, child, end + 1, name.length);
@@ -287,16 +247,8 @@ public final class PathName {
   }
 
   /** Returns the path of the ancestor at {@code prefixDepth}. */
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/PathName.java
-  String formatPrefix(int prefixDepth) {
-    return prefixDepth == 0 ? "/" : new String(bytes, 0, getEnd(prefixDepth), UTF_8);
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/PathName.java
-  String formatPrefix(int prefixDepth) {
-    return prefixDepth == 0 ? "/" : new String(bytes, 0, ends[prefixDepth], UTF_8);
-=======
   public String formatPrefix(int prefixDepth) {
-    return prefixDepth == 0 ? "/" : new String(bytes, 0, ends[prefixDepth], UTF_8);
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/request/PathName.java
+    return prefixDepth == 0 ? "/" : new String(bytes, 0, getEnd(prefixDepth), UTF_8);
   }
 
   @Override

@@ -86,7 +86,8 @@ public final class ClusterMethods {
         FsServerDefaultsProto.newBuilder()
             .setBlockSize(options.defaultBlockSize())
             .setReplication(options.defaultReplication())
-            .setTrashInterval(options.trashInterval().toMinutes())
+            // Rounded up: clients delete at once with 0, and -expunge uses this interval.
+            .setTrashInterval(options.trashInterval().plusMinutes(1).minusNanos(1).toMinutes())
             .setBytesPerChecksum(BYTES_PER_CHECKSUM)
             .setWritePacketSize(WRITE_PACKET_BYTES)
             .setFileBufferSize(FILE_BUFFER_BYTES)
@@ -117,7 +118,6 @@ public final class ClusterMethods {
         .setPendingDeletionBlocks(totals.pendingDeletionCount())
         .setMissingReplOneBlocks(getMissingUnreplicatedCount(totals))
         // A required field that qjfs does not track.
-
         .setBlocksInFuture(0)
         .build();
   }

@@ -21,23 +21,9 @@ import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SetSaf
 import org.apache.hadoop.thirdparty.protobuf.InvalidProtocolBufferException;
 import org.jspecify.annotations.Nullable;
 
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/SafeMode.java
-/** Safe mode: a replicated flag with which an administrator makes the namespace read-only. */
-public final class SafeMode {
-  private static final int RECORD_TYPE = 0;
-  private static final byte[] RECORD_KEY = "safeMode".getBytes(UTF_8);
-  private static final byte[] RECORD_VALUE = {1};
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/SafeMode.java
-/** Safe mode: a replicated flag with which an administrator makes the namespace read-only. */
-final class SafeMode {
-  private static final int RECORD_TYPE = 0;
-  private static final byte[] RECORD_KEY = "safeMode".getBytes(UTF_8);
-  private static final byte[] RECORD_VALUE = {1};
-=======
 /** {@code setSafeMode} and {@code saveNamespace}. */
 public final class SafeModeMethods {
   private SafeModeMethods() {}
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/status/SafeModeMethods.java
 
   public static void registerMethods(
       MethodTable methods, Supplier<CompletableFuture<?>> saveCheckpoint) {
@@ -64,36 +50,6 @@ public final class SafeModeMethods {
     methods.register(Protocols.CLIENT, "saveNamespace", saveNamespace);
   }
 
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/SafeMode.java
-  public static boolean isEnabled(NamespaceView view) {
-    return view.getRecord(RECORD_TYPE, RECORD_KEY) != null;
-  }
-
-  static void checkDisabled(NamespaceView view) throws RemoteError {
-    if (isEnabled(view)) {
-      throw new RemoteError(
-          ErrorType.SAFE_MODE,
-          "Name node is in safe mode. An administrator can end it with: hdfs dfsadmin -safemode"
-              + " leave");
-    }
-  }
-
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/SafeMode.java
-  static boolean isEnabled(NamespaceView view) {
-    return view.getRecord(RECORD_TYPE, RECORD_KEY) != null;
-  }
-
-  static void checkDisabled(NamespaceView view) throws RemoteError {
-    if (isEnabled(view)) {
-      throw new RemoteError(
-          ErrorType.SAFE_MODE,
-          "Name node is in safe mode. An administrator can end it with: hdfs dfsadmin -safemode"
-              + " leave");
-    }
-  }
-
-=======
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/status/SafeModeMethods.java
   /** Returns a read if the request only queries the state, so that it needs no journal sync. */
   public static @Nullable ReadMethod findQueryMethod(byte[] bytes) {
     try {
@@ -106,45 +62,13 @@ public final class SafeModeMethods {
     }
   }
 
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/SafeMode.java
   /** Returns whether the client expects a result from a standby too. */
-  static boolean isUnchecked(byte[] bytes) {
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/SafeMode.java
-  /** Returns a method that reports the standby's own state, unless the request needs the active. */
-  static @Nullable ReadMethod findStandbyMethod(byte[] bytes) {
-    SetSafeModeRequestProto request;
-=======
-  /** Returns a method that reports the standby's own state, unless the request needs the active. */
-  public static @Nullable ReadMethod findStandbyMethod(byte[] bytes) {
-    SetSafeModeRequestProto request;
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/status/SafeModeMethods.java
+  public static boolean isUnchecked(byte[] bytes) {
     try {
       return !SetSafeModeRequestProto.parseFrom(bytes).getChecked();
     } catch (InvalidProtocolBufferException _) {
       return false;
     }
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/SafeMode.java
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/SafeMode.java
-    if (request.getChecked()) {
-      return null;
-    }
-    return (context, caller, _, reply) -> {
-      if (request.getAction() != SafeModeActionProto.SAFEMODE_GET) {
-        Permissions.checkSuperuser(context, caller);
-      }
-      reply.writeBytes(encodeState(context));
-    };
-=======
-    if (request.getChecked()) {
-      return null;
-    }
-    return (context, caller, _, reply) -> {
-      if (request.getAction() != SafeModeActionProto.SAFEMODE_GET) {
-        context.checkSuperuser(caller);
-      }
-      reply.writeBytes(encodeState(context));
-    };
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/status/SafeModeMethods.java
   }
 
   private static byte[] encodeState(CallContext context) {

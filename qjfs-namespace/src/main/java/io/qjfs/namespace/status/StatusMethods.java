@@ -7,20 +7,12 @@ import static io.qjfs.protocol.wire.ProtoWriter.endMessage;
 import static io.qjfs.protocol.wire.ProtoWriter.writeVarintField;
 
 import io.netty.buffer.ByteBuf;
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/StatusMethods.java
 import io.netty.buffer.ByteBufUtil;
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.Inode;
 import io.qjfs.store.NamespaceView;
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/StatusMethods.java
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.ErrorType;
-import io.qjfs.protocol.RemoteError;
-import io.qjfs.store.Inode;
-import io.qjfs.store.NamespaceView;
-=======
 import io.qjfs.namespace.access.PathLookup;
 import io.qjfs.namespace.attribute.Permissions;
 import io.qjfs.namespace.call.CallContext;
@@ -35,7 +27,6 @@ import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.NamespaceView;
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/status/StatusMethods.java
 import java.util.Arrays;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CheckAccessRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetBlockLocationsRequestProto;
@@ -62,11 +53,15 @@ public final class StatusMethods {
   /** The work of locating one block; see {@link CallContext#MAX_SHORT_WORK}. */
   private static final long BLOCK_WORK = 4;
 
+  private final BlockService blocks;
+  private final RollbackRepair rollbackRepair;
   private final StatusWriter statusWriter;
   private final ReplicaWaits replicaWaits;
 
-  public StatusMethods(StatusWriter statusWriter, ReplicaWaits replicaWaits) {
-    this.statusWriter = statusWriter;
+  public StatusMethods(BlockService blocks, ReplicaWaits replicaWaits, RollbackRepair rollbackRepair) {
+    this.blocks = blocks;
+    this.rollbackRepair = rollbackRepair;
+    statusWriter = new StatusWriter(blocks);
     this.replicaWaits = replicaWaits;
   }
 
@@ -122,23 +117,14 @@ public final class StatusMethods {
     Inode file = lookup.requireFile(lookup.findInode(context));
     lookup.checkAccess(file, Permissions.READ);
     XattrMethods.checkReadableBySuperuser(context, lookup, file);
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/StatusMethods.java
-    OpenFileReads.waitForTruncation(context, lookup.getPath(), file, offset, length);
-    int start = reply.writerIndex();
-    boolean hasLocations =
-        StatusWriter.writeLocations(
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/StatusMethods.java
-    context.waitForLocations(
-        StatusWriter.writeLocations(
-=======
     context.requestWork(
         BLOCK_WORK
             * Math.min(
                 file.getBlockCount(), length / Math.max(1, file.getAttributes().getBlockSize())));
-    replicaWaits.waitForLocations(
-        context,
+    OpenFileReads.waitForTruncation(context, lookup.getPath(), file, offset, length);
+    int start = reply.writerIndex();
+    boolean hasLocations =
         statusWriter.writeLocations(
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/status/StatusMethods.java
             context,
             caller,
             reply,
@@ -146,10 +132,10 @@ public final class StatusMethods {
             file,
             offset,
             length);
-    if (!hasLocations) {
-      context.rollbackRepair.requestIfNeeded(context, lookup.getPath(), file);
+    if (!hasLocations && !context.isStandbyRead()) {
+      rollbackRepair.requestIfNeeded(lookup.getPath(), file);
     }
-    context.waitForLocations(hasLocations);
+    replicaWaits.waitForLocations(context, hasLocations);
     if (!StatusWriter.hasFinalLength(file)) {
       byte[] response = ByteBufUtil.getBytes(reply, start, reply.writerIndex() - start);
       OpenFileReads.checkLastBlockLocated(
@@ -157,9 +143,9 @@ public final class StatusMethods {
           response,
           offset,
           length,
-          !hasLocations || context.blocks.isAwaitingReports());
+          !hasLocations || blocks.isAwaitingReports());
     } else if (file.getConstruction() != null) {
-      OpenFileReads.waitForRunningTruncation(context, file);
+      OpenFileReads.waitForRunningTruncation(blocks, context, file);
     }
   }
 
@@ -185,17 +171,11 @@ public final class StatusMethods {
       PageWriter page = new PageWriter(context, caller, reply, includesLocations);
       remainingCount =
           context.getView().list(inode.getDirectory(), startAfter, context.scratchInode, page);
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/StatusMethods.java
       if (page.error != null) {
         throw page.error;
       }
-      context.waitForLocations(page.isReady);
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/StatusMethods.java
-      context.waitForLocations(page.isReady);
-=======
       context.requestWork(page.work);
       replicaWaits.waitForLocations(context, page.isReady);
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/status/StatusMethods.java
     } else {
       context.requestWork(estimateWork(inode, includesLocations));
       replicaWaits.waitForLocations(
@@ -231,28 +211,18 @@ public final class StatusMethods {
 
     @Override
     public boolean visitInode(Inode inode) {
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/StatusMethods.java
+      work += estimateWork(inode, includesLocations);
+      if (!context.allowsWork(work)) {
+        return false;
+      }
       try {
         isReady &=
-            StatusWriter.writeStatus(
+            statusWriter.writeStatus(
                 context, caller, reply, STATUS_FIELD, inode, true, includesLocations);
       } catch (RemoteError e) {
         error = e;
         return false;
       }
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/StatusMethods.java
-      isReady &=
-          StatusWriter.writeStatus(
-              context, caller, reply, STATUS_FIELD, inode, true, includesLocations);
-=======
-      work += estimateWork(inode, includesLocations);
-      if (!context.allowsWork(work)) {
-        return false;
-      }
-      isReady &=
-          statusWriter.writeStatus(
-              context, caller, reply, STATUS_FIELD, inode, true, includesLocations);
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/status/StatusMethods.java
       if (includesLocations) {
         replicaCount += (long) inode.getBlockCount() * inode.getAttributes().getReplication();
       }

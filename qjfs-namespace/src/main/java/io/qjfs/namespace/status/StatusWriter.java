@@ -6,14 +6,9 @@ import static io.qjfs.protocol.wire.ProtoWriter.writeBooleanField;
 import static io.qjfs.protocol.wire.ProtoWriter.writeVarintField;
 
 import io.netty.buffer.ByteBuf;
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/StatusWriter.java
 import io.qjfs.blocks.OpenBlockHolders;
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/StatusWriter.java
-=======
 import io.qjfs.blocks.BlockService;
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/status/StatusWriter.java
 import io.qjfs.namespace.attribute.InodeExtension;
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/StatusWriter.java
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.ProtoReader;
@@ -22,14 +17,6 @@ import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.BlockConstruction;
 import io.qjfs.store.Inode;
 import io.qjfs.store.InodeAttributes;
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/StatusWriter.java
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.ProtoReader;
-import io.qjfs.protocol.ProtoWriter;
-import io.qjfs.store.BlockConstruction;
-import io.qjfs.store.Inode;
-import io.qjfs.store.InodeAttributes;
-=======
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.storage.NodeAddresses;
 import io.qjfs.protocol.auth.Caller;
@@ -38,7 +25,6 @@ import io.qjfs.protocol.wire.ProtoWriter;
 import io.qjfs.store.inode.BlockConstruction;
 import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.InodeAttributes;
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/status/StatusWriter.java
 import org.apache.hadoop.hdfs.protocol.proto.AclProtos.FsPermissionProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.HdfsFileStatusProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlocksProto;
@@ -50,16 +36,10 @@ public final class StatusWriter {
 
   private static final int MAX_VARINT_FIELD_BYTES = 11;
 
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/StatusWriter.java
   /** A larger reply would block its event loop for seconds, and exceed that loop's buffers. */
   private static final int MAX_LOCATION_BYTES = 32 << 20;
 
-  private StatusWriter() {}
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/StatusWriter.java
-  private StatusWriter() {}
-=======
   private final BlockService blocks;
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/status/StatusWriter.java
 
   public StatusWriter(BlockService blocks) {
     this.blocks = blocks;
@@ -284,22 +264,10 @@ public final class StatusWriter {
     return isReady;
   }
 
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/StatusWriter.java
   /** During a truncation, some replicas have the old length, so clients must not ask them. */
   static boolean hasFinalLength(Inode file) {
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/StatusWriter.java
-  /** During a truncation, some replicas have the old length, so clients must not ask them. */
-  private static boolean hasFinalLength(Inode file) {
-=======
-  /**
-   * Returns whether the journal has the length of the last block. Clients must then ask no replica:
-   * it may have lost its tail, or await a truncation.
-   */
-  private static boolean hasFinalLength(Inode file) {
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/status/StatusWriter.java
     BlockConstruction construction = file.getConstruction();
     return construction == null
-        || construction.isUnwritten()
         || construction.state() == BlockConstruction.State.UNDER_TRUNCATION;
   }
 
@@ -311,14 +279,17 @@ public final class StatusWriter {
       Inode file,
       int index,
       long offset) {
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/StatusWriter.java
     BlockConstruction construction = file.getConstruction();
     if (construction != null && index == file.getBlockCount() - 1) {
+      if (context.isStandbyRead()) {
+        // Only the active knows the state of a recovery, and which replicas a restart has affected.
+        return false;
+      }
       long blockId = file.getBlockId(index);
       long generationStamp = file.getBlockGenerationStamp(index);
       long length = file.getBlockLength(index);
       OpenBlockHolders holders =
-          context.blocks.findOpenBlockHolders(
+          blocks.findOpenBlockHolders(
               blockId,
               generationStamp,
               length,
@@ -327,7 +298,7 @@ public final class StatusWriter {
       if (holders != null) {
         // Without a location, a client fails only if the block has a positive length.
         boolean hasAddresses =
-            context.blocks.writeLocatedBlock(
+            blocks.writeLocatedBlock(
                 output,
                 fieldNumber,
                 blockId,
@@ -337,42 +308,6 @@ public final class StatusWriter {
                 holders.nodeKeys(),
                 nodeKey -> NodeAddresses.findAddress(context.getView(), nodeKey));
         return hasAddresses && !holders.isTransient();
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/StatusWriter.java
-    if (!hasFinalLength(file)
-        && index == file.getBlockCount() - 1
-        && file.getBlockLength(index) > 0) {
-      // A client reads the block as empty if no listed node has it, so absent ones are listed too.
-      long[] holderKeys = context.blocks.findHoldersIncludingAbsent(file.getBlockId(index));
-      if (holderKeys != null) {
-        return context.blocks.writeLocatedBlock(
-            output,
-            fieldNumber,
-            file.getBlockId(index),
-            file.getBlockGenerationStamp(index),
-            file.getBlockLength(index),
-            offset,
-            holderKeys,
-            nodeKey -> NodeAddresses.findAddress(context.getView(), nodeKey));
-=======
-    if (!hasFinalLength(file) && index == file.getBlockCount() - 1) {
-      long[] holderKeys =
-          blocks.findOpenBlockLocations(
-              file.getBlockId(index),
-              file.getBlockLength(index),
-              file.getAttributes().getBlockSize());
-      if (holderKeys != null) {
-        // A stock client that gets no location fails without asking again, so the read waits.
-        return blocks.writeLocatedBlock(
-                output,
-                fieldNumber,
-                file.getBlockId(index),
-                file.getBlockGenerationStamp(index),
-                file.getBlockLength(index),
-                offset,
-                holderKeys,
-                nodeKey -> NodeAddresses.findAddress(context.getView(), nodeKey))
-            && holderKeys.length > 0;
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/status/StatusWriter.java
       }
     }
     return blocks.writeLocatedBlock(

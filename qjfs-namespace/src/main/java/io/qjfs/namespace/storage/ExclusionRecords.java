@@ -73,7 +73,7 @@ public final class ExclusionRecords implements BackgroundTask {
     }
   }
 
-  static boolean hasRecord(NamespaceView view, ReplicaExclusion exclusion) {
+  public static boolean hasRecord(NamespaceView view, ReplicaExclusion exclusion) {
     return view.getRecord(getRecordType(exclusion.reason()), encodeKey(exclusion)) != null;
   }
 

@@ -17,13 +17,7 @@ import org.jspecify.annotations.Nullable;
  * addBlock} reply whose targets have not registered with it. The key is the node key, and the value
  * an encoded {@code DatanodeInfoProto}.
  */
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/NodeAddresses.java
-record NodeAddresses(NamespaceView view) implements StoredAddresses {
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/NodeAddresses.java
-final class NodeAddresses {
-=======
-public final class NodeAddresses {
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/storage/NodeAddresses.java
+public record NodeAddresses(NamespaceView view) implements StoredAddresses {
   private static final int RECORD_TYPE = 2;
 
   /** Returns whether no target needs a new record. Requires a committed view. */
@@ -78,18 +72,12 @@ public final class NodeAddresses {
     }
   }
 
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/NodeAddresses.java
   @Override
   public byte @Nullable [] findAddress(long nodeKey) {
     return findAddress(view, nodeKey);
   }
 
-  static byte @Nullable [] findAddress(NamespaceView view, long nodeKey) {
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/NodeAddresses.java
-  static byte @Nullable [] findAddress(NamespaceView view, long nodeKey) {
-=======
   public static byte @Nullable [] findAddress(NamespaceView view, long nodeKey) {
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/storage/NodeAddresses.java
     return view.getRecord(RECORD_TYPE, encodeKey(nodeKey));
   }
 

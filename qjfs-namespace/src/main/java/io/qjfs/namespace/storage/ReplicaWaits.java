@@ -34,7 +34,7 @@ public final class ReplicaWaits implements BackgroundTask {
   private final BlockService blocks;
   private final LongSupplier clockMillis;
 
-  /** By block ID, least recently polled first. */
+  /** By block ID or call key, least recently polled first. */
   private final SequencedMap<Long, Wait> waits = new LinkedHashMap<>();
 
   public ReplicaWaits(BlockService blocks, LongSupplier clockMillis) {
@@ -58,9 +58,26 @@ public final class ReplicaWaits implements BackgroundTask {
   }
 
   /** Waits for a holder of the block, whose reports only the previous active may have received. */
-  public void waitForReplica(CallContext context, long blockId) throws NotReadyException {
+  public void waitForHolder(CallContext context, long blockId) throws NotReadyException {
     context.waitUntil(
-        blocks.getReplicaNodeKeys(blockId).length > 0 || !mayWaitForReplica(context, blockId));
+        blocks.getSourceNodeKeys(blockId).length > 0 || !mayWaitForReplica(context, blockId));
+  }
+
+  /** Waits for {@code hasTargets}, with a timeout that all attempts to extend a pipeline share. */
+  public void waitForTargets(CallContext context, long blockId, boolean hasTargets)
+      throws NotReadyException {
+    // The complement keeps this timeout apart from that of the block's replica report.
+    context.waitUntil(
+        hasTargets
+            || (context.getWaitedNanos() >= UNTRACKED_NANOS
+                && blocks.hasInitialReports()
+                && pollTimeout(~blockId)));
+  }
+
+  /** Returns the waiting time of the current call, including earlier attempts that polled it. */
+  public long pollTotalWaitedMillis(CallContext context) {
+    return Math.max(
+        context.getWaitedNanos() / 1_000_000, pollElapsedMillis(context.getCallKey()).orElse(0));
   }
 
   /** Returns false after a timeout that all attempts of the call share. */
@@ -70,19 +87,25 @@ public final class ReplicaWaits implements BackgroundTask {
     }
     blocks.prioritizeReports(blockId);
     boolean isTimedOut =
-        blocks.hasInitialReports() && pollTimeout(blockId, clockMillis.getAsLong());
+        blocks.hasInitialReports() && pollTimeout(blockId);
     return !isTimedOut && context.isWaitingAllowed();
   }
 
   /** Starts or continues the wait for {@code blockId}, and returns whether it has timed out. */
-  private synchronized boolean pollTimeout(long blockId, long nowMillis) {
-    Wait wait = waits.get(blockId);
+  private boolean pollTimeout(long blockId) {
+    return pollElapsedMillis(blockId).orElse(TIMEOUT_MILLIS) >= TIMEOUT_MILLIS;
+  }
+
+  /** Starts or continues the wait for {@code key}. The result is empty if too many calls wait. */
+  private synchronized OptionalLong pollElapsedMillis(long key) {
+    long nowMillis = clockMillis.getAsLong();
+    Wait wait = waits.get(key);
     if (wait == null && waits.size() >= MAX_WAIT_COUNT) {
-      return true;
+      return OptionalLong.empty();
     }
     long startMillis = wait == null ? nowMillis : wait.startMillis();
-    waits.putLast(blockId, new Wait(startMillis, nowMillis));
-    return nowMillis - startMillis >= TIMEOUT_MILLIS;
+    waits.putLast(key, new Wait(startMillis, nowMillis));
+    return OptionalLong.of(nowMillis - startMillis);
   }
 
   /** Removes idle waits. */

@@ -29,10 +29,10 @@ final class RosterRecords {
   /**
    * The key is the node key. The value is the completed rule ID and a {@code DatanodeInfoProto}.
    */
-  private static final int NODE_RECORD_TYPE = 42;
+  private static final int NODE_RECORD_TYPE = 45;
 
   /** The key is the address. The value is the rule's ID and end time. */
-  private static final int RULE_RECORD_TYPE = 43;
+  private static final int RULE_RECORD_TYPE = 46;
 
   private RosterRecords() {}
 

@@ -41,14 +41,11 @@ public final class SubtreeAccessCheck {
     QUOTA_USAGE
   }
 
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/SubtreeAccessCheck.java
-  record Subject(Caller caller, long rootInodeId, String path, Purpose purpose) {}
-
   /**
    * Retains a finished check, because the call that has finished it may be an attempt that its
    * client has abandoned.
    */
-  private static final class ReadSlice implements SuspendedWalks.Slice<SubtreeAccessCheck> {
+  static final class ReadSlice implements SuspendedWalks.Slice<SubtreeAccessCheck> {
     private final CallContext context;
     private @Nullable RemoteError denial;
 
@@ -71,13 +68,14 @@ public final class SubtreeAccessCheck {
     public boolean retainsFinalState() {
       return true;
     }
+
+    void throwIfDenied() throws RemoteError {
+      if (denial != null) {
+        throw denial;
+      }
+    }
   }
 
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/SubtreeAccessCheck.java
-  record Subject(Caller caller, long rootInodeId, Purpose purpose) {}
-
-=======
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/subtree/SubtreeAccessCheck.java
   /** The work of checking a directory, whose row and root node miss the cache. A file counts 1. */
   private static final int DIRECTORY_WORK = 4;
 
@@ -155,59 +153,6 @@ public final class SubtreeAccessCheck {
         && !view.isSubtreeOwnedBy(inode.getDirectory(), lookup.getCaller().user());
   }
 
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/SubtreeAccessCheck.java
-  /** Runs one slice on an event loop. Returns the check once it has granted or denied access. */
-  static SubtreeAccessCheck finishRemovalCheck(CallContext context, PathLookup lookup, Inode root)
-      throws NotReadyException {
-    return finishCheck(
-        context,
-        lookup,
-        root,
-        Purpose.REMOVAL,
-        (state, workLimit) -> state.checkCommittedView(context, workLimit));
-  }
-
-  /** Runs one slice on an event loop. Returns once access is granted. */
-  static void checkReadAccess(CallContext context, PathLookup lookup, Inode root, Purpose purpose)
-      throws NotReadyException, RemoteError {
-    var slice = new ReadSlice(context);
-    finishCheck(context, lookup, root, purpose, slice);
-    if (slice.denial != null) {
-      throw slice.denial;
-    }
-  }
-
-  private static SubtreeAccessCheck finishCheck(
-      CallContext context,
-      PathLookup lookup,
-      Inode root,
-      Purpose purpose,
-      SuspendedWalks.Slice<SubtreeAccessCheck> slice)
-      throws NotReadyException {
-    return context.suspendedChecks.finishWalk(
-        context,
-        lookup.getCaller().user(),
-        Quotas.countNames(context.getView().getSummary(root.getDirectory())),
-        new Subject(lookup.getCaller(), root.getId(), lookup.getPath().toString(), purpose),
-        new SubtreeAccessCheck(lookup, root, purpose),
-        slice);
-  }
-
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/SubtreeAccessCheck.java
-  /** Runs one slice on an event loop. Returns the check once it has granted or denied access. */
-  static SubtreeAccessCheck finishCheck(
-      CallContext context, PathLookup lookup, Inode root, Purpose purpose)
-      throws NotReadyException {
-    return context.suspendedChecks.finishWalk(
-        context,
-        lookup.getCaller().user(),
-        new Subject(lookup.getCaller(), root.getId(), purpose),
-        new SubtreeAccessCheck(lookup, root, purpose),
-        (check, workLimit) -> check.checkCommittedView(context, workLimit));
-  }
-
-=======
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/subtree/SubtreeAccessCheck.java
   boolean hasRoot(Inode inode) {
     return inode.getId() == rootInodeId;
   }
@@ -224,12 +169,6 @@ public final class SubtreeAccessCheck {
     } catch (RemoteError error) {
       denial = error;
       return true;
-    }
-  }
-
-  public void throwIfDenied() throws RemoteError {
-    if (denial != null) {
-      throw denial;
     }
   }
 
@@ -261,16 +200,8 @@ public final class SubtreeAccessCheck {
   private boolean runSlice(CallContext context, long newVersion, int workLimit) throws RemoteError {
     checkEntryLimit(context.getView());
     if (version == 0
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/SubtreeAccessCheck.java
-        || !context.accessChanges.collectEntries(version, newVersion, uncheckedDirectories)
-        || countQueuedChanges() > AccessChangeLog.CAPACITY) {
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/SubtreeAccessCheck.java
-        || !context.accessChanges.collectEntries(version, newVersion, uncheckedDirectories)
-        || uncheckedDirectories.size() + listings.size() > AccessChangeLog.CAPACITY) {
-=======
         || !accessChanges.collectEntries(version, newVersion, uncheckedDirectories)
-        || uncheckedDirectories.size() + listings.size() > AccessChangeLog.CAPACITY) {
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/subtree/SubtreeAccessCheck.java
+        || countQueuedChanges() > AccessChangeLog.CAPACITY) {
       listings.clear();
       uncheckedDirectories.clear();
       coveredDirectories.clear();
@@ -390,9 +321,6 @@ public final class SubtreeAccessCheck {
           caller, access, formatPath(view, parent, entry), entry.getAttributes(), true);
     }
     var directory = new VisitedDirectory(parent, decodeName(entry), entry.getDirectory());
-    if (directory.isTooDeep()) {
-      throw directory.createDepthError();
-    }
     listings.add(new Listing(directory, true, sliceNumber));
   }
 

@@ -27,7 +27,7 @@ public final class SubtreeChecker {
    */
   private static final int MIN_PREPARED_INODE_COUNT = 256;
 
-  private record Subject(Caller caller, long rootInodeId, Purpose purpose) {}
+  private record Subject(Caller caller, long rootInodeId, String path, Purpose purpose) {}
 
   private final AccessChangeLog accessChanges;
   private final SuspendedWalks<Subject, SubtreeAccessCheck> suspendedChecks;
@@ -41,17 +41,25 @@ public final class SubtreeChecker {
     return suspendedChecks;
   }
 
+  /** Runs one slice on an event loop. Returns once access is granted. */
+  public void checkReadAccess(CallContext context, PathLookup lookup, Inode root, Purpose purpose)
+      throws NotReadyException, RemoteError {
+    var slice = new SubtreeAccessCheck.ReadSlice(context);
+    finishCheck(context, lookup, root, purpose, slice);
+    slice.throwIfDenied();
+  }
+
   /** Runs one slice on an event loop. Returns the check once it has granted or denied access. */
-  public SubtreeAccessCheck finishCheck(
-      CallContext context, PathLookup lookup, Inode root, Purpose purpose)
+  private SubtreeAccessCheck finishCheck(
+      CallContext context, PathLookup lookup, Inode root, Purpose purpose, SuspendedWalks.Slice<SubtreeAccessCheck> slice)
       throws NotReadyException {
     return suspendedChecks.finishWalk(
         context,
         lookup.getCaller().user(),
         Quotas.countNames(context.getView().getSummary(root.getDirectory())),
-        new Subject(lookup.getCaller(), root.getId(), purpose),
+        new Subject(lookup.getCaller(), root.getId(), lookup.getPath().toString(), purpose),
         new SubtreeAccessCheck(accessChanges, lookup, root, purpose),
-        (check, workLimit) -> check.checkCommittedView(context, workLimit));
+        slice);
   }
 
   /** Returns the argument for {@link #checkRemoval}. */
@@ -63,7 +71,7 @@ public final class SubtreeChecker {
         || Quotas.countNames(view.getSummary(root.getDirectory())) < MIN_PREPARED_INODE_COUNT) {
       return null;
     }
-    return finishCheck(context, lookup, root, Purpose.REMOVAL);
+    return finishCheck(context, lookup, root, Purpose.REMOVAL, (check, workLimit) -> check.checkCommittedView(context, workLimit));
   }
 
   public void checkRemoval(
@@ -80,6 +88,7 @@ public final class SubtreeChecker {
             .checkLatestView(context, SEQUENCER_WORK_LIMIT)) {
       return;
     }
-    throw SubtreeAccessCheck.createUnfinishedError(lookup.getPath());
+    // The next attempt checks the new directories on its event loop.
+    throw SubtreeAccessCheck.createUnfinishedError(ErrorType.RETRIABLE, lookup.getPath());
   }
 }

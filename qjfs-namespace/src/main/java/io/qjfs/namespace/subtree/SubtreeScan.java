@@ -52,8 +52,20 @@ public final class SubtreeScan {
 
   private int remainingWork;
 
+  private final int maxPathLength;
+
   public SubtreeScan(String cookie) {
+    this(cookie, NamespaceView.MAX_PATH_LENGTH);
+  }
+
+  private SubtreeScan(String cookie, int maxPathLength) {
     this.cookie = cookie;
+    this.maxPathLength = maxPathLength;
+  }
+
+  /** Returns a scan without anchors, for a visitor that resolves the paths again. */
+  public static SubtreeScan createWithFullPaths() {
+    return new SubtreeScan("", Integer.MAX_VALUE);
   }
 
   public String getCookie() {
@@ -176,7 +188,7 @@ public final class SubtreeScan {
   }
 
   /** Moves past {@code name} in the deepest directory, and enters {@code subdirectory}. */
-  private static void advancePositions(
+  private void advancePositions(
       Deque<Position> positions, byte[] name, @Nullable Inode subdirectory) {
     Position parent = positions.removeLast();
     positions.add(new Position(parent.directory(), parent.anchorInodeId(), name));
@@ -186,7 +198,7 @@ public final class SubtreeScan {
     var child =
         new VisitedDirectory(
             parent.directory(), new String(name, UTF_8), subdirectory.getDirectory());
-    if (child.isTooDeep()) {
+    if (child.pathLength() > maxPathLength) {
       addAnchor(positions, subdirectory, (_, _, _) -> {});
     } else {
       positions.add(new Position(child, 0, new byte[0]));

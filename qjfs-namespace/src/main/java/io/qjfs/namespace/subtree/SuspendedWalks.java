@@ -1,16 +1,12 @@
 package io.qjfs.namespace.subtree;
 
-import io.qjfs.namespace.call.BackgroundTask;
-import io.qjfs.namespace.call.CallContext;
-import io.qjfs.namespace.call.Change;
-import io.qjfs.namespace.request.NotReadyException;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The states of unfinished subtree walks. Each execution of a call runs one slice and yields, and
@@ -22,28 +18,60 @@ public final class SuspendedWalks<K, S> implements BackgroundTask {
    */
   static final int WORK_PER_SLICE = 4096;
 
-  /** A walk waits only for walks of at most this multiple of its own size. */
+  /** A new walk waits only for running walks of at most this multiple of its own size. */
   private static final int MAX_SIZE_RATIO = 8;
 
   private static final int MAX_WALK_COUNT = 32;
   private static final int MAX_WALK_COUNT_PER_USER = 4;
-  private static final long IDLE_MILLIS = 5000;
+
+  /** Beyond this size of the table, a new walk evicts one that is not running. */
+  private static final int MAX_RETAINED_COUNT = 256;
+
+  /** A walk without a slice for this long has no waiting call. */
+  private static final long RUNNING_MILLIS = 1000;
+
+  /** Exceeds a client's longest backoff, 22.5 s, at each of five servers. */
+  private static final long IDLE_MILLIS = 120_000;
 
   /** Advances a walk. */
   @FunctionalInterface
   public interface Slice<S> {
     /** Returns whether the call can reply. */
     boolean runSlice(S state, int workLimit);
+
+    /** If true, equal calls continue from the final state, so the caller must not use it. */
+    default boolean retainsFinalState() {
+      return false;
+    }
   }
 
-  /**
-   * Whoever holds {@code lock} may advance {@code state}. It stays held once the walk has ended.
-   */
-  private record Walk<S>(
-      S state, String user, long size, Semaphore lock, AtomicLong lastSliceMillis) {}
+  private static final class Walk<S> {
+    final S state;
+    final String user;
+    final long inodeCount;
+
+    /** Its holder may advance {@code state}. It stays held once the caller owns that state. */
+    final Semaphore lock = new Semaphore(1);
+
+    volatile long lastSliceMillis;
+    volatile boolean isFinished;
+
+    Walk(S state, String user, long inodeCount, long nowMillis) {
+      this.state = state;
+      this.user = user;
+      this.inodeCount = inodeCount;
+      lastSliceMillis = nowMillis;
+    }
+
+    boolean isRunning(long nowMillis) {
+      return !isFinished && nowMillis - lastSliceMillis <= RUNNING_MILLIS;
+    }
+  }
 
   private final LongSupplier clockMillis;
-  private final Map<K, Walk<S>> walks = new ConcurrentHashMap<>();
+
+  /** Least recently used first. Guarded by this object. */
+  private final Map<K, Walk<S>> walks = new LinkedHashMap<>(16, 0.75f, true);
 
   public SuspendedWalks(LongSupplier clockMillis) {
     this.clockMillis = clockMillis;
@@ -53,40 +81,45 @@ public final class SuspendedWalks<K, S> implements BackgroundTask {
    * Continues the walk for {@code key}, or starts one from {@code initialState}. Returns its final
    * state.
    *
-   * @param size the number of inodes in the subtree
+   * @param inodeCount the size of the subtree
    * @throws NotReadyException if the walk needs another slice. No timeout applies.
    */
   public S finishWalk(
-      CallContext context, String user, long size, K key, S initialState, Slice<S> slice)
+      CallContext context, String user, long inodeCount, K key, S initialState, Slice<S> slice)
       throws NotReadyException {
     if (context.isStandbyRead()) {
       return finishInOneSlice(context, initialState, slice);
     }
     long nowMillis = clockMillis.getAsLong();
-    Walk<S> walk = walks.get(key);
+    Walk<S> walk = findWalk(key);
     if (walk == null) {
-      boolean isAdmitted = context.allowsWork(WORK_PER_SLICE) && hasCapacity(user, size);
+      walk = new Walk<>(initialState, user, inodeCount, nowMillis);
+      boolean isAdmitted = context.allowsWork(WORK_PER_SLICE) && hasCapacity(walk);
       if (slice.runSlice(initialState, isAdmitted ? WORK_PER_SLICE : CallContext.MAX_SHORT_WORK)) {
         return initialState;
       }
       context.requestWork(WORK_PER_SLICE);
-      walk = new Walk<>(initialState, user, size, new Semaphore(1), new AtomicLong(nowMillis));
       throw isAdmitted && tryAddWalk(key, walk)
           ? new NotReadyException(WORK_PER_SLICE)
           : new NotReadyException();
     }
     context.requestWork(WORK_PER_SLICE);
-    if (!walk.lock().tryAcquire()) {
+    if (!walk.lock.tryAcquire()) {
       // An equal call is running a slice on another event loop.
       throw new NotReadyException();
     }
-    walk.lastSliceMillis().set(nowMillis);
-    if (slice.runSlice(walk.state(), WORK_PER_SLICE)) {
-      walks.remove(key, walk);
-      return walk.state();
+    walk.lastSliceMillis = nowMillis;
+    boolean isFinished = slice.runSlice(walk.state, WORK_PER_SLICE);
+    walk.isFinished = isFinished;
+    if (isFinished && !slice.retainsFinalState()) {
+      removeWalk(key, walk);
+    } else {
+      walk.lock.release();
     }
-    walk.lock().release();
-    throw new NotReadyException(WORK_PER_SLICE);
+    if (!isFinished) {
+      throw new NotReadyException(WORK_PER_SLICE);
+    }
+    return walk.state;
   }
 
   /** A standby does not log what replayed edits change, so it cannot resume a walk. */
@@ -100,25 +133,51 @@ public final class SuspendedWalks<K, S> implements BackgroundTask {
     throw new NotReadyException();
   }
 
-  private boolean hasCapacity(String user, long size) {
-    List<String> users =
-        walks.values().stream()
-            .filter(walk -> walk.size() <= MAX_SIZE_RATIO * size)
-            .map(Walk::user)
-            .toList();
-    return users.size() < MAX_WALK_COUNT
-        && Collections.frequency(users, user) < MAX_WALK_COUNT_PER_USER;
+  private synchronized @Nullable Walk<S> findWalk(K key) {
+    return walks.get(key);
   }
 
-  private synchronized boolean tryAddWalk(K key, Walk<S> walk) {
-    return hasCapacity(walk.user(), walk.size()) && walks.putIfAbsent(key, walk) == null;
+  private synchronized void removeWalk(K key, Walk<S> walk) {
+    walks.remove(key, walk);
+  }
+
+  private synchronized boolean hasCapacity(Walk<S> newWalk) {
+    List<String> users =
+        walks.values().stream()
+            .filter(walk -> walk.isRunning(newWalk.lastSliceMillis))
+            .filter(walk -> walk.inodeCount <= MAX_SIZE_RATIO * newWalk.inodeCount)
+            .map(walk -> walk.user)
+            .toList();
+    return users.size() < MAX_WALK_COUNT
+        && Collections.frequency(users, newWalk.user) < MAX_WALK_COUNT_PER_USER;
+  }
+
+  private synchronized boolean tryAddWalk(K key, Walk<S> newWalk) {
+    if (!hasCapacity(newWalk) || walks.containsKey(key)) {
+      return false;
+    }
+    if (walks.size() >= MAX_RETAINED_COUNT
+        && !evictWalk(walk -> walk.isFinished)
+        && !evictWalk(walk -> !walk.isRunning(newWalk.lastSliceMillis))) {
+      return false;
+    }
+    walks.put(key, newWalk);
+    return true;
+  }
+
+  private boolean evictWalk(Predicate<Walk<S>> filter) {
+    return walks.values().stream()
+        .filter(filter)
+        .findFirst()
+        .map(walks.values()::remove)
+        .orElse(false);
   }
 
   /** Removes idle walks. */
   @Override
-  public List<Change> collectChanges(CallContext context, long elapsedMillis) {
+  public synchronized List<Change> collectChanges(CallContext context, long elapsedMillis) {
     long nowMillis = clockMillis.getAsLong();
-    walks.values().removeIf(walk -> nowMillis - walk.lastSliceMillis().get() > IDLE_MILLIS);
+    walks.values().removeIf(walk -> nowMillis - walk.lastSliceMillis > IDLE_MILLIS);
     return List.of();
   }
 }

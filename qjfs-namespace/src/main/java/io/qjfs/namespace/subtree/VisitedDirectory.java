@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record VisitedDirectory(
     @Nullable VisitedDirectory parent, String name, int number, int pathLength) {
-  /** Renames can nest directories without limit, and a traversal holds its whole path. */
-  private static final int MAX_PATH_LENGTH = NamespaceView.MAX_PATH_LENGTH;
-
   private static final int MIN_LEVEL_LENGTH = 8;
 
   public VisitedDirectory(@Nullable VisitedDirectory parent, String name, int number) {
@@ -28,17 +25,6 @@ public record VisitedDirectory(
         name,
         number,
         (parent == null ? 0 : parent.pathLength) + Math.max(MIN_LEVEL_LENGTH, name.length() + 1));
-  }
-
-  boolean isTooDeep() {
-    return pathLength > MAX_PATH_LENGTH;
-  }
-
-  RemoteError createDepthError() {
-    return new RemoteError(
-        ErrorType.IO,
-        "Directories are nested too deeply to traverse: maxPathLength=%d, path=%.1000s..."
-            .formatted(MAX_PATH_LENGTH, formatPath("")));
   }
 
   public String formatPath(String childName) {

@@ -9,18 +9,11 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.qjfs.blocks.BlockService;
 import io.qjfs.blocks.token.BlockTokens;
-<<<<<<< HEAD:qjfs-namespace/src/main/java/io/qjfs/namespace/BlockTokenMethods.java
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.Protocols;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.Inode;
 import io.qjfs.store.NamespaceView;
-||||||| 988b1ed:qjfs-namespace/src/main/java/io/qjfs/namespace/BlockTokenMethods.java
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.Protocols;
-import io.qjfs.protocol.RemoteError;
-import io.qjfs.store.Inode;
-=======
 import io.qjfs.namespace.access.PathLookup;
 import io.qjfs.namespace.attribute.Permissions;
 import io.qjfs.namespace.call.CallContext;
@@ -34,7 +27,6 @@ import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.wire.Protocols;
 import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.inode.Inode;
->>>>>>> unreleased:qjfs-namespace/src/main/java/io/qjfs/namespace/token/BlockTokenMethods.java
 import java.util.List;
 import java.util.Set;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AddBlockRequestProto;

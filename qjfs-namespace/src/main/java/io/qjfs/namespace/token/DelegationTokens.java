@@ -114,7 +114,6 @@ public final class DelegationTokens {
     @Override
     public byte[] plan(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
       String realUser = Objects.requireNonNullElse(caller.realUser(), "");
-<<<<<<< HEAD
       long issueMillis = Math.max(timeMillis, TokenRevocation.getMinIssueMillis(context.getView()));
       TokenIdentifier identifier;
       // Another token of that millisecond may have the same random sequence number.
@@ -128,39 +127,8 @@ public final class DelegationTokens {
                 timeMillis + maxLifetimeMillis,
                 sequenceNumber);
       } while (context.getView().getRecord(RECORD_TYPE, identifier.toKey()) != null);
-      usage.addToken(identifier, context.getAdmission());
-      putToken(edit, identifier, password, timeMillis);
-||||||| 988b1ed
-      TokenIdentifier identifier =
-          new TokenIdentifier(
-              caller.user(),
-              renewer,
-              realUser,
-              timeMillis,
-              timeMillis + maxLifetimeMillis,
-              sequenceNumber);
-      if (context.getView().getRecord(RECORD_TYPE, identifier.toKey()) != null) {
-        // Another token of this millisecond has the same random sequence number.
-        return plan(context, timeMillis + 1, edit);
-      }
-      usage.addToken(identifier, context.getAdmission());
-      putToken(edit, identifier, password, timeMillis);
-=======
-      TokenIdentifier identifier =
-          new TokenIdentifier(
-              caller.user(),
-              renewer,
-              realUser,
-              timeMillis,
-              timeMillis + maxLifetimeMillis,
-              sequenceNumber);
-      if (context.getView().getRecord(RECORD_TYPE, identifier.toKey()) != null) {
-        // Another token of this millisecond has the same random sequence number.
-        return plan(context, timeMillis + 1, edit);
-      }
       usage.addToken(identifier, admission);
       putToken(edit, identifier, identifier.toBytes(), password, timeMillis);
->>>>>>> unreleased
       TokenProto.Builder token =
           TokenProto.newBuilder()
               .setIdentifier(ByteString.copyFrom(identifier.toBytes()))

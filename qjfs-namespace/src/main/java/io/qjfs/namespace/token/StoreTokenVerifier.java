@@ -59,15 +59,9 @@ public final class StoreTokenVerifier implements TokenVerifier {
       StoredToken token = StoredToken.findToken(view, identifier);
       token.checkNotExpired(clock.millis());
       TokenIdentifier parsed = TokenIdentifier.parseBytes(identifier);
-<<<<<<< HEAD
       TokenRevocation.checkNotRevoked(view, parsed);
-      return new VerifiedToken(parsed.owner(), parsed.realUser(), token.password());
-||||||| 988b1ed
-      return new VerifiedToken(parsed.owner(), parsed.realUser(), token.password());
-=======
       return new VerifiedToken(
           parsed.owner(), parsed.realUser(), token.password(), token.isImported());
->>>>>>> unreleased
     } finally {
       reader.end();
     }

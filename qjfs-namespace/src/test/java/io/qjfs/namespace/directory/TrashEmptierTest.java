@@ -3,15 +3,10 @@ package io.qjfs.namespace.directory;
 import static io.qjfs.namespace.NamespaceFixture.ALICE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-<<<<<<< HEAD:qjfs-namespace/src/test/java/io/qjfs/namespace/TrashEmptierTest.java
 import io.qjfs.store.NamespaceView;
 import java.time.Duration;
-||||||| 988b1ed:qjfs-namespace/src/test/java/io/qjfs/namespace/TrashEmptierTest.java
-import io.qjfs.store.NamespaceView;
-=======
 import io.qjfs.namespace.NamespaceFixture;
 import io.qjfs.store.inode.NamespaceView;
->>>>>>> unreleased:qjfs-namespace/src/test/java/io/qjfs/namespace/directory/TrashEmptierTest.java
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;

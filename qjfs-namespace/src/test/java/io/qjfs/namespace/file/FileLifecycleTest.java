@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-<<<<<<< HEAD:qjfs-namespace/src/test/java/io/qjfs/namespace/FileLifecycleTest.java
 import io.qjfs.blocks.NodeKeys;
 import io.qjfs.blocks.RecoveryDecision;
 import io.qjfs.blocks.RecoveryDecision.Action;
@@ -16,12 +15,6 @@ import io.qjfs.common.ExpectedFailure;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.Inode;
-||||||| 988b1ed:qjfs-namespace/src/test/java/io/qjfs/namespace/FileLifecycleTest.java
-import io.qjfs.blocks.RecoveryDecision;
-import io.qjfs.blocks.RecoveryDecision.Action;
-import io.qjfs.protocol.ErrorType;
-import io.qjfs.store.Inode;
-=======
 import io.qjfs.blocks.recovery.RecoveryDecision;
 import io.qjfs.blocks.recovery.RecoveryDecision.Action;
 import io.qjfs.namespace.NamespaceFixture;
@@ -30,7 +23,6 @@ import io.qjfs.namespace.request.Outcomes;
 import io.qjfs.namespace.storage.ReplicaWaits;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.store.inode.Inode;
->>>>>>> unreleased:qjfs-namespace/src/test/java/io/qjfs/namespace/file/FileLifecycleTest.java
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;

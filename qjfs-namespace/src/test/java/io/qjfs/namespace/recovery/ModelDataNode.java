@@ -38,15 +38,10 @@ final class ModelDataNode {
   Status status = Status.RUNNING;
   long commandDelayMillis;
   boolean losesRecoveryResults;
-<<<<<<< HEAD
   boolean delaysFullReport;
   boolean delaysIncrementalReports;
   int restartCount;
   String hostName;
-||||||| 988b1ed
-=======
-  boolean delaysReports;
->>>>>>> unreleased
 
   /** A DataNode serves no client before it has registered. */
   boolean isStarting;
@@ -118,21 +113,6 @@ final class ModelDataNode {
     sessions.values().forEach(session -> session.addChange(blockId, replicas.get(blockId), change));
   }
 
-  boolean hasContacted(ModelServer server) {
-    return sessions.containsKey(server);
-  }
-
-  boolean hasReportedTo(ModelServer server) {
-    return sessions.containsKey(server) && sessions.get(server).hasReported;
-  }
-
-  boolean isNewerThanInitialReport(ModelServer server, long blockId) {
-    ModelSession session = sessions.get(server);
-    return session != null
-        && (blockId > session.maxInitialBlockId
-            || replicas.get(blockId).generationStamp > session.maxInitialStamp);
-  }
-
   void runStep(List<ModelServer> servers, long nowMillis) {
     if (status != Status.RUNNING) {
       return;
@@ -157,16 +137,8 @@ final class ModelDataNode {
   private void sendHeartbeat(ModelServer server, long nowMillis) {
     HeartbeatResponseProto reply =
         sessions
-<<<<<<< HEAD
             .computeIfAbsent(server, _ -> new ModelSession(server, getId(), restartCount))
             .sendHeartbeat(replicas, delaysFullReport);
-||||||| 988b1ed
-            .computeIfAbsent(server, _ -> new ModelSession(server, getId()))
-            .sendHeartbeat(replicas);
-=======
-            .computeIfAbsent(server, _ -> new ModelSession(server, getId()))
-            .sendHeartbeat(replicas, delaysReports);
->>>>>>> unreleased
     if (reply.getHaStatus().getState() == NNHAStatusHeartbeatProto.State.ACTIVE) {
       activeServer = server;
       for (DatanodeCommandProto command : reply.getCmdsList()) {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.namespace.recovery.ModelDataNode.Status;
 import io.qjfs.namespace.recovery.ModelReplica.State;
-import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.protocol.RemoteError;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AbandonBlockResponseProto;
@@ -40,14 +40,7 @@ final class ModelFile {
   long syncedLength;
   long journaledLength;
   private final ModelCluster cluster;
-<<<<<<< HEAD
   private ExtendedBlockProto.Builder block;
-||||||| 988b1ed
-  private final ExtendedBlockProto.Builder block;
-=======
-  private final ExtendedBlockProto.Builder block;
-  private boolean isUnwritten;
->>>>>>> unreleased
 
   /** Creates the file and allocates its block. */
   ModelFile(ModelCluster cluster, String path, int replication) throws Exception {
@@ -168,7 +161,6 @@ final class ModelFile {
         .getActive()
         .callMethod(UpdatePipelineResponseProto.parser(), "updatePipeline", "%s", request);
     journaledLength = syncedLength;
-    isUnwritten = false;
     excludeOutdatedReplicas();
   }
 
@@ -201,7 +193,6 @@ final class ModelFile {
   }
 
   void reopenFile() throws Exception {
-<<<<<<< HEAD
     LocatedBlockProto located = callAsWriter(AppendResponseProto.parser(), "append", "").getBlock();
     block = located.getB().toBuilder();
     pipeline = getNodes(located);
@@ -224,12 +215,6 @@ final class ModelFile {
     reopenReplicas();
     syncBytes(length);
     closeFile();
-||||||| 988b1ed
-    pipeline = getNodes(callAsWriter(AppendResponseProto.parser(), "append", "").getBlock());
-=======
-    pipeline = getNodes(callAsWriter(AppendResponseProto.parser(), "append", "").getBlock());
-    isUnwritten = true;
->>>>>>> unreleased
   }
 
   void abandonBlock() throws Exception {
@@ -305,16 +290,6 @@ final class ModelFile {
     } catch (RemoteError _) {
       return READ_FAILURE;
     }
-    if (isUnwritten
-        && locations.getUnderConstruction()
-        && getNodes(locations.getLastBlock()).stream()
-            .noneMatch(
-                node ->
-                    node.status == Status.RUNNING
-                        && hasIntactReplica(node)
-                        && node.replicas.get(blockId).length >= locations.getFileLength())) {
-      return READ_FAILURE;
-    }
     if (locations.getIsLastBlockComplete() || !locations.hasLastBlock()) {
       return locations.getFileLength();
     }
@@ -334,21 +309,11 @@ final class ModelFile {
     return isUnwritten ? 0 : READ_FAILURE;
   }
 
-  private boolean hasIntactReplica(ModelDataNode node) {
+  boolean hasIntactReplica(ModelDataNode node) {
     ModelReplica replica = node.replicas.get(blockId);
     return replica != null
         && replica.state != State.AWAITING_RECOVERY
         && replica.generationStamp >= block.getGenerationStamp();
-  }
-
-  /** Excludes a finalized replica that may be older than its node's process, for the active. */
-  boolean hasProvablyIntactReplica(ModelDataNode node) {
-    ModelReplica replica = node.replicas.get(blockId);
-    return hasIntactReplica(node)
-        && replica.length >= syncedLength
-        && (replica.state != State.FINALIZED
-            || isUnwritten
-            || node.isNewerThanInitialReport(cluster.getActive(), blockId));
   }
 
   /** Returns the synced bytes that faults have left on the best holder. */

@@ -40,11 +40,11 @@ abstract class ModelScenario {
     assertThat(file.getLength()).isEqualTo(length);
   }
 
-  void assertBlocked(ModelFile file, String obstacle) {
+  void assertBlocked(ModelFile file, String reason) {
     cluster.advanceSeconds(OUTAGE_SECONDS);
     assertThat(cluster.getActive().listBlockedRecoveries(file.path))
         .singleElement()
-        .satisfies(blocked -> assertThat(blocked.obstacle()).contains(obstacle));
+        .satisfies(blocked -> assertThat(blocked.reason()).contains(reason));
   }
 
   void forceRecovery(ModelFile file) {

@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.qjfs.blocks.BlockManager;
-<<<<<<< HEAD
 import io.qjfs.blocks.BlockOptions;
 import io.qjfs.blocks.GenerationStamps;
 import io.qjfs.common.admin.AdminException;
@@ -13,28 +12,12 @@ import io.qjfs.namespace.CallContext;
 import io.qjfs.namespace.Change;
 import io.qjfs.namespace.ChangeMethod;
 import io.qjfs.namespace.ClientMethod;
-||||||| 988b1ed
-import io.qjfs.blocks.BlockOptions;
-import io.qjfs.namespace.BlockedRecovery;
-import io.qjfs.namespace.CallContext;
-import io.qjfs.namespace.Change;
-import io.qjfs.namespace.ChangeMethod;
-import io.qjfs.namespace.ClientMethod;
-=======
-import io.qjfs.blocks.config.BlockOptions;
-import io.qjfs.common.StorageIdentity;
->>>>>>> unreleased
 import io.qjfs.namespace.ClientMethods;
-import io.qjfs.namespace.call.CallContext;
-import io.qjfs.namespace.call.Change;
-import io.qjfs.namespace.call.ChangeMethod;
-import io.qjfs.namespace.call.ClientMethod;
-import io.qjfs.namespace.call.ReadMethod;
-import io.qjfs.namespace.lease.BlockedRecovery;
-import io.qjfs.namespace.memory.MemoryAdmission;
-import io.qjfs.namespace.request.NamespaceOptions;
+import io.qjfs.namespace.MemoryAdmission;
+import io.qjfs.namespace.NamespaceOptions;
+import io.qjfs.namespace.ReadMethod;
+import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.FakeCall;
-<<<<<<< HEAD
 import io.qjfs.protocol.Protocols;
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.BlockConstruction;
@@ -42,31 +25,9 @@ import io.qjfs.store.EditBuilder;
 import io.qjfs.store.Inode;
 import io.qjfs.store.InodeAttributes;
 import io.qjfs.store.NamespaceReader;
-||||||| 988b1ed
-import io.qjfs.protocol.Protocols;
-import io.qjfs.protocol.RemoteError;
-import io.qjfs.store.EditBuilder;
-import io.qjfs.store.Inode;
-import io.qjfs.store.InodeAttributes;
-import io.qjfs.store.NamespaceReader;
-=======
-import io.qjfs.protocol.auth.Caller;
-import io.qjfs.protocol.wire.Protocols;
-import io.qjfs.protocol.wire.RemoteError;
->>>>>>> unreleased
 import io.qjfs.store.NamespaceStore;
-<<<<<<< HEAD
 import io.qjfs.store.NamespaceView;
 import java.io.UncheckedIOException;
-||||||| 988b1ed
-import io.qjfs.store.NamespaceView;
-=======
-import io.qjfs.store.edit.EditBuilder;
-import io.qjfs.store.inode.Inode;
-import io.qjfs.store.inode.InodeAttributes;
-import io.qjfs.store.inode.NamespaceView;
-import io.qjfs.store.version.NamespaceReader;
->>>>>>> unreleased
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -86,12 +47,7 @@ final class ModelServer implements AutoCloseable {
   private static final Caller ROOT = Caller.createLocal("root");
 
   final BlockManager blocks;
-<<<<<<< HEAD
   byte[] lastOutcome;
-||||||| 988b1ed
-=======
-  boolean allowsWaiting;
->>>>>>> unreleased
   private final List<ByteBuffer> journal;
   private final NamespaceStore store;
   private final NamespaceReader reader;
@@ -103,7 +59,11 @@ final class ModelServer implements AutoCloseable {
   ModelServer(List<ByteBuffer> journal, LongSupplier nanoClock, Random random) {
     this.journal = journal;
     blocks =
-        new BlockManager(BlockOptions.newBuilder().build(), nanoClock, Runnable::run, () -> random);
+        new BlockManager(
+            BlockOptions.newBuilder().build(),
+            nanoClock,
+            Runnable::run,
+            () -> random);
     store =
         NamespaceStore.createEmpty(
             1L << 30, blocks.getBlockListener(), new InodeAttributes("root", "root", 0777, 0, 0));
@@ -206,13 +166,7 @@ final class ModelServer implements AutoCloseable {
     ClientMethod method = methods.find(Protocols.CLIENT, name);
     ByteBuf reply = Unpooled.buffer();
     Change change;
-<<<<<<< HEAD
     context.reset(reader.begin(), isWaitingAllowed);
-||||||| 988b1ed
-    context.reset(reader.begin(), false);
-=======
-    context.reset(reader.begin(), allowsWaiting);
->>>>>>> unreleased
     try {
       if (method instanceof ReadMethod read) {
         read.execute(context, ROOT, request, reply);

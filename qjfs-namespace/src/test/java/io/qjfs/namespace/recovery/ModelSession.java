@@ -2,8 +2,8 @@ package io.qjfs.namespace.recovery;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.qjfs.protocol.ProtoWriter;
 import io.qjfs.protocol.client.DatanodeRegistrations;
-import io.qjfs.protocol.wire.ProtoWriter;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockReceivedAndDeletedRequestProto;
@@ -25,10 +25,6 @@ import org.apache.hadoop.thirdparty.protobuf.ByteString;
 
 /** The calls of one DataNode process to one server. */
 final class ModelSession {
-  boolean hasReported;
-  long maxInitialBlockId;
-  long maxInitialStamp;
-
   private final ModelServer server;
   private final DatanodeRegistrationProto registration;
   private final Map<Long, ReceivedDeletedBlockInfoProto> pendingChanges = new TreeMap<>();
@@ -72,13 +68,7 @@ final class ModelSession {
   }
 
   /** Registers if necessary, sends a heartbeat, and then a full report if it is due. */
-<<<<<<< HEAD
   HeartbeatResponseProto sendHeartbeat(Map<Long, ModelReplica> replicas, boolean delaysFullReport) {
-||||||| 988b1ed
-  HeartbeatResponseProto sendHeartbeat(Map<Long, ModelReplica> replicas) {
-=======
-  HeartbeatResponseProto sendHeartbeat(Map<Long, ModelReplica> replicas, boolean delaysReport) {
->>>>>>> unreleased
     if (!isRegistered) {
       server
           .sendStorageCall(
@@ -91,13 +81,7 @@ final class ModelSession {
     var request =
         HeartbeatRequestProto.newBuilder()
             .setRegistration(registration)
-<<<<<<< HEAD
             .setRequestFullBlockReportLease(isReportDue && !delaysFullReport);
-||||||| 988b1ed
-            .setRequestFullBlockReportLease(isReportDue);
-=======
-            .setRequestFullBlockReportLease(isReportDue && !delaysReport);
->>>>>>> unreleased
     request.addReportsBuilder().setStorageUuid("disk").setRemaining(1L << 40);
     HeartbeatResponseProto reply =
         server
@@ -108,7 +92,6 @@ final class ModelSession {
       sendChanges();
       sendFullReport(replicas, reply.getFullBlockReportLeaseId());
       isReportDue = false;
-      hasReported = true;
     }
     return reply;
   }
@@ -117,8 +100,6 @@ final class ModelSession {
     ByteBuf bytes = Unpooled.buffer();
     replicas.forEach(
         (blockId, replica) -> {
-          maxInitialBlockId = Math.max(maxInitialBlockId, blockId);
-          maxInitialStamp = Math.max(maxInitialStamp, replica.generationStamp);
           ProtoWriter.writeVarint(bytes, ProtoWriter.encodeZigZag(blockId));
           ProtoWriter.writeVarint(bytes, replica.length);
           ProtoWriter.writeVarint(bytes, replica.generationStamp);

@@ -94,7 +94,7 @@ class OpenBlockScenarioTest extends ModelScenario {
     assertRecoveryWaitsFor(file.pipeline, file, "has 100 bytes outside the pipeline");
   }
 
-  private void assertRecoveryWaitsFor(List<ModelDataNode> nodes, ModelFile file, String obstacle)
+  private void assertRecoveryWaitsFor(List<ModelDataNode> nodes, ModelFile file, String reason)
       throws Exception {
     nodes.forEach(node -> node.status = Status.FROZEN);
     file.recoverLease();

@@ -2,7 +2,7 @@ package io.qjfs.namespace.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.qjfs.namespace.lease.BlockedRecovery;
+import io.qjfs.namespace.BlockedRecovery;
 import io.qjfs.namespace.recovery.ModelDataNode.Status;
 import io.qjfs.namespace.recovery.ModelReplica.State;
 import java.util.ArrayList;
@@ -68,8 +68,6 @@ class RecoveryModelTest {
     private final List<ModelFile> files = new ArrayList<>();
     private final Map<ModelFile, Long> recoveryStartMillis = new LinkedHashMap<>();
     private final Map<ModelFile, Long> finalLengths = new HashMap<>();
-    private final Set<ModelReplica> shortenedReplicas = new HashSet<>();
-    private final Set<Long> abandonedBlockIds = new HashSet<>();
     private final Map<ModelDataNode, Long> lastFaultMillis = new HashMap<>();
     private final Set<ModelDataNode> replacedNodes = new HashSet<>();
 
@@ -187,7 +185,6 @@ class RecoveryModelTest {
     }
 
     private void abandonPipeline(ModelFile file, boolean isFinalizing) {
-      abandonedBlockIds.add(file.blockId);
       for (int index = 0; index < file.pipeline.size(); index++) {
         if (!isFinalizing) {
           file.getReplica(index).length += random.nextInt(2);
@@ -233,11 +230,8 @@ class RecoveryModelTest {
       node.stopProcess();
       node.replicas.forEach(
           (blockId, replica) -> {
-            if (mayLoseTail(blockId, replica) && random.nextBoolean()) {
+            if (replica.state == State.AWAITING_RECOVERY && random.nextBoolean()) {
               node.shortenReplica(blockId, random.nextLong(replica.length + 1));
-              if (replica.state == State.FINALIZED) {
-                shortenedReplicas.add(replica);
-              }
             }
           });
       for (ModelFile file : files) {
@@ -249,11 +243,6 @@ class RecoveryModelTest {
           node.shortenReplica(file.blockId, random.nextLong(replica.length + 1));
         }
       }
-    }
-
-    /** Includes the finalized replicas of a file that its writer did not close. */
-    private boolean mayLoseTail(long blockId, ModelReplica replica) {
-      return replica.state == State.AWAITING_RECOVERY || abandonedBlockIds.contains(blockId);
     }
 
     private void startRecovery(ModelFile file) throws Exception {
@@ -294,8 +283,6 @@ class RecoveryModelTest {
     private void checkRecovery(ModelFile file) throws Exception {
       if (file.isClosed()) {
         recoveryStartMillis.remove(file);
-        abandonedBlockIds.remove(file.blockId);
-
         finalLengths.putIfAbsent(file, file.getLength());
         assertThat(file.getLength())
             .as("recovered length of %s", file.path)
@@ -305,7 +292,7 @@ class RecoveryModelTest {
         return;
       }
       // A replica that this recovery finalizes later was not intact from its start.
-      file.pipeline = file.pipeline.stream().filter(file::hasProvablyIntactReplica).toList();
+      file.pipeline = file.pipeline.stream().filter(file::hasIntactReplica).toList();
       for (ModelDataNode node : file.pipeline) {
         if (file.syncedLength > 0 && !unprovenReplicas.contains(node.replicas.get(file.blockId))) {
           long sinceMillis =
@@ -320,19 +307,9 @@ class RecoveryModelTest {
       }
     }
 
-    /** A model node answers readers before it registers, as if only another server knew it. */
-    private boolean hasUndetectedLoss(ModelFile file) throws Exception {
-      return !file.isClosed()
-          && cluster.nodes.stream()
-              .anyMatch(node -> shortenedReplicas.contains(node.replicas.get(file.blockId)))
-          && cluster.nodes.stream()
-              .anyMatch(
-                  node -> node.status == Status.RUNNING && !node.hasContacted(cluster.getActive()));
-    }
-
     private void checkRead(ModelFile file) throws Exception {
       long length = file.readLength();
-      if (length == ModelFile.READ_FAILURE || hasUndetectedLoss(file)) {
+      if (length == ModelFile.READ_FAILURE) {
         return;
       }
       assertThat(length)
@@ -345,17 +322,8 @@ class RecoveryModelTest {
       LocatedBlockProto block = file.getLocations().getLastBlock();
       for (ModelDataNode node : file.getNodes(block)) {
         ModelReplica replica = node.replicas.get(file.blockId);
-<<<<<<< HEAD
         // No server can know what a power failure has done to a node that has not started again.
         if (replica != null && !node.isStarting && !block.getCorrupt() && file.isClosed()) {
-||||||| 988b1ed
-        if (replica != null && !block.getCorrupt() && file.isClosed()) {
-=======
-        // A server learns of a loss after the recovery's result only from the node's next report.
-        boolean isLossUnreported =
-            shortenedReplicas.contains(replica) && !node.hasReportedTo(cluster.getActive());
-        if (replica != null && !block.getCorrupt() && file.isClosed() && !isLossUnreported) {
->>>>>>> unreleased
           assertThat(List.of(replica.generationStamp, replica.length))
               .as("stamp and length at a location of %s", file.path)
               .containsExactly(block.getB().getGenerationStamp(), length);
@@ -364,7 +332,7 @@ class RecoveryModelTest {
     }
 
     private static boolean isListedAsAbsent(ModelDataNode node, BlockedRecovery blocked) {
-      return blocked.obstacle().matches(".*" + node.hostName + "/\\S+ \\(absent\\).*");
+      return blocked.reason().matches(".*" + node.hostName + "/\\S+ \\(absent\\).*");
     }
 
     /**

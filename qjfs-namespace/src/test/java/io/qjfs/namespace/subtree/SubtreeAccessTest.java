@@ -7,19 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-<<<<<<< HEAD:qjfs-namespace/src/test/java/io/qjfs/namespace/SubtreeAccessTest.java
 import io.qjfs.common.ExpectedFailure;
 import io.qjfs.protocol.ErrorType;
-||||||| 988b1ed:qjfs-namespace/src/test/java/io/qjfs/namespace/SubtreeAccessTest.java
-import io.qjfs.protocol.ErrorType;
-=======
 import io.qjfs.namespace.NamespaceFixture;
 import io.qjfs.namespace.call.AccessChangeLog;
 import io.qjfs.namespace.call.Change;
 import io.qjfs.namespace.request.NotReadyException;
 import io.qjfs.namespace.request.Outcomes;
 import io.qjfs.protocol.wire.ErrorType;
->>>>>>> unreleased:qjfs-namespace/src/test/java/io/qjfs/namespace/subtree/SubtreeAccessTest.java
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;

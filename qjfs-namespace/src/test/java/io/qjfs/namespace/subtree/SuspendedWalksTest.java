@@ -31,13 +31,7 @@ class SuspendedWalksTest {
         "second",
         () -> runUnfinishedSlice("alice", "key", "third", () -> fail("Concurrent slice")));
 
-<<<<<<< HEAD:qjfs-namespace/src/test/java/io/qjfs/namespace/SuspendedWalksTest.java
     assertThat(walks.finishWalk(context, "alice", INODE_COUNT, "key", "fourth", (_, _) -> true))
-||||||| 988b1ed:qjfs-namespace/src/test/java/io/qjfs/namespace/SuspendedWalksTest.java
-    assertThat(walks.finishWalk(context, "alice", "key", "fourth", (_, _) -> true))
-=======
-    assertThat(walks.finishWalk(context, "alice", size, "key", "fourth", (_, _) -> true))
->>>>>>> unreleased:qjfs-namespace/src/test/java/io/qjfs/namespace/subtree/SuspendedWalksTest.java
         .isEqualTo("first");
   }
 
@@ -48,18 +42,11 @@ class SuspendedWalksTest {
     }
     assertThat(runUnfinishedSlice("bob", "other", "", () -> {})).isTrue();
 
-<<<<<<< HEAD:qjfs-namespace/src/test/java/io/qjfs/namespace/SuspendedWalksTest.java
     walks.finishWalk(context, "alice", INODE_COUNT, "key0", "", (_, _) -> true);
-||||||| 988b1ed:qjfs-namespace/src/test/java/io/qjfs/namespace/SuspendedWalksTest.java
-    walks.finishWalk(context, "alice", "key0", "", (_, _) -> true);
-=======
-    walks.finishWalk(context, "alice", size, "key0", "", (_, _) -> true);
->>>>>>> unreleased:qjfs-namespace/src/test/java/io/qjfs/namespace/subtree/SuspendedWalksTest.java
     assertThat(runUnfinishedSlice("alice", "key4", "", () -> {})).isTrue();
   }
 
   @Test
-<<<<<<< HEAD:qjfs-namespace/src/test/java/io/qjfs/namespace/SuspendedWalksTest.java
   void walkSurvivesTheLongestBackoffOfItsClient() throws Exception {
     namespace.makeDirectory(ALICE, "/tree", 0777);
     for (int index = 0; index < 1500; index++) {
@@ -93,16 +80,6 @@ class SuspendedWalksTest {
       String key = context.leaseTimers.getTimeMillis() + "/" + index;
       assertThat(runUnfinishedSlice("user" + index, key, "", () -> {})).isEqualTo(index < 32);
     }
-||||||| 988b1ed:qjfs-namespace/src/test/java/io/qjfs/namespace/SuspendedWalksTest.java
-=======
-  void smallWalkDoesNotWaitForLargeOnes() {
-    for (int index = 0; index < 40; index++) {
-      assertThat(runUnfinishedSlice("user" + index, "key" + index, "", () -> {}))
-          .isEqualTo(index < 32);
-    }
-    size = 500;
-    assertThat(runUnfinishedSlice("bob", "other", "", () -> {})).isTrue();
->>>>>>> unreleased:qjfs-namespace/src/test/java/io/qjfs/namespace/subtree/SuspendedWalksTest.java
   }
 
   /** Returns whether the walk is admitted. */
@@ -115,13 +92,7 @@ class SuspendedWalksTest {
         };
     return catchThrowableOfType(
             NotReadyException.class,
-<<<<<<< HEAD:qjfs-namespace/src/test/java/io/qjfs/namespace/SuspendedWalksTest.java
             () -> walks.finishWalk(context, user, INODE_COUNT, key, initialState, slice))
-||||||| 988b1ed:qjfs-namespace/src/test/java/io/qjfs/namespace/SuspendedWalksTest.java
-            () -> walks.finishWalk(context, user, key, initialState, slice))
-=======
-            () -> walks.finishWalk(context, user, size, key, initialState, slice))
->>>>>>> unreleased:qjfs-namespace/src/test/java/io/qjfs/namespace/subtree/SuspendedWalksTest.java
         .hasProgress();
   }
 }

@@ -14,25 +14,17 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.qjfs.blocks.token.BlockKeyRing;
 import io.qjfs.blocks.token.BlockTokens;
-<<<<<<< HEAD:qjfs-namespace/src/test/java/io/qjfs/namespace/BlockTokenMethodsTest.java
 import io.qjfs.namespace.token.BlockKeyRotation;
 import io.qjfs.protocol.Caller;
 import io.qjfs.protocol.ErrorType;
 import io.qjfs.protocol.Protocols;
 import io.qjfs.protocol.RemoteError;
-||||||| 988b1ed:qjfs-namespace/src/test/java/io/qjfs/namespace/BlockTokenMethodsTest.java
-import io.qjfs.namespace.token.BlockKeyRotation;
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.ErrorType;
-import io.qjfs.protocol.RemoteError;
-=======
 import io.qjfs.namespace.FakeBlockService;
 import io.qjfs.namespace.NamespaceFixture;
 import io.qjfs.namespace.request.NotReadyException;
 import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
->>>>>>> unreleased:qjfs-namespace/src/test/java/io/qjfs/namespace/token/BlockTokenMethodsTest.java
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;

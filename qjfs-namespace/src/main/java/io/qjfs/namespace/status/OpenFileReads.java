@@ -1,4 +1,4 @@
-package io.qjfs.namespace;
+package io.qjfs.namespace.status;
 
 import io.qjfs.blocks.BlockRecoveries;
 import io.qjfs.protocol.ErrorType;
@@ -42,11 +42,11 @@ final class OpenFileReads {
    * A read fails its checksum while a DataNode truncates the replica. The block manager must have
    * applied the view's edits.
    */
-  static void waitForRunningTruncation(CallContext context, Inode file) throws NotReadyException {
-    BlockRecoveries recoveries = context.blocks.findRecoveries();
+  static void waitForRunningTruncation(BlockService blocks, CallContext context, Inode file) throws NotReadyException {
+    BlockRecoveries recoveries = blocks.findRecoveries();
     context.waitUntil(
         recoveries == null
-            || recoveries.findObstacle(file.getBlockId(file.getBlockCount() - 1)) != null);
+            || recoveries.findOverdueReason(file.getBlockId(file.getBlockCount() - 1)) != null);
   }
 
   /**

@@ -1,4 +1,4 @@
-package io.qjfs.namespace;
+package io.qjfs.namespace.file;
 
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.BlockConstruction;
@@ -14,13 +14,17 @@ final class FsyncChange extends LeasedFileChange {
   /** The time of earlier attempts is measured in ticks of the background tasks. */
   private static final long CLOCK_TOLERANCE_MILLIS = 250;
 
+  private final BlockService blocks;
+  private final ReplicaWaits replicaWaits;
   private final long length;
 
   /** The block of which no holder has sent a report or a heartbeat in time, or 0. */
   private long timedOutBlockId;
 
-  FsyncChange(LeasedFile leasedFile, long length) {
+  FsyncChange(BlockService blocks, ReplicaWaits replicaWaits, LeasedFile leasedFile, long length) {
     super(leasedFile);
+    this.blocks = blocks;
+    this.replicaWaits = replicaWaits;
     this.length = length;
   }
 
@@ -34,32 +38,32 @@ final class FsyncChange extends LeasedFileChange {
     }
     BlockConstruction construction = file.getConstruction();
     if (construction != null
-        && mayConcernPreviousBlock(context, file)
-        && !context.blocks.hasRecentHeartbeat(
-            construction.targetKeys(), context.pollTotalWaitedMillis() - CLOCK_TOLERANCE_MILLIS)) {
+        && mayConcernPreviousBlock(file)
+        && !blocks.hasRecentHeartbeat(
+            construction.targetKeys(), replicaWaits.pollTotalWaitedMillis(context) - CLOCK_TOLERANCE_MILLIS)) {
       long blockId = file.getBlockId(file.getBlockCount() - 1);
-      context.waitForReplica(blockId);
+      context.waitUntil(!replicaWaits.mayWaitForReplica(context, blockId));
       timedOutBlockId = blockId;
     }
   }
 
   @Override
-  byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
+  public byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
     Inode file = leasedFile.getFile(context);
-    if (!mayConcernPreviousBlock(context, file)) {
+    if (!mayConcernPreviousBlock(file)) {
       LeasedFile.raiseLastBlockLength(file, length, edit);
     }
     return Outcomes.EMPTY;
   }
 
-  private boolean mayConcernPreviousBlock(CallContext context, Inode file) {
+  private boolean mayConcernPreviousBlock(Inode file) {
     int index = file.getBlockCount() - 1;
     return index > 0
         && file.getBlockId(index) != timedOutBlockId
         && length == file.getAttributes().getBlockSize()
         && length == file.getBlockLength(index - 1)
         && length > file.getBlockLength(index)
-        && !context.blocks.hasFinalizedReplica(
+        && !blocks.hasFinalizedReplica(
             file.getBlockId(index), file.getBlockGenerationStamp(index), length);
   }
 }

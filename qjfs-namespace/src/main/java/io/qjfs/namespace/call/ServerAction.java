@@ -1,4 +1,4 @@
-package io.qjfs.namespace;
+package io.qjfs.namespace.call;
 
 /**
  * The audit log fields of an effect that no client has requested.

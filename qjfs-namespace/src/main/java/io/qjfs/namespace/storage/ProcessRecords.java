@@ -1,4 +1,4 @@
-package io.qjfs.namespace;
+package io.qjfs.namespace.storage;
 
 import io.qjfs.blocks.StoredProcesses;
 import io.qjfs.store.EditBuilder;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * block. A server that did not observe both needs them to trust a finalized replica. A record stays
  * true after its process or pipeline has ended, and a missing one only withholds that trust.
  */
-record ProcessRecords(NamespaceView view) implements StoredProcesses {
+public record ProcessRecords(NamespaceView view) implements StoredProcesses {
   /** By node key: a {@link NodeRecord}. */
   private static final int NODE_RECORD_TYPE = 42;
 
@@ -66,16 +66,16 @@ record ProcessRecords(NamespaceView view) implements StoredProcesses {
     return value == null ? null : ByteBuffer.wrap(value);
   }
 
-  private static @Nullable UUID findUnstoredId(CallContext context, long nodeKey) {
-    UUID processId = context.blocks.findProcessId(nodeKey);
-    NodeRecord node = new ProcessRecords(context.getView()).findNodeRecord(nodeKey);
+  private static @Nullable UUID findUnstoredId(BlockService blocks, NamespaceView view, long nodeKey) {
+    UUID processId = blocks.findProcessId(nodeKey);
+    NodeRecord node = new ProcessRecords(view).findNodeRecord(nodeKey);
     return node != null && node.processId().equals(processId) ? null : processId;
   }
 
   /** Returns whether no target needs a new record. */
-  static boolean areStored(CallContext context, long[] nodeKeys) {
+  public static boolean areStored(BlockService blocks, NamespaceView view, long[] nodeKeys) {
     for (long nodeKey : nodeKeys) {
-      if (findUnstoredId(context, nodeKey) != null) {
+      if (findUnstoredId(blocks, view, nodeKey) != null) {
         return false;
       }
     }
@@ -83,37 +83,36 @@ record ProcessRecords(NamespaceView view) implements StoredProcesses {
   }
 
   /** Records that the nodes' processes precede the block ID or stamp that {@code edit} assigns. */
-  static void storeProcesses(CallContext context, long[] nodeKeys, EditBuilder edit) {
+  public static void storeProcesses(BlockService blocks, NamespaceView view, long[] nodeKeys, EditBuilder edit) {
     for (long nodeKey : nodeKeys) {
-      UUID processId = findUnstoredId(context, nodeKey);
+      UUID processId = findUnstoredId(blocks, view, nodeKey);
       if (processId != null) {
         ByteBuffer value = ByteBuffer.allocate(PROCESS_ID_BYTES + 2 * Long.BYTES);
         writeProcessId(value, processId);
-        value.putLong(context.getView().getLastBlockId());
-        value.putLong(context.getView().getLastGenerationStamp());
+        value.putLong(view.getLastBlockId());
+        value.putLong(view.getLastGenerationStamp());
         edit.putRecord(NODE_RECORD_TYPE, NodeAddresses.encodeKey(nodeKey), value.array());
       }
     }
   }
 
   /** Like {@link #storeProcesses}, but adds no record, which the memory limit could refuse. */
-  static void replaceProcesses(CallContext context, long[] nodeKeys, EditBuilder edit) {
-    var records = new ProcessRecords(context.getView());
-    storeProcesses(
-        context,
+  public static void replaceProcesses(BlockService blocks, NamespaceView view, long[] nodeKeys, EditBuilder edit) {
+    var records = new ProcessRecords(view);
+    storeProcesses(blocks, view,
         Arrays.stream(nodeKeys).filter(key -> records.findNodeRecord(key) != null).toArray(),
         edit);
   }
 
   /** Records that the nodes' processes precede an append, which keeps the block's ID and stamp. */
-  static void storeAppend(CallContext context, Inode file, long[] nodeKeys, EditBuilder edit) {
+  public static void storeAppend(BlockService blocks, NamespaceView view, Inode file, long[] nodeKeys, EditBuilder edit) {
     long blockId = file.getBlockId(file.getBlockCount() - 1);
     long generationStamp = file.getBlockGenerationStamp(file.getBlockCount() - 1);
-    var records = new ProcessRecords(context.getView());
+    var records = new ProcessRecords(view);
     ByteBuffer fields =
         ByteBuffer.allocate(Long.BYTES + nodeKeys.length * PROCESS_ID_BYTES).putLong(file.getId());
     for (long nodeKey : nodeKeys) {
-      UUID processId = context.blocks.findProcessId(nodeKey);
+      UUID processId = blocks.findProcessId(nodeKey);
       if (processId != null
           && !records.predatesBlock(nodeKey, processId, blockId, generationStamp)) {
         writeProcessId(fields, processId);
@@ -122,7 +121,7 @@ record ProcessRecords(NamespaceView view) implements StoredProcesses {
     if (fields.position() > Long.BYTES) {
       byte[] value = Arrays.copyOf(fields.array(), fields.position());
       edit.putRecord(BLOCK_RECORD_TYPE, NodeAddresses.encodeKey(blockId), value);
-      storeProcesses(context, nodeKeys, edit);
+      storeProcesses(blocks, view, nodeKeys, edit);
     }
   }
 

@@ -1,4 +1,4 @@
-package io.qjfs.namespace;
+package io.qjfs.namespace.file;
 
 import static io.qjfs.protocol.ProtoMessages.parseMessage;
 
@@ -19,7 +19,7 @@ import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
  * addresses are too long for the retry table. Then it has a format byte, a two-byte count, the node
  * keys, and the response without locations.
  */
-final class AppendOutcome {
+public final class AppendOutcome {
   private static final int MAX_RESPONSE_BYTES = 16 * 1024;
   private static final int KEYS_OFFSET = 1 + Character.BYTES;
 
@@ -30,7 +30,7 @@ final class AppendOutcome {
       return response;
     }
     var message = parseMessage(AppendResponseProto.parser(), response).toBuilder();
-    long[] nodeKeys = PipelineMethods.computeNodeKeys(message.getBlock().getLocsList());
+    long[] nodeKeys = WritePipelineMethods.computeNodeKeys(message.getBlock().getLocsList());
     message.getBlockBuilder().clearLocs().clearIsCached().clearStorageTypes().clearStorageIDs();
     ByteBuf outcome =
         Unpooled.buffer().writeByte(Outcomes.APPEND_FORMAT).writeChar(nodeKeys.length);
@@ -39,7 +39,7 @@ final class AppendOutcome {
   }
 
   /** Returns the response in {@code outcome}, which may lack its locations. */
-  static byte[] getResponse(byte[] outcome) {
+  public static byte[] getResponse(byte[] outcome) {
     return hasNodeKeys(outcome)
         ? Arrays.copyOfRange(
             outcome, KEYS_OFFSET + getKeyCount(outcome) * Long.BYTES, outcome.length)

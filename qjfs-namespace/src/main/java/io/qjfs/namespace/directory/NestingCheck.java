@@ -1,4 +1,4 @@
-package io.qjfs.namespace;
+package io.qjfs.namespace.directory;
 
 import io.qjfs.protocol.RemoteError;
 import io.qjfs.store.Inode;

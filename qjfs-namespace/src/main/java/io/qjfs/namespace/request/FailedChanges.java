@@ -1,4 +1,4 @@
-package io.qjfs.namespace;
+package io.qjfs.namespace.request;
 
 import io.qjfs.protocol.RemoteError;
 import java.util.Arrays;

@@ -1,4 +1,4 @@
-package io.qjfs.namespace;
+package io.qjfs.namespace.storage;
 
 import io.qjfs.store.EditBuilder;
 import io.qjfs.store.Inode;
@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.stream.Gatherers;
 
 /** Removes the {@link ProcessRecords} of blocks that have been completed or deleted. */
-final class ProcessRecordExpiry implements BackgroundTask {
+public final class ProcessRecordExpiry implements BackgroundTask {
   private static final long SCAN_INTERVAL_MILLIS = 10_000;
   private static final int MAX_RECORDS_PER_EDIT = 100;
   private static final int MAX_RECORDS_PER_SCAN = 10_000;
@@ -52,7 +52,7 @@ final class ProcessRecordExpiry implements BackgroundTask {
     }
 
     @Override
-    byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) {
+    public byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) {
       for (long blockId : blockIds) {
         if (!context.getView().readFileOfIncompleteBlock(blockId, context.inode)) {
           ProcessRecords.removeBlock(blockId, edit);

@@ -1,4 +1,4 @@
-package io.qjfs.namespace;
+package io.qjfs.namespace.directory;
 
 import static io.qjfs.namespace.NamespaceFixture.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;

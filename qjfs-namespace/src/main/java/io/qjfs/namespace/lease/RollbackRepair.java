@@ -1,4 +1,4 @@
-package io.qjfs.namespace;
+package io.qjfs.namespace.lease;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <p>No table maps a block to its file, so this scans the namespace in slices whenever the block
  * manager has seen such replicas. A file that a client reads does not wait for the scan.
  */
-final class RollbackRepair implements BackgroundTask {
+public final class RollbackRepair implements BackgroundTask {
   private static final LeaseHolder HOLDER =
       new LeaseHolder("qjfs-rollback-repair".getBytes(UTF_8), new byte[0]);
   private static final VisitedDirectory ROOT =
@@ -44,27 +44,34 @@ final class RollbackRepair implements BackgroundTask {
   /** With {@code renewsStamp}, intact replicas are also recovered if their stamp is old. */
   private record RepairRequest(String path, boolean renewsStamp) {}
 
+  private final BlockService blocks;
+  private final String superuser;
   private final Set<RepairRequest> pendingRequests = ConcurrentHashMap.newKeySet();
 
   /** The blocks with a lost append that the running scan has found before a file's last block. */
   private final Set<Long> unrepairableBlockIds = new HashSet<>();
 
-  private @Nullable FileScan scan;
+  private @Nullable SubtreeScan scan;
+
+  public RollbackRepair(BlockService blocks, String superuser) {
+    this.blocks = blocks;
+    this.superuser = superuser;
+  }
 
   /** Any thread may call this. */
-  void requestIfNeeded(CallContext context, PathName path, Inode file) {
-    if (needsRepair(context, file)) {
+  public void requestIfNeeded(PathName path, Inode file) {
+    if (needsRepair(file)) {
       requestRepair(path);
     }
   }
 
   /** Any thread may call this. */
-  void requestRepair(PathName path) {
+  public void requestRepair(PathName path) {
     addRequest(new RepairRequest(path.toString(), false));
   }
 
   /** Requests a new stamp for a last block that {@link #predatesRollback}, from any thread. */
-  void requestNewStamp(PathName path) {
+  public void requestNewStamp(PathName path) {
     addRequest(new RepairRequest(path.toString(), true));
   }
 
@@ -76,24 +83,27 @@ final class RollbackRepair implements BackgroundTask {
 
   @Override
   public List<? extends Change> collectChanges(CallContext context, long elapsedMillis) {
-    BlockRecoveries recoveries = context.blocks.findRecoveries();
-    if (recoveries == null || !context.blocks.isWarm() || SafeMode.isEnabled(context.getView())) {
+    BlockRecoveries recoveries = blocks.findRecoveries();
+    if (recoveries == null || !blocks.hasInitialReports() || SafeMode.isEnabled(context.getView())) {
       return List.of();
     }
     List<RepairRequest> requests = new ArrayList<>(pendingRequests);
     requests.forEach(pendingRequests::remove);
     if (scan == null && recoveries.pollLostAppends()) {
-      scan = new FileScan("", this::visitFile);
+      scan = SubtreeScan.createWithFullPaths();
     }
     int sliceCount =
         recoveries.getAttemptCount() < MAX_PENDING_FILES
             ? Math.clamp(elapsedMillis, 0, MAX_SLICES_PER_CALL)
             : 0;
+    SubtreeScan.Visitor visitor =
+        (parent, name, entry) -> {
+          if (visitFile(entry)) {
+            requests.add(new RepairRequest(parent.formatPath(name), false));
+          }
+        };
     for (; sliceCount > 0 && scan != null && requests.isEmpty(); sliceCount--) {
-      boolean isFinished = scan.scanEntries(context, ROOT, SLICE_WORK_LIMIT);
-      scan.paths.forEach(path -> requests.add(new RepairRequest(path, false)));
-      scan.paths.clear();
-      if (isFinished) {
+      if (scan.scanEntries(context, ROOT, SLICE_WORK_LIMIT, (_, _, _) -> {}, visitor)) {
         scan = null;
         recoveries.setUnrepairableBlocks(unrepairableBlockIds);
         unrepairableBlockIds.clear();
@@ -103,52 +113,51 @@ final class RollbackRepair implements BackgroundTask {
   }
 
   /** Returns whether {@code file} needs a repair, which only its last block can get. */
-  private boolean visitFile(CallContext context, Inode file) {
+  private boolean visitFile(Inode file) {
     for (int index = 0; index < file.getBlockCount() - 1; index++) {
-      if (hasLostAppend(context, file, index)) {
+      if (hasLostAppend(file, index)) {
         unrepairableBlockIds.add(file.getBlockId(index));
       }
     }
-    return needsRepair(context, file);
+    return needsRepair(file);
   }
 
-  private static boolean needsRepair(CallContext context, Inode file) {
+  private boolean needsRepair(Inode file) {
     return file.getBlockCount() > 0
         && file.getConstruction() == null
-        && (hasLostAppend(context, file, file.getBlockCount() - 1)
+        && (hasLostAppend(file, file.getBlockCount() - 1)
             || (!file.isOpen()
-                && context.blocks.hasFailedAppend(file.getBlockId(file.getBlockCount() - 1))));
+                && blocks.hasFailedAppend(file.getBlockId(file.getBlockCount() - 1))));
   }
 
-  static boolean hasLostAppend(CallContext context, Inode file, int index) {
-    return predatesRollback(context, file, index)
-        && context.blocks.hasLostAppend(file.getBlockId(index));
+  public boolean hasLostAppend(Inode file, int index) {
+    return predatesRollback(file, index)
+        && blocks.hasLostAppend(file.getBlockId(index));
   }
 
   /** Returns whether {@code file} has a last block that {@link #predatesRollback}. */
-  static boolean hasOldStamp(CallContext context, Inode file) {
-    return file.getBlockCount() > 0 && predatesRollback(context, file, file.getBlockCount() - 1);
+  public boolean hasOldStamp(Inode file) {
+    return file.getBlockCount() > 0 && predatesRollback(file, file.getBlockCount() - 1);
   }
 
-  private static boolean predatesRollback(CallContext context, Inode file, int index) {
-    return context
-        .blocks
+  private boolean predatesRollback(Inode file, int index) {
+    return blocks
         .getGenerationStamps()
         .predatesRollback(file.getBlockId(index), file.getBlockGenerationStamp(index));
   }
 
   /** Refuses to place a block after one that may need a repair, which only a last block can get. */
-  static void checkLastBlock(CallContext context, PathName path, Inode file) throws RemoteError {
+  public void checkLastBlock(PathName path, Inode file) throws RemoteError {
     int index = file.getBlockCount() - 1;
     if (index < 0
         || file.getBlockLength(index) >= file.getAttributes().getBlockSize()
-        || !predatesRollback(context, file, index)
-        || !context.blocks.isMissing(file.getBlockId(index))) {
+        || !predatesRollback(file, index)
+        || !blocks.isMissing(file.getBlockId(index))) {
       return;
     }
-    context.rollbackRepair.requestIfNeeded(context, path, file);
+    requestIfNeeded(path, file);
     throw new RemoteError(
-        context.blocks.isAwaitingReports() || needsRepair(context, file)
+        blocks.isAwaitingReports() || needsRepair(file)
             ? ErrorType.RETRIABLE
             : ErrorType.IO,
         "blockId=%d of %s has no valid replica, and no new stamp since the last rollback"
@@ -156,26 +165,26 @@ final class RollbackRepair implements BackgroundTask {
   }
 
   /** Starts a recovery that truncates the replicas of a complete last block to its length. */
-  static void startTruncation(CallContext context, PathName path, Inode file, EditBuilder edit)
+  public void startTruncation(CallContext context, PathName path, Inode file, EditBuilder edit)
       throws RemoteError {
     int index = file.getBlockCount() - 1;
     var truncation =
         new BlockConstruction(
             BlockConstruction.State.UNDER_TRUNCATION,
-            LeasedFile.computeNextStamp(context, file),
-            AppendChange.getReplicaKeys(context, path, file.getBlockId(index)));
+            BlockReopening.computeNextStamp(blocks, context.getView(), file),
+            BlockReopening.getSourceKeys(blocks, path, file.getBlockId(index)));
     edit.openFile(file, HOLDER.name(), HOLDER.host());
     edit.updateLastBlock(
         file.getId(), file.getBlockGenerationStamp(index), file.getBlockLength(index), truncation);
   }
 
   /** Returns whether {@link #startTruncation} has opened {@code file}. */
-  static boolean isRepairing(Inode file) {
+  public static boolean isRepairing(Inode file) {
     return Arrays.equals(file.getHolder(), HOLDER.name()) && file.getClientMachine().length == 0;
   }
 
   /** Repairs a file unless it has changed since the scan. */
-  private static final class RepairChange extends GuardedChange {
+  private final class RepairChange extends GuardedChange {
     private final String path;
     private final boolean renewsStamp;
 
@@ -185,14 +194,14 @@ final class RollbackRepair implements BackgroundTask {
     }
 
     @Override
-    byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
+    public byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
       var lookup =
           new PathLookup(
-              Caller.createLocal(context.options.superuser()), ByteString.copyFromUtf8(path));
+              Caller.createLocal(superuser), ByteString.copyFromUtf8(path));
       Inode file = lookup.resolvePath(context, context.inode);
       if (file != null
-          && (needsRepair(context, file)
-              || (renewsStamp && !file.isOpen() && hasOldStamp(context, file)))) {
+          && (needsRepair(file)
+              || (renewsStamp && !file.isOpen() && hasOldStamp(file)))) {
         startTruncation(context, lookup.getPath(), file, edit);
       }
       return Outcomes.EMPTY;

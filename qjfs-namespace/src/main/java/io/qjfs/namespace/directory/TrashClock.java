@@ -1,4 +1,4 @@
-package io.qjfs.namespace;
+package io.qjfs.namespace.directory;
 
 import io.qjfs.store.EditBuilder;
 import java.nio.ByteBuffer;
@@ -44,35 +44,37 @@ final class TrashClock {
     }
   }
 
-  private final LeaseTimers timers;
+  private final long intervalMillis;
+  private final LongSupplier clockMillis;
 
-  /** The time of {@code timers} at the last update or takeover. */
+  /** The time of {@code clockMillis} at the last update or takeover. */
   private long updateMillis;
 
-  TrashClock(LeaseTimers timers) {
-    this.timers = timers;
+  TrashClock(Duration trashInterval, LongSupplier clockMillis) {
+    intervalMillis = trashInterval.toMillis();
+    this.clockMillis = clockMillis;
   }
 
   void becomeActive() {
-    updateMillis = timers.getTimeMillis();
+    updateMillis = clockMillis.getAsLong();
   }
 
   /** Returns the wall time before which a trash checkpoint is older than the trash interval. */
   long computeCutoffMillis(CallContext context, long timeMillis) {
     State state = computeState(context, timeMillis);
     long jumpMillis = state.jumpMillis() + state.previousJumpMillis();
-    return timeMillis - jumpMillis - context.options.trashInterval().toMillis();
+    return timeMillis - jumpMillis - intervalMillis;
   }
 
   void updateRecord(CallContext context, long timeMillis, EditBuilder edit) {
     edit.putRecord(RECORD_TYPE, RECORD_KEY, computeState(context, timeMillis).toBytes());
-    updateMillis = timers.getTimeMillis();
+    updateMillis = clockMillis.getAsLong();
   }
 
   Change createUpdateChange() {
     return new GuardedChange() {
       @Override
-      byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) {
+      public byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) {
         updateRecord(context, timeMillis, edit);
         return Outcomes.EMPTY;
       }
@@ -90,8 +92,7 @@ final class TrashClock {
       // The jumps before the first update are unknown, so all earlier time counts as one.
       return new State(timeMillis, 0, 0, timeMillis);
     }
-    long intervalMillis = context.options.trashInterval().toMillis();
     return State.fromBytes(stored)
-        .advanceTo(timeMillis, timers.getTimeMillis() - updateMillis, intervalMillis);
+        .advanceTo(timeMillis, clockMillis.getAsLong() - updateMillis, intervalMillis);
   }
 }

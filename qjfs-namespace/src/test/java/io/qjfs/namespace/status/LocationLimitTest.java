@@ -1,4 +1,4 @@
-package io.qjfs.namespace;
+package io.qjfs.namespace.status;
 
 import static io.qjfs.namespace.NamespaceFixture.ALICE;
 import static io.qjfs.namespace.NamespaceFixture.BLOCK_SIZE;
