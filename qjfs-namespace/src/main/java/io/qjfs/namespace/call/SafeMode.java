@@ -9,7 +9,7 @@ import io.qjfs.store.inode.NamespaceView;
 
 /** Safe mode: a replicated flag with which an administrator makes the namespace read-only. */
 public final class SafeMode {
-  private static final int RECORD_TYPE = 0;
+  private static final RecordType RECORD_TYPE = RecordType.SETTING;
   private static final byte[] RECORD_KEY = "safeMode".getBytes(UTF_8);
   private static final byte[] RECORD_VALUE = {1};
 

@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
  * have covered a further trash interval. Sequencer only.
  */
 final class TrashClock {
-  private static final int RECORD_TYPE = 70;
+  private static final RecordType RECORD_TYPE = RecordType.TRASH_CLOCK;
   private static final byte[] RECORD_KEY = {0};
 
   /**

@@ -20,8 +20,8 @@ import java.util.stream.Gatherers;
  * and the node key, and the value is empty. The block manager bounds their number.
  */
 public final class ExclusionRecords implements BackgroundTask {
-  private static final int CORRUPT_RECORD_TYPE = 40;
-  private static final int DELETION_RECORD_TYPE = 41;
+  private static final RecordType CORRUPT_RECORD_TYPE = RecordType.CORRUPT_REPLICA;
+  private static final RecordType DELETION_RECORD_TYPE = RecordType.DELETED_REPLICA;
   private static final int MAX_RECORDS_PER_EDIT = 64;
   private static final int MAX_RECORDS_PER_CALL = 1024;
 
@@ -77,7 +77,7 @@ public final class ExclusionRecords implements BackgroundTask {
     return view.getRecord(getRecordType(exclusion.reason()), encodeKey(exclusion)) != null;
   }
 
-  private static int getRecordType(Reason reason) {
+  private static RecordType getRecordType(Reason reason) {
     return switch (reason) {
       case CORRUPT -> CORRUPT_RECORD_TYPE;
       case DELETION -> DELETION_RECORD_TYPE;

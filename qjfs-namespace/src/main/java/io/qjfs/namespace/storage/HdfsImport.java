@@ -18,7 +18,7 @@ import java.nio.ByteBuffer;
  * @param lastBlockId the last block ID that HDFS had allocated, or 0 if nothing was imported
  */
 public record HdfsImport(long lastBlockId, boolean isPending) {
-  private static final int RECORD_TYPE = 0;
+  private static final RecordType RECORD_TYPE = RecordType.SETTING;
   private static final byte[] RECORD_KEY = "import".getBytes(UTF_8);
 
   public static HdfsImport readFrom(NamespaceView view) {

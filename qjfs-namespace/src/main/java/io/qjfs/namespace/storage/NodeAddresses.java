@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * an encoded {@code DatanodeInfoProto}.
  */
 public record NodeAddresses(NamespaceView view) implements StoredAddresses {
-  private static final int RECORD_TYPE = 2;
+  private static final RecordType RECORD_TYPE = RecordType.NODE_ADDRESS;
 
   /** Returns whether no target needs a new record. Requires a committed view. */
   public static boolean areCommitted(BlockService blocks, NamespaceView view, long[] nodeKeys) {

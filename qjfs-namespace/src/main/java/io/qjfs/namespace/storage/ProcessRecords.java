@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record ProcessRecords(NamespaceView view) implements StoredProcesses {
   /** By node key: a {@link NodeRecord}. */
-  private static final int NODE_RECORD_TYPE = 42;
+  private static final RecordType NODE_RECORD_TYPE = RecordType.NODE_PROCESS;
 
   /** By block ID: the inode ID, and the processes that started between the block and its append. */
-  private static final int BLOCK_RECORD_TYPE = 43;
+  private static final RecordType BLOCK_RECORD_TYPE = RecordType.BLOCK_PROCESSES;
 
   private static final int PROCESS_ID_BYTES = 2 * Long.BYTES;
 
@@ -61,7 +61,7 @@ public record ProcessRecords(NamespaceView view) implements StoredProcesses {
         : new NodeRecord(readProcessId(value), value.getLong(), value.getLong());
   }
 
-  private @Nullable ByteBuffer findValue(int recordType, long key) {
+  private @Nullable ByteBuffer findValue(RecordType recordType, long key) {
     byte[] value = view.getRecord(recordType, NodeAddresses.encodeKey(key));
     return value == null ? null : ByteBuffer.wrap(value);
   }

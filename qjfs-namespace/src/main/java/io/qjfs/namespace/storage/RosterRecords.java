@@ -22,17 +22,17 @@ import org.apache.hadoop.thirdparty.protobuf.InvalidProtocolBufferException;
 /** The store records of the {@link NodeRoster}. Another layout needs other record types. */
 final class RosterRecords {
   /** One record, whose value is the version. */
-  private static final int VERSION_RECORD_TYPE = 0;
+  private static final RecordType VERSION_RECORD_TYPE = RecordType.SETTING;
 
   private static final byte[] VERSION_KEY = "nodeRoster".getBytes(UTF_8);
 
   /**
    * The key is the node key. The value is the completed rule ID and a {@code DatanodeInfoProto}.
    */
-  private static final int NODE_RECORD_TYPE = 45;
+  private static final RecordType NODE_RECORD_TYPE = RecordType.ROSTER_NODE;
 
   /** The key is the address. The value is the rule's ID and end time. */
-  private static final int RULE_RECORD_TYPE = 46;
+  private static final RecordType RULE_RECORD_TYPE = RecordType.EXCLUDE_RULE;
 
   private RosterRecords() {}
 

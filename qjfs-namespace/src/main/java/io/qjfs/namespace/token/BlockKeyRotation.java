@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates and rolls the store record with the keys of block access tokens. */
 public final class BlockKeyRotation implements BackgroundTask, Change {
-  private static final int RECORD_TYPE = 60;
+  private static final RecordType RECORD_TYPE = RecordType.BLOCK_KEYS;
   private static final byte[] RECORD_KEY = {0};
 
   private final long intervalMillis;

@@ -14,7 +14,7 @@ import java.util.List;
  * 32 bytes in format 1, and 20 in format 2, which is for imported tokens.
  */
 public record StoredToken(long expiryMillis, byte[] password, byte[] identifier) {
-  static final int RECORD_TYPE = 1;
+  static final RecordType RECORD_TYPE = RecordType.DELEGATION_TOKEN;
   static final int PASSWORD_BYTES = 32;
   private static final List<Integer> PASSWORD_BYTES_BY_FORMAT = List.of(PASSWORD_BYTES, 20);
 

@@ -12,7 +12,7 @@ import java.util.LongSummaryStatistics;
  * lowest valid issue time. It derives from the stored tokens, so no clock affects it.
  */
 public final class TokenRevocation {
-  private static final int RECORD_TYPE = 61;
+  private static final RecordType RECORD_TYPE = RecordType.TOKEN_REVOCATION;
   private static final byte[] KEY = {0};
 
   private TokenRevocation() {}

@@ -203,7 +203,7 @@ final class ModelServer implements AutoCloseable {
     return file;
   }
 
-  int countRecords(int recordType) {
+  int countRecords(RecordType recordType) {
     AtomicInteger count = new AtomicInteger();
     store.getLatestView().forEachRecord(recordType, (_, _) -> count.incrementAndGet());
     return count.get();

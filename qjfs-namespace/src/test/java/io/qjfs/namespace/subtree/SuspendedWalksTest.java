@@ -18,8 +18,8 @@ class SuspendedWalksTest {
 
   @AutoClose private final NamespaceFixture namespace = new NamespaceFixture();
   private final CallContext context = namespace.methods.newContext();
-  private final SuspendedWalks<String, String> walks = new SuspendedWalks<>(() -> 0);
-  private long size = 1_000_000;
+  private long timeMillis;
+  private final SuspendedWalks<String, String> walks = new SuspendedWalks<>(() -> timeMillis);
 
   /** A nested slice stands for one that runs on another event loop at the same time. */
   @Test
@@ -71,13 +71,13 @@ class SuspendedWalksTest {
   void walksWithoutAWaitingCallBlockNoOther() throws Exception {
     for (int round = 0; round < 10; round++) {
       fillTable();
-      namespace.advanceSeconds(2);
+      timeMillis += 2000;
     }
   }
 
   private void fillTable() {
     for (int index = 0; index < 40; index++) {
-      String key = context.leaseTimers.getTimeMillis() + "/" + index;
+      String key = timeMillis + "/" + index;
       assertThat(runUnfinishedSlice("user" + index, key, "", () -> {})).isEqualTo(index < 32);
     }
   }
