@@ -23,8 +23,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Reads and recoveries of blocks whose stamp, state or journaled length misstates their bytes. */
 class OpenBlockScenarioTest extends ModelScenario {
   private static final int READ_COUNT = 20;
-  private static final int REOPENED_BLOCK_RECORD_TYPE = 43;
-
   private static void appendWithSameStamp(ModelFile file, long length) throws Exception {
     file.reopenFile();
     file.reopenReplicas();
@@ -267,12 +265,12 @@ class OpenBlockScenarioTest extends ModelScenario {
     restartNodes();
     file.reopenFile();
     cluster.advanceSeconds(20);
-    assertThat(cluster.getActive().countRecords(REOPENED_BLOCK_RECORD_TYPE)).isOne();
+    assertThat(cluster.getActive().countRecords(RecordType.BLOCK_PROCESSES)).isOne();
 
     file.closeFile();
     cluster.advanceSeconds(20);
 
-    assertThat(cluster.getActive().countRecords(REOPENED_BLOCK_RECORD_TYPE)).isZero();
+    assertThat(cluster.getActive().countRecords(RecordType.BLOCK_PROCESSES)).isZero();
   }
 
   @Test
