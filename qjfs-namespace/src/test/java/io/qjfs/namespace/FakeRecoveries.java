@@ -1,9 +1,9 @@
 package io.qjfs.namespace;
 
-import io.qjfs.blocks.BlockRecoveries;
-import io.qjfs.blocks.RecoveryDecision;
-import io.qjfs.blocks.StoredAddresses;
-import io.qjfs.blocks.StoredProcesses;
+import io.qjfs.blocks.node.StoredAddresses;
+import io.qjfs.blocks.node.StoredProcesses;
+import io.qjfs.blocks.recovery.BlockRecoveries;
+import io.qjfs.blocks.recovery.RecoveryDecision;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -6,13 +6,11 @@ import static io.qjfs.namespace.NamespaceFixture.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.ErrorType;
-import io.qjfs.protocol.RemoteError;
 import io.qjfs.namespace.call.Change;
 import io.qjfs.namespace.call.ChangeMethod;
 import io.qjfs.namespace.lease.RequestGenerator;
 import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -1,14 +1,11 @@
 package io.qjfs.namespace.call;
 
-import io.qjfs.protocol.RemoteError;
-import io.qjfs.store.EditBuilder;
-import io.qjfs.store.NamespacePrefetcher;
-import java.util.List;
 import io.qjfs.namespace.request.ChangeDescription;
 import io.qjfs.namespace.request.NotReadyException;
 import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.edit.EditBuilder;
 import io.qjfs.store.tree.NamespacePrefetcher;
+import java.util.List;
 
 /** One parsed mutation. It passes from an event loop to the sequencer. */
 public interface Change {

@@ -1,13 +1,10 @@
 package io.qjfs.namespace.call;
 
 import io.netty.buffer.ByteBuf;
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.RemoteError;
-import io.qjfs.store.NamespaceReader;
-import io.qjfs.store.NamespaceView;
 import io.qjfs.namespace.request.Outcomes;
 import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.store.inode.NamespaceView;
 import io.qjfs.store.version.NamespaceReader;
 
 /** A method whose outcome is journaled and kept in the retry table. */

@@ -6,6 +6,7 @@ import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.edit.EditBuilder;
 import io.qjfs.store.inode.NamespaceView;
+import io.qjfs.store.inode.RecordType;
 
 /** Safe mode: a replicated flag with which an administrator makes the namespace read-only. */
 public final class SafeMode {

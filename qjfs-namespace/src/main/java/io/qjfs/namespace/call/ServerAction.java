@@ -1,5 +1,7 @@
 package io.qjfs.namespace.call;
 
+import io.qjfs.namespace.request.ChangeDescription;
+
 /**
  * The audit log fields of an effect that no client has requested.
  *

@@ -1,8 +1,9 @@
 package io.qjfs.namespace.directory;
 
-import io.qjfs.protocol.RemoteError;
-import io.qjfs.store.Inode;
-import io.qjfs.store.NamespaceView;
+import io.qjfs.namespace.request.Limits;
+import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.store.inode.Inode;
+import io.qjfs.store.inode.NamespaceView;
 import java.util.ArrayDeque;
 import java.util.Deque;
 

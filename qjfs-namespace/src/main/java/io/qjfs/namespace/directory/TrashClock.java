@@ -1,7 +1,15 @@
 package io.qjfs.namespace.directory;
 
-import io.qjfs.store.EditBuilder;
+import io.qjfs.namespace.call.CallContext;
+import io.qjfs.namespace.call.Change;
+import io.qjfs.namespace.call.GuardedChange;
+import io.qjfs.namespace.request.ChangeDescription;
+import io.qjfs.namespace.request.Outcomes;
+import io.qjfs.store.edit.EditBuilder;
+import io.qjfs.store.inode.RecordType;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /**
  * Keeps a forward jump of the wall clock, also between two actives, from aging the trash. A jump is

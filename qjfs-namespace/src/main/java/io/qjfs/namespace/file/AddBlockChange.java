@@ -11,6 +11,7 @@ import io.qjfs.namespace.request.MessageFields;
 import io.qjfs.namespace.request.NotReadyException;
 import io.qjfs.namespace.request.Outcomes;
 import io.qjfs.namespace.storage.NodeAddresses;
+import io.qjfs.namespace.storage.ProcessRecords;
 import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.ProtoReader;

@@ -1,14 +1,16 @@
 package io.qjfs.namespace.file;
 
-import static io.qjfs.protocol.ProtoMessages.parseMessage;
+import static io.qjfs.protocol.wire.ProtoMessages.parseMessage;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.qjfs.blocks.BlockService;
-import io.qjfs.protocol.ProtoMessages;
-import io.qjfs.protocol.RemoteError;
-import io.qjfs.store.NamespaceReader;
+import io.qjfs.namespace.request.Outcomes;
+import io.qjfs.namespace.storage.NodeAddresses;
+import io.qjfs.protocol.wire.ProtoMessages;
+import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.store.version.NamespaceReader;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AppendResponseProto;

@@ -1,12 +1,6 @@
 package io.qjfs.namespace.file;
 
 import io.qjfs.blocks.BlockService;
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.ErrorType;
-import io.qjfs.protocol.RemoteError;
-import io.qjfs.store.EditBuilder;
-import io.qjfs.store.Inode;
-import java.util.Objects;
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.request.MessageFields;
 import io.qjfs.namespace.request.NotReadyException;
@@ -17,6 +11,7 @@ import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.edit.EditBuilder;
 import io.qjfs.store.inode.Inode;
+import java.util.Objects;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CompleteRequestProto;
 import org.jspecify.annotations.Nullable;
 

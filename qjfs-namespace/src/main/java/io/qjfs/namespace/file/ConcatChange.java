@@ -7,7 +7,7 @@ import io.qjfs.namespace.access.PathLookup;
 import io.qjfs.namespace.access.Quotas;
 import io.qjfs.namespace.attribute.Permissions;
 import io.qjfs.namespace.call.CallContext;
-import io.qjfs.namespace.call.Change;
+import io.qjfs.namespace.lease.RollbackRepair;
 import io.qjfs.namespace.request.ChangeDescription;
 import io.qjfs.namespace.request.Limits;
 import io.qjfs.namespace.request.Outcomes;

@@ -5,6 +5,7 @@ import io.qjfs.namespace.call.ChangeMethod;
 import io.qjfs.namespace.call.MethodTable;
 import io.qjfs.namespace.directory.InodeCreator;
 import io.qjfs.namespace.lease.LeaseRecovery;
+import io.qjfs.namespace.lease.RollbackRepair;
 import io.qjfs.namespace.request.NamespaceOptions;
 import io.qjfs.namespace.storage.ReplicaWaits;
 import io.qjfs.protocol.wire.Protocols;

@@ -1,9 +1,14 @@
 package io.qjfs.namespace.file;
 
-import io.qjfs.protocol.RemoteError;
-import io.qjfs.store.BlockConstruction;
-import io.qjfs.store.EditBuilder;
-import io.qjfs.store.Inode;
+import io.qjfs.blocks.BlockService;
+import io.qjfs.namespace.call.CallContext;
+import io.qjfs.namespace.request.NotReadyException;
+import io.qjfs.namespace.request.Outcomes;
+import io.qjfs.namespace.storage.ReplicaWaits;
+import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.store.edit.EditBuilder;
+import io.qjfs.store.inode.BlockConstruction;
+import io.qjfs.store.inode.Inode;
 
 /**
  * {@code fsync}. It names no block, and until a new pipeline is set up, the other threads of a

@@ -2,13 +2,6 @@ package io.qjfs.namespace.file;
 
 import static java.util.Objects.requireNonNull;
 
-import io.qjfs.blocks.GenerationStamps;
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.ErrorType;
-import io.qjfs.protocol.RemoteError;
-import io.qjfs.store.BlockConstruction;
-import io.qjfs.store.EditBuilder;
-import io.qjfs.store.Inode;
 import io.qjfs.namespace.access.PathLookup;
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.lease.LeaseHolder;
@@ -19,6 +12,7 @@ import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.edit.EditBuilder;
+import io.qjfs.store.inode.BlockConstruction;
 import io.qjfs.store.inode.Inode;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,7 @@
 package io.qjfs.namespace.file;
 
-import static io.qjfs.protocol.ProtoMessages.parseMessage;
-import static java.util.Objects.requireNonNull;
 import static io.qjfs.protocol.wire.ProtoMessages.parseMessage;
+import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -14,10 +13,13 @@ import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.call.Change;
 import io.qjfs.namespace.call.MethodTable;
 import io.qjfs.namespace.call.SafeMode;
+import io.qjfs.namespace.lease.BlockReopening;
 import io.qjfs.namespace.request.Limits;
 import io.qjfs.namespace.request.NotReadyException;
 import io.qjfs.namespace.request.Outcomes;
 import io.qjfs.namespace.storage.NodeAddresses;
+import io.qjfs.namespace.storage.ProcessRecords;
+import io.qjfs.namespace.storage.ReplicaWaits;
 import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;

@@ -1,5 +1,13 @@
 package io.qjfs.namespace.lease;
 
+import io.qjfs.blocks.BlockService;
+import io.qjfs.blocks.format.GenerationStamps;
+import io.qjfs.namespace.request.PathName;
+import io.qjfs.protocol.wire.ErrorType;
+import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.store.inode.Inode;
+import io.qjfs.store.inode.NamespaceView;
+
 /** The stamp and the storage nodes with which a pipeline or a recovery rewrites a block. */
 public final class BlockReopening {
   private BlockReopening() {}

@@ -2,13 +2,11 @@ package io.qjfs.namespace.lease;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.qjfs.blocks.BlockRecoveries;
-import io.qjfs.common.admin.AdminException;
-import io.qjfs.protocol.RemoteError;
-import io.qjfs.store.Inode;
-import io.qjfs.store.NamespaceReader;
-import io.qjfs.store.NamespaceView;
 import io.qjfs.blocks.recovery.BlockRecoveries;
+import io.qjfs.common.admin.AdminException;
+import io.qjfs.namespace.call.SafeMode;
+import io.qjfs.namespace.request.PathName;
+import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.NamespaceView;
 import io.qjfs.store.version.NamespaceReader;

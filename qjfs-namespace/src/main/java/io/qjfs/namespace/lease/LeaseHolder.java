@@ -2,14 +2,11 @@ package io.qjfs.namespace.lease;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.RemoteError;
-import io.qjfs.store.Inode;
-import java.nio.ByteBuffer;
 import io.qjfs.namespace.request.Limits;
 import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.inode.Inode;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 

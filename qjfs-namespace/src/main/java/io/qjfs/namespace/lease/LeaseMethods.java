@@ -2,6 +2,7 @@ package io.qjfs.namespace.lease;
 
 import static io.qjfs.protocol.wire.ProtoMessages.parseMessage;
 
+import io.qjfs.blocks.BlockService;
 import io.qjfs.namespace.access.PathChange;
 import io.qjfs.namespace.attribute.Permissions;
 import io.qjfs.namespace.call.CallContext;

@@ -2,11 +2,6 @@ package io.qjfs.namespace.lease;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.qjfs.blocks.BlockRecoveries;
-import io.qjfs.store.EditBuilder;
-import io.qjfs.store.Inode;
-import static java.util.Objects.requireNonNull;
-
 import io.qjfs.blocks.BlockService;
 import io.qjfs.blocks.recovery.BlockRecoveries;
 import io.qjfs.namespace.call.BackgroundTask;
@@ -14,10 +9,12 @@ import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.call.Change;
 import io.qjfs.namespace.call.GuardedChange;
 import io.qjfs.namespace.call.SafeMode;
+import io.qjfs.namespace.call.ServerAction;
 import io.qjfs.namespace.request.ChangeDescription;
 import io.qjfs.namespace.request.NamespaceOptions;
 import io.qjfs.namespace.request.Outcomes;
 import io.qjfs.namespace.storage.NodeAddresses;
+import io.qjfs.namespace.storage.ProcessRecords;
 import io.qjfs.store.edit.EditBuilder;
 import io.qjfs.store.inode.Inode;
 import java.util.ArrayList;

@@ -3,6 +3,7 @@ package io.qjfs.namespace.lease;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.qjfs.blocks.BlockService;
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.request.Outcomes;
 import io.qjfs.namespace.request.PathName;
@@ -11,6 +12,7 @@ import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.edit.EditBuilder;
 import io.qjfs.store.inode.BlockConstruction;
 import io.qjfs.store.inode.Inode;
+import io.qjfs.store.inode.NamespaceView;
 import java.time.Duration;
 import java.util.Arrays;
 

@@ -1,10 +1,12 @@
 package io.qjfs.namespace.lease;
 
+import io.qjfs.blocks.BlockService;
 import io.qjfs.blocks.recovery.RecoveryDecision;
 import io.qjfs.blocks.recovery.RecoveryDecision.Action;
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.call.GuardedChange;
 import io.qjfs.namespace.request.ChangeDescription;
+import io.qjfs.namespace.request.Limits;
 import io.qjfs.namespace.request.Outcomes;
 import io.qjfs.store.edit.EditBuilder;
 import io.qjfs.store.inode.BlockConstruction;

@@ -1,6 +1,6 @@
 package io.qjfs.namespace.request;
 
-import io.qjfs.protocol.RemoteError;
+import io.qjfs.protocol.wire.RemoteError;
 import java.util.Arrays;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,14 @@
 package io.qjfs.namespace.status;
 
-import io.qjfs.blocks.BlockRecoveries;
-import io.qjfs.protocol.ErrorType;
-import io.qjfs.protocol.RemoteError;
-import io.qjfs.store.Inode;
+import io.qjfs.blocks.BlockService;
+import io.qjfs.blocks.recovery.BlockRecoveries;
+import io.qjfs.namespace.call.CallContext;
+import io.qjfs.namespace.request.MessageFields;
+import io.qjfs.namespace.request.NotReadyException;
+import io.qjfs.namespace.request.PathName;
+import io.qjfs.protocol.wire.ErrorType;
+import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.store.inode.Inode;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetBlockLocationsResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlocksProto;

@@ -8,15 +8,12 @@ import static io.qjfs.protocol.wire.ProtoWriter.writeVarintField;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.qjfs.protocol.Caller;
-import io.qjfs.protocol.ErrorType;
-import io.qjfs.protocol.RemoteError;
-import io.qjfs.store.Inode;
-import io.qjfs.store.NamespaceView;
+import io.qjfs.blocks.BlockService;
 import io.qjfs.namespace.access.PathLookup;
 import io.qjfs.namespace.attribute.Permissions;
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.call.MethodTable;
+import io.qjfs.namespace.lease.RollbackRepair;
 import io.qjfs.namespace.metadata.XattrMethods;
 import io.qjfs.namespace.request.MessageFields;
 import io.qjfs.namespace.request.NotReadyException;

@@ -9,6 +9,7 @@ import io.qjfs.namespace.request.Outcomes;
 import io.qjfs.store.chunk.StoredRecord;
 import io.qjfs.store.edit.EditBuilder;
 import io.qjfs.store.inode.NamespaceView;
+import io.qjfs.store.inode.RecordType;
 import java.nio.ByteBuffer;
 
 /**

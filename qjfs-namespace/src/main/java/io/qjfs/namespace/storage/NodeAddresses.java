@@ -6,6 +6,7 @@ import io.qjfs.store.edit.EditBuilder;
 import io.qjfs.store.inode.BlockConstruction;
 import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.NamespaceView;
+import io.qjfs.store.inode.RecordType;
 import io.qjfs.store.version.NamespaceReader;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

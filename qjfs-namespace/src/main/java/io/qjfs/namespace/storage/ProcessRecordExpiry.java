@@ -1,7 +1,14 @@
 package io.qjfs.namespace.storage;
 
-import io.qjfs.store.EditBuilder;
-import io.qjfs.store.Inode;
+import io.qjfs.namespace.call.BackgroundTask;
+import io.qjfs.namespace.call.CallContext;
+import io.qjfs.namespace.call.Change;
+import io.qjfs.namespace.call.GuardedChange;
+import io.qjfs.namespace.call.SafeMode;
+import io.qjfs.namespace.request.ChangeDescription;
+import io.qjfs.namespace.request.Outcomes;
+import io.qjfs.store.edit.EditBuilder;
+import io.qjfs.store.inode.Inode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Gatherers;

@@ -1,9 +1,11 @@
 package io.qjfs.namespace.storage;
 
-import io.qjfs.blocks.StoredProcesses;
-import io.qjfs.store.EditBuilder;
-import io.qjfs.store.Inode;
-import io.qjfs.store.NamespaceView;
+import io.qjfs.blocks.BlockService;
+import io.qjfs.blocks.node.StoredProcesses;
+import io.qjfs.store.edit.EditBuilder;
+import io.qjfs.store.inode.Inode;
+import io.qjfs.store.inode.NamespaceView;
+import io.qjfs.store.inode.RecordType;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.UUID;

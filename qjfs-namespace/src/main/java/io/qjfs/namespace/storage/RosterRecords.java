@@ -12,6 +12,7 @@ import io.qjfs.namespace.request.ChangeDescription;
 import io.qjfs.namespace.request.Outcomes;
 import io.qjfs.store.edit.EditBuilder;
 import io.qjfs.store.inode.NamespaceView;
+import io.qjfs.store.inode.RecordType;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;

@@ -8,6 +8,7 @@ import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.request.NotReadyException;
 import io.qjfs.namespace.subtree.SubtreeAccessCheck.Purpose;
 import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.NamespaceView;

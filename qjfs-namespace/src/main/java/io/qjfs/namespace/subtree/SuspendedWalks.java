@@ -1,10 +1,15 @@
 package io.qjfs.namespace.subtree;
 
+import io.qjfs.namespace.call.BackgroundTask;
+import io.qjfs.namespace.call.CallContext;
+import io.qjfs.namespace.call.Change;
+import io.qjfs.namespace.request.NotReadyException;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,5 @@
 package io.qjfs.namespace.subtree;
 
-import io.qjfs.protocol.wire.ErrorType;
-import io.qjfs.protocol.wire.RemoteError;
-import io.qjfs.store.inode.NamespaceView;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

@@ -7,6 +7,7 @@ import io.qjfs.namespace.call.Change;
 import io.qjfs.namespace.request.ChangeDescription;
 import io.qjfs.store.edit.EditBuilder;
 import io.qjfs.store.inode.NamespaceView;
+import io.qjfs.store.inode.RecordType;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.List;

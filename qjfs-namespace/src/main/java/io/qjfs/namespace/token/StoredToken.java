@@ -4,6 +4,7 @@ import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.chunk.StoredRecord;
 import io.qjfs.store.inode.NamespaceView;
+import io.qjfs.store.inode.RecordType;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Arrays;

@@ -1,9 +1,10 @@
 package io.qjfs.namespace.token;
 
-import io.qjfs.protocol.ErrorType;
-import io.qjfs.protocol.RemoteError;
-import io.qjfs.store.EditBuilder;
-import io.qjfs.store.NamespaceView;
+import io.qjfs.protocol.wire.ErrorType;
+import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.store.edit.EditBuilder;
+import io.qjfs.store.inode.NamespaceView;
+import io.qjfs.store.inode.RecordType;
 import java.nio.ByteBuffer;
 import java.util.LongSummaryStatistics;
 

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.qjfs.common.ExpectedFailure;
-import io.qjfs.protocol.ErrorType;
+import io.qjfs.namespace.NamespaceFixture;
+import io.qjfs.namespace.call.Change;
+import io.qjfs.namespace.request.Outcomes;
+import io.qjfs.protocol.wire.ErrorType;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 

@@ -3,10 +3,10 @@ package io.qjfs.namespace.directory;
 import static io.qjfs.namespace.NamespaceFixture.ALICE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.qjfs.store.NamespaceView;
-import java.time.Duration;
 import io.qjfs.namespace.NamespaceFixture;
+import io.qjfs.namespace.request.NamespaceOptions;
 import io.qjfs.store.inode.NamespaceView;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;

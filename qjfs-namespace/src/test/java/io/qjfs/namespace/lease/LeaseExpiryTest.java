@@ -2,11 +2,12 @@ package io.qjfs.namespace.lease;
 
 import static io.qjfs.namespace.NamespaceFixture.ALICE;
 import static io.qjfs.namespace.NamespaceFixture.BOB;
-import static io.qjfs.protocol.ErrorType.ALREADY_BEING_CREATED;
+import static io.qjfs.protocol.wire.ErrorType.ALREADY_BEING_CREATED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.qjfs.store.Inode;
+import io.qjfs.namespace.NamespaceFixture;
+import io.qjfs.store.inode.Inode;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;

@@ -3,7 +3,8 @@ package io.qjfs.namespace.lease;
 import static io.qjfs.namespace.NamespaceFixture.ALICE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.qjfs.protocol.ErrorType;
+import io.qjfs.namespace.NamespaceFixture;
+import io.qjfs.protocol.wire.ErrorType;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;

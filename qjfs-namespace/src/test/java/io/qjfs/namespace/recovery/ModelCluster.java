@@ -1,8 +1,8 @@
 package io.qjfs.namespace.recovery;
 
 import io.qjfs.common.Epochs;
-import io.qjfs.namespace.NotReadyException;
 import io.qjfs.namespace.recovery.ModelDataNode.Status;
+import io.qjfs.namespace.request.NotReadyException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -2,8 +2,8 @@ package io.qjfs.namespace.recovery;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.qjfs.protocol.ProtoWriter;
 import io.qjfs.protocol.client.DatanodeRegistrations;
+import io.qjfs.protocol.wire.ProtoWriter;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockReceivedAndDeletedRequestProto;

@@ -3,13 +3,14 @@ package io.qjfs.namespace.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.qjfs.blocks.OpenBlockHolders;
-import io.qjfs.blocks.StoredProcesses;
+import io.qjfs.blocks.node.StoredProcesses;
+import io.qjfs.blocks.query.OpenBlockHolders;
 import io.qjfs.common.ExpectedFailure;
-import io.qjfs.namespace.NotReadyException;
 import io.qjfs.namespace.recovery.ModelDataNode.Status;
 import io.qjfs.namespace.recovery.ModelReplica.State;
-import io.qjfs.store.BlockConstruction;
+import io.qjfs.namespace.request.NotReadyException;
+import io.qjfs.store.inode.BlockConstruction;
+import io.qjfs.store.inode.RecordType;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -2,7 +2,7 @@ package io.qjfs.namespace.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.qjfs.namespace.BlockedRecovery;
+import io.qjfs.namespace.lease.BlockedRecovery;
 import io.qjfs.namespace.recovery.ModelDataNode.Status;
 import io.qjfs.namespace.recovery.ModelReplica.State;
 import java.util.ArrayList;

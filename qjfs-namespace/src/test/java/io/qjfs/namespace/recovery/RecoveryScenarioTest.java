@@ -1,6 +1,6 @@
 package io.qjfs.namespace.recovery;
 
-import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
+import static io.qjfs.store.inode.NamespaceView.INITIAL_GENERATION_STAMP;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.qjfs.common.ExpectedFailure;
-import io.qjfs.namespace.NotReadyException;
+import io.qjfs.namespace.request.NotReadyException;
 import java.time.Duration;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ReceivedDeletedBlockInfoProto.BlockStatus;
 import org.junit.jupiter.api.Test;

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.qjfs.common.ExpectedFailure;
-import io.qjfs.protocol.ErrorType;
 import io.qjfs.namespace.NamespaceFixture;
 import io.qjfs.namespace.call.AccessChangeLog;
 import io.qjfs.namespace.call.Change;

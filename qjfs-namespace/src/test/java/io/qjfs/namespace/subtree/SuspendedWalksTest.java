@@ -9,7 +9,9 @@ import static org.assertj.core.api.Assertions.fail;
 
 import io.qjfs.namespace.NamespaceFixture;
 import io.qjfs.namespace.call.CallContext;
+import io.qjfs.namespace.call.Change;
 import io.qjfs.namespace.request.NotReadyException;
+import io.qjfs.namespace.request.Outcomes;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
