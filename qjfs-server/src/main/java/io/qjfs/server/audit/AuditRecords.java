@@ -2,7 +2,7 @@ package io.qjfs.server.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.qjfs.namespace.ServerAction;
+import io.qjfs.namespace.call.ServerAction;
 import io.qjfs.namespace.request.ChangeDescription;
 import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.wire.RemoteError;

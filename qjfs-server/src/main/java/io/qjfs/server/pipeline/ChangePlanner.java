@@ -1,11 +1,10 @@
 package io.qjfs.server.pipeline;
 
 import io.qjfs.journal.protocol.Batch;
-import io.qjfs.namespace.CallContext;
-import io.qjfs.namespace.ServerAction;
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.call.Change;
 import io.qjfs.namespace.call.ChangeMethod;
+import io.qjfs.namespace.call.ServerAction;
 import io.qjfs.namespace.memory.MemoryAdmission;
 import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.wire.ErrorType;

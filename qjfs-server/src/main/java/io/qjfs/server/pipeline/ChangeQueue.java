@@ -1,8 +1,7 @@
 package io.qjfs.server.pipeline;
 
-import io.qjfs.namespace.CallContext;
-import io.qjfs.namespace.ServerAction;
 import io.qjfs.namespace.call.CallContext;
+import io.qjfs.namespace.call.ServerAction;
 import io.qjfs.namespace.memory.MemoryAdmission;
 import io.qjfs.server.dispatch.PendingChange;
 import io.qjfs.server.dispatch.PlannedCall;

@@ -1,9 +1,8 @@
 package io.qjfs.server.pipeline;
 
-import io.qjfs.blocks.GenerationStamps;
 import io.qjfs.blocks.format.BlockIds;
+import io.qjfs.blocks.format.GenerationStamps;
 import io.qjfs.common.Epochs;
-import io.qjfs.namespace.CallContext;
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.call.Change;
 import io.qjfs.namespace.request.ChangeDescription;

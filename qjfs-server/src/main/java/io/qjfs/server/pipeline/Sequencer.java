@@ -3,7 +3,7 @@ package io.qjfs.server.pipeline;
 import io.qjfs.common.Epochs;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.namespace.ClientMethods;
-import io.qjfs.namespace.ServerAction;
+import io.qjfs.namespace.call.ServerAction;
 import io.qjfs.server.dispatch.JournalLink;
 import io.qjfs.server.dispatch.PendingChange;
 import io.qjfs.server.dispatch.RequestHandler;

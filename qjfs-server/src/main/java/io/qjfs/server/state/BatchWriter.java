@@ -2,7 +2,7 @@ package io.qjfs.server.state;
 
 import io.qjfs.server.retry.ClientKey;
 import io.qjfs.server.retry.RetryTable;
-import io.qjfs.store.ReplayCost;
+import io.qjfs.store.replay.ReplayCost;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 

@@ -2,7 +2,7 @@ package io.qjfs.server.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.qjfs.namespace.ServerAction;
+import io.qjfs.namespace.call.ServerAction;
 import io.qjfs.namespace.request.ChangeDescription;
 import io.qjfs.protocol.FakeCall;
 import io.qjfs.store.inode.NamespaceView;

@@ -6,7 +6,7 @@ import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.protocol.Batch;
 import io.qjfs.journal.protocol.Rollback;
 import io.qjfs.namespace.ClientMethods;
-import io.qjfs.namespace.ServerAction;
+import io.qjfs.namespace.call.ServerAction;
 import io.qjfs.namespace.memory.MemoryAdmission;
 import io.qjfs.namespace.memory.MemoryLimits;
 import io.qjfs.namespace.request.NamespaceOptions;

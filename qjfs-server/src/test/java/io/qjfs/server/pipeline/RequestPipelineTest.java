@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.qjfs.journal.protocol.Batch;
-import io.qjfs.namespace.CallContext;
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.call.Change;
 import io.qjfs.namespace.call.ChangeMethod;

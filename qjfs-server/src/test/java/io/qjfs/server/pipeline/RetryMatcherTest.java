@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.common.ExpectedFailure;
-import io.qjfs.namespace.CallContext;
+import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.call.Change;
 import io.qjfs.namespace.call.ChangeMethod;
 import io.qjfs.namespace.request.ChangeDescription;
