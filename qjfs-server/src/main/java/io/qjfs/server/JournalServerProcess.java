@@ -1,5 +1,6 @@
 package io.qjfs.server;
 
+import java.util.concurrent.TimeUnit;
 import io.qjfs.common.DataDirectory;
 import io.qjfs.common.JournalId;
 import io.qjfs.common.config.ClusterConfig;
@@ -136,7 +137,7 @@ public final class JournalServerProcess implements AutoCloseable {
         findDiskError(),
         progress.findObstacle(runtime.getEventCounts()),
         runtime.getEventCounts(),
-        runtime.getLeaseSilences(),
+        TimeUnit.NANOSECONDS.toMicros(runtime.getMaxLeaseSilenceNanos()),
         runtime.getLastLeaseEnd(),
         resources.getProcessStatus(coverage));
   }

@@ -5,7 +5,6 @@ import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.JournalStatus;
-import io.qjfs.journal.LeaseSilences;
 import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.namespace.memory.MemoryStatistics;
 import io.qjfs.protocol.server.RpcStatistics;
@@ -220,17 +219,10 @@ final class ServerMetrics {
         "1 if a disk error keeps the log closed.",
         status.diskError() != null);
     addJournalEvents(status.eventCounts());
-    LeaseSilences silences = status.leaseSilences();
-    if (silences != null) {
-      metrics.addGauge(
-          "journal_max_lease_silence_seconds",
-          "Longest silence of a lease holder that did not end its lease, since the start.",
-          LeaseSilences.getMaxMillis(silences.holderCounts()) / 1e3);
-      metrics.addGauge(
-          "journal_max_machine_silence_seconds",
-          "Longest part of such a silence without a TCP acknowledgement, since the start.",
-          LeaseSilences.getMaxMillis(silences.machineCounts()) / 1e3);
-    }
+    metrics.addGauge(
+        "journal_max_lease_silence_seconds",
+        "Longest silence of a lease holder that did not end its lease, since the start.",
+        status.maxLeaseSilenceMicros() / MICROS_PER_SECOND);
     JournalServerStatus journal = status.journal();
     if (journal != null) {
       metrics.addGauge("journal_promised_epoch", "Promised epoch.", journal.promisedEpoch());

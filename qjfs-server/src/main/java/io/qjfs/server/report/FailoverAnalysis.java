@@ -57,8 +57,7 @@ record FailoverAnalysis(
     return switch (leaseEnd.reason()) {
       case HANDOVER -> "Planned failover from " + id;
       case CONNECTION_CLOSED -> id + " exited, or was killed or paused";
-      case PROCESS_SILENT -> id + " stopped renewing its lease";
-      case MACHINE_SILENT -> "The machine or the network of " + id + " fell silent";
+      case EXPIRED -> id + " stopped renewing its lease";
     };
   }
 

@@ -1,7 +1,7 @@
 package io.qjfs.server.service;
 
 import java.util.function.Consumer;
-import io.qjfs.namespace.ServerAction;
+import io.qjfs.namespace.call.ServerAction;
 import io.qjfs.blocks.BlockManager;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalStatus;

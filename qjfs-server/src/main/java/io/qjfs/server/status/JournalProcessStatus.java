@@ -1,14 +1,11 @@
 package io.qjfs.server.status;
 
-import io.qjfs.journal.EventCountsSerializer;
 import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.LeaseEnd;
-import io.qjfs.journal.LeaseSilences;
 import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.journal.protocol.JournalServerStatus;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.annotation.JsonSerialize;
 
 /**
  * Reply of a journal server's {@code /status}.
@@ -17,7 +14,7 @@ import tools.jackson.databind.annotation.JsonSerialize;
  * @param identity null while the log is being recovered
  * @param diskError the error that keeps the log closed, or a write that hangs, or null
  * @param obstacle why the server is not ready even if it votes, such as a lag, or null
- * @param leaseSilences since the start; null from a server of release 0.3.0
+ * @param maxLeaseSilenceMicros the longest silence of a lease holder that did not end its lease
  */
 public record JournalProcessStatus(
     String id,
@@ -25,7 +22,7 @@ public record JournalProcessStatus(
     @Nullable JournalIdentity identity,
     @Nullable String diskError,
     @Nullable String obstacle,
-    @JsonSerialize(using = EventCountsSerializer.class) Map<JournalEvent, Long> eventCounts,
-    @Nullable LeaseSilences leaseSilences,
+    Map<JournalEvent, Long> eventCounts,
+    long maxLeaseSilenceMicros,
     @Nullable LeaseEnd lastLeaseEnd,
     ProcessStatus process) {}
