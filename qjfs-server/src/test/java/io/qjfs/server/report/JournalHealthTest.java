@@ -180,7 +180,7 @@ class JournalHealthTest {
   }
 
   @Test
-  void statusHasOnlyTheEventsThatEveryReleaseParses() {
+  void statusHasOnlyTheEventsThatThePreviousReleaseParses() {
     eventCounts = new JournalCounters().getCounts();
     var client =
         new JournalStatus(
@@ -202,12 +202,8 @@ class JournalHealthTest {
                   .readTree(Json.MAPPER.writeValueAsString(status))
                   .get("eventCounts")
                   .propertyNames())
-          .hasSize(35)
-          .doesNotContain(
-              "STATE_ROLLED_BACK",
-              "FORMATTED_AFTER_FIRST_WRITER",
-              "IDENTITY_REFUSED",
-              "LOG_ROLLED_BACK");
+          .as("release 0.3.0 rejects a status with any other event")
+          .hasSize(39);
     }
   }
 }
