@@ -35,9 +35,7 @@ final class CheckpointFormat {
 
   private static final long MAGIC = 0x514A_4653_434B_5054L;
 
-  /**
-   * Ends after the cluster ID. Still written for the legacy identity, so that 0.2.0 can read it.
-   */
+  /** Has no cluster identity. It is only read. */
   private static final int LEGACY_VERSION = 1;
 
   private static final int VERSION = 2;
@@ -78,13 +76,10 @@ final class CheckpointFormat {
           "clusterId=" + info.clusterId() + " exceeds " + MAX_CLUSTER_ID_BYTES + " bytes");
     }
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-    int version = info.identity().equals(ClusterIdentity.LEGACY) ? LEGACY_VERSION : VERSION;
-    header.putLong(MAGIC).putInt(0).putInt(version).putLong(info.txid()).putLong(info.digest());
+    header.putLong(MAGIC).putInt(0).putInt(VERSION).putLong(info.txid()).putLong(info.digest());
     header.putLong(info.createdMillis()).putLong(info.sizeBytes()).putInt(info.chunkCount());
     header.putInt(indexChecksum).put((byte) clusterId.length).put(clusterId);
-    if (version == VERSION) {
-      putIdentity(header, info.identity());
-    }
+    putIdentity(header, info.identity());
     header.putLong(info.epoch());
     return header.putInt(CHECKSUM_OFFSET, computeHeaderChecksum(header)).clear();
   }

@@ -1,12 +1,10 @@
 package io.qjfs.checkpoint;
 
 import io.qjfs.common.ClusterIdentity;
-import java.util.Objects;
 
 /**
  * The header of a checkpoint file.
  *
- * @param identity missing in the JSON of releases 0.1.0 and 0.2.0
  * @param epoch the epoch of the edit at {@code txid}, or 0 if the file does not record it
  * @param txid the last edit that the checkpoint contains
  * @param digest the digest of the replicated state at {@code txid}
@@ -22,10 +20,6 @@ public record CheckpointInfo(
     long createdMillis,
     long sizeBytes,
     int chunkCount) {
-  public CheckpointInfo {
-    identity = Objects.requireNonNullElse(identity, ClusterIdentity.LEGACY);
-  }
-
   public CheckpointInfo withCreatedMillis(long timeMillis) {
     return new CheckpointInfo(
         clusterId, identity, epoch, txid, digest, timeMillis, sizeBytes, chunkCount);

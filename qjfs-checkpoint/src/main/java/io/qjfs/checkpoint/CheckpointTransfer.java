@@ -15,7 +15,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
@@ -41,26 +40,15 @@ public final class CheckpointTransfer {
     T run() throws IOException;
   }
 
-  /** An earlier release sends no {@code priority}. */
-  record ReadRequest(long txid, long offset, long lengthBytes, @Nullable DiskPriority priority) {}
+  record ReadRequest(long txid, long offset, long lengthBytes, DiskPriority priority) {}
 
-  /** An earlier release sends no {@code journalId}. */
   record FetchRequest(
-      @Nullable JournalId journalId,
-      long epoch,
-      long txid,
-      long digest,
-      String sourceHost,
-      int sourcePort) {
-    private JournalId resolveJournalId() {
-      return Objects.requireNonNullElse(journalId, JournalId.LEGACY);
-    }
-
+      JournalId journalId, long epoch, long txid, long digest, String sourceHost, int sourcePort) {
     /** Returns whether {@code checkpoint} contains every edit of the requested one. */
     private boolean isCoveredBy(CheckpointInfo checkpoint) {
       return checkpoint.txid() >= txid
           && Epochs.getIncarnation(checkpoint.epoch()) == Epochs.getIncarnation(epoch)
-          && checkpoint.identity().journalId().isCompatibleWith(resolveJournalId());
+          && checkpoint.identity().journalId().isCompatibleWith(journalId);
     }
   }
 
@@ -224,9 +212,7 @@ public final class CheckpointTransfer {
   private void handleRead(ReadRequest request, AdminServer.Reply reply) throws IOException {
     Path file = repository.getPath(request.txid());
     ServedFiles servedFiles = repository.getServedFiles();
-    try (DirectFile source =
-            servedFiles.openFile(
-                file, Objects.requireNonNullElse(request.priority(), DiskPriority.FOREGROUND));
+    try (DirectFile source = servedFiles.openFile(file, request.priority());
         RangeSource.Range range = source.openRange(request.offset(), request.lengthBytes())) {
       if (request.offset() < 0
           || request.lengthBytes() < 0
@@ -250,7 +236,7 @@ public final class CheckpointTransfer {
 
   private synchronized CheckpointInfo handleFetch(FetchRequest request, int retainedCount)
       throws IOException {
-    checkJournalId(request.resolveJournalId());
+    checkJournalId(request.journalId());
     // Such a file must neither conflict with the requested one nor count as a newer one.
     repository.archiveRolledBack(request.epoch(), request.txid());
     CheckpointInfo info;

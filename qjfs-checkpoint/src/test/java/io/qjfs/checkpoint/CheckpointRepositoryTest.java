@@ -105,15 +105,20 @@ class CheckpointRepositoryTest {
   }
 
   @Test
-  void legacyIdentityKeepsItsBlockPoolAndTheHeaderVersionOfItsRelease() throws IOException {
+  void legacyIdentityKeepsItsBlockPoolInBothHeaderVersions() throws IOException {
     try (CheckpointWriter writer =
         repository.createWriter(1, ClusterIdentity.LEGACY, DiskPriority.FOREGROUND)) {
       writer.commit(0);
     }
-    assertThat(ByteBuffer.wrap(Files.readAllBytes(repository.getPath(1))).getInt(12)).isOne();
-    assertThat(repository.verifyCheckpoint(1).identity().findStorageIdentity("cluster"))
-        .map(StorageIdentity::clusterId)
-        .contains("cluster");
+    // The legacy identity and the epoch are zeros, like the padding of version 1.
+    for (int version : new int[] {2, 1}) {
+      ByteBuffer file = ByteBuffer.wrap(Files.readAllBytes(repository.getPath(1)));
+      updateHeaderChecksum(file.putInt(12, version));
+      Files.write(repository.getPath(1), file.array());
+      assertThat(repository.verifyCheckpoint(1).identity().findStorageIdentity("cluster"))
+          .map(StorageIdentity::clusterId)
+          .contains("cluster");
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.qjfs.store;
 
+import io.qjfs.common.FeatureLevel;
 import io.qjfs.store.edit.EditApplier;
 import io.qjfs.store.inode.MemoryUsage;
 import io.qjfs.store.inode.NamespaceView;
@@ -139,7 +140,8 @@ final class MultiVersionStore implements NamespaceStore {
             tables,
             registry,
             latest.directoryNumbers.getDirectoryLimit(),
-            latest.accounts.copyCommitted());
+            latest.accounts.copyCommitted(),
+            readPublishedLevel());
     retention.addSnapshot(snapshot);
     retention.drainReleasedSnapshots();
     return snapshot;
@@ -190,6 +192,12 @@ final class MultiVersionStore implements NamespaceStore {
   @Override
   public void close() {
     registry.closeStore();
+  }
+
+  private FeatureLevel readPublishedLevel() {
+    try (NamespaceReader reader = newReader()) {
+      return reader.begin().getFeatureLevel();
+    }
   }
 
   private void checkVersionsPublished() {

@@ -9,6 +9,7 @@ import io.qjfs.store.snapshot.CheckpointBuilder;
 import io.qjfs.store.snapshot.ImageBuilder;
 import io.qjfs.store.snapshot.VersionBuilder;
 import io.qjfs.store.table.Tables;
+import io.qjfs.store.version.LatestVersion;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -73,7 +74,10 @@ public final class StoreLoader implements NamespaceLoader {
     try {
       checkAcceptingChunks();
       isAcceptingChunks = false;
-      var store = new MultiVersionStore(builder.buildLatestVersion(threadCount), txid);
+      LatestVersion latest = builder.buildLatestVersion(threadCount);
+      // Throws for the level of a later release.
+      latest.getFeatureLevel();
+      var store = new MultiVersionStore(latest, txid);
       ownsTables = false;
       return store;
     } catch (StoreFormatException e) {

@@ -10,6 +10,7 @@ import io.qjfs.store.inode.BlockConstruction;
 import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.InodeAttributes;
 import io.qjfs.store.inode.NamespaceView;
+import io.qjfs.store.inode.RecordType;
 import io.qjfs.store.inode.Summary;
 import io.qjfs.store.version.LatestVersion;
 import java.util.ArrayList;
@@ -55,6 +56,15 @@ public final class NamespaceModel {
       }
     }
 
+    /** Returns the levels of directories below this directory. */
+    int computeHeight() {
+      return children.values().stream()
+          .filter(child -> child.children != null)
+          .mapToInt(child -> child.computeHeight() + 1)
+          .max()
+          .orElse(0);
+    }
+
     List<Node> listSubtree() {
       List<Node> nodes = new ArrayList<>(List.of(this));
       for (int i = 0; i < nodes.size(); i++) {
@@ -66,7 +76,9 @@ public final class NamespaceModel {
     }
   }
 
-  static final int RECORD_TYPE_COUNT = 3;
+  /** The index of each type is its code. */
+  static final List<RecordType> RECORD_TYPES =
+      List.of(RecordType.SETTING, RecordType.DELEGATION_TOKEN, RecordType.NODE_ADDRESS);
 
   Node root = new Node();
 
@@ -147,11 +159,13 @@ public final class NamespaceModel {
     records.forEach(
         (key, value) -> {
           expected.add(toText(key) + "=" + toText(value));
-          assertArrayEquals(value, view.getRecord(key[0], Arrays.copyOfRange(key, 1, key.length)));
+          assertArrayEquals(
+              value,
+              view.getRecord(RECORD_TYPES.get(key[0]), Arrays.copyOfRange(key, 1, key.length)));
         });
     List<String> actual = new ArrayList<>();
-    for (char type = 0; type < RECORD_TYPE_COUNT; type++) {
-      char prefix = type;
+    for (RecordType type : RECORD_TYPES) {
+      char prefix = (char) type.getCode();
       view.forEachRecord(
           type, (key, value) -> actual.add(prefix + toText(key) + "=" + toText(value)));
     }

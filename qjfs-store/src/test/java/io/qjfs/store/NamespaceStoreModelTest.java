@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.qjfs.common.FeatureLevel;
 import io.qjfs.store.edit.EditBuilder;
 import io.qjfs.store.inode.BlockListener;
+import io.qjfs.store.inode.FeatureLevelRecord;
 import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.NamespaceView;
+import io.qjfs.store.inode.RecordType;
 import io.qjfs.store.snapshot.NamespaceSnapshot;
 import io.qjfs.store.table.Tables;
 import io.qjfs.store.version.NamespaceReader;
@@ -78,6 +81,10 @@ class NamespaceStoreModelTest {
       NamespaceView readerView = reader.begin();
       SealedVersion readerVersion = committed.getLast();
       for (int step = 0; step < STEP_COUNT; step++) {
+        if (step >= STEP_COUNT / 2
+            && store.getLatestView().getFeatureLevel() == FeatureLevel.BASE) {
+          raiseFeatureLevel();
+        }
         int choice = random.nextInt(300);
         if (choice < 255) {
           unsealedEdits.add(generator.generateEdit(model, store.getLatestView()));
@@ -123,6 +130,17 @@ class NamespaceStoreModelTest {
   private NamespaceLoader createLoader(BlockListener blockListener) {
     return StoreFixtures.createLoader(
         random.nextBoolean() ? 6 : Tables.MAX_ATTRIBUTES_INDEX, blockListener);
+  }
+
+  /** The earlier snapshots are written in the previous checkpoint format. */
+  private void raiseFeatureLevel() {
+    EditBuilder edit = new EditBuilder().reset(store.getLatestView());
+    edit.setFeatureLevel(FeatureLevel.LATEST);
+    model.records.put(
+        StoreFixtures.toBytes("\0featureLevel"),
+        FeatureLevelRecord.encodeValue(FeatureLevel.LATEST));
+    unsealedEdits.add(StoreFixtures.copyBytes(edit.getPrimitives()));
+    store.apply(edit.getPrimitives());
   }
 
   private void sealVersion() {
@@ -178,6 +196,8 @@ class NamespaceStoreModelTest {
             pin.version.txid);
     try (NamespaceReader reader = imageCopy.newReader()) {
       NamespaceView copiedView = reader.begin();
+      assertThat(imageCopy.getLatestView().getHeightBound(NamespaceView.ROOT_DIRECTORY))
+          .isEqualTo(pin.version.model.root.computeHeight());
       replayEdits(imageCopy);
       pin.version.model.assertMatches(copiedView);
     }
@@ -233,9 +253,8 @@ class NamespaceStoreModelTest {
           edit.setExtension(root, EditBuilder.NO_EXTENSION);
           edit.setTimes(root, 0, 0);
           edit.freeDetached(Integer.MAX_VALUE);
-          for (int type = 0; type < NamespaceModel.RECORD_TYPE_COUNT; type++) {
-            int recordType = type;
-            view.forEachRecord(type, (key, _) -> edit.removeRecord(recordType, key));
+          for (RecordType type : NamespaceModel.RECORD_TYPES) {
+            view.forEachRecord(type, (key, _) -> edit.removeRecord(type, key));
           }
         });
     // Each publication frees a bounded number of the nodes that snapshots retained.

@@ -10,6 +10,7 @@ import io.qjfs.store.inode.BlockConstruction;
 import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.InodeAttributes;
 import io.qjfs.store.inode.NamespaceView;
+import io.qjfs.store.inode.RecordType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Random;
@@ -243,9 +244,10 @@ public final class RandomEditGenerator {
   }
 
   private void changeRecord() {
-    int type = random.nextInt(NamespaceModel.RECORD_TYPE_COUNT);
+    RecordType type =
+        NamespaceModel.RECORD_TYPES.get(random.nextInt(NamespaceModel.RECORD_TYPES.size()));
     String key = "k".repeat(random.nextInt(5));
-    byte[] modelKey = toBytes((char) type + key);
+    byte[] modelKey = toBytes((char) type.getCode() + key);
     if (random.nextInt(3) == 0) {
       model.records.remove(modelKey);
       edit.removeRecord(type, toBytes(key));

@@ -29,12 +29,13 @@ public final class ChunkDecoder {
   private final ByteReader lookahead = new ByteReader();
   private final NamespacePrefetcher prefetcher;
   private final ChunkNameReader names;
-  private final ValueCodec codec = new ValueCodec();
   private final ValueCodec.Dictionaries dictionaries =
       new ValueCodec.Dictionaries(this::getAttributes, this::getExtension);
   private final List<byte[]> definedExtensions = new ArrayList<>();
   private final Inode inode = new Inode();
   private final Name previousName = new Name();
+  private int version;
+  private ValueCodec codec = new ValueCodec();
   private int currentDirectory = NO_RUN;
 
   // By attributes index in the chunk, which starts at 1.
@@ -66,10 +67,7 @@ public final class ChunkDecoder {
         }
         case ChunkFormat.DEFINE_ATTRIBUTES -> decodeDefinitions();
         case ChunkFormat.DEFINE_TEMPLATE -> names.readDefinition(input);
-        case ChunkFormat.DEFINE_EXTENSION -> {
-          definedExtensions.add(input.readByteString());
-          tables.extensions.internExtension(definedExtensions.getLast());
-        }
+        case ChunkFormat.DEFINE_EXTENSION -> decodeExtension();
         case ChunkFormat.OPEN_FILE -> decodeOpenFile();
         default -> decodeEntry(tag);
       }
@@ -88,7 +86,8 @@ public final class ChunkDecoder {
       chunkCopy.writeBytes(chunk, chunk.position(), chunk.remaining());
       input.wrapArray(chunkCopy.getArray(), 0, chunkCopy.getSize());
     }
-    int version = ChunkFormat.readVersion(input);
+    version = ChunkFormat.readVersion(input);
+    codec = ChunkFormat.newCodec(version);
     names.setFormatVersion(version);
     tables.admissionFilter.setEnabled(version < ChunkFormat.DICTIONARIES_VERSION);
   }
@@ -112,6 +111,14 @@ public final class ChunkDecoder {
       definedAttributes[definitionCount] = inode.attributes;
       dictionaryIndexes[definitionCount] = inode.attributesIndex;
     } while (input.skipByteIfEqual(ChunkFormat.DEFINE_ATTRIBUTES));
+  }
+
+  private void decodeExtension() {
+    if (version < ChunkFormat.DICTIONARIES_VERSION) {
+      throw new StoreFormatException("Unexpected extension definition: version=" + version);
+    }
+    definedExtensions.add(input.readByteString());
+    tables.extensions.internExtension(definedExtensions.getLast());
   }
 
   private void beginRun() {
@@ -188,7 +195,6 @@ public final class ChunkDecoder {
   }
 
   private InodeAttributes getAttributes(int index) {
-
     if (index < 1 || index > definitionCount) {
       throw new StoreFormatException("Attributes are not defined: index=" + index);
     }

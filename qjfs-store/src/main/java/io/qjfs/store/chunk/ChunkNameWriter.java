@@ -12,9 +12,11 @@ final class ChunkNameWriter {
   private final NameTemplates templates;
   private final NameCodec codec;
   private final Dictionary.Reader<long[]> compiledTemplates;
+  private final boolean hasUpperCaseMarkers;
   private final ChunkIndexes indexes = new ChunkIndexes();
 
-  ChunkNameWriter(NameTemplates templates, AdmissionFilter filter) {
+  ChunkNameWriter(NameTemplates templates, AdmissionFilter filter, int formatVersion) {
+    hasUpperCaseMarkers = formatVersion >= ChunkFormat.DICTIONARIES_VERSION;
     this.templates = templates;
     codec = new NameCodec(templates, filter);
     compiledTemplates = templates.newReader();
@@ -23,6 +25,11 @@ final class ChunkNameWriter {
   /** Writes {@code name} to {@code output}, and a new template to {@code definitions}. */
   void writeName(Name name, Name previousName, ByteWriter definitions, ByteWriter output) {
     int index = codec.findTemplate(name);
+    if (index != Dictionary.ABSENT
+        && !hasUpperCaseMarkers
+        && NameTemplates.hasUpperCaseMarker(compiledTemplates.apply(index))) {
+      index = Dictionary.ABSENT;
+    }
     if (indexes.addIfAbsent(index)) {
       byte[] template = templates.getTemplate(index);
       definitions.writeByte(ChunkFormat.DEFINE_TEMPLATE);

@@ -1,6 +1,7 @@
 package io.qjfs.store.chunk;
 
 import io.qjfs.common.ChunkSink;
+import io.qjfs.common.FeatureLevel;
 import io.qjfs.store.encoding.AdmissionFilter;
 import io.qjfs.store.encoding.ByteWriter;
 import io.qjfs.store.encoding.Bytes;
@@ -52,7 +53,8 @@ public final class NamespaceChunkWriter {
   /** The records that are not yet in {@code chunk}. */
   private final ByteWriter output = new ByteWriter();
 
-  private final ValueCodec codec = new ValueCodec();
+  private final int version;
+  private final ValueCodec codec;
   private final ChunkAttributes definedAttributes = new ChunkAttributes();
   private final ChunkNameWriter names;
   private final SharedExtensions extensions;
@@ -64,6 +66,7 @@ public final class NamespaceChunkWriter {
   private byte[] nextExtension = Bytes.EMPTY;
   private int currentDirectory;
 
+  /** Writes the latest format, for a new cluster. */
   public NamespaceChunkWriter(ChunkSink sink) {
     this(sink, DEFAULT_CHUNK_BYTES);
   }
@@ -72,6 +75,7 @@ public final class NamespaceChunkWriter {
     this(
         sink,
         chunkBytes,
+        FeatureLevel.LATEST,
         new NameTemplates(MAX_LEARNED_COUNT),
         new SharedExtensions(MAX_LEARNED_COUNT));
   }
@@ -80,18 +84,24 @@ public final class NamespaceChunkWriter {
    * Defines only the templates and extensions of {@code tables}, so that a server that loads the
    * chunks needs no more memory than their writer, whatever their order.
    */
-  public NamespaceChunkWriter(ChunkSink sink, int chunkBytes, Tables tables) {
-    this(sink, chunkBytes, tables.nameTemplates, tables.extensions);
+  public NamespaceChunkWriter(ChunkSink sink, int chunkBytes, FeatureLevel level, Tables tables) {
+    this(sink, chunkBytes, level, tables.nameTemplates, tables.extensions);
     filter.setEnabled(false);
   }
 
   private NamespaceChunkWriter(
-      ChunkSink sink, int chunkBytes, NameTemplates templates, SharedExtensions extensions) {
-    names = new ChunkNameWriter(templates, filter);
+      ChunkSink sink,
+      int chunkBytes,
+      FeatureLevel level,
+      NameTemplates templates,
+      SharedExtensions extensions) {
+    version = ChunkFormat.selectVersion(level);
+    codec = ChunkFormat.newCodec(version);
+    names = new ChunkNameWriter(templates, filter, version);
     this.extensions = extensions;
     this.sink = sink;
     this.chunkBytes = chunkBytes;
-    chunk.writeByte(ChunkFormat.VERSION);
+    chunk.writeByte(version);
   }
 
   /** Sets the extension of the next inode of {@link #beginDirectory} or {@link #addFile}. */
@@ -208,10 +218,11 @@ public final class NamespaceChunkWriter {
       sum.recordDigest += totals.recordDigest();
       sum.raiseLastValues(totals.lastInodeId(), totals.lastBlockId(), totals.lastGenerationStamp());
     }
-    return writeHeader(sink, sum);
+    return writeHeader(sink, FeatureLevel.LATEST, sum);
   }
 
-  public static long writeHeader(ChunkSink sink, Counters counters) throws IOException {
+  public static long writeHeader(ChunkSink sink, FeatureLevel level, Counters counters)
+      throws IOException {
     var header =
         new ChunkFormat.Header(
             counters.lastInodeId,
@@ -220,7 +231,7 @@ public final class NamespaceChunkWriter {
             counters.detachedDirectoryCount,
             counters.computeDigest());
     ByteWriter chunk = new ByteWriter();
-    chunk.writeByte(ChunkFormat.VERSION);
+    chunk.writeByte(ChunkFormat.selectVersion(level));
     header.writeTo(chunk);
     sink.acceptChunk(ChunkFormat.HEADER_CHUNK, chunk.asByteBuffer());
     return header.digest();
@@ -300,7 +311,10 @@ public final class NamespaceChunkWriter {
   }
 
   private void writeFileValue(Inode inode, int attributesIndex) {
-    int extensionIndex = extensions.findOrAdmit(inode.extension, filter);
+    int extensionIndex =
+        version >= ChunkFormat.DICTIONARIES_VERSION
+            ? extensions.findOrAdmit(inode.extension, filter)
+            : Dictionary.ABSENT;
     if (extensionIndexes.addIfAbsent(extensionIndex)) {
       chunk.writeByte(ChunkFormat.DEFINE_EXTENSION);
       chunk.writeByteString(inode.extension);
@@ -337,7 +351,7 @@ public final class NamespaceChunkWriter {
     flushGroup();
     sink.acceptChunk(ChunkFormat.RECORDS_CHUNK, chunk.asByteBuffer());
     chunk.clear();
-    chunk.writeByte(ChunkFormat.VERSION);
+    chunk.writeByte(version);
     definedAttributes.clear();
     names.clearDefinitions();
     extensionIndexes.clear();

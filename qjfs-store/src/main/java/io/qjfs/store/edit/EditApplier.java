@@ -6,6 +6,7 @@ import io.qjfs.store.encoding.StoreFormatException;
 import io.qjfs.store.inode.BlockEventQueue;
 import io.qjfs.store.inode.Counters;
 import io.qjfs.store.inode.EntryType;
+import io.qjfs.store.inode.FeatureLevelRecord;
 import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.Opcode;
 import io.qjfs.store.table.DirectoryRow;
@@ -206,6 +207,7 @@ public final class EditApplier {
     latest.invalidateAbsentRecord();
     inode.type = EntryType.RECORD;
     inode.extension = operands.readByteString();
+    FeatureLevelRecord.checkSupported(inode);
     entries.addEntry(inode);
   }
 

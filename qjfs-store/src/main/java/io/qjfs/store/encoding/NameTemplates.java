@@ -50,11 +50,23 @@ public final class NameTemplates {
     }
     long difference = 0;
     for (int i = 1, offset = 0; i < compiled.length; i += 2, offset += Long.BYTES) {
-      long upperCaseFlags = (compiled[i + 1] >>> 4) & Bytes.LOW_BITS;
+      long upperCaseFlags = getUpperCaseFlags(compiled[i + 1]);
       difference |=
           (compiled[i] + upperCaseFlags * (UPPER_CASE_MARKER - '0')) ^ template.getWord(offset);
     }
     return difference == 0;
+  }
+
+  public static boolean hasUpperCaseMarker(long[] compiled) {
+    long masks = 0;
+    for (int i = 2; i < compiled.length; i += 2) {
+      masks |= compiled[i];
+    }
+    return getUpperCaseFlags(masks) != 0;
+  }
+
+  private static long getUpperCaseFlags(long markerMask) {
+    return (markerMask >>> 4) & Bytes.LOW_BITS;
   }
 
   public static long[] compileTemplate(byte[] template, boolean hasUpperCaseMarkers) {

@@ -107,6 +107,7 @@ final class BlockListCodec {
   void readBlocks(
       ByteReader input,
       boolean isRegular,
+      boolean hasStampCodes,
       long baseBlockId,
       long blockSize,
       @Nullable IdRangeBases bases) {
@@ -114,7 +115,11 @@ final class BlockListCodec {
     this.baseBlockId = baseBlockId;
     this.blockSize = blockSize;
     // With such a block size, an empty list is regular.
-    hasStamps = !isRegular && blockSize <= MAX_IMPLIED_BLOCK_SIZE && input.skipByteIfEqual(0);
+    hasStamps =
+        !isRegular
+            && hasStampCodes
+            && blockSize <= MAX_IMPLIED_BLOCK_SIZE
+            && input.skipByteIfEqual(0);
     if (!isRegular && !hasStamps) {
       decodeExplicitBlocks(input);
       return;

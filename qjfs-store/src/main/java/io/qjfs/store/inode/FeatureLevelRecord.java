@@ -24,11 +24,13 @@ public final class FeatureLevelRecord {
     return new byte[] {(byte) level.getNumber()};
   }
 
-  /** Returns whether {@code entry}, which must be a record, is this one. */
-  public static boolean matchesEntry(Inode entry) {
-    byte[] name = entry.name.bytes;
-    return name[0] == RecordType.SETTING.getCode()
-        && Arrays.equals(name, 1, entry.name.length, KEY, 0, KEY.length);
+  /** Throws if {@code record} is this one and has the level of a later release. */
+  public static void checkSupported(Inode record) {
+    byte[] name = record.name.bytes;
+    if (name[0] == RecordType.SETTING.getCode()
+        && Arrays.equals(name, 1, record.name.length, KEY, 0, KEY.length)) {
+      decodeValue(record.extension);
+    }
   }
 
   /** Throws an {@code UnsupportedFeatureLevelException} for a level of a later release. */

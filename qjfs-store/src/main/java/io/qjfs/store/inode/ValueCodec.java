@@ -42,15 +42,23 @@ public final class ValueCodec {
   public int baseAttributesIndex;
 
   private final @Nullable IdRangeBases rangeBases;
+  private final boolean hasStampCodes;
 
-  /** Creates a codec for checkpoints. */
+  /** Creates a codec for a sequence of values outside a leaf. */
   public ValueCodec() {
+    this(true);
+  }
+
+  /** The same for a checkpoint. Its versions 1 and 2 have no stamp codes. */
+  public ValueCodec(boolean hasStampCodes) {
+    this.hasStampCodes = hasStampCodes;
     rangeBases = null;
   }
 
   /** Creates a codec for leaves. */
   public ValueCodec(IdRangeBases rangeBases) {
     this.rangeBases = rangeBases;
+    hasStampCodes = true;
   }
 
   public void clearBase() {
@@ -94,6 +102,9 @@ public final class ValueCodec {
     boolean hasAccessTime = file.accessTime != file.modificationTime;
     BlockListCodec.Form form =
         BlockListCodec.chooseForm(file.blocks, file.attributes.getBlockSize());
+    if (form == BlockListCodec.Form.STAMPED && !hasStampCodes) {
+      form = BlockListCodec.Form.EXPLICIT;
+    }
     long time = chooseBase(file.id, TIME_FIELD, file.modificationTime, baseTime);
     long blockId =
         file.getBlockCount() == 0
@@ -208,6 +219,7 @@ public final class ValueCodec {
     file.blockCodec.readBlocks(
         input,
         (flags & HAS_IRREGULAR_BLOCKS) == 0,
+        hasStampCodes,
         getBase(file.id, BLOCK_ID_FIELD, flags & HAS_RANGE_BLOCK_ID, baseBlockId),
         file.attributes.getBlockSize(),
         rangeBases);

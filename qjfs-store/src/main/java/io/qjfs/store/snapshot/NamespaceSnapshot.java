@@ -1,11 +1,15 @@
 package io.qjfs.store.snapshot;
 
 import io.qjfs.common.ChunkSink;
+import io.qjfs.common.FeatureLevel;
 import java.io.IOException;
 
 /** A pinned version, for use on any thread. It retains only the memory that it can see. */
 public interface NamespaceSnapshot extends AutoCloseable {
   long getTxid();
+
+  /** Returns the level at this version, which selects the format of {@link #writeChunks}. */
+  FeatureLevel getFeatureLevel();
 
   /** Returns the incremental digest that {@code NamespaceStore.sealVersion} returned. */
   long getDigest();

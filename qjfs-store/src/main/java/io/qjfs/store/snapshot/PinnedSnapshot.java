@@ -1,6 +1,7 @@
 package io.qjfs.store.snapshot;
 
 import io.qjfs.common.ChunkSink;
+import io.qjfs.common.FeatureLevel;
 import io.qjfs.store.chunk.NamespaceChunkWriter;
 import io.qjfs.store.encoding.ByteWriter;
 import io.qjfs.store.encoding.ParallelRanges;
@@ -29,6 +30,7 @@ public final class PinnedSnapshot implements NamespaceSnapshot {
   private final Tables tables;
   private final ReaderRegistry registry;
   private final MemoryAccounts accounts;
+  private final FeatureLevel featureLevel;
   private final OpenFileChunks openFileChunks;
   private volatile boolean isClosed;
   private volatile boolean isReleased;
@@ -36,7 +38,12 @@ public final class PinnedSnapshot implements NamespaceSnapshot {
 
   /** Pins the published version. Sequencer only. */
   public PinnedSnapshot(
-      Tables tables, ReaderRegistry registry, int directoryLimit, MemoryAccounts accounts) {
+      Tables tables,
+      ReaderRegistry registry,
+      int directoryLimit,
+      MemoryAccounts accounts,
+      FeatureLevel featureLevel) {
+    this.featureLevel = featureLevel;
     this.accounts = accounts;
     registry.addSnapshot();
     this.tables = tables;
@@ -61,6 +68,11 @@ public final class PinnedSnapshot implements NamespaceSnapshot {
   }
 
   @Override
+  public FeatureLevel getFeatureLevel() {
+    return featureLevel;
+  }
+
+  @Override
   public long getDigest() {
     return version.counters().computeDigest();
   }
@@ -73,7 +85,8 @@ public final class PinnedSnapshot implements NamespaceSnapshot {
   public long writeChunks(ChunkSink sink, int threadCount, int chunkBytes) throws IOException {
     List<DirectoryScanner> scanners = new ArrayList<>();
     for (int i = 0; i < threadCount; i++) {
-      scanners.add(new DirectoryScanner(new NamespaceChunkWriter(sink, chunkBytes, tables)));
+      scanners.add(
+          new DirectoryScanner(new NamespaceChunkWriter(sink, chunkBytes, featureLevel, tables)));
     }
     beginScan();
     try {
@@ -87,7 +100,7 @@ public final class PinnedSnapshot implements NamespaceSnapshot {
     for (DirectoryScanner scanner : scanners) {
       recomputed.recordDigest += scanner.writer.finishChunks().recordDigest();
     }
-    return NamespaceChunkWriter.writeHeader(sink, recomputed);
+    return NamespaceChunkWriter.writeHeader(sink, featureLevel, recomputed);
   }
 
   @Override

@@ -5,6 +5,7 @@ import static io.qjfs.store.StoreFixtures.toBytes;
 import static io.qjfs.store.inode.NamespaceView.ROOT_DIRECTORY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.qjfs.common.FeatureLevel;
 import io.qjfs.store.NamespaceLoader;
 import io.qjfs.store.NamespaceStore;
 import io.qjfs.store.StoreFixtures;
@@ -32,6 +33,7 @@ class SharedExtensionsTest {
 
   @Test
   void checkpointNeedsNoMoreMemoryThanItsWriterWhateverComesFirst() throws IOException {
+    StoreFixtures.applyEdit(store, edit -> edit.setFeatureLevel(FeatureLevel.LATEST));
     int firstDirectory = StoreFixtures.addDirectory(store, ROOT_DIRECTORY, "p");
     int secondDirectory = StoreFixtures.addDirectory(store, ROOT_DIRECTORY, "q");
     addFiles(secondDirectory, SHARED_TEXT, FILE_COUNT);

@@ -90,7 +90,7 @@ class BlockListCodecTest {
     BlockListCodec.writeBlocks(blocks, form, 7, isLeaf ? bases : null, output);
     ByteReader input = new ByteReader();
     input.wrapArray(output.getArray(), 0, output.getSize());
-    codec.readBlocks(input, form == Form.REGULAR, 7, blockSize, isLeaf ? bases : null);
+    codec.readBlocks(input, form == Form.REGULAR, true, 7, blockSize, isLeaf ? bases : null);
     Arrays.fill(output.getArray(), (byte) 0);
 
     assertThat(decoded.getBlockCount()).isEqualTo(blocks.getBlockCount());

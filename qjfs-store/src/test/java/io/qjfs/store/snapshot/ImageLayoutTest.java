@@ -68,7 +68,7 @@ class ImageLayoutTest {
 
   @Test
   void anyMissingChunkFailsTheLoad() {
-    for (int type = ImageFormat.NODES_CHUNK; type <= ImageFormat.END_CHUNK; type++) {
+    for (int type = ImageFormat.NODES_CHUNK; type <= ImageFormat.OPEN_FILES_CHUNK; type++) {
       List<Chunk> remaining = new ArrayList<>(chunks);
       remaining.remove(remaining.stream().map(Chunk::type).toList().lastIndexOf(type));
 

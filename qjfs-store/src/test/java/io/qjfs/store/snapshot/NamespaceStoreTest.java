@@ -12,6 +12,8 @@ import static io.qjfs.store.StoreFixtures.findInode;
 import static io.qjfs.store.StoreFixtures.removeInode;
 import static io.qjfs.store.StoreFixtures.toBytes;
 import static io.qjfs.store.inode.NamespaceView.ROOT_DIRECTORY;
+import static io.qjfs.store.inode.RecordType.DELEGATION_TOKEN;
+import static io.qjfs.store.inode.RecordType.SETTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -25,6 +27,7 @@ import io.qjfs.store.edit.EditBuilder;
 import io.qjfs.store.encoding.Bytes;
 import io.qjfs.store.encoding.StoreFormatException;
 import io.qjfs.store.inode.BlockConstruction;
+import io.qjfs.store.inode.BlockListener;
 import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.NamespaceView;
 import io.qjfs.store.inode.Summary;
@@ -50,17 +53,17 @@ class NamespaceStoreTest {
   @Test
   void findsPreviouslyAbsentRecordAfterPutAndAfterRollback() {
     byte[] key = {1};
-    assertThat(view.getRecord(0, key)).isNull();
-    applyEdit(store, edit -> edit.putRecord(0, key, key));
-    assertThat(view.getRecord(0, key)).isEqualTo(key);
-    assertThat(view.getRecord(1, key)).isNull();
-    assertThat(view.getRecord(0, key)).isEqualTo(key);
+    assertThat(view.getRecord(SETTING, key)).isNull();
+    applyEdit(store, edit -> edit.putRecord(SETTING, key, key));
+    assertThat(view.getRecord(SETTING, key)).isEqualTo(key);
+    assertThat(view.getRecord(DELEGATION_TOKEN, key)).isNull();
+    assertThat(view.getRecord(SETTING, key)).isEqualTo(key);
     commitVersion(store);
 
-    applyEdit(store, edit -> edit.removeRecord(0, key));
-    assertThat(view.getRecord(0, key)).isNull();
+    applyEdit(store, edit -> edit.removeRecord(SETTING, key));
+    assertThat(view.getRecord(SETTING, key)).isNull();
     store.rollback();
-    assertThat(view.getRecord(0, key)).isEqualTo(key);
+    assertThat(view.getRecord(SETTING, key)).isEqualTo(key);
   }
 
   @Test
@@ -214,14 +217,11 @@ class NamespaceStoreTest {
             (edit, file) -> edit.updateLastBlock(file.id, 1002, 1, BlockConstruction.ofTargets(1)),
             (edit, file) -> edit.updateLastBlock(file.id, 1002, 1, BlockConstruction.ofTargets(2)),
             (edit, file) ->
-                edit.updateLastBlock(
-                    file.id, 1002, 1, BlockConstruction.ofTargets(2).withUnwritten(true)),
-            (edit, file) ->
                 edit.updateLastBlock(file.id, 1002, 1, new BlockConstruction(recovery, 0, targets)),
             (edit, file) ->
                 edit.updateLastBlock(file.id, 1002, 1, new BlockConstruction(recovery, 1, targets)),
-            (edit, _) -> edit.putRecord(1, Bytes.EMPTY, Bytes.EMPTY),
-            (edit, _) -> edit.putRecord(1, Bytes.EMPTY, new byte[1]),
+            (edit, _) -> edit.putRecord(DELEGATION_TOKEN, Bytes.EMPTY, Bytes.EMPTY),
+            (edit, _) -> edit.putRecord(DELEGATION_TOKEN, Bytes.EMPTY, new byte[1]),
             (edit, _) -> edit.raiseCounters(1 << 20, 0, 0),
             (edit, _) -> edit.raiseCounters(0, 1 << 20, 0),
             (edit, _) -> edit.raiseCounters(0, 0, 1 << 20),

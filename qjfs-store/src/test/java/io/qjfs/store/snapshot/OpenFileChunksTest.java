@@ -1,12 +1,19 @@
-package io.qjfs.store;
+package io.qjfs.store.snapshot;
 
-import static io.qjfs.store.NamespaceView.ROOT_DIRECTORY;
 import static io.qjfs.store.StoreFixtures.FILE_ATTRIBUTES;
 import static io.qjfs.store.StoreFixtures.applyEdit;
 import static io.qjfs.store.StoreFixtures.commitVersion;
 import static io.qjfs.store.StoreFixtures.toBytes;
+import static io.qjfs.store.inode.NamespaceView.ROOT_DIRECTORY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.qjfs.store.NamespaceStore;
+import io.qjfs.store.StoreFixtures;
+import io.qjfs.store.encoding.Bytes;
+import io.qjfs.store.inode.BlockListener;
+import io.qjfs.store.inode.NamespaceView;
+import io.qjfs.store.table.Tables;
+import io.qjfs.store.version.LatestVersion;
 import java.lang.ref.WeakReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;

@@ -1,16 +1,25 @@
-package io.qjfs.store;
+package io.qjfs.store.chunk;
 
-import static io.qjfs.store.NamespaceView.ROOT_DIRECTORY;
-import static io.qjfs.store.NamespaceView.ROOT_INODE_ID;
 import static io.qjfs.store.StoreFixtures.FILE_ATTRIBUTES;
 import static io.qjfs.store.StoreFixtures.toBytes;
+import static io.qjfs.store.inode.NamespaceView.ROOT_DIRECTORY;
+import static io.qjfs.store.inode.NamespaceView.ROOT_INODE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.qjfs.store.NamespaceLoader;
+import io.qjfs.store.NamespaceStore;
+import io.qjfs.store.StoreFixtures;
+import io.qjfs.store.encoding.Bytes;
+import io.qjfs.store.inode.BlockListener;
+import io.qjfs.store.inode.InodeAttributes;
+import io.qjfs.store.snapshot.NamespaceSnapshot;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The heap and the processor time that the load of a checkpoint needs. */
 class LoadCostTest {
@@ -37,10 +46,12 @@ class LoadCostTest {
     loader.finishLoad(1, 1).close();
   }
 
-  @Test
-  void loadingOpenFilesTakesAboutAsLongAsCreatingThem() throws IOException {
+  @ParameterizedTest(name = "isImage={0}")
+  @ValueSource(booleans = {false, true})
+  void loadingOpenFilesTakesAboutAsLongAsCreatingThem(boolean isImage) throws IOException {
     byte[] none = Bytes.EMPTY;
-    try (NamespaceStore store = StoreFixtures.createStore()) {
+    try (NamespaceStore store = StoreFixtures.createStore();
+        NamespaceLoader imageLoader = StoreFixtures.createImageLoader(100, BlockListener.NONE)) {
       long startNanos = getCpuNanos();
       for (int index = 1; index <= 400_000; index++) {
         long inodeId = ROOT_INODE_ID + index;
@@ -60,11 +71,15 @@ class LoadCostTest {
       StoreFixtures.commitVersion(store);
       long creationNanos = getCpuNanos() - startNanos;
       try (NamespaceSnapshot snapshot = store.pinSnapshot()) {
-        snapshot.writeChunks(loader, 1);
+        if (isImage) {
+          snapshot.writeImage(imageLoader, 1);
+        } else {
+          snapshot.writeChunks(loader, 1);
+        }
       }
 
       startNanos = getCpuNanos();
-      loader.finishLoad(1, 1).close();
+      (isImage ? imageLoader : loader).finishLoad(1, 1).close();
       assertThat(getCpuNanos() - startNanos).isLessThan(3 * creationNanos);
     }
   }
