@@ -63,7 +63,7 @@ class ImageLayoutTest {
     }
 
     assertThat("version=%d hash=%016x".formatted(ImageFormat.VERSION, hash))
-        .isEqualTo("version=2 hash=4b834f3b0e052dac");
+        .isEqualTo("version=3 hash=767713141cf6f294");
   }
 
   @Test
