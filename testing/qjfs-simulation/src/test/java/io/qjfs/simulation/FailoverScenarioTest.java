@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.JournalOptions;
-import io.qjfs.journal.LeaseSilences;
 import io.qjfs.journal.protocol.Message;
 import io.qjfs.simulation.cluster.JournalNode;
 import io.qjfs.simulation.cluster.Node;
@@ -17,8 +16,6 @@ import org.junit.jupiter.api.Test;
 
 /** Takeover times, and faults that must not cause a takeover or a delay. */
 class FailoverScenarioTest extends ScenarioTestBase {
-  private static final long LEASE_MILLIS = JournalOptions.DEFAULTS.leaseTimeout().toMillis();
-
   FailoverScenarioTest() {
     super(JournalOptions.DEFAULTS.confirmTimeout());
   }
@@ -54,41 +51,11 @@ class FailoverScenarioTest extends ScenarioTestBase {
   void journalServersRecordTheLongestSilenceThatKeptTheLease() {
     pauseNode(ns1.node, 250);
     runMillis(500);
-    LeaseSilences silences = cluster.getCounters().getLeaseSilences();
-    long silenceMillis = LeaseSilences.getMaxMillis(silences.holderCounts());
-    assertThat(silenceMillis).isBetween(230L, 350L);
-    assertThat(LeaseSilences.getMaxMillis(silences.machineCounts())).isZero();
+    long silenceNanos = cluster.getCounters().getMaxLeaseSilenceNanos();
+    assertThat(silenceNanos).isBetween(230_000_000L, 350_000_000L);
     pauseNode(ns1.node, 2000);
     runMillis(2500);
-    silences = cluster.getCounters().getLeaseSilences();
-    assertThat(LeaseSilences.getMaxMillis(silences.holderCounts())).isEqualTo(silenceMillis);
-  }
-
-  @Test
-  void lostMachineIsReplacedSoonerThanAPausedProcess() {
-    pauseNode(ns1.node, 900);
-    runMillis(1100);
-    assertThat(ns1.activeEpoch).isEqualTo(1);
-    List<String> edits = commitEdits(ns1, 20);
-    ns1.node.cutPower();
-    runMillis(170);
-    assertThat(ns2.isActive()).isTrue();
-    assertThat(ns2.appliedEdits).isEqualTo(edits);
-  }
-
-  @Test
-  void activeThatOneServerStillHearsGetsTheWholeLeaseTimeout() {
-    commitEdits(ns1, 20);
-    disconnect(ns1, jn2, jn3);
-    runMillis(190);
-    reconnect(ns1, jn2, jn3);
-    runMillis(1000);
-    assertThat(getEventCount(JournalEvent.HOLDER_MACHINE_SILENT)).isEqualTo(2);
-    assertThat(ns1.activeEpoch).isEqualTo(1);
-
-    disconnect(ns1, jn2, jn3);
-    runMillis(LEASE_MILLIS + 30);
-    assertThat(ns2.isActive()).isTrue();
+    assertThat(cluster.getCounters().getMaxLeaseSilenceNanos()).isEqualTo(silenceNanos);
   }
 
   @Test
@@ -114,7 +81,7 @@ class FailoverScenarioTest extends ScenarioTestBase {
   void activeThatWakesFromASuspensionChangesAndConfirmsNothing() {
     pauseNode(ns1.node, 40_000);
     ns1.node.getProcess().setClockRate(0);
-    runMillis(LEASE_MILLIS + 20);
+    runMillis(420);
     assertThat(ns2.isActive()).isTrue();
     List<String> edits = commitEdits(ns2, 3);
     ns1.appendEdit("fenced");
@@ -245,7 +212,6 @@ class FailoverScenarioTest extends ScenarioTestBase {
     assertThat(ns2.isActive()).isTrue();
   }
 
-<<<<<<< HEAD:qjfs-simulation/src/test/java/io/qjfs/simulation/FailoverScenarioTest.java
   /** The operator lowers the lease timeout, and restarts the journal servers first. */
   @Test
   void activeWithALongerLeaseTimeoutThanTheJournalServersKeepsItsLease() {
@@ -291,8 +257,8 @@ class FailoverScenarioTest extends ScenarioTestBase {
 
     assertThat(ns2.isActive()).isFalse();
     runUntil(ns2::isActive);
-||||||| 988b1ed:qjfs-simulation/src/test/java/io/qjfs/simulation/FailoverScenarioTest.java
-=======
+  }
+
   @Test
   void idleActiveKeepsItsRoleIfARetriedCallGoesOnToReachIt() {
     runMillis(10_000);
@@ -301,6 +267,5 @@ class FailoverScenarioTest extends ScenarioTestBase {
     ns1.node.callClient(JournalClient::reportClientContact);
     runMillis(10_000);
     assertThat(ns1.activeEpoch).isEqualTo(1);
->>>>>>> unreleased:testing/qjfs-simulation/src/test/java/io/qjfs/simulation/FailoverScenarioTest.java
   }
 }

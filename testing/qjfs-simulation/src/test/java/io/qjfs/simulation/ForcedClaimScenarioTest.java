@@ -72,6 +72,64 @@ class ForcedClaimScenarioTest extends ScenarioTestBase {
     assertThat(ns1.appliedEdits).isEqualTo(edits);
   }
 
+  /** Forces a claim, and kills jn1 when it first sends or receives a {@code messageType}. */
+  private List<String> interruptForcedClaim(Class<?> messageType) {
+    List<String> edits = loseMajority(300);
+    reconnect(ns1, jn3);
+    runMillis(3000);
+    interceptMessage(jn1, messageType::isInstance, _ -> world.schedule(0, jn1::kill));
+    assertThat(forceClaim(ns1)).isTrue();
+    runUntil(() -> jn1.getProcess() == null);
+    runMillis(100);
+    return edits;
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      classes = {
+        Message.Promise.class,
+        Message.OpenStream.class,
+        Message.StoreAdmissions.class,
+        Message.Admit.class
+      })
+  void forcedClaimSurvivesTheRestartOfAMember(Class<?> messageType) {
+    List<String> edits = interruptForcedClaim(messageType);
+    jn1.start();
+    runMillis(2000);
+
+    assertThat(ns1.isActive()).isTrue();
+    assertThat(ns1.appliedEdits).isEqualTo(edits);
+  }
+
+  @Test
+  void interruptedForcedClaimIsNotRepeatedWithoutTheBestLog() {
+    interruptForcedClaim(Message.Promise.class);
+    rebootWithEmptyDisk(jn3);
+    jn1.start();
+    runMillis(30_000);
+
+    assertThat(ns1.isActive()).isFalse();
+  }
+
+  @Test
+  void interruptedForcedClaimDoesNotApplyToALaterFailure() {
+    interruptForcedClaim(Message.Promise.class);
+    disconnect(ns1, jn1, jn2, jn3);
+    jn1.start();
+    reconnect(ns2, jn1, jn2, jn3);
+    runMillis(3000);
+    assertThat(forceClaim(ns2)).isTrue();
+    runUntil(ns2::isActive);
+    commitEdits(ns2, 3);
+    ns2.node.kill();
+
+    List.of(jn1, jn2).forEach(this::rebootWithEmptyDisk);
+    reconnect(ns1, jn1, jn2, jn3);
+    runMillis(30_000);
+
+    assertThat(ns1.isActive()).isFalse();
+  }
+
   @Test
   void refusesWhileAServerThatIsNotExcludedHasNotConnected() {
     loseMajority(30);

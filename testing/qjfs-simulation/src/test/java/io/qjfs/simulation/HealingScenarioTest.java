@@ -46,7 +46,6 @@ class HealingScenarioTest extends ScenarioTestBase {
         });
     ns2.node.start();
     runUntil(() -> ns2.appliedEdits.equals(edits));
-<<<<<<< HEAD:qjfs-simulation/src/test/java/io/qjfs/simulation/HealingScenarioTest.java
 
     // One server does not suffice to learn the journal ID or a later incarnation.
     ns2.node.setCheckpointJournalId(ns1.node.getJournalId());
@@ -64,14 +63,6 @@ class HealingScenarioTest extends ScenarioTestBase {
                 == 1);
     commitEdits(ns1, 10);
     runUntil(() -> ns2.appliedEdits.equals(ns1.appliedEdits));
-||||||| 988b1ed:qjfs-simulation/src/test/java/io/qjfs/simulation/HealingScenarioTest.java
-    cluster.getJournalNodes().stream()
-        .filter(other -> other != server)
-        .forEach(other -> disconnect(ns2, other));
-    ns2.node.start();
-    runUntil(() -> ns2.appliedEdits.equals(edits));
-=======
->>>>>>> unreleased:testing/qjfs-simulation/src/test/java/io/qjfs/simulation/HealingScenarioTest.java
   }
 
   private void forceClaimAfterWaiting(String expectedObstacle, String... excludedIds) {
@@ -177,32 +168,6 @@ class HealingScenarioTest extends ScenarioTestBase {
   }
 
   @Test
-<<<<<<< HEAD:qjfs-simulation/src/test/java/io/qjfs/simulation/HealingScenarioTest.java
-||||||| 988b1ed:qjfs-simulation/src/test/java/io/qjfs/simulation/HealingScenarioTest.java
-=======
-  void twoEmptyServersShareEachReadOfTheOnlyLog() {
-    ns2.reportsAppliedEdits = true;
-    commitEdits(ns1, 1000);
-    List.of(jn1, jn2).forEach(this::rebootWithEmptyDisk);
-    List<Long> fetchedTxids = new ArrayList<>();
-    cluster.addObserver(
-        new ClusterObserver() {
-          @Override
-          public void onMessage(JournalConnection connection, Message message) {
-            if (message instanceof Message.Fetch fetch) {
-              fetchedTxids.add(fetch.afterTxid());
-            }
-          }
-        });
-
-    forceClaimAfterWaiting("has lost data");
-
-    assertThat(fetchedTxids).hasSizeGreaterThan(100).doesNotHaveDuplicates();
-    assertServesAllEdits(jn2);
-  }
-
-  @Test
->>>>>>> unreleased:testing/qjfs-simulation/src/test/java/io/qjfs/simulation/HealingScenarioTest.java
   void overrideContinuesFromTheNamespaceServerIfAllLogsAreLost() {
     commitEdits(ns1, 10);
     runMillis(100);

@@ -6,7 +6,7 @@ import io.qjfs.common.Epochs;
 import io.qjfs.common.ExpectedFailure;
 import io.qjfs.common.JournalId;
 import io.qjfs.journal.JournalEvent;
-import io.qjfs.journal.io.MarkStore;
+import io.qjfs.journal.io.DurabilityStore;
 import io.qjfs.journal.protocol.EpochHistory;
 import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.journal.protocol.LogPosition;
@@ -164,7 +164,6 @@ class IdentityScenarioTest extends ScenarioTestBase {
   }
 
   @Test
-<<<<<<< HEAD:qjfs-simulation/src/test/java/io/qjfs/simulation/IdentityScenarioTest.java
   void diskOfAnEarlierFormatWithoutANonceIsRefused() throws IOException {
     startLegacyCluster();
     commitEdits(getActive(), 20);
@@ -212,7 +211,7 @@ class IdentityScenarioTest extends ScenarioTestBase {
   void diskFromBeforeTheUpgradeFormsNoMajorityAlthoughItMatchesTheMark() throws IOException {
     startLegacyCluster();
     commitEdits(getActive(), 20);
-    MarkStore.Mark oldMark = jn1.readMark();
+    DurabilityStore.DurabilityRecord oldMark = jn1.readRecord();
     stopCluster();
     SimulatedDisk oldDisk = jn1.getDisk().copyDurable();
     startLegacyCluster();
@@ -221,7 +220,7 @@ class IdentityScenarioTest extends ScenarioTestBase {
     setSupersessions(oldDisk, new Supersessions(current.incarnations(), current.admissions()));
     cluster.getNodes().forEach(Node::kill);
     jn1.replaceDisk(oldDisk);
-    jn1.writeMark(oldMark);
+    jn1.writeRecord(oldMark);
     List.of(jn1, jn2, ns1.node).forEach(Node::start);
     ns1.setEligible(true);
     runMillis(3_000);
@@ -328,9 +327,6 @@ class IdentityScenarioTest extends ScenarioTestBase {
   }
 
   @Test
-||||||| 988b1ed:qjfs-simulation/src/test/java/io/qjfs/simulation/IdentityScenarioTest.java
-=======
->>>>>>> unreleased:testing/qjfs-simulation/src/test/java/io/qjfs/simulation/IdentityScenarioTest.java
   void eachRestoreOfOneBackupStartsAnotherIncarnation() {
     recreateCluster(BACKUP_TXID);
     startStoppedNodes();

@@ -146,6 +146,24 @@ abstract class ScenarioTestBase implements Workload {
         });
   }
 
+  void dropMessages(Predicate<Message> filter) {
+    cluster.addObserver(
+        new ClusterObserver() {
+          @Override
+          public void onMessage(JournalConnection connection, Message message) {
+            if (filter.test(message)) {
+              connection.setNextCopyCount(0);
+            }
+          }
+        });
+  }
+
+  void checkStandbyReadIsRefused() {
+    var read = ns2.readOnStandby();
+    runMillis(250);
+    assertThat(read.resultNow()).isEmpty();
+  }
+
   long getEventCount(JournalEvent event) {
     return cluster.getCounters().getCounts().get(event);
   }

@@ -36,10 +36,6 @@ class SimulationTest {
             "handover.storage_nodes",
             "handover.journal_round_trip",
             "checkpoint.purge_checked",
-<<<<<<< HEAD:qjfs-simulation/src/test/java/io/qjfs/simulation/SimulationTest.java
-            "fault.forgotten_rollback",
-||||||| 988b1ed:qjfs-simulation/src/test/java/io/qjfs/simulation/SimulationTest.java
-=======
             "standby.confirmed",
             "standby.refused",
             "fault.forgotten_rollback",
@@ -47,7 +43,6 @@ class SimulationTest {
             "copy.local_checkpoint",
             "copy.abandoned",
             "copy.undo_chunk",
->>>>>>> unreleased:testing/qjfs-simulation/src/test/java/io/qjfs/simulation/SimulationTest.java
             "replay.compacted",
             "replay.plain",
             "method.getQuotaUsage",

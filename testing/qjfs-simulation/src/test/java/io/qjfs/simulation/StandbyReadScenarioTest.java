@@ -2,12 +2,21 @@ package io.qjfs.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.qjfs.common.JournalId;
 import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.protocol.Message;
+import io.qjfs.journal.protocol.PeerReport;
+import io.qjfs.simulation.cluster.ClusterObserver;
+import io.qjfs.simulation.cluster.JournalConnection;
+import io.qjfs.simulation.cluster.JournalNode;
+import io.qjfs.simulation.cluster.Node;
 import io.qjfs.simulation.environment.World;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads on the standby ns2. */
 class StandbyReadScenarioTest extends ScenarioTestBase {
@@ -30,12 +39,6 @@ class StandbyReadScenarioTest extends ScenarioTestBase {
     }
   }
 
-  private void checkReadIsRefused() {
-    var read = ns2.readOnStandby();
-    runMillis(250);
-    assertThat(read.resultNow()).isEmpty();
-  }
-
   @Test
   void showsACommitThatIsNotYetAnnounced() {
     commitEdit("latest");
@@ -47,16 +50,94 @@ class StandbyReadScenarioTest extends ScenarioTestBase {
   @Test
   void writerAnnouncesCommitsAtOnceWhileAStandbyServesReads() {
     var _ = ns2.readOnStandby();
-    for (ScriptedServer server : List.of(ns2, ns1, ns1)) {
-      server.node.callClient(client -> client.publishReport(false, List.of()));
-      runMillis(10);
-    }
+    publishReports();
     for (int index = 0; index < 10; index++) {
       commitEdit("edit " + index);
       var read = ns2.readOnStandby();
       runMillis(1);
       assertThat(read.resultNow()).contains(ns1.appliedEdits);
     }
+  }
+
+  private void publishReports() {
+    for (ScriptedServer server : List.of(ns2, ns1, ns1)) {
+      server.node.callClient(client -> client.publishReport(false, List.of()));
+      runMillis(10);
+    }
+  }
+
+  /** A peer of version 4 neither offers nor answers a version, and cannot decode the flag. */
+  @ParameterizedTest
+  @ValueSource(strings = {"ns1", "ns2", "jn1", "jn1 jn2 jn3"})
+  void servesReadsBesideServersOfProtocolVersion4(String oldIds) {
+    List<String> flagReceiverIds = new ArrayList<>();
+    cluster.addObserver(
+        new ClusterObserver() {
+          @Override
+          public void onMessage(JournalConnection connection, Message message) {
+            String receiverId = connection.getReceiver().getId();
+            if (message instanceof Message.Version
+                && (oldIds.contains(receiverId)
+                    || oldIds.contains(connection.getSender().getId()))) {
+              connection.setNextCopyCount(0);
+            } else if (hasReadFlag(message)) {
+              flagReceiverIds.add(receiverId);
+            }
+          }
+        });
+    for (JournalNode server : cluster.getJournalNodes()) {
+      server.kill();
+      server.start();
+      runMillis(1000);
+    }
+
+    var _ = ns2.readOnStandby();
+    publishReports();
+    commitEdit("latest");
+    var read = ns2.readOnStandby();
+    runUntil(read::isDone);
+
+    assertThat(read.resultNow()).contains(ns1.appliedEdits);
+    assertThat(flagReceiverIds).noneMatch(oldIds::contains);
+    assertThat(flagReceiverIds.contains("ns1")).isEqualTo(oldIds.equals("jn1"));
+  }
+
+  private static boolean hasReadFlag(Message message) {
+    return (message instanceof Message.Publish publish && publish.report().servesReads())
+        || (message instanceof Message.Published published
+            && published.reports().stream().anyMatch(PeerReport::servesReads));
+  }
+
+  @Test
+  void refusesUntilAForcedClaimAndThenShowsItsEdits() {
+    List.of(jn1, jn2).forEach(this::rebootWithEmptyDisk);
+    runMillis(3000);
+    checkStandbyReadIsRefused();
+
+    assertThat(forceClaim(ns1)).isTrue();
+    runUntil(ns1::isActive);
+    runMillis(1000);
+    commitEdit("after the forced claim");
+    var read = ns2.readOnStandby();
+    runUntil(read::isDone);
+    assertThat(read.resultNow()).contains(ns1.appliedEdits);
+  }
+
+  @Test
+  void refusesAfterTheJournalIsRestoredWithoutIt() {
+    cluster.clearObservers();
+    ns1.node.kill();
+    cluster.getJournalNodes().forEach(server -> server.reformatDisk(2));
+    cluster.getJournalNodes().forEach(Node::start);
+    ns1.checkpointTxid = 2;
+    ns1.node.setCheckpointJournalId(JournalId.createUnassigned(2, 1));
+    ns1.node.start();
+    ns1.setEligible(true);
+    runUntil(ns1::isActive);
+    commitEdit("after the restore");
+    runMillis(1000);
+
+    checkStandbyReadIsRefused();
   }
 
   @Test
@@ -74,7 +155,7 @@ class StandbyReadScenarioTest extends ScenarioTestBase {
     disconnect(ns1, jn3);
     disconnect(ns2, jn1, jn2);
     commitEdit("on jn1 and jn2");
-    checkReadIsRefused();
+    checkStandbyReadIsRefused();
     var second = ns2.readOnStandby();
     runMillis(1);
     assertThat(second.resultNow()).isEmpty();
@@ -95,7 +176,7 @@ class StandbyReadScenarioTest extends ScenarioTestBase {
     rebootWithEmptyDisk(jn2);
     reconnect(ns2, jn2);
     runMillis(3000);
-    checkReadIsRefused();
+    checkStandbyReadIsRefused();
   }
 
   @Test
@@ -111,7 +192,7 @@ class StandbyReadScenarioTest extends ScenarioTestBase {
     jn3.start();
     reconnect(ns2, jn3);
     runMillis(3000);
-    checkReadIsRefused();
+    checkStandbyReadIsRefused();
   }
 
   @Test
@@ -119,7 +200,7 @@ class StandbyReadScenarioTest extends ScenarioTestBase {
     ns2.reportsAppliedEdits = false;
     commitEdits(ns1, 1);
     runMillis(100);
-    checkReadIsRefused();
+    checkStandbyReadIsRefused();
   }
 
   @Test

@@ -24,12 +24,6 @@ public final class CheckpointStore<T> {
   private final NavigableMap<LogPosition, T> checkpoints = new TreeMap<>(AGE_ORDER);
   private final Map<LogPosition, JournalId> journalIds = new TreeMap<>(AGE_ORDER);
   private final Map<NamespaceNode, LogPosition> localPositions = new HashMap<>();
-<<<<<<< HEAD:qjfs-simulation/src/main/java/io/qjfs/simulation/cluster/CheckpointStore.java
-||||||| 988b1ed:qjfs-simulation/src/main/java/io/qjfs/simulation/cluster/CheckpointStore.java
-  private final Map<NamespaceNode, CheckpointRequirement> requirements = new HashMap<>();
-=======
-
->>>>>>> unreleased:testing/qjfs-simulation/src/main/java/io/qjfs/simulation/cluster/CheckpointStore.java
   private final World world;
   private final CheckpointCopies copies;
   private final double writeProbability;

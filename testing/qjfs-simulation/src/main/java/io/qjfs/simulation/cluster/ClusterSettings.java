@@ -12,14 +12,11 @@ public record ClusterSettings(
     long maxNetworkLatencyNanos,
     long maxDiskLatencyNanos) {
 
-  /** Below the default, so that more pauses end in a takeover. */
-  private static final Duration LEASE_TIMEOUT = Duration.ofMillis(400);
-
   /** Draws settings whose sizes are tiny, so that every limit is reached often. */
   public static ClusterSettings drawSettings(World world) {
     var options =
         new JournalOptions(
-            LEASE_TIMEOUT,
+            JournalOptions.DEFAULTS.leaseTimeout(),
             Duration.ofMillis(world.drawLogUniform(800, 5000)),
             Duration.ofMillis(world.drawLogUniform(800, 5000)),
             Duration.ofMillis(world.drawLogUniform(800, 5000)),

@@ -119,16 +119,6 @@ public final class JournalConnection implements Connection {
     }
   }
 
-  /** A paused process acknowledges at once. A partition counts from before it began. */
-  @Override
-  public long getUnansweredNanos() {
-    boolean isReachable =
-        peer != null
-            && peer.thread.getProcess().isAlive()
-            && client.cluster.getNetwork().isConnected(client.getId(), server.getId());
-    return isReachable ? 0 : Long.MAX_VALUE;
-  }
-
   @Override
   public void close() {
     if (!closed && peer != null) {

@@ -24,12 +24,7 @@ public final class JournalNode extends Node implements DurabilityStore {
   record Instance(JournalServer server, SimulatedThread thread) {}
 
   /** The storage of another machine that is configured with this server's ID. */
-<<<<<<< HEAD:qjfs-simulation/src/main/java/io/qjfs/simulation/cluster/JournalNode.java
-  private record Machine(SimulatedDisk disk, @Nullable Mark mark) {}
-||||||| 988b1ed:qjfs-simulation/src/main/java/io/qjfs/simulation/cluster/JournalNode.java
-=======
   private record Machine(SimulatedDisk disk, @Nullable DurabilityRecord mark) {}
->>>>>>> unreleased:testing/qjfs-simulation/src/main/java/io/qjfs/simulation/cluster/JournalNode.java
 
   private final World world;
   private final long maxDiskLatencyNanos;
@@ -109,11 +104,7 @@ public final class JournalNode extends Node implements DurabilityStore {
     kill();
     disk = replacement;
     replacedDiskCount++;
-<<<<<<< HEAD:qjfs-simulation/src/main/java/io/qjfs/simulation/cluster/JournalNode.java
     cluster.findCheckpointCopies().ifPresent(copies -> copies.deleteLatestCopy(this));
-||||||| 988b1ed:qjfs-simulation/src/main/java/io/qjfs/simulation/cluster/JournalNode.java
-=======
->>>>>>> unreleased:testing/qjfs-simulation/src/main/java/io/qjfs/simulation/cluster/JournalNode.java
     dataLost = true;
   }
 

@@ -122,12 +122,7 @@ public final class SimulatedDisk implements Disk {
   }
 
   /** Returns whether a file whose name matches {@code nameFilter} has a flipped bit. */
-<<<<<<< HEAD:qjfs-simulation/src/main/java/io/qjfs/simulation/environment/SimulatedDisk.java
   private boolean hasCorruptFile(Predicate<String> nameFilter) {
-||||||| 988b1ed:qjfs-simulation/src/main/java/io/qjfs/simulation/environment/SimulatedDisk.java
-=======
-  public boolean hasCorruptFile(Predicate<String> nameFilter) {
->>>>>>> unreleased:testing/qjfs-simulation/src/main/java/io/qjfs/simulation/environment/SimulatedDisk.java
     return files.entrySet().stream()
         .anyMatch(file -> file.getValue().isCorrupt() && nameFilter.test(file.getKey()));
   }

@@ -39,12 +39,6 @@ public final class SimulatedNetwork {
     getRoute(source, target).blockedUntilNanos = 0;
   }
 
-  /** Returns whether packets pass in both directions. */
-  public boolean isConnected(String host, String otherHost) {
-    return getRoute(host, otherHost).blockedUntilNanos <= world.getTimeNanos()
-        && getRoute(otherHost, host).blockedUntilNanos <= world.getTimeNanos();
-  }
-
   /** Adds {@code delayNanos} to the latency of everything that {@code source} sends. */
   public void delayHost(String source, long delayNanos, long untilNanos) {
     hostDelays.put(source, new Delay(delayNanos, untilNanos));

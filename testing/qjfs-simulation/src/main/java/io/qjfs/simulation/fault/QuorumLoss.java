@@ -31,6 +31,9 @@ import java.util.stream.Collectors;
  * faults go on. The servers that the operator gave up return later with their data.
  */
 public final class QuorumLoss {
+  /** The edits that empty servers must copy within one progress timeout. */
+  private static final int COPY_STEP_EDITS = 2_000;
+
   private final SimulatedCluster cluster;
   private final World world;
   private final Durability durability;
@@ -183,7 +186,36 @@ public final class QuorumLoss {
     scheduleOperator(incarnation, checkpointWriter);
     FaultSchedule.runWithFaults(
         cluster, world.getRandom().nextLong(World.SECOND, 6 * World.SECOND));
+    waitForLogCopies();
     cluster.runUntil(() -> isOperatorActive ? "no forced claim succeeds" : null);
+  }
+
+  /** The first commit needs a majority with the whole log, which takes longer for a longer log. */
+  private void waitForLogCopies() {
+    long longestTxid = getSyncedTxids().getLast();
+    for (long txid = getMajoritySyncedTxid() + COPY_STEP_EDITS;
+        txid <= longestTxid;
+        txid += COPY_STEP_EDITS) {
+      long expectedTxid = txid;
+      cluster.runUntil(
+          () ->
+              isOperatorActive && getMajoritySyncedTxid() < expectedTxid
+                  ? "no forced claim copies the log through txid=" + expectedTxid
+                  : null);
+    }
+  }
+
+  private long getMajoritySyncedTxid() {
+    return getSyncedTxids().reversed().get(cluster.getMajority() - 1);
+  }
+
+  /** Returns the values in ascending order, with 0 for an excluded or stopped server. */
+  private List<Long> getSyncedTxids() {
+    return cluster.getJournalNodes().stream()
+        .map(server -> server.isExcluded() ? null : server.getStatus())
+        .map(status -> status == null ? 0 : status.syncedTxid())
+        .sorted()
+        .toList();
   }
 
   private void scheduleOperator(long incarnation, ToLongFunction<NamespaceNode> checkpointWriter) {

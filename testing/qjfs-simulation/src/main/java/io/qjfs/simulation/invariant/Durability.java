@@ -38,6 +38,7 @@ public final class Durability implements ClusterObserver {
   private LogPosition committed = LogPosition.ORIGIN;
   private @Nullable LogPosition surviving;
   private final Map<SimulatedProcess, Long> streamIncarnations = new HashMap<>();
+  private final Map<JournalNode, Long> formerPurgedTxids = new HashMap<>();
   private long lossIncarnation;
   private long wonIncarnation;
   private final Set<Long> rollbackIncarnations = new HashSet<>();
@@ -130,6 +131,7 @@ public final class Durability implements ClusterObserver {
   public void onMessage(JournalConnection connection, Message message) {
     if (message instanceof Message.OpenStream open) {
       checkAdoptedLog(open);
+      recordLoweredPurgePoint((JournalNode) connection.getReceiver(), open);
     }
     if (!(connection.getSender() instanceof JournalNode server)) {
       return;
@@ -157,8 +159,32 @@ public final class Durability implements ClusterObserver {
     }
   }
 
-  private static void checkReply(JournalNode server, long epoch, LogPosition position) {
-    if (!isDurable(server, epoch, position) && !server.hasLostData()) {
+  private void recordLoweredPurgePoint(JournalNode server, Message.OpenStream open) {
+    JournalServerStatus status = server.getStatus();
+    if (status != null
+        && Epochs.getIncarnation(open.epoch()) > status.getLogEnd().getIncarnation()
+        && open.purgedTxid() < status.purgedTxid()) {
+      formerPurgedTxids.put(server, status.purgedTxid());
+    }
+  }
+
+  /**
+   * Returns whether the durable log ends at {@code position} in a range that was purged before a
+   * rollback and awaits repair. Accepting any final txid would hide a segment that is not synced.
+   */
+  private boolean endsInFormerlyPurgedRange(JournalNode server, long epoch, LogPosition position) {
+    PersistentState state = readDurableState(server);
+    return state != null
+        && state.promisedEpoch() >= epoch
+        && position.txid() <= formerPurgedTxids.getOrDefault(server, 0L)
+        && position.txid() == state.finalTxid()
+        && state.history().getPositionAt(position.txid()).equals(position);
+  }
+
+  private void checkReply(JournalNode server, long epoch, LogPosition position) {
+    if (!isDurable(server, epoch, position)
+        && !endsInFormerlyPurgedRange(server, epoch, position)
+        && !server.hasLostData()) {
       throw new AssertionError(
           "P1: %s replied before syncing epoch=%d and %s".formatted(server, epoch, position));
     }
@@ -189,11 +215,15 @@ public final class Durability implements ClusterObserver {
   }
 
   private static boolean isDurable(JournalNode server, long promisedEpoch, LogPosition position) {
+    PersistentState state = readDurableState(server);
+    return state != null
+        && state.promisedEpoch() >= promisedEpoch
+        && (position.txid() <= state.purgedTxid() || isInSegment(server, position));
+  }
+
+  private static @Nullable PersistentState readDurableState(JournalNode server) {
     try {
-      PersistentState state = StateFile.readState(server.getDisk().viewDurable());
-      return state != null
-          && state.promisedEpoch() >= promisedEpoch
-          && (position.txid() <= state.purgedTxid() || isInSegment(server, position));
+      return StateFile.readState(server.getDisk().viewDurable());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

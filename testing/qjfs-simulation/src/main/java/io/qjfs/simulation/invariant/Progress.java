@@ -1,12 +1,8 @@
 package io.qjfs.simulation.invariant;
 
 import io.qjfs.journal.JournalStatus;
-<<<<<<< HEAD:qjfs-simulation/src/main/java/io/qjfs/simulation/invariant/Progress.java
-import io.qjfs.simulation.cluster.CheckpointCopies;
-||||||| 988b1ed:qjfs-simulation/src/main/java/io/qjfs/simulation/invariant/Progress.java
-=======
 import io.qjfs.journal.protocol.JournalServerStatus;
->>>>>>> unreleased:testing/qjfs-simulation/src/main/java/io/qjfs/simulation/invariant/Progress.java
+import io.qjfs.simulation.cluster.CheckpointCopies;
 import io.qjfs.simulation.cluster.JournalNode;
 import io.qjfs.simulation.cluster.NamespaceNode;
 import io.qjfs.simulation.cluster.SimulatedCluster;

@@ -77,21 +77,9 @@ final class RetainedCopies implements ClusterObserver {
       replaced.batchEnds().removeIf(end -> end.txid() <= status.purgedTxid());
     } else {
       replacedByServer.remove(server);
-<<<<<<< HEAD:qjfs-simulation/src/main/java/io/qjfs/simulation/invariant/RetainedCopies.java
       // A fault can flip a bit in a copy while the server catches up.
       replaced.batchEnds().removeAll(readCopies(server.getDisk().viewWritten()));
       if (!replaced.batchEnds().isEmpty()) {
-||||||| 988b1ed:qjfs-simulation/src/main/java/io/qjfs/simulation/invariant/RetainedCopies.java
-      replaced.batchEnds().removeAll(readCopies(server.getDisk().viewDurable()));
-      if (!replaced.batchEnds().isEmpty()) {
-=======
-      replaced.batchEnds().removeAll(readCopies(server.getDisk().viewDurable()));
-      // A fault can flip a bit in a copy while the server catches up.
-      if (!replaced.batchEnds().isEmpty()
-          && !server
-              .getDisk()
-              .hasCorruptFile(name -> name.startsWith(RollbackCopies.NAME_PREFIX))) {
->>>>>>> unreleased:testing/qjfs-simulation/src/main/java/io/qjfs/simulation/invariant/RetainedCopies.java
         throw new AssertionError("P1: %s kept no copy of %s".formatted(server, replaced));
       }
     }

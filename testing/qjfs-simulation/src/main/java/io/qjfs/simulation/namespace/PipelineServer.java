@@ -154,20 +154,10 @@ final class PipelineServer implements RebuildListener {
         new ForwardingService(
             node.getId(),
             (serverId, listener) ->
-<<<<<<< HEAD:qjfs-simulation/src/main/java/io/qjfs/simulation/namespace/PipelineServer.java
                 SimulatedChannel.openChannel(workload, node, serverId, listener),
             CompletableFuture::completedFuture);
-    pipeline =
-        new RequestPipeline(
-||||||| 988b1ed:qjfs-simulation/src/main/java/io/qjfs/simulation/namespace/PipelineServer.java
-                SimulatedChannel.openChannel(workload, node, serverId, listener));
-    pipeline =
-        new RequestPipeline(
-=======
-                SimulatedChannel.openChannel(workload, node, serverId, listener));
     core =
         new ServiceCore(
->>>>>>> unreleased:testing/qjfs-simulation/src/main/java/io/qjfs/simulation/namespace/PipelineServer.java
             state,
             blocks,
             methods,

@@ -2,6 +2,7 @@ package io.qjfs.simulation.namespace;
 
 import static java.util.Objects.requireNonNull;
 
+import io.qjfs.journal.io.Connector;
 import io.qjfs.server.forwarding.ForwardingChannel;
 import io.qjfs.server.forwarding.ForwardingMessage;
 import io.qjfs.simulation.cluster.NamespaceNode;

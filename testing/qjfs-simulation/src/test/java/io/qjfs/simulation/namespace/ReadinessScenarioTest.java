@@ -191,7 +191,6 @@ class ReadinessScenarioTest {
   }
 
   @Test
-<<<<<<< HEAD:qjfs-simulation/src/test/java/io/qjfs/simulation/namespace/ReadinessScenarioTest.java
   void serverThatHandedOverForItsDelayedPacketsIsNotReady() {
     delayPackets(active);
     world.runFor(8 * SECOND);
@@ -210,8 +209,9 @@ class ReadinessScenarioTest {
     assertThat(active.isActive()).isFalse();
     assertNeverReady(active, 5 * SECOND);
     runUntil(active::isActive);
-||||||| 988b1ed:qjfs-simulation/src/test/java/io/qjfs/simulation/namespace/ReadinessScenarioTest.java
-=======
+  }
+
+  @Test
   void standbyWithDelayedPacketsIsNotReady() {
     delayPackets(standby);
     world.runFor(2 * SECOND);
@@ -258,7 +258,6 @@ class ReadinessScenarioTest {
     active.kill();
     runUntil(standby::isActive);
     assertThat(workload.findServer(standby).getBlocks().hasInitialReports()).isTrue();
->>>>>>> unreleased:testing/qjfs-simulation/src/test/java/io/qjfs/simulation/namespace/ReadinessScenarioTest.java
   }
 
   @Test
