@@ -91,6 +91,7 @@ public interface JournalClient {
   /**
    * Operator override: lets the next claim succeed on journal servers that are recovering or have
    * lost data. It adopts their best log and starts an incarnation. Acknowledged edits may be lost.
+   * An interrupted claim is repeated, unless another has succeeded or the best log is gone.
    *
    * @param excludedIds journal servers that the claim may omit while they are unreachable; it needs
    *     the promises of all others, and of a majority

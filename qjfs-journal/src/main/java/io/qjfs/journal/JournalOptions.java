@@ -1,11 +1,11 @@
 package io.qjfs.journal;
 
 import io.qjfs.common.config.JournalConfig;
+import io.qjfs.common.memory.HeapShare;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import io.qjfs.common.memory.HeapShare;
 
 /**
  * Timeouts and sizes of the journal. No value affects safety.

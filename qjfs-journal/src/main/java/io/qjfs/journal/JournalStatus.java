@@ -8,9 +8,7 @@ import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.LogPosition;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.annotation.JsonSerialize;
 
 /**
  * Snapshot of a {@link JournalClient}.
@@ -41,7 +39,6 @@ public record JournalStatus(
     List<JournalServerStatus.Standby> standbys,
     @Nullable Takeover lastTakeover,
     Map<JournalEvent, Long> eventCounts) {
-
 
   @JsonIgnore
   public LogPosition getAppliedPosition() {

@@ -1,5 +1,6 @@
 package io.qjfs.journal;
 
+import io.qjfs.journal.protocol.JournalServerStatus;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -7,7 +8,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import io.qjfs.journal.protocol.JournalServerStatus;
 
 /**
  * An incarnation and the earlier ones that it supersedes. Epochs order logs only within one

@@ -3,6 +3,7 @@ package io.qjfs.journal.client;
 import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.journal.protocol.Batch;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Message;
 import java.nio.ByteBuffer;
@@ -10,7 +11,6 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.qjfs.journal.protocol.JournalServerStatus;
 
 /**
  * Appends and confirms for the namespace server, until it steps down. It never resumes an epoch.
@@ -37,6 +37,7 @@ final class Active implements ClientRole {
     this.reportedCommitTxid = writer.getCommitTxid();
     context.countEvent(JournalEvent.TAKEOVER_COMPLETED);
     context.tailer().stop();
+    context.claimPolicy().withdrawOverride();
     context.contactMonitor().restartTimeout();
     context.listener().onActive(writer.getEpoch(), reportedCommitTxid);
   }

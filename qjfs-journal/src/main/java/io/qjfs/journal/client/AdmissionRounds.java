@@ -30,6 +30,7 @@ final class AdmissionRounds {
   private final Map<ServerLink, Member> members = new LinkedHashMap<>();
   private Supersessions supersessions;
   private long lastSequence;
+  private boolean isClaimMemberLost;
 
   AdmissionRounds(
       WriterLog log, Quorums quorums, Set<ServerLink> claimMembers, Supersessions supersessions) {
@@ -112,5 +113,18 @@ final class AdmissionRounds {
 
   void handleLinkClosed(ServerLink link) {
     members.remove(link);
+    isClaimMemberLost |= claimMembers.contains(link);
+  }
+
+  /**
+   * Returns whether the open streams can form no majority of voters. A new connection may lead to
+   * another disk, so it cannot stand in for a member of the claim.
+   */
+  boolean isBlocked() {
+    long admittedCount =
+        members.values().stream()
+            .filter(member -> member.isVoter || !member.isAdmissionPending)
+            .count();
+    return isClaimMemberLost && admittedCount < quorums.getMajority();
   }
 }

@@ -2,6 +2,7 @@ package io.qjfs.journal.client;
 
 import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.Lineage;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Message;
 import java.util.Collection;
@@ -13,7 +14,6 @@ import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.qjfs.journal.protocol.JournalServerStatus;
 
 /** Claims an epoch in three rounds: probe, promise and confirm. It changes no log. */
 final class Candidate implements ClientRole {
@@ -121,6 +121,9 @@ final class Candidate implements ClientRole {
     forced = !policy.isSafe(servers);
     boolean isForeign = EpochSelector.isForeignEpoch(highestEpoch, lineage.get(), servers);
     epoch = policy.getEpochSelector().selectEpoch(highestEpoch, forced || isForeign);
+    if (forced) {
+      policy.recordForcedClaim(epoch);
+    }
     // A promise needs a sync, which may take as long as that of a commit.
     deadlineNanos = context.clock().getNanos() + context.getOptions().getSyncTimeoutNanos();
     startPhase(Phase.PROMISING, context.links().getOpenLinks(), new Message.NewEpoch(epoch));
@@ -200,7 +203,8 @@ final class Candidate implements ClientRole {
       context.countEvent(JournalEvent.CLAIM_WON_ON_ALL_SERVERS);
     }
     timer.finishClaim();
-    return new Recovering(context, new QuorumWriter(context, epoch, log, promises.keySet()), timer);
+    var writer = new QuorumWriter(context, epoch, log, promises.keySet());
+    return new Recovering(context, writer, timer, !context.quorums().hasVoterMajority(members));
   }
 
   @Override

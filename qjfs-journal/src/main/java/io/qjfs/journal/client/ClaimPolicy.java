@@ -4,6 +4,7 @@ import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.journal.Lineage;
 import io.qjfs.journal.io.TickClock;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.LogPosition;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,7 +13,6 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import io.qjfs.journal.protocol.JournalServerStatus;
 
 /** Decides whether and when this client claims an epoch. */
 final class ClaimPolicy {
@@ -108,7 +108,7 @@ final class ClaimPolicy {
 
   /** Returns whether the override names a checkpoint of {@code state}, which has f + 1 copies. */
   boolean isCheckpointed(LogPosition state) {
-    return override != null && override.checkpointTxid() == state.txid();
+    return override != null && override.isCheckpointed(state);
   }
 
   /** Enables the override if it is what a claim waits for. */
@@ -123,9 +123,21 @@ final class ClaimPolicy {
     if (override == null) {
       return;
     }
-    if (isSafe(getReachableServers()) || !isSufficient(links.getLinkStatuses(0))) {
+    if (isSafe(getReachableServers())
+        || (!isSufficient(links.getLinkStatuses(0)) && !override.recordInterruption())) {
       override = null;
     }
+  }
+
+  /** Lets the override repeat the forced claim of {@code epoch} if that is interrupted. */
+  void recordForcedClaim(long epoch) {
+    if (override != null) {
+      override.recordClaim(epoch, getReachableServers());
+    }
+  }
+
+  void withdrawOverride() {
+    override = null;
   }
 
   /** Describes why the reachable servers form no claim quorum, or returns null if they do. */

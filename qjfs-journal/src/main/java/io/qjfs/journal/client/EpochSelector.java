@@ -2,9 +2,9 @@ package io.qjfs.journal.client;
 
 import io.qjfs.common.Epochs;
 import io.qjfs.journal.Lineage;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import io.qjfs.journal.protocol.JournalServerStatus;
 
 /** Chooses the epoch of a claim: the next one, or the first of a new incarnation. */
 final class EpochSelector {

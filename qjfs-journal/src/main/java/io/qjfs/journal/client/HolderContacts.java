@@ -1,9 +1,9 @@
 package io.qjfs.journal.client;
 
+import io.qjfs.common.Majority;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
-import io.qjfs.common.Majority;
 
 /** Remembers when each journal server last heard from a lease holder, also across its restarts. */
 final class HolderContacts {

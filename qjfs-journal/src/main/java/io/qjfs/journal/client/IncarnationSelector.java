@@ -2,8 +2,8 @@ package io.qjfs.journal.client;
 
 import io.qjfs.common.Epochs;
 import io.qjfs.journal.Lineage;
-import java.util.List;
 import io.qjfs.journal.protocol.JournalServerStatus;
+import java.util.List;
 
 /** Decides from the logs of which incarnation a standby reads. Only a majority changes it. */
 final class IncarnationSelector {

@@ -242,6 +242,10 @@ final class QuorumWriter {
         >= context.quorums().getMajority();
   }
 
+  boolean isAdmissionBlocked() {
+    return admissions.isBlocked();
+  }
+
   boolean isConfirmTimedOut() {
     return clock.hasElapsed(confirmNanos, context.getOptions().confirmTimeout());
   }

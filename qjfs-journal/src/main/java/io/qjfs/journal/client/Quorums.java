@@ -1,7 +1,9 @@
 package io.qjfs.journal.client;
 
+import io.qjfs.common.Majority;
 import io.qjfs.journal.Lineage;
 import io.qjfs.journal.protocol.Admission;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -9,8 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import io.qjfs.journal.protocol.JournalServerStatus;
-import io.qjfs.common.Majority;
 
 /** The sets of journal servers that may decide. A majority is one of all configured servers. */
 record Quorums(int serverCount) {

@@ -11,15 +11,22 @@ final class Recovering implements ClientRole {
   private final ClientContext context;
   private final QuorumWriter writer;
   private final TakeoverTimer timer;
+
+  /** The claim was won without a majority of voters. */
+  private final boolean needsAdmissions;
+
   private boolean committed;
+  private boolean isAdmissionBlocked;
 
   /** A new connection could store a superseded journal ID on an empty disk. */
   private boolean mayHaveSupersededId;
 
-  Recovering(ClientContext context, QuorumWriter writer, TakeoverTimer timer) {
+  Recovering(
+      ClientContext context, QuorumWriter writer, TakeoverTimer timer, boolean needsAdmissions) {
     this.context = context;
     this.writer = writer;
     this.timer = timer;
+    this.needsAdmissions = needsAdmissions;
   }
 
   @Override
@@ -31,6 +38,7 @@ final class Recovering implements ClientRole {
   public void handleLinkClosed(ServerLink link) {
     writer.handleLinkClosed(link);
     mayHaveSupersededId |= !context.links().isJournalIdFinal();
+    isAdmissionBlocked |= needsAdmissions && !committed && writer.isAdmissionBlocked();
   }
 
   @Override
@@ -52,7 +60,11 @@ final class Recovering implements ClientRole {
     boolean timedOut = committed ? writer.isConfirmTimedOut() : writer.isStalled();
     long receivedEpoch = tailer.getReceivedPosition().epoch();
     boolean superseded = writer.isFenced() || receivedEpoch > writer.getEpoch();
-    if (timedOut || superseded || mayHaveSupersededId || !context.claimPolicy().isEligible()) {
+    if (timedOut
+        || superseded
+        || mayHaveSupersededId
+        || isAdmissionBlocked
+        || !context.claimPolicy().isEligible()) {
       return abandon();
     }
     if (!committed || receivedEpoch < writer.getEpoch()) {

@@ -2,8 +2,8 @@ package io.qjfs.journal.client;
 
 import io.qjfs.common.Epochs;
 import io.qjfs.journal.io.Connection;
-import io.qjfs.journal.protocol.Message;
 import io.qjfs.journal.protocol.JournalServerStatus;
+import io.qjfs.journal.protocol.Message;
 
 /**
  * One connection to a journal server. A reconnect creates a new link, so state that is keyed by
@@ -18,7 +18,12 @@ final class ServerLink {
   private long commitTxid;
   private boolean hasSeenHolder;
 
-  ServerLink(String serverId, Connection connection, int protocolVersion, Message.Status status, long nowNanos) {
+  ServerLink(
+      String serverId,
+      Connection connection,
+      int protocolVersion,
+      Message.Status status,
+      long nowNanos) {
     this.serverId = serverId;
     this.connection = connection;
     this.protocolVersion = protocolVersion;

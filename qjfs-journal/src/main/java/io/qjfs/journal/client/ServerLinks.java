@@ -1,6 +1,7 @@
 package io.qjfs.journal.client;
 
 import io.qjfs.common.JournalId;
+import io.qjfs.common.Majority;
 import io.qjfs.journal.JournalBinding;
 import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.JournalStatus;
@@ -9,7 +10,9 @@ import io.qjfs.journal.io.ConnectionHandler;
 import io.qjfs.journal.io.Connector;
 import io.qjfs.journal.io.TickClock;
 import io.qjfs.journal.protocol.JournalIdentity;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.Message;
+import io.qjfs.journal.protocol.MessageCodec;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,9 +23,6 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.qjfs.journal.protocol.JournalServerStatus;
-import io.qjfs.common.Majority;
-import io.qjfs.journal.protocol.MessageCodec;
 
 /**
  * Keeps a connection open to every journal server. A link exists from its first status on, and only

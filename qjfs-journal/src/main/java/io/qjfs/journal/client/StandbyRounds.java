@@ -1,13 +1,12 @@
 package io.qjfs.journal.client;
 
-import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.LogPosition;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import java.util.Iterator;
 
 /**
  * Confirms that a standby's state is current. A round asks for the journal servers' log ends: every

@@ -89,7 +89,6 @@ final class Tailer {
     urgent = newUrgent;
   }
 
-
   LogPosition getReceivedPosition() {
     return new LogPosition(receivedEpoch, receivedTxid);
   }

@@ -2,14 +2,14 @@ package io.qjfs.journal.protocol;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * State of one journal server, as it reports it.
  *
  * @param voter false while the server is recovering
- * @param dataLost the disk was found empty or behind the durability record, and the server is not yet admitted
+ * @param dataLost the disk was found empty or behind the durability record, and the server is not
+ *     yet admitted
  * @param promisedEpoch highest epoch that the server has accepted
  * @param lastLogEpoch epoch of the record at {@code syncedTxid}
  * @param syncedTxid end of the durable log
@@ -36,7 +36,6 @@ public record JournalServerStatus(
     @Nullable String leaseHolderId,
     List<Standby> standbys,
     Supersessions supersessions) {
-
 
   public JournalServerStatus withSupersessions(Supersessions newSupersessions) {
     return copyWith(voter, newSupersessions);

@@ -139,7 +139,6 @@ public sealed interface Message {
   /** Answers a {@link Tail} from a state that is no prefix of the committed log. */
   record RolledBack(Rollback rollback) implements Message {}
 
-
   /**
    * Committed batches after {@code afterTxid}; empty if they are purged or damaged.
    *

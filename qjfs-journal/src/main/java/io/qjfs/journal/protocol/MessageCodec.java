@@ -1,8 +1,6 @@
 package io.qjfs.journal.protocol;
 
 import io.netty.buffer.ByteBuf;
-import io.qjfs.common.Epochs;
-import io.qjfs.journal.JournalClient;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -352,7 +350,8 @@ public final class MessageCodec {
   private static PeerReport readReport(ByteBuf input, boolean includesReads) {
     return new PeerReport(
         readString(input),
-        input.readBoolean(), includesReads && input.readBoolean(),
+        input.readBoolean(),
+        includesReads && input.readBoolean(),
         input.readLong(),
         readList(input, ByteBuf::readLong));
   }

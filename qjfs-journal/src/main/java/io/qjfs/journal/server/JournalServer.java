@@ -12,6 +12,7 @@ import io.qjfs.journal.log.JournalLog;
 import io.qjfs.journal.log.LogEnvironment;
 import io.qjfs.journal.log.LogListener;
 import io.qjfs.journal.protocol.JournalIdentity;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.Message;
 import io.qjfs.journal.storage.BadSectorDisk;
 import io.qjfs.journal.storage.LogFiles;
@@ -20,7 +21,6 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.qjfs.journal.protocol.JournalServerStatus;
 
 /**
  * A journal server. It recovers its log, serves it, and after a disk failure closes every
@@ -49,7 +49,8 @@ public final class JournalServer implements ConnectionHandler, LogListener {
   /** Confined to the writer executor. */
   private int recoveryFailureCount;
 
-  public JournalServer(JournalMember member, LogEnvironment environment, DurabilityStore durabilityStore) {
+  public JournalServer(
+      JournalMember member, LogEnvironment environment, DurabilityStore durabilityStore) {
     this.member = member;
     this.environment = environment;
     this.durabilityStore = durabilityStore;

@@ -1,19 +1,22 @@
 package io.qjfs.journal.server;
 
 import io.qjfs.common.Epochs;
-import io.qjfs.common.JournalId;
 import io.qjfs.journal.JournalCounters;
 import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.JournalMember;
 import io.qjfs.journal.JournalOptions;
+import io.qjfs.journal.LeaseEnd;
 import io.qjfs.journal.io.Connection;
 import io.qjfs.journal.io.TickClock;
 import io.qjfs.journal.log.JournalLog;
 import io.qjfs.journal.log.LogEnvironment;
 import io.qjfs.journal.protocol.Batch;
 import io.qjfs.journal.protocol.JournalIdentity;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Message;
+import io.qjfs.journal.protocol.MessageCodec;
+import io.qjfs.journal.protocol.PeerReport;
 import io.qjfs.journal.protocol.Rollback;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,10 +28,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.qjfs.journal.protocol.JournalServerStatus;
-import io.qjfs.journal.LeaseEnd;
-import io.qjfs.journal.protocol.MessageCodec;
-import io.qjfs.journal.protocol.PeerReport;
 
 /** Serves an open log to connected namespace servers: status, lease, epochs and tailing. */
 final class LogService {
@@ -86,7 +85,7 @@ final class LogService {
   /** Answers also a refused client, so that it can report the reason. */
   private void handleIdentity(Peer peer, JournalIdentity client) {
     boolean accepted = identityGuard.acceptClient(peer.clientId, client);
-      peer.connection.send(new Message.Identity(getIdentity()));
+    peer.connection.send(new Message.Identity(getIdentity()));
     if (accepted) {
       peer.journalId = client.journalId();
     } else {
@@ -137,11 +136,11 @@ final class LogService {
     // The preference decides who claims, so the others must not wait for their next report.
     boolean isPushed = wasPreferred != publish.report().isPreferred();
     for (Peer peer : peers.values()) {
-      if (peer.lastPublish != null
-          && (peer.equals(sender) || isPushed)) {
+      if (peer.lastPublish != null && (peer.equals(sender) || isPushed)) {
         List<PeerReport> encodable =
             reports.stream().map(report -> report.restrictTo(peer.protocolVersion)).toList();
-        peer.connection.send(new Message.Published(peer.lastPublish.sentNanos(), log.getCommitTxid(), encodable));
+        peer.connection.send(
+            new Message.Published(peer.lastPublish.sentNanos(), log.getCommitTxid(), encodable));
       }
     }
   }
@@ -173,8 +172,7 @@ final class LogService {
         epoch,
         _ -> {
           voterState.recordDurability(log.getSyncedPosition());
-          peer.connection.send(
-              new Message.Promise(epoch, getStatus(), log.getHistory()));
+          peer.connection.send(new Message.Promise(epoch, getStatus(), log.getHistory()));
         });
   }
 
@@ -296,7 +294,6 @@ final class LogService {
     return rollback.dropsPosition(state) ? rollback : null;
   }
 
-
   private void sendEdits(Connection connection, long afterTxid, long limitTxid, int messageLimit) {
     log.readBatches(
         afterTxid,
@@ -387,8 +384,7 @@ final class LogService {
     JournalServerStatus status = getStatus();
     for (Peer peer : recipients) {
       peer.connection.send(
-          new Message.Status(
-              peer.lastProbe.probeId(), lease.getSilenceNanos(), status));
+          new Message.Status(peer.lastProbe.probeId(), lease.getSilenceNanos(), status));
     }
   }
 

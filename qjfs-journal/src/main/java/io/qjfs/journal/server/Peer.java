@@ -3,16 +3,14 @@ package io.qjfs.journal.server;
 import io.qjfs.common.JournalId;
 import io.qjfs.journal.io.Connection;
 import io.qjfs.journal.protocol.Message;
-import io.qjfs.journal.protocol.Supersessions;
-import org.jspecify.annotations.Nullable;
 import io.qjfs.journal.protocol.MessageCodec;
+import org.jspecify.annotations.Nullable;
 
 /** A journal server's state for one connected namespace server. */
 final class Peer {
   final Connection connection;
   final String clientId;
   final String serverId;
-
 
   /** The longer of both ends' settings, which differ while a change is rolled out. */
   final long leaseTimeoutNanos;

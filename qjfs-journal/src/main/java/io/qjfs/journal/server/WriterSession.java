@@ -71,7 +71,7 @@ final class WriterSession {
     } else {
       truncateAfter(matchTxid);
     }
-      adoptSupersessions(request.supersessions(), () -> {});
+    adoptSupersessions(request.supersessions(), () -> {});
     streaming = true;
   }
 
