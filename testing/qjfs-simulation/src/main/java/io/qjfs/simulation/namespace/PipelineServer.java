@@ -166,6 +166,7 @@ final class PipelineServer implements RebuildListener {
             new ThreadAdapter(sequencer, this::checkDigest, slowTasks),
             () -> START_TIME.plusNanos(world.getTimeNanos()),
             new ServiceCore.RoleListener() {},
+            _ -> {},
             this);
     pipeline = core.getPipeline();
   }
