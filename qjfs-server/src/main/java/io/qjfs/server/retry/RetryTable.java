@@ -259,7 +259,7 @@ public final class RetryTable {
         getCommittedCounters(), records, log.createReadView(), openSnapshotCount::decrementAndGet);
   }
 
-  long getOutcomeCount() {
+  public long getOutcomeCount() {
     return nextOrdinal - firstOrdinal;
   }
 

@@ -153,8 +153,7 @@ class BackgroundChangesTest {
             active,
             active.pipeline,
             active.methods,
-            active.state.getStore().newReader(),
-            () -> true)
+            active.state.getStore().newReader())
         .start();
   }
 }

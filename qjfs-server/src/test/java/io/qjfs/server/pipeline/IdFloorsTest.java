@@ -7,6 +7,7 @@ import io.qjfs.common.Epochs;
 import io.qjfs.store.NamespaceStore;
 import io.qjfs.store.edit.EditBuilder;
 import io.qjfs.store.inode.NamespaceView;
+import io.qjfs.store.inode.RecordType;
 import java.nio.ByteBuffer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -15,8 +16,6 @@ class IdFloorsTest {
   private static final long INCARNATION = 70_000;
   private static final long EPOCH = Epochs.getFirstEpoch(INCARNATION);
   private static final long LATER_BLOCK_ID = BlockIds.composeId(90_000, 5);
-  private static final int TOKEN_RECORD_TYPE = 1;
-  private static final int REVOCATION_RECORD_TYPE = 61;
 
   @AutoClose private final PipelineFixture server = new PipelineFixture();
 
@@ -71,7 +70,7 @@ class IdFloorsTest {
   void rollbackRevokesTheDelegationTokens() {
     NamespaceStore store = server.state.getStore();
     EditBuilder edit = new EditBuilder().reset(store.getLatestView());
-    edit.putRecord(TOKEN_RECORD_TYPE, ByteBuffer.allocate(12).putLong(7).array(), new byte[1]);
+    edit.putRecord(RecordType.DELEGATION_TOKEN, ByteBuffer.allocate(12).putLong(7).array(), new byte[1]);
     store.apply(edit.getPrimitives());
 
     NamespaceView view = store.getLatestView();
@@ -79,7 +78,7 @@ class IdFloorsTest {
         .plan(server.methods.newContext().reset(view, false), 0, edit.reset(view));
     store.apply(edit.getPrimitives());
 
-    assertThat(store.getLatestView().getRecord(REVOCATION_RECORD_TYPE, new byte[1]))
+    assertThat(store.getLatestView().getRecord(RecordType.TOKEN_REVOCATION, new byte[1]))
         .isEqualTo(ByteBuffer.allocate(Long.BYTES).putLong(8).array());
   }
 

@@ -1,6 +1,6 @@
 package io.qjfs.server.pipeline;
 
-import static io.qjfs.store.NamespaceView.ROOT_DIRECTORY;
+import static io.qjfs.store.inode.NamespaceView.ROOT_DIRECTORY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
