@@ -199,6 +199,10 @@ public final class StatusWriter {
       long offset,
       long length)
       throws RemoteError {
+    if (context.isStandbyRead() && file.getConstruction() != null) {
+      // Only the active knows the state of a recovery, and which replicas a restart has affected.
+      return false;
+    }
     int lastIndex = file.getBlockCount() - 1;
     long lastOffset = lastIndex < 0 ? 0 : file.getLength() - file.getBlockLength(lastIndex);
     boolean isLastComplete = lastIndex >= 0 && hasFinalLength(file);
@@ -276,10 +280,6 @@ public final class StatusWriter {
       long offset) {
     BlockConstruction construction = file.getConstruction();
     if (construction != null && index == file.getBlockCount() - 1) {
-      if (context.isStandbyRead()) {
-        // Only the active knows the state of a recovery, and which replicas a restart has affected.
-        return false;
-      }
       long blockId = file.getBlockId(index);
       long generationStamp = file.getBlockGenerationStamp(index);
       long length = file.getBlockLength(index);

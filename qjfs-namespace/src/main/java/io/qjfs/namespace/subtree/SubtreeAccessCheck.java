@@ -172,6 +172,11 @@ public final class SubtreeAccessCheck {
     }
   }
 
+  /** Returns whether the last slice in a committed view has denied access. */
+  boolean isDenied() {
+    return denial != null;
+  }
+
   /**
    * Runs a slice on the sequencer. The latest version can be rolled back, so a further slice starts
    * again at the root.

@@ -67,6 +67,11 @@ final class ModelCluster implements AutoCloseable {
     getActive().becomeStandby();
     Collections.reverse(servers);
     getActive().becomeActive(++epoch);
+    getActive().setIncarnation(incarnation);
+  }
+
+  ModelServer getStandby() {
+    return servers.getLast();
   }
 
   int getEditCount() {
@@ -91,9 +96,14 @@ final class ModelCluster implements AutoCloseable {
 
   /** Like {@link #rollBack}, but returns before the nodes register. */
   void beginRollback(int editCount) {
-    journal.subList(editCount, journal.size()).clear();
     nodes.forEach(ModelDataNode::stopProcess);
     endNodeFaults();
+    forceClaim(editCount);
+  }
+
+  /** Like {@link #beginRollback}, but restarts no node. */
+  void forceClaim(int editCount) {
+    journal.subList(editCount, journal.size()).clear();
     close();
     servers.replaceAll(_ -> createServer());
     getActive().becomeActive(++epoch);

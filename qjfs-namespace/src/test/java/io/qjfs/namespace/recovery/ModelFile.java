@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.qjfs.namespace.recovery.ModelDataNode.Status;
 import io.qjfs.namespace.recovery.ModelReplica.State;
 import io.qjfs.protocol.wire.RemoteError;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AbandonBlockResponseProto;
@@ -215,6 +216,24 @@ final class ModelFile {
     reopenReplicas();
     syncBytes(length);
     closeFile();
+  }
+
+  /** Moves the replicas of {@code sources} to nodes outside the pipeline, and returns those. */
+  List<ModelDataNode> moveReplicas(List<ModelDataNode> sources) {
+    List<ModelDataNode> targets = new ArrayList<>();
+    for (ModelDataNode source : sources) {
+      ModelDataNode target =
+          cluster.nodes.stream()
+              .filter(node -> !pipeline.contains(node) && !node.replicas.containsKey(blockId))
+              .findFirst()
+              .orElseThrow();
+      target.receiveCopy(blockId, source.replicas.get(blockId));
+      source.reportChange(blockId, BlockStatus.DELETED);
+      source.replicas.remove(blockId);
+      targets.add(target);
+    }
+    cluster.runStep();
+    return targets;
   }
 
   void abandonBlock() throws Exception {

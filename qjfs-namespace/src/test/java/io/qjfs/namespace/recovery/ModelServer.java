@@ -57,6 +57,7 @@ final class ModelServer implements AutoCloseable {
   private final CallContext context;
   private int appliedCount;
   private boolean isWaitingAllowed;
+  private boolean isActive;
 
   ModelServer(List<ByteBuffer> journal, LongSupplier nanoClock, Random random) {
     this.journal = journal;
@@ -90,12 +91,14 @@ final class ModelServer implements AutoCloseable {
   }
 
   void becomeActive(long epoch) {
+    isActive = true;
     replayJournal();
     methods.becomeActive(store.getLatestView());
     blocks.becomeActive(epoch, () -> CompletableFuture.completedFuture(null));
   }
 
   void becomeStandby() {
+    isActive = false;
     methods.becomeStandby();
     blocks.becomeStandby();
   }
@@ -125,10 +128,13 @@ final class ModelServer implements AutoCloseable {
     replayJournal();
   }
 
+  void setIncarnation(long incarnation) {
+    methods.setGenerationStamps(GenerationStamps.forIncarnation(incarnation));
+  }
+
   void beginIncarnation(long incarnation) {
-    GenerationStamps stamps = GenerationStamps.forIncarnation(incarnation);
-    methods.setGenerationStamps(stamps);
-    raiseStampCounter(stamps.floor());
+    setIncarnation(incarnation);
+    raiseStampCounter(blocks.getGenerationStamps().floor());
   }
 
   /** Allocates consecutive stamps, as releases up to 988b1ed do. Returns the last one. */
@@ -171,6 +177,9 @@ final class ModelServer implements AutoCloseable {
     context.reset(reader.begin(), isWaitingAllowed);
     try {
       if (method instanceof ReadMethod read) {
+        if (!isActive) {
+          context.markStandbyRead();
+        }
         read.execute(context, ROOT, request, reply);
         return parser.parseFrom(ByteBufUtil.getBytes(reply));
       }

@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Reads and recoveries of blocks whose stamp, state or journaled length misstates their bytes. */
 class OpenBlockScenarioTest extends ModelScenario {
   private static final int READ_COUNT = 20;
+
   private static void appendWithSameStamp(ModelFile file, long length) throws Exception {
     file.reopenFile();
     file.reopenReplicas();
@@ -97,9 +98,9 @@ class OpenBlockScenarioTest extends ModelScenario {
       throws Exception {
     nodes.forEach(node -> node.status = Status.FROZEN);
     file.recoverLease();
-    assertBlocked(file, obstacle);
+    assertBlocked(file, reason);
     cluster.failOver();
-    assertBlocked(file, obstacle);
+    assertBlocked(file, reason);
     cluster.endNodeFaults();
     assertClosesWithin(15, file, SYNCED_LENGTH);
   }

@@ -3,7 +3,6 @@ package io.qjfs.namespace.subtree;
 import static io.qjfs.namespace.NamespaceFixture.BOB;
 import static io.qjfs.namespace.NamespaceFixture.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.qjfs.namespace.NamespaceFixture;
 import io.qjfs.namespace.access.PathLookup;
@@ -45,8 +44,8 @@ class SubtreeAccessModelTest {
       } while (!sliced.checkCommittedView(context, random.nextInt(1, 30)));
       SubtreeAccessCheck uninterrupted = createCheck();
       assertThat(uninterrupted.checkCommittedView(context, Integer.MAX_VALUE)).isTrue();
-      assertThat(isDenied(sliced)).as("index=%d", index).isEqualTo(isDenied(uninterrupted));
-      denialCount += isDenied(sliced) ? 1 : 0;
+      assertThat(sliced.isDenied()).as("index=%d", index).isEqualTo(uninterrupted.isDenied());
+      denialCount += sliced.isDenied() ? 1 : 0;
     }
     assertThat(denialCount).isBetween(CHECK_COUNT / 10, CHECK_COUNT * 9 / 10);
   }
@@ -92,9 +91,5 @@ class SubtreeAccessModelTest {
     Inode root = lookup.getInode(context, 0);
     return new SubtreeAccessCheck(
         namespace.methods.getAccessChanges(), lookup, root, SubtreeAccessCheck.Purpose.REMOVAL);
-  }
-
-  private static boolean isDenied(SubtreeAccessCheck check) {
-    return catchThrowable(check::throwIfDenied) != null;
   }
 }
