@@ -40,7 +40,9 @@
     <!-- -DskipUnitTests runs only qjfs-system-tests. -->
     <skipUnitTests>false</skipUnitTests>
     <skipTests>${skipUnitTests}</skipTests>
-    <test.jvmOptions/>
+    <!-- Each test JVM and each process of a test cluster sizes its thread pools for this count. -->
+    <test.processorCount>2</test.processorCount>
+    <test.jvmOptions>-XX:ActiveProcessorCount=${test.processorCount}</test.jvmOptions>
   </properties>
 
   <dependencyManagement>

@@ -11,12 +11,12 @@
 
   <properties>
     <skipTests>false</skipTests>
-    <!-- Test classes have their own clusters: three at a time on 8 cores, one on 2. -->
-    <forkCount>0.4C</forkCount>
+    <!-- Test classes have their own clusters: nine at a time on 32 cores, one on 2. -->
+    <forkCount>0.3C</forkCount>
     <!-- In this order, the longest classes do not start last. -->
     <surefire.runOrder>reversealphabetical</surefire.runOrder>
     <!-- The optimizing compiler doubles the CPU time of a cluster's start (journal/test-time.md). -->
-    <test.jvmOptions>-XX:TieredStopAtLevel=1</test.jvmOptions>
+    <test.jvmOptions>-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=${test.processorCount}</test.jvmOptions>
     <test.classArchive>${project.build.directory}/classes.jsa</test.classArchive>
   </properties>
 

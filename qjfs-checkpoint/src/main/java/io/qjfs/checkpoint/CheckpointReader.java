@@ -3,6 +3,7 @@ package io.qjfs.checkpoint;
 import io.qjfs.checkpoint.CheckpointFormat.Chunk;
 import io.qjfs.checkpoint.CheckpointFormat.Header;
 import io.qjfs.common.ChunkSink;
+import io.qjfs.common.HeapBudget;
 import io.qjfs.common.ThreadScheduling;
 import java.io.Closeable;
 import java.io.IOException;
@@ -24,6 +25,9 @@ public final class CheckpointReader implements Closeable {
   private static final long MAX_RANGE_BYTES = 32 << 20;
 
   private static final int MIN_RANGES_PER_THREAD = 4;
+
+  /** A thread's buffer and the objects that its sink decodes, in multiples of the chunk length. */
+  private static final long HEAP_BYTES_PER_CHUNK_BYTE = 3;
 
   private final RangeSource source;
   private final Header header;
@@ -56,6 +60,7 @@ public final class CheckpointReader implements Closeable {
    * Passes every chunk to {@code sink}, as a big-endian heap buffer at position 0. The first
    * failure stops all threads; none uses {@code sink} after this method has ended.
    *
+   * @param threadCount the maximum; fewer threads run if the heap is small
    * @throws DamagedCheckpointException possibly after other chunks have been delivered
    */
   public void readChunks(ChunkSink sink, int threadCount, ProgressListener progress)
@@ -95,7 +100,10 @@ public final class CheckpointReader implements Closeable {
       totalBytes = chunks.stream().mapToLong(Chunk::lengthBytes).sum();
     }
 
-    void run(int threadCount) throws IOException {
+    void run(int maxThreadCount) throws IOException {
+      int maxChunkBytes = chunks.stream().mapToInt(Chunk::lengthBytes).max().orElse(0);
+      int threadCount =
+          HeapBudget.limitThreadCount(maxThreadCount, HEAP_BYTES_PER_CHUNK_BYTE * maxChunkBytes);
       splitRanges(Math.min(MAX_RANGE_BYTES, totalBytes / threadCount / MIN_RANGES_PER_THREAD));
       try (ExecutorService threads =
           Executors.newThreadPerTaskExecutor(

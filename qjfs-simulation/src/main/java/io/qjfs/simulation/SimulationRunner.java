@@ -9,11 +9,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /**
- * Runs a range of seeds on all cores. Prints one {@code name count} line per counter, so that the
- * outputs of several machines can be summed.
+ * Runs a range of seeds on as many cores as the heap allows. Prints one {@code name count} line per
+ * counter, so that the outputs of several machines can be summed.
  */
 public final class SimulationRunner {
   private static final int MAX_FAILURES = 10;
+  private static final long HEAP_BYTES_PER_SEED = 256 << 20;
   private static final String USAGE = "Arguments: FIRST_SEED SEED_COUNT, or --trace SEED";
 
   /** The summed counters of the seeds that passed, and the first failures. */
@@ -44,7 +45,10 @@ public final class SimulationRunner {
     Map<String, Long> counts = new ConcurrentHashMap<>();
     List<AssertionError> failures = new CopyOnWriteArrayList<>();
     AtomicLong nextSeed = new AtomicLong(firstSeed);
-    IntStream.range(0, Runtime.getRuntime().availableProcessors())
+    Runtime runtime = Runtime.getRuntime();
+    int threadCount =
+        Math.clamp(runtime.maxMemory() / HEAP_BYTES_PER_SEED, 1, runtime.availableProcessors());
+    IntStream.range(0, threadCount)
         .parallel()
         .forEach(
             _ -> {

@@ -15,6 +15,9 @@ import java.util.Collection;
 public final class NamespaceChunkWriter {
   static final int DEFAULT_CHUNK_BYTES = 4 << 20;
 
+  /** Bounds the heap of one writer, whose buffer doubles when a chunk exceeds its target size. */
+  public static final long HEAP_BYTES = 4L * DEFAULT_CHUNK_BYTES;
+
   /** The definitions for this many bytes of records precede them, so a loader can prefetch. */
   private static final int GROUP_BYTES = 16 << 10;
 

@@ -1,6 +1,7 @@
 package io.qjfs.store;
 
 import io.qjfs.common.ChunkSink;
+import io.qjfs.common.HeapBudget;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -50,7 +51,8 @@ final class PinnedSnapshot implements NamespaceSnapshot {
 
   @Override
   public long writeChunks(ChunkSink sink, int threadCount) throws IOException {
-    return writeChunks(sink, threadCount, NamespaceChunkWriter.DEFAULT_CHUNK_BYTES);
+    int writerCount = HeapBudget.limitThreadCount(threadCount, NamespaceChunkWriter.HEAP_BYTES);
+    return writeChunks(sink, writerCount, NamespaceChunkWriter.DEFAULT_CHUNK_BYTES);
   }
 
   long writeChunks(ChunkSink sink, int threadCount, int chunkBytes) throws IOException {

@@ -3,6 +3,7 @@ package io.qjfs.bench.generator;
 import io.qjfs.checkpoint.CheckpointRepository;
 import io.qjfs.checkpoint.CheckpointWriter;
 import io.qjfs.common.ChunkSink;
+import io.qjfs.common.HeapBudget;
 import io.qjfs.storagesim.site.SiteInode;
 import io.qjfs.storagesim.site.SiteModel;
 import io.qjfs.storagesim.site.SiteParameters;
@@ -45,9 +46,12 @@ public final class NamespaceGenerator {
   public static long writeChunks(SiteModel model, ChunkSink sink) throws IOException {
     var attributes = new SiteAttributes();
     var nextDirectory = new AtomicLong();
+    int threadCount =
+        HeapBudget.limitThreadCount(
+            Runtime.getRuntime().availableProcessors(), NamespaceChunkWriter.HEAP_BYTES);
     try {
       List<NamespaceChunkWriter.Totals> totals =
-          IntStream.range(0, Runtime.getRuntime().availableProcessors())
+          IntStream.range(0, threadCount)
               .parallel()
               .mapToObj(_ -> new NamespaceGenerator(model, attributes, sink))
               .map(generator -> generator.runTasks(nextDirectory, model.getDirectoryCount()))

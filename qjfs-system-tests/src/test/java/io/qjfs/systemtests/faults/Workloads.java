@@ -17,7 +17,10 @@ public final class Workloads {
   static final int CLIENT_COUNT = 8;
 
   /** Restores the optimizing compiler, which pom.xml disables: its reorderings expose races. */
-  public static final Map<String, String> PRODUCTION_ENVIRONMENT = Map.of("QJFS_OPTS", "-Xms64m");
+  public static final Map<String, String> PRODUCTION_ENVIRONMENT =
+      Map.of(
+          "QJFS_OPTS",
+          "-Xms64m -XX:ActiveProcessorCount=" + Runtime.getRuntime().availableProcessors());
 
   private Workloads() {}
 

@@ -78,8 +78,11 @@ class ClientLimitsTest {
     cluster =
         LocalCluster.newBuilder(directory)
             .addArguments("--journal-servers=1", "--storage-nodes=3")
+            // Thread pools have their maximum sizes, which must also fit this heap.
             .setEnvironment(
-                "QJFS_NAMESPACE_SERVER_OPTS", "-Xms256m -XX:SoftMaxHeapSize=200m -Xmx256m")
+                "QJFS_NAMESPACE_SERVER_OPTS",
+                "-Xms256m -XX:SoftMaxHeapSize=200m -Xmx256m -XX:ActiveProcessorCount=64"
+                    + " -Dqjfs.cpu-placement=false")
             .setConfig("resources.memory-limit-bytes", 72 << 20)
             .setConfig("resources.client-threads", 2)
             .setConfig("namespace.close-waits-for-report", false)
