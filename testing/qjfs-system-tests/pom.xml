@@ -12,14 +12,14 @@
 
   <properties>
     <skipTests>false</skipTests>
-    <!-- Test classes have their own clusters: three at a time on 8 cores, one on 2. -->
-    <forkCount>0.4C</forkCount>
+    <!-- Test classes have their own clusters: nine at a time on 32 cores, one on 2. -->
+    <forkCount>0.3C</forkCount>
     <!-- In this order, the longest classes do not start last. -->
     <surefire.runOrder>reversealphabetical</surefire.runOrder>
     <!-- The optimizing compiler doubles the CPU time of a cluster's start (journal/test-time.md). -->
-    <test.compilerOptions>-XX:TieredStopAtLevel=1</test.compilerOptions>
+    <test.clusterOptions>-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=${test.processorCount}</test.clusterOptions>
     <!-- A pause of the test's JVM stops its TCP proxies, which is a network fault of its own. -->
-    <test.jvmOptions>${test.compilerOptions} -XX:+UseZGC -XX:SoftMaxHeapSize=512m</test.jvmOptions>
+    <test.jvmOptions>${test.clusterOptions} -XX:+UseZGC -XX:SoftMaxHeapSize=512m</test.jvmOptions>
     <test.classArchive>${project.build.directory}</test.classArchive>
   </properties>
 
@@ -65,11 +65,11 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <environmentVariables>
-            <QJFS_OPTS>-Xms64m ${test.compilerOptions}</QJFS_OPTS>
+            <QJFS_OPTS>-Xms64m ${test.clusterOptions}</QJFS_OPTS>
             <!-- Servers commit a quarter more than this when they start. -->
             <QJFS_NAMESPACE_SERVER_OPTS>-XX:SoftMaxHeapSize=448m</QJFS_NAMESPACE_SERVER_OPTS>
             <QJFS_JOURNAL_SERVER_OPTS>-XX:SoftMaxHeapSize=128m</QJFS_JOURNAL_SERVER_OPTS>
-            <QJFS_STORAGE_SIM_OPTS>${test.compilerOptions}</QJFS_STORAGE_SIM_OPTS>
+            <QJFS_STORAGE_SIM_OPTS>${test.clusterOptions}</QJFS_STORAGE_SIM_OPTS>
             <QJFS_CLASS_ARCHIVE>${test.classArchive}</QJFS_CLASS_ARCHIVE>
             <!-- In one session, a benchmark's cluster would starve beside those of other tests. -->
             <QJFS_SHARE_SESSION>false</QJFS_SHARE_SESSION>

@@ -2,6 +2,7 @@ package io.qjfs.store.snapshot;
 
 import io.qjfs.common.ChunkSink;
 import io.qjfs.common.FeatureLevel;
+import io.qjfs.common.HeapBudget;
 import io.qjfs.store.chunk.NamespaceChunkWriter;
 import io.qjfs.store.encoding.ByteWriter;
 import io.qjfs.store.encoding.ParallelRanges;
@@ -79,7 +80,8 @@ public final class PinnedSnapshot implements NamespaceSnapshot {
 
   @Override
   public long writeChunks(ChunkSink sink, int threadCount) throws IOException {
-    return writeChunks(sink, threadCount, NamespaceChunkWriter.DEFAULT_CHUNK_BYTES);
+    int writerCount = HeapBudget.limitThreadCount(threadCount, NamespaceChunkWriter.HEAP_BYTES);
+    return writeChunks(sink, writerCount, NamespaceChunkWriter.DEFAULT_CHUNK_BYTES);
   }
 
   public long writeChunks(ChunkSink sink, int threadCount, int chunkBytes) throws IOException {
