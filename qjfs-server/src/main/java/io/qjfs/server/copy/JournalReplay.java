@@ -35,8 +35,8 @@ final class JournalReplay implements JournalListener {
   void replayEdits(ReplicatedState state, LongConsumer appliedTxidListener)
       throws IOException, InterruptedException {
     while (state.getCommittedVersion().txid() < lastTxid) {
-      state.replayBatches(takeGroup(state));
-      if (!state.publishReplayedBatches()) {
+      state.replayBatches(takeGroup(state), state::publishReplayedBatches);
+      if (!state.publishReplayedBatches() || state.isDiverged()) {
         throw new IOException("The journal has another digest than " + state.getCommittedVersion());
       }
       appliedTxidListener.accept(state.getCommittedVersion().txid());
