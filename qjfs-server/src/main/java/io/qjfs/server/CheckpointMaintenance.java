@@ -1,15 +1,15 @@
 package io.qjfs.server;
 
+import io.qjfs.common.Failures;
 import io.qjfs.common.JournalId;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.server.checkpoint.CheckpointLoader;
 import io.qjfs.server.checkpoint.CheckpointReplicator;
-import java.util.concurrent.RejectedExecutionException;
-import io.qjfs.common.Failures;
 import io.qjfs.server.checkpoint.Checkpointer;
 import io.qjfs.server.checkpoint.JournalIdFile;
 import io.qjfs.server.service.NamespaceService;
 import java.io.IOException;
+import java.util.concurrent.RejectedExecutionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,17 +1,16 @@
 package io.qjfs.server;
 
-import io.qjfs.common.JournalId;
-import org.jspecify.annotations.Nullable;
 import io.qjfs.checkpoint.CheckpointWriter;
 import io.qjfs.common.DataDirectory;
 import io.qjfs.common.Failures;
+import io.qjfs.common.JournalId;
 import io.qjfs.common.admin.AdminException;
 import io.qjfs.common.admin.AdminServer;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
+import io.qjfs.common.memory.HeapShare;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.server.checkpoint.CheckpointReplicator;
-import io.qjfs.common.memory.HeapShare;
 import io.qjfs.server.checkpoint.Checkpointer;
 import io.qjfs.server.checkpoint.JournalCoverage;
 import io.qjfs.server.checkpoint.JournalIdFile;
@@ -43,6 +42,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,10 +1,10 @@
 package io.qjfs.server;
 
-import io.qjfs.server.warmup.WarmUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.tls.CertificateAuthority;
+import io.qjfs.server.warmup.WarmUp;
 import io.qjfs.server.watchdog.Watchdog.HeartbeatListener;
 import java.nio.file.Files;
 import java.nio.file.Path;

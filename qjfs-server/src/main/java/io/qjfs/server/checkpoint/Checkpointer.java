@@ -71,7 +71,8 @@ public final class Checkpointer {
     CheckpointInfo latest = getLatestCheckpoint();
     return copiedTxid > 0
         && (latest == null
-            || latest.txid() < Math.min(copiedTxid, JournalCoverage.fromStatus(journal).purgedTxid()));
+            || latest.txid()
+                < Math.min(copiedTxid, JournalCoverage.fromStatus(journal).purgedTxid()));
   }
 
   /** Reads the result of {@link #getLatestCheckpoint} from the disk. */
@@ -110,10 +111,10 @@ public final class Checkpointer {
       saveCopy(snapshots);
     } else if (System.nanoTime() - earliestStartNanos >= 0) {
       if (latest == null || isCheckpointDue(latest, applied, isActive, isUrgent)) {
-      writeCheckpoint(snapshots);
-    } else if (isCopyUnverified) {
-      verifyCopy(snapshots, latest);
-    }
+        writeCheckpoint(snapshots);
+      } else if (isCopyUnverified) {
+        verifyCopy(snapshots, latest);
+      }
     }
     CheckpointInfo written = uncopiedCheckpoint;
     // A checkpoint of an abandoned incarnation could displace the current ones.

@@ -3,8 +3,8 @@ package io.qjfs.server.checkpoint;
 import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.common.Epochs;
 import io.qjfs.common.JournalId;
-import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.JournalStatus;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import java.util.List;
 import java.util.stream.Stream;
 

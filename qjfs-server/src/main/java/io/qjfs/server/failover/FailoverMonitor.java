@@ -10,9 +10,9 @@ import io.qjfs.blocks.health.StorageReach;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.journal.PeerView;
-import java.util.Comparator;
 import io.qjfs.journal.protocol.PeerReport;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -147,8 +147,7 @@ public final class FailoverMonitor {
     return peers.reports().isEmpty() ? Replacement.NONE : Replacement.UNREADY;
   }
 
-  private Readiness evaluateReadiness(
-      JournalStatus status, PeerView peers, StorageReach reach) {
+  private Readiness evaluateReadiness(JournalStatus status, PeerView peers, StorageReach reach) {
     if (status.claimObstacle() != null) {
       return new Readiness.NoClaimQuorum(status.claimObstacle());
     }
@@ -183,7 +182,9 @@ public final class FailoverMonitor {
     return peers.reports().stream()
         .filter(report -> report.id().equals(status.leaseHolderId()))
         .map(PeerReport::values)
-        .mapToLong(values -> values.size() > CALL_RATE_INDEX ? values.get(CALL_RATE_INDEX) : Integer.MAX_VALUE)
+        .mapToLong(
+            values ->
+                values.size() > CALL_RATE_INDEX ? values.get(CALL_RATE_INDEX) : Integer.MAX_VALUE)
         .sum();
   }
 

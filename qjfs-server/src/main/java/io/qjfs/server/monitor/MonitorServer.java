@@ -60,9 +60,7 @@ public final class MonitorServer implements AutoCloseable {
   private long cachedReportNanos;
 
   MonitorServer(
-      ServerConfig server,
-      Supplier<String> stateName,
-      Supplier<PrometheusMetrics> metrics)
+      ServerConfig server, Supplier<String> stateName, Supplier<PrometheusMetrics> metrics)
       throws IOException {
     routes.put("/health", () -> new Response(HttpURLConnection.HTTP_OK, "ok"));
     routes.put("/ready", () -> getReadiness(stateName.get()));

@@ -43,7 +43,8 @@ public final class FailoverHistory {
   private long observedEpoch;
   private long periodCountInEpoch;
 
-  public FailoverHistory(String serverId, Path dataDirectory, Supplier<ClusterReport> reportSource) {
+  public FailoverHistory(
+      String serverId, Path dataDirectory, Supplier<ClusterReport> reportSource) {
     file = dataDirectory.resolve("failovers.json");
     this.reportSource = reportSource;
     outages = new OutageObserver(file.toFile().lastModified());

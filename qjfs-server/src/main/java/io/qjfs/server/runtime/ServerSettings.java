@@ -10,9 +10,9 @@ import io.qjfs.namespace.request.NamespaceOptions;
 import io.qjfs.server.audit.AuditLog;
 import io.qjfs.server.retry.RetryLimits;
 import io.qjfs.server.retry.RetryTable;
+import io.qjfs.store.NamespaceStore;
 import io.qjfs.store.inode.BlockListener;
 import io.qjfs.store.inode.InodeAttributes;
-import io.qjfs.store.NamespaceStore;
 import java.lang.management.ManagementFactory;
 
 /** Derives each component's options from the configuration file and the machine's size. */

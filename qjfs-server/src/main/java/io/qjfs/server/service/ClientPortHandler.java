@@ -1,23 +1,30 @@
 package io.qjfs.server.service;
 
 import io.qjfs.blocks.BlockManager;
-import io.qjfs.protocol.auth.Caller;
-import io.qjfs.protocol.wire.ErrorType;
-import io.qjfs.server.audit.AuditLog;
 import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.RpcConnection;
 import io.qjfs.protocol.RpcHandler;
+import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.Protocols;
 import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.server.audit.AuditLog;
 import java.util.concurrent.Executor;
 
 /** Dispatches the calls of one event loop of the client port by protocol. */
-record ClientPortHandler(Executor eventLoop, RpcHandler pipeline, HaService haService, BlockManager blocks, AuditLog auditLog, ShutdownDrain drain)
+record ClientPortHandler(
+    Executor eventLoop,
+    RpcHandler pipeline,
+    HaService haService,
+    BlockManager blocks,
+    AuditLog auditLog,
+    ShutdownDrain drain)
     implements RpcHandler {
   @Override
   public void handleCall(RpcCall call) {
     try {
-      if (call.getProtocol().equals(Protocols.NAMENODE) && call.getMethod().equals("versionRequest")) {
+      if (call.getProtocol().equals(Protocols.NAMENODE)
+          && call.getMethod().equals("versionRequest")) {
         // NNThroughputBenchmark asks the client port for the block pool ID.
         blocks.handleCall(call, eventLoop);
       } else if (StoragePortHandler.servesProtocol(call.getProtocol())) {

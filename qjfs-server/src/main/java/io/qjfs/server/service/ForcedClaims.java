@@ -9,8 +9,8 @@ import io.qjfs.server.checkpoint.CheckpointLoader;
 import io.qjfs.server.checkpoint.Checkpointer;
 import io.qjfs.server.checkpoint.CopyRound;
 import io.qjfs.server.checkpoint.CopyTargets;
-import io.qjfs.server.status.AdminApi.OverrideReply;
 import io.qjfs.server.checkpoint.RebuildRequests;
+import io.qjfs.server.status.AdminApi.OverrideReply;
 import io.qjfs.server.status.ForcedClaimPlan;
 import java.io.IOException;
 import java.time.Duration;
@@ -27,7 +27,8 @@ public record ForcedClaims(
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   /** Returns which overrides were needed and are now enabled. Blocks. */
-  public OverrideReply forceClaim(NamespaceService service, Set<String> excludedIds) throws IOException {
+  public OverrideReply forceClaim(NamespaceService service, Set<String> excludedIds)
+      throws IOException {
     JournalStatus journal = service.callJournal(JournalClient::getStatus);
     if (journal.claimObstacle() == null) {
       return new OverrideReply(service.ignoreDigestMismatch(), false);

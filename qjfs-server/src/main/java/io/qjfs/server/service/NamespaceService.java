@@ -118,7 +118,11 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
             new HandoverPolicy(
                 config.storage().heartbeatInterval(), context.takeovers()::logHandover),
             System::nanoTime);
-    forwarding = new ForwardingService(context.server().id(), context.forwardingConnector(), context::authorizeForwardedCaller);
+    forwarding =
+        new ForwardingService(
+            context.server().id(),
+            context.forwardingConnector(),
+            context::authorizeForwardedCaller);
     core =
         new ServiceCore(
             state,

@@ -1,11 +1,10 @@
 package io.qjfs.server.service;
 
-import java.util.function.Consumer;
-import io.qjfs.namespace.call.ServerAction;
 import io.qjfs.blocks.BlockManager;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.namespace.ClientMethods;
+import io.qjfs.namespace.call.ServerAction;
 import io.qjfs.protocol.RpcHandler;
 import io.qjfs.server.dispatch.CallObserver;
 import io.qjfs.server.dispatch.ServerRole;
@@ -19,6 +18,7 @@ import io.qjfs.server.pipeline.RequestPipeline;
 import io.qjfs.server.state.ReplicatedState;
 import java.time.InstantSource;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /**
  * Connects the request pipeline to the block manager, the failover monitor and forwarding. It has
@@ -64,7 +64,13 @@ public final class ServiceCore {
     this.roleListener = roleListener;
     pipeline =
         new RequestPipeline(
-            state, methods, sequencerThread, clock, this::changeRole, actionListener, rebuildListener);
+            state,
+            methods,
+            sequencerThread,
+            clock,
+            this::changeRole,
+            actionListener,
+            rebuildListener);
   }
 
   /** Returns the handler for the client calls of one event loop. */

@@ -1,17 +1,18 @@
 package io.qjfs.server.service;
 
-import io.qjfs.protocol.auth.Caller;
-import io.qjfs.server.audit.AuditLog;
 import io.qjfs.blocks.BlockManager;
 import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.RpcHandler;
+import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.Protocols;
 import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.server.audit.AuditLog;
 import java.util.concurrent.Executor;
 
 /** Serves the storage port on one event loop. That port does not authenticate users. */
-record StoragePortHandler(Executor eventLoop, BlockManager blocks, AuditLog auditLog) implements RpcHandler {
+record StoragePortHandler(Executor eventLoop, BlockManager blocks, AuditLog auditLog)
+    implements RpcHandler {
   static boolean servesProtocol(String protocol) {
     return protocol.equals(Protocols.DATANODE) || protocol.equals(Protocols.NAMENODE);
   }

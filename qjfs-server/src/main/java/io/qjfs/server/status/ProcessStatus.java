@@ -1,6 +1,5 @@
 package io.qjfs.server.status;
 
-
 /**
  * Figures that every server reports.
  *

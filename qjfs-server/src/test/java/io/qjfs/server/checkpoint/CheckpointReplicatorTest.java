@@ -1,6 +1,5 @@
 package io.qjfs.server.checkpoint;
 
-import io.qjfs.server.JournalStatuses;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.checkpoint.CheckpointInfo;
@@ -10,6 +9,7 @@ import io.qjfs.common.ExpectedFailure;
 import io.qjfs.common.JournalId;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.journal.protocol.LogPosition;
+import io.qjfs.server.JournalStatuses;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,12 +1,12 @@
 package io.qjfs.server.checkpoint;
 
-import io.qjfs.server.JournalStatuses;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.common.ClusterIdentity;
 import io.qjfs.common.Epochs;
 import io.qjfs.journal.protocol.LogPosition;
+import io.qjfs.server.JournalStatuses;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,10 +1,5 @@
 package io.qjfs.server.monitor;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
-import org.agrona.CloseHelper;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -16,10 +11,15 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import org.agrona.CloseHelper;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -87,8 +87,7 @@ class MonitorServerTest {
     }
   }
 
-  private static MonitorServer createServer(Supplier<String> stateName)
-      throws IOException {
+  private static MonitorServer createServer(Supplier<String> stateName) throws IOException {
     var config =
         new JournalServerConfig("jn1", "127.0.0.1", Optional.empty(), 0, 0, 0, Path.of(""));
     return new MonitorServer(config, stateName, () -> null);

@@ -19,7 +19,8 @@ class FailoverHistoryTest {
   /** The format of release 0.3.0, in its file and in its status. */
   private static final String TAKEOVERS =
       """
-      [{"timeMillis": 5, "phases": {"epoch": 7, "detectionMicros": 2000, "claimMicros": 1000}}]""";
+      [{"timeMillis": 5, "phases": {"epoch": 7, "detectionMicros": 2000, "claimMicros": 1000}}]\
+      """;
 
   @TempDir Path directory;
 
@@ -29,7 +30,8 @@ class FailoverHistoryTest {
     history.observeStatus(
         parseStatus(
             """
-            {"id": "ns1", "failovers": [], "namespace": {"journal": {}}, "takeovers": %s}"""),
+            {"id": "ns1", "failovers": [], "namespace": {"journal": {}}, "takeovers": %s}\
+            """),
         5);
 
     assertThat(history.getFailovers())
@@ -52,7 +54,13 @@ class FailoverHistoryTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "", "null", "[{", "[{}]", "[null]", "{}", "{\"formatVersion\": 1, \"failovers\": [{}]}"
+        "",
+        "null",
+        "[{",
+        "[{}]",
+        "[null]",
+        "{}",
+        "{\"formatVersion\": 1, \"failovers\": [{}]}"
       })
   void damagedFilesAreIgnored(String content) throws IOException {
     Files.writeString(directory.resolve("takeovers.json"), content);

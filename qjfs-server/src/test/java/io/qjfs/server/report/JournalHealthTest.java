@@ -6,8 +6,8 @@ import io.qjfs.common.JournalId;
 import io.qjfs.common.admin.Json;
 import io.qjfs.journal.JournalCounters;
 import io.qjfs.journal.JournalEvent;
-import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.JournalStatus;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.Supersessions;
 import io.qjfs.server.status.JournalProcessStatus;
 import io.qjfs.server.status.NamespaceServerStatus;
@@ -165,8 +165,8 @@ class JournalHealthTest {
             null,
             List.of(),
             List.of(),
- null,
- new ProcessStatus(1, Long.MAX_VALUE, Long.MAX_VALUE, 0, true));
+            null,
+            new ProcessStatus(1, Long.MAX_VALUE, Long.MAX_VALUE, 0, true));
     return new ClusterReport(
             "cluster",
             0,

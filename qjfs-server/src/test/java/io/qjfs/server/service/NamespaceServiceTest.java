@@ -1,6 +1,5 @@
 package io.qjfs.server.service;
 
-import io.qjfs.server.PortReservations;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,9 +11,10 @@ import io.qjfs.common.ClusterIdentity;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.common.tls.CertificateAuthority;
-import io.qjfs.server.checkpoint.CheckpointLoader;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.server.JournalStatuses;
+import io.qjfs.server.PortReservations;
+import io.qjfs.server.checkpoint.CheckpointLoader;
 import io.qjfs.server.checkpoint.CheckpointPeers;
 import io.qjfs.server.checkpoint.Checkpointer;
 import io.qjfs.server.retry.RetryTable;
@@ -96,19 +96,18 @@ class NamespaceServiceTest {
   }
 
   private ClusterConfig createConfig(Path directory) throws IOException {
-      return ClusterConfig.parse(
-          """
-          cluster-id: test
-          namespace-servers:
-            - {id: ns1, host: 127.0.0.1, client-port: %d, storage-port: %d, data-directory: ns1}
-          journal-servers: [{id: jn1, host: 127.0.0.1, journal-port: %d}]
-          journal: {mark-directory: marks}
-          audit: {max-file-bytes: 1048576, max-files: 1}
-          resources: {client-threads: 2, memory-limit-bytes: 268435456, retry-table-outcomes: 50000}
-          """
-              .formatted(
-                  ports.reservePort(), ports.reservePort(), ports.reservePort()),
-          directory);
+    return ClusterConfig.parse(
+        """
+        cluster-id: test
+        namespace-servers:
+          - {id: ns1, host: 127.0.0.1, client-port: %d, storage-port: %d, data-directory: ns1}
+        journal-servers: [{id: jn1, host: 127.0.0.1, journal-port: %d}]
+        journal: {mark-directory: marks}
+        audit: {max-file-bytes: 1048576, max-files: 1}
+        resources: {client-threads: 2, memory-limit-bytes: 268435456, retry-table-outcomes: 50000}
+        """
+            .formatted(ports.reservePort(), ports.reservePort(), ports.reservePort()),
+        directory);
   }
 
   @AfterEach

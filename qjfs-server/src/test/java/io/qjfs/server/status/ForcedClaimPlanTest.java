@@ -1,10 +1,10 @@
 package io.qjfs.server.status;
 
-import io.qjfs.server.JournalStatuses;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.common.Epochs;
 import io.qjfs.journal.protocol.LogPosition;
+import io.qjfs.server.JournalStatuses;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
