@@ -259,6 +259,7 @@ class OverloadTest {
   private FakeCall createCall(String user, String method, byte[] request) {
     FakeCall call = new FakeCall(method, ++lastCallId, request);
     call.caller = Caller.createLocal(user);
+    call.retryCount = 0;
     return call;
   }
 

@@ -53,6 +53,7 @@ class StandbyReadsTest {
                 .build()
                 .toByteArray());
     call.hasStateId = true;
+    call.retryCount = 0;
     call.caller = Caller.createLocal("alice");
     return call;
   }

@@ -100,6 +100,10 @@ public final class PipelineFixture implements TaskScheduler, RebuildListener, Au
   long usedIncarnation;
   long endedEpoch;
   public long timeNanos;
+
+  /** The time by which the event loop's clock advances whenever it is read. */
+  long clockStepNanos;
+
   boolean isEligible;
   int mismatchCount;
   int handoverCount;
@@ -194,6 +198,7 @@ public final class PipelineFixture implements TaskScheduler, RebuildListener, Au
 
   @Override
   public long getTimeNanos() {
+    timeNanos += clockStepNanos;
     return timeNanos;
   }
 

@@ -292,6 +292,8 @@ class RequestPipelineTest {
   @Test
   void everySliceOfALongCallCountsAsClientContact() {
     createLargeTree();
+    // Each turn of the scheduler then has time for one slice.
+    active.clockStepNanos = 200_000;
     FakeCall delete = sendDeleteOfBob("/tree/large", 0);
     active.runTimers();
     int previousCount = active.clientContactCount;
