@@ -1,5 +1,7 @@
 package io.qjfs.bench;
 
+import java.util.Optional;
+import io.qjfs.bench.scenario.CheckpointAging;
 import static io.qjfs.bench.driver.ClientGroup.RESERVED_DESCRIPTOR_COUNT;
 
 import io.qjfs.bench.driver.ClientCredentials;
@@ -51,6 +53,8 @@ public final class BenchCommand implements Callable<Integer> {
   /** The exit code of every qjfs command whose check has found a problem. */
   static final int CHECK_FAILED = 3;
 
+  private static final int SITE_EDITS_PER_SECOND = 26_000;
+  private static final long MINIMUM_USABLE_BYTES = 256 << 20;
   private static final int MINIMUM_SIMULATOR_HEAP_MIB = 512;
   private static final int MAXIMUM_SIMULATOR_HEAP_MIB = 4096;
 
@@ -187,14 +191,17 @@ public final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     scenarioNames.forEach(name -> scenarios.addAll(Scenario.parseName(name)));
-    boolean passed =
-        runScenarios(
-            new ProgressLog(System.err),
-            result -> System.out.println(json ? result.formatJson() : result.formatText()));
-    return passed ? 0 : CHECK_FAILED;
+    return runScenarios(new ProgressLog(System.err), this::printResult) ? 0 : CHECK_FAILED;
   }
 
-  /** Returns false if {@link ScenarioRunner#hasFailed}. */
+  private void printResult(ScenarioResult result) {
+    System.out.println(json ? result.formatJson() : result.formatText());
+    if (json) {
+      System.err.print(result.formatPhases());
+    }
+  }
+
+  /** Returns false if {@link ScenarioRunner#hasFailed}, a node has died or the disk is full. */
   boolean runScenarios(ProgressLog log, Consumer<ScenarioResult> output) throws IOException {
     checkOptions();
     driverWarmup = CompletableFuture.runAsync(() -> SiteLoad.warmUpDriver(getConnectionCount()));
@@ -213,8 +220,11 @@ public final class BenchCommand implements Callable<Integer> {
           ClientCredentials.SIMPLE,
           namespace,
           log,
-          output);
+          output,
+          Optional::empty);
     }
+    List<String> overrides = qjfs && namespace.isGenerated() ? checkDiskSpace(model) : List.of();
+    overrides.forEach(override -> log.printEvent("Disk space is low; setting " + override));
     Path directory =
         clusterOptions.directory != null
             ? clusterOptions.directory
@@ -228,7 +238,7 @@ public final class BenchCommand implements Callable<Integer> {
             clusterOptions.authentication == ClusterOptions.Authentication.TOKEN
                 ? new TokenRealm()
                 : null;
-        LocalCluster cluster = startCluster(directory, namespace, realm)) {
+        LocalCluster cluster = startCluster(directory, namespace, overrides, realm)) {
       ClientCredentials credentials = ClientCredentials.SIMPLE;
       if (realm != null) {
         // The warm-up needs simple authentication, which is a global setting of Hadoop's client.
@@ -237,7 +247,7 @@ public final class BenchCommand implements Callable<Integer> {
         credentials = realm.issueTokens(cluster.loadClientConfiguration(), getConnectionCount());
       }
       TargetCluster target = TargetCluster.openLocal(cluster, network, qjfs);
-      passed = runOnCluster(target, credentials, namespace, log, output);
+      passed = runOnCluster(target, credentials, namespace, log, output, () -> findFullDisk(directory).or(target::findDeadNode));
       if (passed && clusterOptions.directory == null) {
         target.killAllNodes();
       }
@@ -249,6 +259,36 @@ public final class BenchCommand implements Callable<Integer> {
       }
     }
     return passed;
+  }
+
+  /** Returns the settings that a small disk needs, or throws if the run does not fit. */
+  private List<String> checkDiskSpace(SiteModel model) throws IOException {
+    double loadSeconds = warmupSeconds;
+    for (Scenario scenario : scenarios) {
+      loadSeconds += Objects.requireNonNullElse(findSeconds(scenario), (double) scenario.getDefaultSeconds());
+    }
+    boolean agesCheckpoint =
+        model.getParameters().isAged() && scenarios.stream().anyMatch(Scenario::restartsServer);
+    long editCount =
+        Math.round(
+            SITE_EDITS_PER_SECOND * load * loadSeconds
+                + (agesCheckpoint ? CheckpointAging.SITE_AGE_EDITS * scale : 0));
+    Path directory =
+        Objects.requireNonNullElse(
+            clusterOptions.directory, Path.of(System.getProperty("java.io.tmpdir")));
+    return DiskBudget.estimateBudget(model, clusterOptions.topology, scenarios, editCount)
+        .selectOverrides(DiskBudget.getUsableBytes(directory), directory);
+  }
+
+  private static Optional<String> findFullDisk(Path directory) throws IOException {
+    long usableBytes = DiskBudget.getUsableBytes(directory);
+    return usableBytes < MINIMUM_USABLE_BYTES
+        ? Optional.of("The disk of %s is full: usableBytes=%d".formatted(directory, usableBytes))
+        : Optional.empty();
+  }
+
+  private @Nullable Double findSeconds(Scenario scenario) {
+    return secondsByScenario.containsKey(scenario) ? secondsByScenario.get(scenario) : seconds;
   }
 
   private void checkOptions() {
@@ -310,11 +350,12 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private LocalCluster startCluster(
-      Path directory, SiteNamespace namespace, @Nullable TokenRealm realm) {
+      Path directory, SiteNamespace namespace, List<String> overrides, @Nullable TokenRealm realm) {
     SiteParameters site = namespace.getModel().getParameters();
     LocalCluster.Builder builder =
         LocalCluster.newBuilder(directory)
             .setTimeout(TargetCluster.TIMEOUT)
+            .addArguments(overrides.stream().map(text -> "--set=" + text).toArray(String[]::new))
             .addArguments(clusterOptions.topology.getStartArguments().toArray(String[]::new))
             .addArguments(
                 "--storage-nodes="
@@ -326,6 +367,9 @@ public final class BenchCommand implements Callable<Integer> {
     if (namespace.isGenerated()) {
       builder.addArguments(
           "--generate-scale=" + scale, "--generate-seed=" + seed, "--site=" + siteAge);
+      if (clusterOptions.launcher == null) {
+        builder.addArguments("--link-checkpoint");
+      }
       if (site.emptyFiles()) {
         builder.addArguments("--generate-empty-files");
       }
@@ -378,7 +422,8 @@ public final class BenchCommand implements Callable<Integer> {
       ClientCredentials credentials,
       SiteNamespace namespace,
       ProgressLog log,
-      Consumer<ScenarioResult> output)
+      Consumer<ScenarioResult> output,
+      RunSupervisor.Check check)
       throws IOException {
     if (clusterOptions.faultCommand != null) {
       cluster.setFaultCommand(clusterOptions.faultCommand);
@@ -393,8 +438,7 @@ public final class BenchCommand implements Callable<Integer> {
     var settings =
         new ScenarioRunner.Settings(
             mixes,
-            scenario ->
-                secondsByScenario.containsKey(scenario) ? secondsByScenario.get(scenario) : seconds,
+            this::findSeconds,
             warmupSeconds,
             outputDirectory,
             clusterOptions.getSystemName(),
@@ -402,10 +446,15 @@ public final class BenchCommand implements Callable<Integer> {
     try (cluster;
         SiteLoad siteLoad = cluster.createLoad(namespace, credentials, loadSettings)) {
       var runner = new ScenarioRunner(cluster, siteLoad, log, settings);
-      runner.prepareCluster();
-      driverWarmup.join();
-      scenarios.forEach(scenario -> runner.runScenario(scenario, output));
-      return !runner.hasFailed();
+      return RunSupervisor.superviseRun(
+          () -> {
+            runner.prepareCluster();
+            driverWarmup.join();
+            scenarios.forEach(scenario -> runner.runScenario(scenario, output));
+            return !runner.hasFailed();
+          },
+          check,
+          log);
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.qjfs.localcluster;
 
+import io.qjfs.common.DataDirectory;
+import io.qjfs.server.ServerResources;
 import io.qjfs.bench.generator.SiteAttributes;
 import io.qjfs.cli.server.FormatCommand;
 import io.qjfs.common.config.ClusterConfig;
@@ -45,8 +47,27 @@ final class ClusterFormatter {
       options.importOptions.linkDataNodeDirectories(directory);
     } else if (settings.site() != null) {
       createNamespace(directory, config, "generate-namespace", settings.getSiteArguments());
+      if (options.linksCheckpoint) {
+        linkCheckpoint(config);
+      }
     }
     settings.writeFile(directory.getSettingsFile());
+  }
+
+  private static void linkCheckpoint(ClusterConfig config) throws IOException {
+    try (DataDirectory source = openDataDirectory(config, config.namespaceServers().getFirst())) {
+      for (ServerConfig server : config.journalServers()) {
+        try (DataDirectory target = openDataDirectory(config, server)) {
+          ServerResources.openRepository(target, config.clusterId())
+              .linkCheckpoint(ServerResources.openRepository(source, config.clusterId()), 0);
+        }
+      }
+    }
+  }
+
+  private static DataDirectory openDataDirectory(ClusterConfig config, ServerConfig server)
+      throws IOException {
+    return DataDirectory.open(server.dataDirectory(), config.clusterId(), server.id());
   }
 
   /** Storage nodes would register with another cluster that uses the same ports. */

@@ -54,6 +54,12 @@ final class StartOptions {
   @Option(names = "--generate-empty-files", description = "Generate files without blocks.")
   boolean emptyFiles;
 
+  @Option(
+      names = "--link-checkpoint",
+      description =
+          "Give the journal servers hard links to the generated checkpoint, instead of copies.")
+  boolean linksCheckpoint;
+
   /** Validates the options and returns those that the configuration file does not hold. */
   LauncherSettings createSettings() {
     int nodeCount =

@@ -1,5 +1,7 @@
 package io.qjfs.bench.driver;
 
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -170,6 +172,17 @@ public final class ClientGroup implements AutoCloseable {
     runOnWorkers(
         (worker, index) -> measurements[index] = worker.swapMeasurement(measurements[index]));
     return Arrays.stream(measurements).reduce(Measurement::addMeasurement).orElseThrow();
+  }
+
+  public void trackSlowestCalls() {
+    runOnWorkers((worker, _) -> worker.trackSlowestCalls());
+  }
+
+  /** Ends {@link #trackSlowestCalls}, and returns the slowest call of each client since then. */
+  public List<CallSpan> takeSlowestCalls() {
+    Queue<CallSpan> calls = new ConcurrentLinkedQueue<>();
+    runOnWorkers((worker, _) -> calls.addAll(worker.takeSlowestCalls()));
+    return List.copyOf(calls);
   }
 
   /** Returns how often the server that answers fast clients has changed. */

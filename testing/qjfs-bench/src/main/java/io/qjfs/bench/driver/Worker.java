@@ -1,5 +1,9 @@
 package io.qjfs.bench.driver;
 
+import static java.util.Objects.requireNonNull;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.List;
 import io.netty.channel.EventLoop;
 import io.qjfs.protocol.wire.ProtoReader;
 import java.time.Duration;
@@ -51,6 +55,7 @@ final class Worker {
   private @Nullable OpenLoop openLoop;
   private @Nullable Iterator<? extends Operation> closedLoopOperations;
   private CompletableFuture<Void> idleFuture = new CompletableFuture<>();
+  private @Nullable Map<Session, CallSpan> slowestCalls;
   private int runningCount;
   private int activeServerIndex = -1;
   private int activeVersion;
@@ -82,6 +87,17 @@ final class Worker {
     Measurement previous = measurement;
     measurement = next;
     return previous;
+  }
+
+  void trackSlowestCalls() {
+    slowestCalls = HashMap.newHashMap(2 * sessions.length);
+  }
+
+  /** Ends {@link #trackSlowestCalls}, and returns the slowest call of each session since then. */
+  List<CallSpan> takeSlowestCalls() {
+    List<CallSpan> calls = List.copyOf(requireNonNull(slowestCalls).values());
+    slowestCalls = null;
+    return calls;
   }
 
   /** Returns how many times a different server has begun to answer, the first server included. */
@@ -228,6 +244,12 @@ final class Worker {
     @Override
     public void handleReply(ProtoReader reply, long nowNanos) {
       measurement.recordCall(operation.getCallType(), dueNanos, nowNanos);
+      if (slowestCalls != null) {
+        CallSpan slowest = slowestCalls.get(session);
+        if (slowest == null || nowNanos - dueNanos > slowest.getLatencyNanos()) {
+          slowestCalls.put(session, new CallSpan(dueNanos, nowNanos));
+        }
+      }
       long result;
       try {
         result = operation.processReply(reply);

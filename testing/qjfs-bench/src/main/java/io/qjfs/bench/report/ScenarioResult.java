@@ -1,5 +1,7 @@
 package io.qjfs.bench.report;
 
+import java.util.List;
+import java.util.ArrayList;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.LinkedHashMap;
@@ -9,7 +11,10 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The named figures of one scenario, in the order in which they were added. */
 public final class ScenarioResult {
+  private static final String PHASES = "phases";
+
   private final Map<String, Object> fields = new LinkedHashMap<>();
+  private final List<Phase> phases = new ArrayList<>();
 
   public ScenarioResult(String scenario) {
     fields.put("scenario", scenario);
@@ -33,6 +38,11 @@ public final class ScenarioResult {
     fields.put(name, value);
   }
 
+  public void addPhase(Phase phase) {
+    phases.add(phase);
+    fields.put(PHASES, phases);
+  }
+
   public @Nullable Object getValue(String name) {
     return fields.get(name);
   }
@@ -41,9 +51,19 @@ public final class ScenarioResult {
     return JsonMapper.shared().writeValueAsString(fields);
   }
 
+  /** Returns the table of the phases, or an empty string if there are none. */
+  public String formatPhases() {
+    return phases.isEmpty() ? "" : PhaseTable.formatTable(phases);
+  }
+
   public String formatText() {
     var text = new StringBuilder();
-    fields.forEach((name, value) -> text.append("%-34s %s%n".formatted(name, value)));
-    return text.toString();
+    fields.forEach(
+        (name, value) -> {
+          if (!name.equals(PHASES)) {
+            text.append("%-34s %s%n".formatted(name, value));
+          }
+        });
+    return text + formatPhases();
   }
 }

@@ -5,9 +5,9 @@ import io.qjfs.harness.Polling;
 import java.io.IOException;
 
 /** Writes the edits that a restarting server of the aged site has to replay. */
-final class CheckpointAging {
+public final class CheckpointAging {
   /** Half of the default checkpoint interval. */
-  private static final long SITE_AGE_EDITS = 10_000_000;
+  public static final long SITE_AGE_EDITS = 10_000_000;
 
   private static final int CHANGE_DEPTH = 4;
 

@@ -10,25 +10,21 @@ import java.util.List;
 
 /** Scenarios in which another server becomes the active. Each ends with a warm standby. */
 final class FailoverScenarios {
-  /** The healthy period at the start of a latency timeline. */
-  private static final double SECONDS_BEFORE_FAULT = 1;
-
   private FailoverScenarios() {}
 
   /** Applies {@code fault} to the active, and {@code repair} after the main phase. */
   static LoadSample runRestart(ScenarioRun run, Action fault, Action repair) throws IOException {
     String activeId = run.findActive();
     Runnable injection = prepareFault(run, fault, activeId);
+    var failover = FailoverMeter.measureHealthyPeriod(run, activeId);
     run.getCluster().recordFinalFigures(List.of(activeId));
-    injection.run();
-    ScenarioRun.sleepSeconds(run.getSeconds());
-    LoadSample takeover;
+    failover.injectFault(injection);
     try {
-      takeover = waitForSuccessor(run, activeId);
+      failover.waitForSuccessor();
     } finally {
       run.applyAction(repair, activeId);
     }
-    return finishFailover(run, takeover);
+    return failover.finishFailover();
   }
 
   static LoadSample runMachineLoss(ScenarioRun run) throws IOException {
@@ -40,11 +36,11 @@ final class FailoverScenarios {
 
   static LoadSample runFreeze(ScenarioRun run) {
     String activeId = run.findActive();
-    prepareFault(run, Action.FREEZE, activeId).run();
-    ScenarioRun.sleepSeconds(run.getSeconds());
-    LoadSample takeover;
+    Runnable injection = prepareFault(run, Action.FREEZE, activeId);
+    var failover = FailoverMeter.measureHealthyPeriod(run, activeId);
+    failover.injectFault(injection);
     try {
-      takeover = waitForSuccessor(run, activeId);
+      failover.waitForSuccessor();
     } finally {
       run.applyAction(Action.RESUME, activeId);
     }
@@ -53,21 +49,24 @@ final class FailoverScenarios {
       ScenarioRun.sleepSeconds(5);
       run.getCluster().restoreNodes();
     }
-    return finishFailover(run, takeover);
+    return failover.finishFailover();
   }
 
   /** The cluster may restore normal service with or without a handover. */
   static LoadSample runGrayFailure(ScenarioRun run, Action fault) {
     String activeId = run.findActive();
+    FailoverMeter failover;
     long endNanos;
     try {
-      prepareFault(run, fault, activeId).run();
-      ScenarioRun.sleepSeconds(run.getSeconds());
+      Runnable injection = prepareFault(run, fault, activeId);
+      failover = FailoverMeter.measureHealthyPeriod(run, activeId);
+      failover.injectFault(injection);
       endNanos = System.nanoTime();
+      failover.endFaultPhase();
     } finally {
       run.applyAction(Action.HEAL, activeId);
     }
-    LoadSample total = finishFailover(run, run.getLoad().takeSample());
+    LoadSample total = failover.finishFailover();
     run.getResult().putFigure("faultSeconds", (endNanos - run.getFaultNanos()) / 1e9);
     for (var entry : total.getTimelinesByField("normalServiceMs").entrySet()) {
       double millis =
@@ -77,10 +76,9 @@ final class FailoverScenarios {
     return total;
   }
 
-  /** Returns, after the healthy period, the step that injects the fault. */
+  /** Returns the step that injects the fault. */
   private static Runnable prepareFault(ScenarioRun run, Action fault, String activeId) {
     Runnable action = run.getCluster().getFaults().prepareAction(fault, activeId);
-    ScenarioRun.sleepSeconds(SECONDS_BEFORE_FAULT);
     return () -> {
       run.markFault("Applying '%s' to the active, %s".formatted(fault, activeId));
       action.run();
@@ -91,11 +89,13 @@ final class FailoverScenarios {
 
   static LoadSample runHandover(ScenarioRun run) throws IOException {
     String activeId = run.findActive();
-    ScenarioRun.sleepSeconds(SECONDS_BEFORE_FAULT);
+    var failover = FailoverMeter.measureHealthyPeriod(run, activeId);
+    failover.startTakeover();
     run.markFault("Requesting a handover from " + activeId);
     run.getAdmin().handOver(activeId);
-    ScenarioRun.sleepSeconds(run.getSeconds());
-    return finishFailover(run, waitForSuccessor(run, activeId));
+    failover.measureFault(run.getSeconds());
+    failover.waitForSuccessor();
+    return failover.finishFailover();
   }
 
   static LoadSample runLaggingStandby(ScenarioRun run) throws IOException {
@@ -105,7 +105,9 @@ final class FailoverScenarios {
     // Both txids are read while the standby is frozen, so the edit count is a lower bound.
     long firstTxid = run.getAdmin().getNamespace(activeId).appliedTxid();
     ScenarioRun.sleepSeconds(run.getSeconds());
+    var failover = FailoverMeter.measureHealthyPeriod(run, activeId);
     run.getCluster().recordFinalFigures(List.of(activeId));
+    failover.startTakeover();
     long lastTxid = run.getAdmin().getNamespace(activeId).appliedTxid();
     run.resetFaultTime();
     run.applyAction(Action.KILL, activeId);
@@ -120,36 +122,10 @@ final class FailoverScenarios {
     run.getResult().putValue("replayedEdits", lastTxid - firstTxid);
     run.getResult()
         .putFigure("replayEditsPerSecond", (double) (lastTxid - firstTxid) / replaySeconds);
+    failover.measureFault(0);
     run.getResult().putFigure("stormSeconds", MaintenanceScenarios.startReportStorm(run, 1).join());
-    LoadSample takeover = waitForSuccessor(run, activeId);
+    failover.waitForSuccessor();
     run.applyAction(Action.START, activeId);
-    return finishFailover(run, takeover);
-  }
-
-  /** Returns the calls that finished until another server was seen as the active. */
-  private static LoadSample waitForSuccessor(ScenarioRun run, String formerActiveId) {
-    String activeId = run.findSuccessor(formerActiveId);
-    LoadSample sample = run.getLoad().takeSample();
-    run.printEvent(
-        "%s is the active. The slowest of %,d calls took %.0f ms"
-            .formatted(activeId, sample.site().getCallCount(), sample.site().getMaximumMillis()));
-    return sample;
-  }
-
-  private static LoadSample finishFailover(ScenarioRun run, LoadSample takeover) {
-    long rejoinNanos = System.nanoTime();
-    run.printEvent("Waiting for a standby to catch up and warm up");
-    LoadSample rejoin = StartPhases.waitUntilHealthy(run, run.getLastActiveId());
-    run.printEvent(run.findStandby() + " is a warm standby");
-    rejoin = rejoin.appendSample(run.finishLoad());
-
-    LoadSample total = takeover.appendSample(rejoin);
-    ScenarioResult result = run.getResult();
-    result.putFigure("stallMs", total.site().getMaximumMillis());
-    LatencyTimeline timeline = total.site().getTimeline();
-    result.putFigure("takeoverStallMs", timeline.getMaximumMillis(due -> due - rejoinNanos < 0));
-    result.putFigure("rejoinStallMs", timeline.getMaximumMillis(due -> due - rejoinNanos >= 0));
-    result.putFigure("rejoinSeconds", rejoin.seconds());
-    return total;
+    return failover.finishFailover();
   }
 }

@@ -1,5 +1,6 @@
 package io.qjfs.bench.scenario;
 
+import java.util.EnumSet;
 import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.LoopbackFaults;
@@ -30,6 +31,9 @@ final class LocalFaults implements ServerFaults {
   @Override
   public Runnable prepareAction(Action action, String id) {
     List<String> ids = cluster.getColocatedIds(id);
+    if (EnumSet.of(Action.KILL, Action.TERMINATE, Action.KILL_ALL, Action.REBOOT).contains(action)) {
+      cluster.expectExit(ids);
+    }
     return switch (action) {
       case KILL -> () -> local.sendSignal(id, Signal.KILL);
       case TERMINATE -> () -> local.sendSignal(id, Signal.TERM);

@@ -21,12 +21,6 @@ final class ResourceMeter {
   private static final String ACTIVE = "active";
   private static final double MINIMUM_LISTED_CORES = 0.02;
 
-  // The first line of /proc/stat; see proc_stat(5).
-  private static final int IDLE_COLUMN = 4;
-  private static final int IO_WAIT_COLUMN = 5;
-  private static final int STEAL_COLUMN = 8;
-  static final double TICKS_PER_SECOND = 100;
-
   private final ScenarioRun run;
   private final TargetCluster cluster;
   private final @Nullable String activeId;
@@ -44,13 +38,12 @@ final class ResourceMeter {
     startAllocatedBytes = getAllocatedBytes();
     activePid = activeId == null ? 0 : cluster.getLocal().getPid(activeId);
     startThreadTimes = ThreadTimes.readProcess(activePid);
-    startCpuSeconds = getCpuSecondsByRole(cluster, activeId);
+    startCpuSeconds = getCpuSecondsByRole();
     startThreadCpuNanos = run.getLoad().getThreadCpuNanos();
     startNanos = System.nanoTime();
   }
 
-  static Map<String, Double> getCpuSecondsByRole(TargetCluster cluster, @Nullable String activeId)
-      throws IOException {
+  private Map<String, Double> getCpuSecondsByRole() throws IOException {
     Map<String, Double> seconds = new LinkedHashMap<>();
     for (String role :
         List.of(
@@ -62,10 +55,9 @@ final class ResourceMeter {
       }
     }
     seconds.put("driver", TargetCluster.getCpuSeconds(ProcessHandle.current()));
-    String[] ticks = Files.readAllLines(Path.of("/proc/stat")).getFirst().split(" +", -1);
-    long idleTicks = Long.parseLong(ticks[IDLE_COLUMN]) + Long.parseLong(ticks[IO_WAIT_COLUMN]);
-    seconds.put("idle", (double) idleTicks / TICKS_PER_SECOND);
-    seconds.put("steal", Double.parseDouble(ticks[STEAL_COLUMN]) / TICKS_PER_SECOND);
+    MachineCounters machine = MachineCounters.readCounters();
+    seconds.put("idle", machine.idleSeconds());
+    seconds.put("steal", machine.stealSeconds());
     return seconds;
   }
 
@@ -85,7 +77,7 @@ final class ResourceMeter {
   private void putCores(ScenarioResult result) throws IOException {
     long[] threadCpuNanos = run.getLoad().getThreadCpuNanos();
     double seconds = ScenarioRun.getSecondsSince(startNanos);
-    getCpuSecondsByRole(cluster, activeId)
+    getCpuSecondsByRole()
         .forEach(
             (role, cpuSeconds) ->
                 result.putFigure(

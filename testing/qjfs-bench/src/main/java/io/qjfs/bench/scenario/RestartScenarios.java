@@ -18,18 +18,20 @@ final class RestartScenarios {
   private RestartScenarios() {}
 
   static LoadSample runRebuildStandby(ScenarioRun run) throws IOException {
-    String activeId = run.findActive();
     String standbyId = run.findStandby();
     run.getCluster().recordFinalFigures(List.of(standbyId));
+    run.getCluster().expectExit(List.of(standbyId));
     run.getLocal().killNode(standbyId);
     run.getLocal().wipeNode(standbyId);
     run.markFault("Starting " + standbyId + " with an empty disk");
     Map<String, CompletableFuture<Double>> phases = startPhaseTimers(run);
+    var meter = new PhaseMeter(run, "return");
+    run.markRestart();
     run.getLocal().startNode(standbyId);
-    LoadSample sample = StartPhases.waitUntilHealthy(run, activeId);
+    meter.waitUntilHealthy();
     run.getResult().putFigure("rebuildSeconds", ScenarioRun.getSecondsSince(run.getFaultNanos()));
     phases.forEach((name, seconds) -> run.getResult().putFigure(name, seconds.join()));
-    return sample.appendSample(run.finishLoad());
+    return meter.getTotal().appendSample(run.finishLoad());
   }
 
   /** The load pauses during the outage, as blocked clients do, and resumes on the cold servers. */
@@ -39,9 +41,11 @@ final class RestartScenarios {
     ids.addAll(run.getCluster().getNodeIds(ClusterStatus.JOURNAL_ROLE));
     load.stopLoad();
     run.getCluster().recordFinalFigures(run.getCluster().getNodeIds(ClusterStatus.NAMESPACE_ROLE));
+    run.getCluster().expectExit(ids);
     run.getLocal().killNodes(ids);
     run.markFault("Starting every server after SIGKILL: " + ids);
     Map<String, CompletableFuture<Double>> phases = startPhaseTimers(run);
+    run.markRestart();
     run.getLocal().startAllNodes();
     load.getNamespace().setFullyReported(false);
     try {
@@ -50,6 +54,7 @@ final class RestartScenarios {
       load.getNamespace().setFullyReported(true);
     }
     run.getResult().putFigure("firstReadSeconds", ScenarioRun.getSecondsSince(run.getFaultNanos()));
+    run.waitUntilWarm(_ -> {});
     run.getCluster().waitUntilHealthy();
     load.runReads(PROBE_READ_COUNT);
     run.getResult().putFigure("startSeconds", ScenarioRun.getSecondsSince(run.getFaultNanos()));

@@ -112,7 +112,7 @@ public enum Scenario {
     return body;
   }
 
-  int getDefaultSeconds() {
+  public int getDefaultSeconds() {
     return defaultSeconds;
   }
 
@@ -125,7 +125,7 @@ public enum Scenario {
   }
 
   /** Returns whether a namespace server restarts, and so replays the edits after a checkpoint. */
-  boolean restartsServer() {
+  public boolean restartsServer() {
     return this == FAILOVER_KILL
         || this == FAILOVER_TERM
         || this == CONTAINER_KILL
@@ -133,6 +133,10 @@ public enum Scenario {
         || this == LAGGING_STANDBY
         || this == REBUILD_STANDBY
         || this == COLD_START;
+  }
+
+  public boolean writesCheckpoint() {
+    return this == HEAVY_OPERATIONS || this == SOAK;
   }
 
   /** Returns whether the scenario runs once for each selected mix. */

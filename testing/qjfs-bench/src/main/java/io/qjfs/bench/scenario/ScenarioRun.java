@@ -1,5 +1,6 @@
 package io.qjfs.bench.scenario;
 
+import java.util.function.Consumer;
 import io.qjfs.bench.report.ProgressLog;
 import io.qjfs.bench.report.ScenarioResult;
 import io.qjfs.bench.workload.LoadSample;
@@ -26,7 +27,8 @@ final class ScenarioRun {
   private final Mix mix;
   private final double seconds;
   private long faultNanos = System.nanoTime();
-  private @Nullable String lastActiveId;
+  private long restartNanos;
+  private boolean restarting;
 
   ScenarioRun(
       TargetCluster cluster,
@@ -111,7 +113,34 @@ final class ScenarioRun {
 
   void applyAction(ServerFaults.Action action, String id) {
     printEvent("Applying '%s' to %s".formatted(action, id));
+    if (action == ServerFaults.Action.START || action == ServerFaults.Action.REBOOT) {
+      markRestart();
+    }
     cluster.getFaults().prepareAction(action, id).run();
+  }
+
+  /** Call it directly before the command that starts a server. */
+  void markRestart() {
+    restartNanos = System.nanoTime();
+    restarting = true;
+  }
+
+  /** Returns whether {@link #waitUntilWarm} has yet to follow a restart. */
+  boolean isRestarting() {
+    return restarting;
+  }
+
+  double getSecondsSinceRestart() {
+    return getSecondsSince(restartNanos);
+  }
+
+  /** Like {@link TargetCluster#waitUntilWarm}, and adds the duration of a restart to the result. */
+  void waitUntilWarm(Consumer<String> observer) {
+    cluster.waitUntilWarm(observer);
+    if (restarting) {
+      result.putFigure("warmSeconds", getSecondsSinceRestart());
+      restarting = false;
+    }
   }
 
   void resetFaultTime() {
@@ -137,13 +166,7 @@ final class ScenarioRun {
 
   /** Waits for an active without asking {@code formerActiveId}, which may be dead or frozen. */
   String findSuccessor(String formerActiveId) {
-    lastActiveId = waitForServer("active", formerActiveId);
-    return lastActiveId;
-  }
-
-  /** Returns the active that was found last. */
-  @Nullable String getLastActiveId() {
-    return lastActiveId;
+    return waitForServer("active", formerActiveId);
   }
 
   String findStandby() {

@@ -112,9 +112,15 @@ public final class ScenarioRunner {
     return failed;
   }
 
-  /** Passes each result to {@code output}. A failure becomes the result's field {@code error}. */
+  /**
+   * Passes each result to {@code output}. A failure becomes the result's field {@code error}. An
+   * interrupt ends the scenario without a result.
+   */
   public void runScenario(Scenario scenario, Consumer<ScenarioResult> output) {
     for (Mix mix : scenario.usesMix() ? settings.mixes() : List.of(Mix.SITE)) {
+      if (Thread.currentThread().isInterrupted()) {
+        return;
+      }
       long startNanos = System.nanoTime();
       var result = new ScenarioResult(scenario.toString());
       result.putValue("scale", load.getNamespace().getModel().getParameters().scale());
@@ -126,6 +132,9 @@ public final class ScenarioRunner {
         measureScenario(scenario, mix, result);
         verifyNamespace(result);
       } catch (IOException | RuntimeException e) {
+        if (Thread.currentThread().isInterrupted()) {
+          return;
+        }
         failed = true;
         previousScenarioAborted = true;
         result.putValue("error", Failures.describeFailure(e));
@@ -183,6 +192,9 @@ public final class ScenarioRunner {
     LoadSample sample = scenario.getBody().runScenario(run);
     load.stopLoad();
     meter.putCoresIfAbsent(result);
+    if (run.isRestarting()) {
+      run.waitUntilWarm(_ -> {});
+    }
     putLatencies(sample, run.getFaultNanos(), result);
     // Clients miss a server that takes over from itself, and cannot tell who has executed a call.
     int failoverCount =

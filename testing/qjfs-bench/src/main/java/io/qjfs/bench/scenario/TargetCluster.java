@@ -1,5 +1,9 @@
 package io.qjfs.bench.scenario;
 
+import java.util.Optional;
+import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.concurrent.ConcurrentHashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.qjfs.bench.driver.ClientCredentials;
@@ -40,7 +44,9 @@ import org.jspecify.annotations.Nullable;
 public final class TargetCluster implements AutoCloseable {
   public static final Duration TIMEOUT = Duration.ofMinutes(10);
 
-  static final String NO_STATUS = "a server does not answer";
+  private static final String NO_STATUS = "no answer";
+
+  private static final int LOG_LINE_COUNT = 3;
 
   private final @Nullable LocalCluster local;
   private final @Nullable ClusterNetwork network;
@@ -51,6 +57,7 @@ public final class TargetCluster implements AutoCloseable {
   private final ClusterStatus topology;
   private final AtomicLong relocatedCount = new AtomicLong();
   private final Map<String, Map<Long, Double>> cpuSecondsByNodeAndPid = new HashMap<>();
+  private final Set<Long> killedPids = ConcurrentHashMap.newKeySet();
   private List<Integer> activeCores = List.of();
   private final Map<String, Long> droppedAuditCountsByServer = new HashMap<>();
   private @Nullable ServerFaults faults;
@@ -224,11 +231,14 @@ public final class TargetCluster implements AutoCloseable {
 
   /** Waits for an active, a warm standby and every pending block report. */
   void waitUntilHealthy() {
-    waitUntilHealthy(_ -> {});
+    waitUntilWarm(_ -> {});
+    if (simulator != null) {
+      waitForFullReports();
+    }
   }
 
   /** Meanwhile passes the reason why the first server is not ready to {@code observer}. */
-  void waitUntilHealthy(Consumer<String> observer) {
+  void waitUntilWarm(Consumer<String> observer) {
     if (admin != null) {
       Polling.waitForValue(
           "an active and warm standbys",
@@ -243,9 +253,6 @@ public final class TargetCluster implements AutoCloseable {
     List<String> stoppedIds = getStoppedIds();
     if (!stoppedIds.isEmpty()) {
       throw new IllegalStateException("Processes have exited unexpectedly: " + stoppedIds);
-    }
-    if (simulator != null) {
-      waitForFullReports();
     }
     if (local != null && admin == null) {
       local.waitUntilHealthy();
@@ -285,6 +292,43 @@ public final class TargetCluster implements AutoCloseable {
         .map(ClusterStatus.Node::id)
         .filter(id -> !getLocal().isRunning(id))
         .toList();
+  }
+
+  /** Excludes the current process of each local node in {@code ids} from {@link #findDeadNode}. */
+  void expectExit(List<String> ids) {
+    ids.forEach(id -> killedPids.add(getLocal().getPid(id)));
+  }
+
+  /** Describes a local qjfs node that has exited without a scenario's action. Thread-safe. */
+  public Optional<String> findDeadNode() {
+    for (ClusterStatus.Node node : hasAdmin() ? topology.nodes() : List.<ClusterStatus.Node>of()) {
+      long pid = getLocal().getPid(node.id());
+      // A scenario may kill or start the node between any two of these steps.
+      if (!getLocal().isRunning(node.id())
+          && !killedPids.contains(pid)
+          && getLocal().getPid(node.id()) == pid) {
+        List<String> lines = getLocal().readLog(node.id()).lines().toList();
+        return Optional.of(
+            "Node %s has exited. The end of its log:%n%s"
+                .formatted(
+                    node.id(),
+                    String.join(
+                        "\n",
+                        lines.subList(Math.max(0, lines.size() - LOG_LINE_COUNT), lines.size()))));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns the local processes: each namespace server by its ID, and the others by role. */
+  Map<String, List<Long>> getPidsByName() {
+    Map<String, List<Long>> pids = new LinkedHashMap<>();
+    for (ClusterStatus.Node node : topology.nodes()) {
+      String name = node.role().equals(ClusterStatus.NAMESPACE_ROLE) ? node.id() : node.role();
+      pids.computeIfAbsent(name, _ -> new ArrayList<>()).add(getLocal().getPid(node.id()));
+    }
+    pids.put("driver", List.of(ProcessHandle.current().pid()));
+    return pids;
   }
 
   /** Waits until the servers have acknowledged the report of every written replica. */

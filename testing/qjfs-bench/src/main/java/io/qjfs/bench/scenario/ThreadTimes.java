@@ -10,8 +10,7 @@ import java.util.TreeMap;
 
 /** The scheduler's statistics of a process's threads at one time; see proc_pid_stat(5). */
 final class ThreadTimes {
-  /** The index of stime among the fields after the thread's name. */
-  private static final int KERNEL_TICKS_INDEX = 12;
+  static final ThreadTimes NONE = new ThreadTimes();
 
   /** Times in seconds. {@code cpu} includes {@code kernel}. */
   record Seconds(double cpu, double kernel, double runQueue) {
@@ -50,13 +49,12 @@ final class ThreadTimes {
     String stat = Files.readString(directory.resolve("stat"));
     int nameEnd = stat.lastIndexOf(')');
     String groupName = stat.substring(stat.indexOf('(') + 1, nameEnd).replaceAll("[-#]\\d*$", "");
-    String kernelTicks = stat.substring(nameEnd + 2).split(" ", -1)[KERNEL_TICKS_INDEX];
     String[] nanos = Files.readString(directory.resolve("schedstat")).split(" ", -1);
     secondsByThread.put(
         new ThreadKey(threadId, groupName),
         new Seconds(
             Double.parseDouble(nanos[0]) / 1e9,
-            Double.parseDouble(kernelTicks) / ResourceMeter.TICKS_PER_SECOND,
+            ProcessCounters.parseSeconds(stat, ProcessCounters.KERNEL_TICKS_INDEX),
             Double.parseDouble(nanos[1]) / 1e9));
   }
 

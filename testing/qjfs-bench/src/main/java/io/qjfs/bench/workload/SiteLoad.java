@@ -1,5 +1,6 @@
 package io.qjfs.bench.workload;
 
+import io.qjfs.bench.driver.CallSpan;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.channel.EventLoop;
@@ -457,6 +458,19 @@ public final class SiteLoad implements AutoCloseable {
         stock,
         takeMeasurement(providerClients),
         takeMeasurement(defaultTimeoutClients));
+  }
+
+  /** Starts to record the slowest call of each client that counts toward the stall. */
+  public void trackSlowestCalls() {
+    Stream.of(fastClients, stockClients, holderClients)
+        .forEach(clients -> clients.group.trackSlowestCalls());
+  }
+
+  /** Ends {@link #trackSlowestCalls}, and returns those calls. */
+  public List<CallSpan> takeSlowestCalls() {
+    return Stream.of(fastClients, stockClients, holderClients)
+        .flatMap(clients -> clients.group.takeSlowestCalls().stream())
+        .toList();
   }
 
   /** Every measurement passes through here, so that no error is dropped with a warm-up sample. */
