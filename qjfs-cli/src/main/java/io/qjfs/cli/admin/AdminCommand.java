@@ -58,17 +58,14 @@ public final class AdminCommand {
     Predicate<ClusterReport> isReady =
         candidate ->
             candidate.readiness().canFailOver()
-                && (timeoutSeconds == null
-                    || (candidate.areAllServersReady() && session.hasCheckpointCopies(candidate)));
+                && (timeoutSeconds == null || candidate.areAllServersReady());
     long deadlineNanos =
         System.nanoTime() + TimeUnit.SECONDS.toNanos(Objects.requireNonNullElse(timeoutSeconds, 0));
     ClusterReport report = session.collectReport();
     try (ProgressReporter progress = new ProgressReporter("Waiting")) {
       while (!isReady.test(report) && System.nanoTime() - deadlineNanos < 0) {
         progress.setMessage(
-            report.readiness().canFailOver() && report.areAllServersReady()
-                ? "Too few journal servers have a copy of the checkpoint"
-                : Stream.concat(report.readiness().obstacles().stream(), report.warnings().stream())
+            Stream.concat(report.readiness().obstacles().stream(), report.warnings().stream())
                     .collect(Collectors.joining("; ")));
         Thread.sleep(POLL_INTERVAL);
         report = session.collectReport();

@@ -7,7 +7,6 @@ import io.qjfs.common.Failures;
 import io.qjfs.common.admin.AdminClient;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.tls.TlsIdentity;
-import io.qjfs.server.checkpoint.JournalServerCopies;
 import io.qjfs.server.report.ClusterReport;
 import io.qjfs.server.report.ClusterReporter;
 import io.qjfs.server.report.FailoverReadiness;
@@ -38,15 +37,6 @@ record AdminSession(ClusterConfig config, AdminClient client) {
 
   ClusterReport collectReport() {
     return new ClusterReporter(config, client).collectReport();
-  }
-
-  /** Returns whether the journal servers hold their share of the checkpoint's f + 1 copies. */
-  boolean hasCheckpointCopies(ClusterReport report) {
-    var copies = new JournalServerCopies(config, client);
-    return ServerReport.getStatuses(report.namespaceServers()).stream()
-        .filter(status -> status.id().equals(report.readiness().activeId()))
-        .map(status -> Objects.requireNonNull(status.namespace()).journal())
-        .allMatch(journal -> copies.findTargets(journal).isEmpty());
   }
 
   <T> T callServer(String id, String path, Object request, Class<T> replyType) throws IOException {

@@ -11,7 +11,6 @@ import io.qjfs.blocks.health.BlockStatistics;
 import io.qjfs.common.Failures;
 import io.qjfs.harness.CpuAffinity;
 import io.qjfs.journal.JournalStatus;
-import io.qjfs.journal.LeaseSilences;
 import io.qjfs.server.status.NamespaceServerStatus;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -184,8 +183,6 @@ public final class ScenarioRunner {
     // Under load, a standby is ready only after its full warm-up.
     cluster.waitUntilHealthy();
     warmupSeconds = Math.min(warmupSeconds, REPEATED_WARMUP_SECONDS);
-    Map<String, LeaseSilences> earlierSilences =
-        cluster.hasAdmin() ? cluster.getAdmin().getLeaseSilences() : Map.of();
     var meter = new ResourceMeter(run);
     run.resetFaultTime();
     load.takeSample();
@@ -204,7 +201,7 @@ public final class ScenarioRunner {
     resetFailoverBaseline();
     result.putValue("failovers", failoverCount);
     if (cluster.hasAdmin()) {
-      putSilences(earlierSilences, result);
+      result.putFigure("maxLeaseSilenceMs", cluster.getAdmin().getMaxLeaseSilenceMillis());
     }
     // The faults that an operator injects into a running cluster are unknown.
     if (cluster.hasFaults() && scenario != Scenario.OBSERVE) {
@@ -227,27 +224,6 @@ public final class ScenarioRunner {
             run.getFaultNanos());
       }
     }
-  }
-
-  private void putSilences(Map<String, LeaseSilences> earlierSilences, ScenarioResult result) {
-    Map<String, LeaseSilences> silences = cluster.getAdmin().getLeaseSilences();
-    silences.replaceAll(
-        (id, total) ->
-            total.subtractSilences(earlierSilences.getOrDefault(id, LeaseSilences.NONE)));
-    result.putValue(
-        "maxLeaseSilenceMs", getMaxSilenceMillis(silences, LeaseSilences::holderCounts));
-    result.putValue(
-        "maxMachineSilenceMs", getMaxSilenceMillis(silences, LeaseSilences::machineCounts));
-    result.putValue("leaseSilences", silences);
-  }
-
-  private static long getMaxSilenceMillis(
-      Map<String, LeaseSilences> silences, Function<LeaseSilences, Map<Long, Long>> histogram) {
-    return silences.values().stream()
-        .map(histogram)
-        .mapToLong(LeaseSilences::getMaxMillis)
-        .max()
-        .orElse(0);
   }
 
   private void resetFailoverBaseline() {

@@ -10,7 +10,6 @@ import io.qjfs.common.config.ServerConfig;
 import io.qjfs.common.tls.TlsIdentity;
 import io.qjfs.harness.Polling;
 import io.qjfs.journal.JournalStatus;
-import io.qjfs.journal.LeaseSilences;
 import io.qjfs.server.report.ClusterReport;
 import io.qjfs.server.report.ClusterReporter;
 import io.qjfs.server.report.ServerReport;
@@ -94,14 +93,14 @@ final class ServerAdmin implements ServerProbe {
     return statuses;
   }
 
-  /** Returns the histograms of the journal servers that answer, by ID. */
-  Map<String, LeaseSilences> getLeaseSilences() {
-    Map<String, LeaseSilences> silencesById = new TreeMap<>();
+  /** Returns the longest silence of an active that a running journal server has seen. */
+  double getMaxLeaseSilenceMillis() {
     ClusterReport report = new ClusterReporter(config, client).collectReport();
-    for (JournalProcessStatus status : ServerReport.getStatuses(report.journalServers())) {
-      silencesById.put(status.id(), requireNonNullElse(status.leaseSilences(), LeaseSilences.NONE));
-    }
-    return silencesById;
+    return ServerReport.getStatuses(report.journalServers()).stream()
+            .mapToLong(JournalProcessStatus::maxLeaseSilenceMicros)
+            .max()
+            .orElse(0)
+        / 1e3;
   }
 
   void handOver(String activeId) throws IOException {
