@@ -7,6 +7,7 @@ import io.qjfs.blocks.TestNode;
 import io.qjfs.blocks.TestServer;
 import io.qjfs.blocks.format.BlockIds;
 import io.qjfs.blocks.node.StoredAddresses;
+import io.qjfs.blocks.node.StoredProcesses;
 import io.qjfs.store.inode.BlockConstruction;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -36,7 +37,7 @@ class RecoveryMemoryTest {
       server.addOpenBlock(blockId, targets);
       server.listener.onBlockChanged(
           blockId, INITIAL_GENERATION_STAMP, 1, targetCount, construction);
-      recoveries.collectDecisions(StoredAddresses.NONE);
+      recoveries.collectDecisions(StoredAddresses.NONE, StoredProcesses.NONE);
     }
 
     assertThat((measureLiveHeapBytes() - startBytes) / BLOCK_COUNT)

@@ -9,6 +9,7 @@ import io.qjfs.blocks.TestServer;
 import io.qjfs.blocks.config.BlockPool;
 import io.qjfs.blocks.format.BlockIds;
 import io.qjfs.blocks.node.StoredAddresses;
+import io.qjfs.blocks.node.StoredProcesses;
 import io.qjfs.blocks.repair.NodeCommands;
 import io.qjfs.blocks.wire.ReplicaState;
 import io.qjfs.store.inode.BlockConstruction;
@@ -42,24 +43,10 @@ class RestartedReplicaTest {
     server.listener.onBlockChanged(BLOCK, INITIAL_GENERATION_STAMP, 0, 2, recovery);
     server.advanceSeconds(delaySeconds);
 
-<<<<<<< HEAD:qjfs-blocks/src/test/java/io/qjfs/blocks/RestartedReplicaTest.java
-    BlockContext context = server.manager.getContext();
-    PendingRecoveries recoveries = context.scheduler.getRecoveries();
-    NodeCommands commands = new NodeCommands(context);
-    recoveries.collectDecisions(StoredAddresses.NONE, StoredProcesses.NONE);
-    recoveries.collectCommands(context.registry.findNode(node.key), commands);
-||||||| 988b1ed:qjfs-blocks/src/test/java/io/qjfs/blocks/RestartedReplicaTest.java
-    BlockContext context = server.manager.getContext();
-    PendingRecoveries recoveries = context.scheduler.getRecoveries();
-    NodeCommands commands = new NodeCommands(context);
-    recoveries.collectDecisions(StoredAddresses.NONE);
-    recoveries.collectCommands(context.registry.findNode(node.key), commands);
-=======
     PendingRecoveries recoveries = server.manager.findActiveEpoch().recoveries();
     NodeCommands commands = new NodeCommands(new BlockPool());
-    recoveries.collectDecisions(StoredAddresses.NONE);
+    recoveries.collectDecisions(StoredAddresses.NONE, StoredProcesses.NONE);
     recoveries.collectCommands(server.registry.findNode(node.key), commands::addRecovery);
->>>>>>> unreleased:qjfs-blocks/src/test/java/io/qjfs/blocks/recovery/RestartedReplicaTest.java
 
     assertThat(commands.isEmpty()).isTrue();
   }

@@ -9,6 +9,7 @@ import io.qjfs.blocks.TestServer;
 import io.qjfs.blocks.format.BlockIds;
 import io.qjfs.blocks.health.BlockStatistics;
 import io.qjfs.blocks.node.StoredAddresses;
+import io.qjfs.blocks.node.StoredProcesses;
 import io.qjfs.blocks.policy.DeletionPolicy;
 import io.qjfs.blocks.wire.ReplicaState;
 import io.qjfs.protocol.FakeCall;

@@ -83,6 +83,18 @@ class OverdueCommandTest {
     assertThat(server.getLocations(BLOCK)).containsExactly(holder.uuid);
   }
 
+  @Test
+  void deletesShorterReplicaOnlyAfterItsNodeHasSentPendingReports() {
+    var shorter = new StoredReplica(BLOCK, INTACT.generationStamp(), 1, ReplicaState.FINALIZED);
+    server.sendIncrementalReport(otherNode, otherNode.storeReplica(shorter));
+    server.advanceSeconds(15);
+
+    runHeartbeats(1);
+    assertThat(otherNode.replicas).containsValue(shorter);
+    runHeartbeats(10);
+    assertThat(otherNode.replicas).containsValue(INTACT);
+  }
+
   private void runHeartbeats(int heartbeatCount) {
     for (int i = 0; i < heartbeatCount; i++) {
       server.advanceSeconds(3);

@@ -3,13 +3,8 @@ package io.qjfs.blocks.repair;
 import static io.qjfs.blocks.health.BlockStatistics.UNKNOWN_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-<<<<<<< HEAD:qjfs-blocks/src/test/java/io/qjfs/blocks/ReplicaRepairTest.java
-import io.qjfs.blocks.ReplicaExclusion.Reason;
-import io.qjfs.blocks.TestNode.StoredReplica;
-||||||| 988b1ed:qjfs-blocks/src/test/java/io/qjfs/blocks/ReplicaRepairTest.java
-import io.qjfs.blocks.ReplicaExclusion.Reason;
-=======
 import io.qjfs.blocks.TestNode;
+import io.qjfs.blocks.TestNode.StoredReplica;
 import io.qjfs.blocks.TestServer;
 import io.qjfs.blocks.format.BlockIds;
 import io.qjfs.blocks.policy.DeletionPolicy;
@@ -17,7 +12,6 @@ import io.qjfs.blocks.policy.ExclusionTable;
 import io.qjfs.blocks.policy.ReplicaExclusion;
 import io.qjfs.blocks.policy.ReplicaExclusion.Reason;
 import io.qjfs.blocks.wire.ReplicaState;
->>>>>>> unreleased:qjfs-blocks/src/test/java/io/qjfs/blocks/repair/ReplicaRepairTest.java
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

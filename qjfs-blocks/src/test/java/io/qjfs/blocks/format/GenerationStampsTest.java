@@ -1,9 +1,9 @@
-package io.qjfs.blocks;
+package io.qjfs.blocks.format;
 
-import static io.qjfs.store.NamespaceView.INITIAL_GENERATION_STAMP;
+import static io.qjfs.store.inode.NamespaceView.INITIAL_GENERATION_STAMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.qjfs.blocks.GenerationStamps.BlockState;
+import io.qjfs.blocks.format.GenerationStamps.BlockState;
 import io.qjfs.common.ExpectedFailure;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
