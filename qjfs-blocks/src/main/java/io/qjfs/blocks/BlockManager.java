@@ -112,6 +112,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
   final IndexUpdateQueue updates;
   final LocationCoverage coverage;
   final ReportLeases leases;
+  final SuspectedReplicas suspects = new SuspectedReplicas();
   public final ReplicaUpdater updater;
 
   private final BlockOptions options;
@@ -131,7 +132,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
   private final ReportWaiters reportWaiters = new ReportWaiters();
   private final FullReportApplier fullReports;
   private final ReportScheduler reportScheduler;
-  private final SuspectedReplicas suspects = new SuspectedReplicas();
+
   private final CorruptReplicas corruptReplicas;
   private final IndexScanner scanner;
   private final NodeAdministration nodeAdministration;
@@ -223,7 +224,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
     datanodeService = createDatanodeService();
     maintenance = createBlockMaintenance();
     locator = createBlockLocator();
-    openBlockLocator = new OpenBlockLocator(currentIndex, coverage, this::findActiveEpoch);
+    openBlockLocator = new OpenBlockLocator(currentIndex, coverage, leases, this::findActiveEpoch);
     summary =
         new StorageSummary(
             clock,
@@ -419,13 +420,21 @@ public final class BlockManager implements BlockService, AutoCloseable {
   }
 
   public IndexExport newExport(long maxUndoBytes) {
-    return new IndexExport(clock, registry, index, lifecycle, updates, coverage, maxUndoBytes);
+    return new IndexExport(
+        clock, registry, index, lifecycle, updates, coverage, failedAppends, maxUndoBytes);
   }
 
   /** Starts to fill the index from another server, instead of through the listener. */
   public IndexImport beginImport(ByteBuffer header) throws IOException {
     return new IndexImport(
-        options.allowedHosts(), registry, index, eventApplier, updates, coverage, header);
+        options.allowedHosts(),
+        registry,
+        index,
+        eventApplier,
+        updates,
+        coverage,
+        failedAppends,
+        header);
   }
 
   /** Makes storage nodes demand block access tokens. Call it before {@link #handleCall}. */

@@ -131,7 +131,7 @@ public interface BlockService {
 
   /**
    * Returns the live holders of a complete block or, without any, those of replicas that an append
-   * has extended before a rollback.
+   * has extended before a rollback. Omits drained nodes unless there is no other.
    */
   long[] getSourceNodeKeys(long blockId);
 

@@ -14,6 +14,9 @@ import io.qjfs.blocks.format.BlockIds;
 import io.qjfs.blocks.health.ScanRequests;
 import io.qjfs.blocks.index.BlockIndex;
 import io.qjfs.blocks.node.NodeRegistry;
+import io.qjfs.blocks.node.StoredProcesses;
+import io.qjfs.blocks.query.OpenBlockHolders;
+import io.qjfs.blocks.repair.SuspectedReplicas;
 import io.qjfs.blocks.report.ReportLeases;
 import io.qjfs.common.StorageIdentity;
 import io.qjfs.protocol.FakeCall;
@@ -32,6 +35,7 @@ import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ReportBadBlo
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
 import org.apache.hadoop.thirdparty.protobuf.InvalidProtocolBufferException;
 import org.apache.hadoop.thirdparty.protobuf.MessageLite;
+import org.jspecify.annotations.Nullable;
 
 /** A block manager on a manual clock, with the calls that a namespace server would make. */
 public final class TestServer implements AutoCloseable {
@@ -44,9 +48,13 @@ public final class TestServer implements AutoCloseable {
   public final BlockEventApplier eventApplier;
   public final ScanRequests scans;
   public final ReportLeases leases;
+  public final SuspectedReplicas suspects;
   public Executor workers = Runnable::run;
   public TestJournal journal = new TestJournal();
   public long timeNanos;
+
+  /** A part of the RPC client ID of all nodes. A change stands for their restart. */
+  public long clientIdLow;
 
   /** The full reports that did not flip the parity of their node, because checksums sufficed. */
   public int comparedReportCount;
@@ -72,6 +80,7 @@ public final class TestServer implements AutoCloseable {
     eventApplier = manager.eventApplier;
     scans = manager.scans;
     leases = manager.leases;
+    suspects = manager.suspects;
   }
 
   public TestServer finishEmptyLoad() {
@@ -126,6 +135,7 @@ public final class TestServer implements AutoCloseable {
 
   public FakeCall sendCall(String method, byte[] request) {
     FakeCall call = new FakeCall(method, request);
+    call.clientIdLow = clientIdLow;
     long reportCount = manager.coverage.getFullReportCount();
     manager.handleCall(call, Runnable::run);
     if (method.equals("blockReport") && manager.coverage.getFullReportCount() > reportCount) {
@@ -199,5 +209,15 @@ public final class TestServer implements AutoCloseable {
   @Override
   public void close() {
     manager.close();
+  }
+
+  public @Nullable OpenBlockHolders findOpenBlockHolders(
+      long blockId, long journaledLength, long[] targetKeys) {
+    return manager.findOpenBlockHolders(
+        blockId,
+        INITIAL_GENERATION_STAMP,
+        journaledLength,
+        BlockConstruction.ofTargets(targetKeys),
+        StoredProcesses.NONE);
   }
 }

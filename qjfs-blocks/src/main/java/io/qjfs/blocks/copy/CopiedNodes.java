@@ -4,9 +4,12 @@ import io.qjfs.blocks.format.BlockRecord;
 import io.qjfs.blocks.format.RecordFormat;
 import io.qjfs.blocks.format.Row;
 import io.qjfs.blocks.format.RowFormat;
+import io.qjfs.blocks.health.FailedAppends;
+import io.qjfs.blocks.health.FailedAppends.OpenReplica;
 import io.qjfs.blocks.node.NodeLocation;
 import io.qjfs.blocks.node.NodeRegistry;
 import io.qjfs.blocks.node.NodeUsage;
+import io.qjfs.blocks.node.ReportedProcess;
 import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.wire.ReplicaState;
 import io.qjfs.protocol.auth.AuthenticationMethod;
@@ -17,7 +20,9 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatRequestProto;
@@ -25,13 +30,14 @@ import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
 
 /**
  * The storage nodes of an {@link IndexExport}. Only a <em>current</em> node, whose replicas the
- * source knows, is copied with its registration and its locations. It need not register again, so
- * it keeps the incremental reports that it has queued for the receiver. Every other node registers
- * and reports as after a cold start. Immutable.
+ * source knows, is copied with its registration, its process and its locations. It need not
+ * register again, so it keeps the incremental reports that it has queued for the receiver. Every
+ * other node registers and reports as after a cold start. Immutable.
  */
 final class CopiedNodes {
   private final List<StorageNode> nodes;
   private final List<NodeUsage> usages;
+  private final Map<StorageNode, ReportedProcess> processes = new HashMap<>();
   private final boolean[] isCurrentByIndex = new boolean[StorageNode.MAX_INDEX + 1];
 
   CopiedNodes(List<StorageNode> nodes, long timeMillis) {
@@ -39,11 +45,15 @@ final class CopiedNodes {
     // First, so that the receiver finds a disk that fails later missing from the next heartbeat.
     usages = this.nodes.stream().map(StorageNode::getUsage).toList();
     for (StorageNode node : this.nodes) {
-      isCurrentByIndex[node.getIndex()] =
-          node.isLive()
-              && !node.mayHaveUnreportedReplicas()
-              && !node.getHeartbeats().isOverdue(timeMillis)
-              && node.hasSingleParity();
+      ReportedProcess process = node.getReports().findReportedProcess();
+      if (process != null
+          && node.isLive()
+          && !node.mayHaveUnreportedReplicas()
+          && !node.getHeartbeats().isOverdue(timeMillis)
+          && node.hasSingleParity()) {
+        isCurrentByIndex[node.getIndex()] = true;
+        processes.put(node, process);
+      }
     }
   }
 
@@ -112,12 +122,43 @@ final class CopiedNodes {
         output.writeUTF(Objects.requireNonNullElse(location.principal(), ""));
         writeBytes(output, location.info().getId().toByteArray());
         writeBytes(output, usages.get(node.getIndex() - 1).encodedStorages().toByteArray());
+        Objects.requireNonNull(processes.get(node)).writeTo(output);
       }
     }
   }
 
+  /** Writes the open replicas of current nodes, whose index entries look finalized. */
+  void writeOpenReplicas(DataOutputStream output, FailedAppends failedAppends) throws IOException {
+    List<OpenReplica> replicas =
+        failedAppends.getReplicas().stream()
+            .filter(replica -> processes.containsKey(replica.node()))
+            .toList();
+    output.writeInt(replicas.size());
+    for (OpenReplica replica : replicas) {
+      output.writeInt(replica.node().getIndex());
+      output.writeLong(replica.blockId());
+      output.writeLong(replica.generationStamp());
+      output.writeLong(replica.length());
+    }
+  }
+
+  static void readOpenReplicas(
+      DataInputStream input, NodeRegistry registry, FailedAppends failedAppends)
+      throws IOException {
+    for (int count = input.readInt(); count > 0; count--) {
+      StorageNode node = registry.getNodes().get(input.readInt() - 1);
+      failedAppends.addReplica(
+          new OpenReplica(node, input.readLong(), input.readLong(), input.readLong()));
+    }
+  }
+
   /** The registration of a current node. */
-  record Registration(StorageNode node, DatanodeIDProto id, Caller caller, NodeUsage usage) {}
+  record Registration(
+      StorageNode node,
+      DatanodeIDProto id,
+      Caller caller,
+      NodeUsage usage,
+      ReportedProcess process) {}
 
   /** Adds the nodes to an empty registry, unregistered and with the indexes of the source. */
   static List<Registration> readFrom(DataInputStream input, NodeRegistry registry)
@@ -139,7 +180,8 @@ final class CopiedNodes {
                 DatanodeIDProto.parseFrom(readBytes(input)),
                 new Caller(principal, Set.of(), address, method, null),
                 NodeUsage.fromHeartbeat(
-                    HeartbeatRequestProto.parser().parsePartialFrom(readBytes(input)), nodeCount)));
+                    HeartbeatRequestProto.parser().parsePartialFrom(readBytes(input)), nodeCount),
+                ReportedProcess.readFrom(input)));
       }
     }
     return registrations;

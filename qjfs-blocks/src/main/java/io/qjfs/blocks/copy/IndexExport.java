@@ -7,6 +7,7 @@ import io.qjfs.blocks.event.IndexUpdateQueue;
 import io.qjfs.blocks.format.BlockRecord;
 import io.qjfs.blocks.format.RecordFormat;
 import io.qjfs.blocks.format.Row;
+import io.qjfs.blocks.health.FailedAppends;
 import io.qjfs.blocks.health.LocationCoverage;
 import io.qjfs.blocks.index.BlockIndex;
 import io.qjfs.blocks.index.BlockPrefetcher;
@@ -49,6 +50,7 @@ public final class IndexExport implements IndexUpdateQueue.BlockPreserver, AutoC
   private final IndexLifecycle lifecycle;
   private final IndexUpdateQueue updates;
   private final LocationCoverage coverage;
+  private final FailedAppends failedAppends;
   private final BlockTable table;
   private final BlockUndoLog undoLog;
   private final AtomicLong nextUnit = new AtomicLong();
@@ -69,6 +71,7 @@ public final class IndexExport implements IndexUpdateQueue.BlockPreserver, AutoC
       IndexLifecycle lifecycle,
       IndexUpdateQueue updates,
       LocationCoverage coverage,
+      FailedAppends failedAppends,
       long maxUndoBytes) {
     this.clock = clock;
     this.registry = registry;
@@ -76,6 +79,7 @@ public final class IndexExport implements IndexUpdateQueue.BlockPreserver, AutoC
     this.lifecycle = lifecycle;
     this.updates = updates;
     this.coverage = coverage;
+    this.failedAppends = failedAppends;
     table = index.getTable();
     undoLog = new BlockUndoLog(maxUndoBytes);
   }
@@ -125,6 +129,7 @@ public final class IndexExport implements IndexUpdateQueue.BlockPreserver, AutoC
       output.writeInt(value);
     }
     nodes.writeTo(output);
+    nodes.writeOpenReplicas(output, failedAppends);
     return bytes.toByteArray();
   }
 

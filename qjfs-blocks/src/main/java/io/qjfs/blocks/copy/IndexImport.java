@@ -9,6 +9,7 @@ import io.qjfs.blocks.format.BlockRecord;
 import io.qjfs.blocks.format.RecordFormat;
 import io.qjfs.blocks.format.Row;
 import io.qjfs.blocks.format.RowFormat;
+import io.qjfs.blocks.health.FailedAppends;
 import io.qjfs.blocks.health.LocationCoverage;
 import io.qjfs.blocks.index.BlockIndex;
 import io.qjfs.blocks.index.InlineRows;
@@ -29,7 +30,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -67,6 +67,7 @@ public final class IndexImport implements ChunkSink, AutoCloseable {
       BlockEventApplier applier,
       IndexUpdateQueue updates,
       LocationCoverage coverage,
+      FailedAppends failedAppends,
       ByteBuffer header)
       throws IOException {
     this.allowedHosts = allowedHosts;
@@ -103,6 +104,7 @@ public final class IndexImport implements ChunkSink, AutoCloseable {
     } catch (RemoteError e) {
       throw new IOException("Invalid copied storage node: " + e.getMessage(), e);
     }
+    CopiedNodes.readOpenReplicas(input, registry, failedAppends);
     undoLog = new BlockUndoLog(BlockUndoLog.MAX_SIZE_BYTES);
   }
 
@@ -156,10 +158,11 @@ public final class IndexImport implements ChunkSink, AutoCloseable {
       return;
     }
     try {
-      registry.registerNode(registration.id(), registration.caller(), UUID.randomUUID());
+      registry.registerNode(
+          registration.id(), registration.caller(), registration.process().clientId());
       registration.node().setUsage(registration.usage());
       registration.node().getHeartbeats().clearArrivals();
-      registration.node().getReports().recordCopy();
+      registration.node().getReports().recordCopy(registration.process());
     } catch (RemoteError e) {
       LOG.warn("Ignoring a copied registration: {}", e.getMessage());
     }

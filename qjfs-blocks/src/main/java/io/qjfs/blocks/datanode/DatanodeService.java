@@ -18,7 +18,6 @@ import io.qjfs.protocol.wire.MalformedMessageException;
 import io.qjfs.protocol.wire.ProtoMessages;
 import io.qjfs.protocol.wire.RemoteError;
 import java.net.InetAddress;
-import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -181,8 +180,7 @@ public final class DatanodeService {
       // Throws before the first keys: a node that registers without keys never checks a token.
       accepted.setKeys(tokens.exportKeys());
     }
-    registry.registerNode(
-        id, call.getCaller(), new UUID(call.getClientIdHigh(), call.getClientIdLow()));
+    registry.registerNode(id, call.getCaller(), NodeRegistry.getClientId(call));
     corruptReplicas.restoreCorruptStates(NodeKeys.computeKey(id.getDatanodeUuid()));
     call.sendReply(RegisterDatanodeResponseProto.newBuilder().setRegistration(accepted).build());
   }
@@ -207,8 +205,7 @@ public final class DatanodeService {
   private void handleErrorReport(RpcCall call) throws RemoteError {
     ErrorReportRequestProto request = parseRequest(ErrorReportRequestProto.parser(), call);
     StorageNode node =
-        registry.findLiveNode(
-            request.getRegistartion().getDatanodeID().getDatanodeUuid(), call.getCaller());
+        registry.findLiveNode(request.getRegistartion().getDatanodeID().getDatanodeUuid(), call);
     if (node != null) {
       int errorCode = request.getErrorCode();
       String message = request.getMsg();

@@ -73,19 +73,22 @@ public final class HeartbeatHandler {
     ActiveEpoch active = activeEpoch.get();
     long epoch = ActiveEpoch.getEpoch(active);
     String uuid = request.getRegistration().getDatanodeID().getDatanodeUuid();
-    StorageNode node = registry.findLiveNode(uuid, call.getCaller());
+    StorageNode node = registry.findLiveNode(uuid, call);
     if (node == null) {
       requestRegistration(call, registry.findOrAddNode(NodeKeys.computeKey(uuid)), epoch);
       return;
     }
     recordHeartbeat(node, request);
+    if (active != null
+        && !node.getReports().hasReported()
+        && active.recoveries().hasQueuedCommands(node)) {
+      leases.prioritizeNode(node);
+    }
     if (!request.getRequestFullBlockReportLease() && tryRequestReport(node)) {
       requestRegistration(call, node, epoch);
       return;
     }
-    if (active != null && node.isUnreported() && active.recoveries().hasQueuedCommands(node)) {
-      leases.prioritizeNode(node);
-    }
+
     // A report can detect omissions only after the scan has removed those of the previous report.
     long leaseId =
         request.getRequestFullBlockReportLease()
@@ -142,7 +145,7 @@ public final class HeartbeatHandler {
         && reports.isTracked()
         && orphans.getReplicaCount() <= options.maxQueuedDeletions() / 2
         && updater.getDeferredCount() <= options.maxDeferredReplicas() / 2
-        && leases.tryRequestReport();
+        && leases.tryRequestReport(node);
   }
 
   private void sendHeartbeatReply(

@@ -192,7 +192,16 @@ public final class BlockRecord {
     return stamps.mayBeRewritten(
             new GenerationStamps.BlockState(blockId, generationStamp, length, recoveryId),
             replica.generationStamp)
-        && !forcedBlockIds.contains(blockId);
+        && !forcedBlockIds.contains(blockId)
+        && !hasImportedPipelineStamp(replica);
+  }
+
+  /** HDFS journals a pipeline's new stamp after the replicas adopt it, and gives it no tag. */
+  private boolean hasImportedPipelineStamp(Replica replica) {
+    return blockId < BlockIds.FIRST_ID
+        && GenerationStamps.findIncarnation(replica.generationStamp) == 0
+        && !isComplete()
+        && constructionState != BlockConstruction.State.UNDER_TRUNCATION;
   }
 
   /** A replica whose append a rollback has lost is invalid, but can be copied. */

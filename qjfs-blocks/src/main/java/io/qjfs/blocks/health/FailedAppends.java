@@ -24,7 +24,8 @@ public final class FailedAppends {
   private static final int MAX_REPLICA_COUNT = 1 << 15;
   private static final int CONFIRMING_HEARTBEAT_COUNT = 2;
 
-  private record OpenReplica(StorageNode node, long blockId, long generationStamp, long length) {
+  /** A replica that its node has reported as open, with its last finalized length. */
+  public record OpenReplica(StorageNode node, long blockId, long generationStamp, long length) {
     static OpenReplica fromBlock(StorageNode node, BlockRecord block) {
       return new OpenReplica(node, block.blockId, block.generationStamp, block.length);
     }
@@ -40,10 +41,15 @@ public final class FailedAppends {
   private volatile boolean isEmpty = true;
 
   /** Records that {@code replica}, with its last reported length, is open. */
-  public synchronized void addReplica(BlockRecord block, Replica replica) {
+  public void addReplica(BlockRecord block, Replica replica) {
+    addReplica(
+        new OpenReplica(replica.node, block.blockId, replica.generationStamp, replica.length));
+  }
+
+  public synchronized void addReplica(OpenReplica replica) {
     observations.putIfAbsent(
-        new OpenReplica(replica.node, block.blockId, replica.generationStamp, replica.length),
-        new Observation(replica.node.getReports().getHeartbeatCount(), StorageNode.NO_EPOCH));
+        replica,
+        new Observation(replica.node().getReports().getHeartbeatCount(), StorageNode.NO_EPOCH));
     isEmpty = false;
     if (observations.size() > MAX_REPLICA_COUNT) {
       observations.pollFirstEntry();
@@ -97,7 +103,7 @@ public final class FailedAppends {
             >= CONFIRMING_HEARTBEAT_COUNT;
   }
 
-  private synchronized List<OpenReplica> getReplicas() {
+  public synchronized List<OpenReplica> getReplicas() {
     return List.copyOf(observations.keySet());
   }
 

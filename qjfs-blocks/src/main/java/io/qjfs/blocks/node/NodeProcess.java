@@ -2,6 +2,10 @@ package io.qjfs.blocks.node;
 
 import io.qjfs.blocks.wire.ReplicaBatch;
 import io.qjfs.blocks.wire.ReplicaState;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.Objects;
 import java.util.UUID;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -129,5 +133,35 @@ public final class NodeProcess {
   /** Implements {@link NodeReportState#predatesInitialReport}. */
   synchronized boolean predatesInitialReport(long blockId) {
     return blockId > initialLastBlockId && blockId < maxInitialBlockId;
+  }
+
+  /** Writes the state of a process that {@link #hasReported}. */
+  synchronized void writeTo(DataOutput output) throws IOException {
+    output.writeBoolean(clientId != null);
+    output.writeLong(initialLastBlockId);
+    output.writeLong(maxInitialBlockId);
+    output.writeLong(maxInitialStamp);
+    output.writeLong(minNewOpenedBlockId);
+    output.writeBoolean(hasEvictedBlockIds);
+    output.writeInt(openedBlockIds.size());
+    for (long blockId : openedBlockIds.toLongArray()) {
+      output.writeLong(blockId);
+    }
+  }
+
+  static NodeProcess readFrom(DataInput input, UUID clientId) throws IOException {
+    var process = new NodeProcess(input.readBoolean() ? clientId : null);
+    process.initialLastBlockId = input.readLong();
+    process.maxInitialBlockId = input.readLong();
+    process.maxInitialStamp = input.readLong();
+    process.minNewOpenedBlockId = input.readLong();
+    process.hasEvictedBlockIds = input.readBoolean();
+    for (int count = Objects.checkIndex(input.readInt(), MAX_OPENED_BLOCK_COUNT + 1);
+        count > 0;
+        count--) {
+      process.openedBlockIds.addLong(input.readLong());
+    }
+    process.hasReported = true;
+    return process;
   }
 }

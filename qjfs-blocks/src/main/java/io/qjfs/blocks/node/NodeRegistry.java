@@ -2,6 +2,7 @@ package io.qjfs.blocks.node;
 
 import io.qjfs.blocks.config.BlockOptions;
 import io.qjfs.blocks.config.ServiceClock;
+import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
@@ -105,17 +106,23 @@ public final class NodeRegistry {
     return found;
   }
 
-  /** Returns the node if it is live and {@code caller} has registered it. */
-  public @Nullable StorageNode findLiveNode(String uuid, Caller caller) {
+  /** Returns the node if it is live and the sender of {@code call} has registered it. */
+  public @Nullable StorageNode findLiveNode(String uuid, RpcCall call) {
     StorageNode node = nodesByUuid.get(uuid);
-    if (node == null || !node.isLive() || !node.getLocation().isRegisteredBy(caller)) {
+    if (node == null || !node.isLive() || !node.getLocation().isRegisteredBy(call.getCaller())) {
       return null;
     }
     if (!node.getHeartbeats().hasArrival()) {
       // The first call of a node whose registration was copied.
+      node.getReports().confirmCopiedProcess(getClientId(call));
       node.getHeartbeats().recordArrival(clock.getTimeMillis(), options);
     }
     return node;
+  }
+
+  /** Returns the ID that a DataNode draws at its start, and sends to every server. */
+  public static UUID getClientId(RpcCall call) {
+    return new UUID(call.getClientIdHigh(), call.getClientIdLow());
   }
 
   /** Returns the node, adding it as unregistered if necessary, or null if no index is free. */

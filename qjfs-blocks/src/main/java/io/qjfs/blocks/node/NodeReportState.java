@@ -29,6 +29,7 @@ public final class NodeReportState {
   private volatile NodeProcess process = new NodeProcess(null);
   private @Nullable UUID registeredClientId;
   private volatile @Nullable UUID processId;
+  private @Nullable ReportedProcess unconfirmedProcess;
   private long heartbeatCount;
   private volatile long verifiedEpoch = StorageNode.NO_EPOCH;
   private volatile int heartbeatsSinceReport;
@@ -60,8 +61,39 @@ public final class NodeReportState {
     return hasEverReported ? process.predatesInitialReport(blockId) : !isRegistrationCopied;
   }
 
+  /** Returns null until the registered process has sent a full report. */
+  public synchronized @Nullable ReportedProcess findReportedProcess() {
+    return registeredClientId != null && processId != null && process.hasReported()
+        ? new ReportedProcess(registeredClientId, processId, process)
+        : null;
+  }
+
+  /**
+   * Call it for a copied node's first call. The node may have restarted without the knowledge of
+   * the copy's source, and have registered with this server's previous process.
+   */
+  synchronized void confirmCopiedProcess(UUID clientId) {
+    ReportedProcess copied = unconfirmedProcess;
+    if (copied == null) {
+      return;
+    }
+    unconfirmedProcess = null;
+    if (copied.clientId().equals(clientId)) {
+      registeredClientId = clientId;
+      processId = copied.processId();
+      process = copied.process();
+    } else {
+      recordClientId(clientId);
+      requireReport();
+    }
+  }
+
   /** Adopts the registration and the locations that another server had. */
-  public void recordCopy() {
+  public synchronized void recordCopy(ReportedProcess copiedProcess) {
+    unconfirmedProcess = copiedProcess;
+    registeredClientId = null;
+    processId = null;
+    process = new NodeProcess(null);
     isRegistrationCopied = true;
     isCopyUsable = true;
   }
@@ -131,7 +163,7 @@ public final class NodeReportState {
     return registrationCount;
   }
 
-  synchronized void recordRegistration(UUID clientId) {
+  private void recordClientId(UUID clientId) {
     if (!clientId.equals(registeredClientId)) {
       registeredClientId = clientId;
       processId = clientId;
@@ -139,9 +171,14 @@ public final class NodeReportState {
     if (!process.hasClientId(clientId)) {
       process = new NodeProcess(clientId);
     }
+  }
+
+  synchronized void recordRegistration(UUID clientId) {
+    isCopyUsable &= isReportRequired;
+    confirmCopiedProcess(clientId);
+    recordClientId(clientId);
     registrationCount++;
     revokeVerification();
-    isCopyUsable &= isReportRequired;
     isRegistrationCopied = false;
     hasReported = false;
     isReportRequired = false;

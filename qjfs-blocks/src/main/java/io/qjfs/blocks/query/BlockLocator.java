@@ -200,12 +200,15 @@ public final class BlockLocator {
   public long[] getReplicaNodeKeys(long blockId) {
     return selectNodeKeys(
         blockId,
-        block -> block.isComplete() ? selectAppendTargets(block) : block.selectPossibleHolders());
+        block ->
+            block.isComplete()
+                ? omitDrainedNodes(block.selectNodes(block::isReadable))
+                : block.selectPossibleHolders());
   }
 
   /** Implements {@code BlockService.getSourceNodeKeys}. */
   public long[] getSourceNodeKeys(long blockId) {
-    return selectNodeKeys(blockId, BlockRecord::selectTruncationTargets);
+    return selectNodeKeys(blockId, block -> omitDrainedNodes(block.selectTruncationTargets()));
   }
 
   private long[] selectNodeKeys(long blockId, Function<BlockRecord, List<StorageNode>> selector) {
@@ -273,10 +276,9 @@ public final class BlockLocator {
   }
 
   /** Omits the holders that the operator may stop, unless the complete block has no other. */
-  private static List<StorageNode> selectAppendTargets(BlockRecord block) {
-    List<StorageNode> targets =
-        block.selectNodes(replica -> block.isReadable(replica) && !replica.node.isDrained());
-    return targets.isEmpty() ? block.selectNodes(block::isReadable) : targets;
+  private static List<StorageNode> omitDrainedNodes(List<StorageNode> holders) {
+    List<StorageNode> targets = holders.stream().filter(node -> !node.isDrained()).toList();
+    return targets.isEmpty() ? holders : targets;
   }
 
   /** A failover would lose such a state, so no read may show it. */

@@ -4,9 +4,11 @@ import io.qjfs.blocks.event.CurrentIndex;
 import io.qjfs.blocks.format.BlockRecord;
 import io.qjfs.blocks.format.Replica;
 import io.qjfs.blocks.health.LocationCoverage;
+import io.qjfs.blocks.node.NodeReportState;
 import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.node.StoredProcesses;
 import io.qjfs.blocks.repair.ActiveEpoch;
+import io.qjfs.blocks.report.ReportLeases;
 import io.qjfs.blocks.wire.ReplicaState;
 import io.qjfs.store.inode.BlockConstruction;
 import java.util.Comparator;
@@ -26,12 +28,17 @@ public final class OpenBlockLocator {
 
   private final CurrentIndex index;
   private final LocationCoverage coverage;
+  private final ReportLeases leases;
   private final Supplier<@Nullable ActiveEpoch> activeEpoch;
 
   public OpenBlockLocator(
-      CurrentIndex index, LocationCoverage coverage, Supplier<@Nullable ActiveEpoch> activeEpoch) {
+      CurrentIndex index,
+      LocationCoverage coverage,
+      ReportLeases leases,
+      Supplier<@Nullable ActiveEpoch> activeEpoch) {
     this.index = index;
     this.coverage = coverage;
+    this.leases = leases;
     this.activeEpoch = activeEpoch;
   }
 
@@ -57,11 +64,13 @@ public final class OpenBlockLocator {
       // A command makes a holder's unacknowledged bytes visible, and the recovery may discard them.
       return new OpenBlockHolders(new long[0], !isRecoveryOverdue(block));
     }
+    // An HDFS image names no targets.
+    boolean isImported = construction.targetKeys().length == 0;
     List<StorageNode> possibleHolders = block.selectPossibleHolders();
     List<Replica> pipeline =
         block.getReplicas().stream()
             .filter(replica -> possibleHolders.contains(replica.node))
-            .filter(replica -> replica.node.isAmong(construction.targetKeys()))
+            .filter(replica -> isImported || replica.node.isAmong(construction.targetKeys()))
             .toList();
     if (pipeline.stream().anyMatch(block::mayBeRewritten)) {
       return new OpenBlockHolders(new long[0], false);
@@ -73,7 +82,12 @@ public final class OpenBlockLocator {
     List<Replica> offered =
         block.constructionState == BlockConstruction.State.UNDER_TRUNCATION
             ? pipeline
-            : selectLengthSources(block, pipeline, journaledLength, storedProcesses);
+            : selectLengthSources(
+                block,
+                pipeline,
+                isImported && pipeline.size() < block.replication,
+                journaledLength,
+                storedProcesses);
     if (!offered.isEmpty()
         && offered.size() == possibleHolders.size()
         && possibleHolders.stream().allMatch(StorageNode::isLive)) {
@@ -85,9 +99,24 @@ public final class OpenBlockLocator {
             .sorted(Comparator.comparing(node -> !node.isResponsive()))
             .mapToLong(StorageNode::getKey)
             .toArray(),
-        offered.isEmpty()
-            && (!coverage.hasInitialReports()
-                || pipeline.stream().anyMatch(OpenBlockLocator::isUnreported)));
+        offered.isEmpty() && (requestMissingReports(pipeline) || !coverage.hasInitialReports()));
+  }
+
+  /** Returns whether a live holder has yet to send its own full report to this server. */
+  private boolean requestMissingReports(List<Replica> pipeline) {
+    boolean isReportMissing = false;
+    for (Replica replica : pipeline) {
+      NodeReportState reports = replica.node.getReports();
+      if (isUnreported(replica) || (replica.node.isLive() && !reports.hasEverReported())) {
+        isReportMissing = true;
+        leases.prioritizeNode(replica.node);
+        // The node's first call may make the report unnecessary.
+        if (reports.getProcess().hasReported()) {
+          reports.requireReportIfCopied();
+        }
+      }
+    }
+    return isReportMissing;
   }
 
   /** The Go client returns a replica's last checksum chunk whole, with the bytes to be removed. */
@@ -110,6 +139,7 @@ public final class OpenBlockLocator {
   private static List<Replica> selectLengthSources(
       BlockRecord block,
       List<Replica> pipeline,
+      boolean hasUnknownHolder,
       long journaledLength,
       StoredProcesses storedProcesses) {
     List<Replica> trusted =
@@ -137,6 +167,9 @@ public final class OpenBlockLocator {
                                   .getProcess()
                                   .hasWrittenSince(block.blockId));
       return isSafe ? trusted : List.of();
+    }
+    if (hasUnknownHolder) {
+      return List.of();
     }
     if (trusted.size() == pipeline.size()) {
       // Without a journaled byte, the writer may not have created the replicas yet. Another node

@@ -135,7 +135,9 @@ public final class PendingRecoveries implements BlockRecoveries {
       StorageNode node, BiConsumer<BlockRecord, StorageNode> commandSink) {
     // Only the first report of a process shows what the restart has done to its replicas.
     NodeReportState reports = node.getReports();
+    // The entries of a copied process may be outdated.
     if (!reports.getProcess().hasReported()
+        || !reports.hasEverReported()
         || reports.deferredReplicas.getMinBlockId() <= index.getLastBlockId()) {
       return;
     }

@@ -186,7 +186,9 @@ final class RecoveryHolder {
     String content =
         switch (condition) {
           case INTACT ->
-              isResponsive() && !node.getReports().getProcess().hasReported()
+              isResponsive()
+                      && !(node.getReports().getProcess().hasReported()
+                          && node.getReports().hasEverReported())
                   ? "has not reported"
                   : "has not answered";
           case RESTARTED -> "has " + length + " bytes after a restart";

@@ -6,6 +6,7 @@ import io.qjfs.blocks.node.NodeRegistry;
 import io.qjfs.blocks.node.NodeRoster;
 import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.policy.DeletionPolicy;
+import io.qjfs.blocks.wire.ReplicaState;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -122,7 +123,9 @@ public final class DrainMonitor {
   private boolean isRedundant(
       BlockRecord block, Replica replica, Progress progress, int liveCount) {
     if (!block.isComplete()) {
-      return !block.isValid(replica) || (progress.rule.isMaintenance() && liveCount > 0);
+      return !block.isValid(replica)
+          || (progress.rule.isMaintenance()
+              && block.countReplicas(other -> isWrittenInService(block, other)) > 0);
     }
     int requiredCount = progress.rule.isMaintenance() ? 1 : block.replication;
     // Only a lost replica revokes a completion; a failover or a restarted node does not.
@@ -141,6 +144,16 @@ public final class DrainMonitor {
         .selectNodes(block::isReadable)
         .forEach(node -> DeletionPolicy.requestVerification(node, epoch));
     return false;
+  }
+
+  /**
+   * Returns whether a node in service is in the pipeline of an incomplete block. Some clients
+   * append without a new stamp, so a valid replica may be one that the append has left out.
+   */
+  private boolean isWrittenInService(BlockRecord block, Replica replica) {
+    return replica.state == ReplicaState.EXPECTED
+        && deletionPolicy.isCountedInService(block, replica)
+        && replica.node.getReports().getProcess().mayHaveOpenReplica(block.blockId);
   }
 
   /** Ends a pass that has covered the whole index. Returns whether a node needs another pass. */

@@ -62,7 +62,7 @@ public final class ReportLeases {
     leases.remove(node);
     leases.values().removeIf(lease -> lease.deadlineMillis() < nowMillis);
     int leaseLimit = options.maxReportLeases();
-    boolean isPrioritized = nowMillis < node.getReports().priorityDeadlineMillis;
+    boolean isPrioritized = isPrioritized(node);
     if (isPrioritized) {
       leaseLimit += Math.ceilDiv(leaseLimit, PRIORITY_LEASE_DIVISOR);
     }
@@ -92,7 +92,11 @@ public final class ReportLeases {
     return true;
   }
 
-  /** Lets the node overtake the others that request a lease, for a short time. */
+  private boolean isPrioritized(StorageNode node) {
+    return clock.getTimeMillis() < node.getReports().priorityDeadlineMillis;
+  }
+
+  /** Lets the node's full report overtake the others, for a short time. */
   public void prioritizeNode(StorageNode node) {
     node.getReports().priorityDeadlineMillis = clock.getTimeMillis() + PRIORITY_MILLIS;
   }
@@ -105,8 +109,11 @@ public final class ReportLeases {
     }
   }
 
-  /** Returns whether one more node may be asked for an unscheduled report now. */
-  public synchronized boolean tryRequestReport() {
+  /** Returns whether the node may be asked for an unscheduled report now. */
+  public synchronized boolean tryRequestReport(StorageNode node) {
+    if (isPrioritized(node)) {
+      return true;
+    }
     if (clock.getTimeMillis() >= requestIntervalEndMillis) {
       requestIntervalEndMillis = clock.getTimeMillis() + options.heartbeatIntervalMillis();
       requestCount = 0;

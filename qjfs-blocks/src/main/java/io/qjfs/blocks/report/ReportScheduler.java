@@ -111,7 +111,7 @@ public final class ReportScheduler {
     if (!header.blockPoolId().equals(pool.getId())) {
       throw new RemoteError(ErrorType.IO, "The report is not for blockPoolId=" + pool.getId());
     }
-    StorageNode node = registry.findLiveNode(header.nodeUuid(), call.getCaller());
+    StorageNode node = registry.findLiveNode(header.nodeUuid(), call);
     if (node == null) {
       // UnregisteredNodeException would make a DataNode abandon this server until it restarts.
       throw new RemoteError(ErrorType.IO, "The storage node must register before it reports");

@@ -10,6 +10,8 @@ import io.qjfs.blocks.TestServer;
 import io.qjfs.blocks.format.BlockIds;
 import io.qjfs.blocks.format.BlockRecord;
 import io.qjfs.blocks.node.StoredAddresses;
+import io.qjfs.blocks.node.StoredProcesses;
+import io.qjfs.blocks.query.OpenBlockHolders;
 import io.qjfs.blocks.wire.ReplicaState;
 import io.qjfs.store.inode.BlockConstruction;
 import java.io.IOException;
@@ -98,7 +100,9 @@ class IndexCopyTest {
         secondNode.storeReplica(new StoredReplica(BLOCK, 1000, 1, ReplicaState.FINALIZED)));
     copyIndex(1);
     receiver.becomeActive(1);
-    receiver.joinNodes(List.of(firstNode));
+    // An invalid replica is kept until it has been replaced.
+    nodes.getLast().storeReplica(BLOCK);
+    receiver.joinNodes(List.of(firstNode, nodes.getLast()));
     receiver.advanceSeconds(5);
     assertReportRequested(secondNode);
     receiver.registerNode(secondNode);
@@ -135,12 +139,94 @@ class IndexCopyTest {
         new BlockConstruction(
             BlockConstruction.State.UNDER_TRUNCATION, 1002, new long[] {firstNode.key}));
     Objects.requireNonNull(receiver.manager.findRecoveries())
-        .collectDecisions(StoredAddresses.NONE);
+        .collectDecisions(StoredAddresses.NONE, StoredProcesses.NONE);
     assertReportRequested(firstNode);
     receiver.joinNodes(List.of(firstNode));
     assertThat(collectCommands(firstNode))
         .singleElement()
         .matches(DatanodeCommandProto::hasRecoveryCmd);
+  }
+
+  private OpenBlockHolders findHoldersOfSecondBlock() {
+    return receiver.findOpenBlockHolders(BLOCK + 1, 1, new long[] {firstNode.key});
+  }
+
+  @Test
+  void locatesOpenBlockWithoutReportOnceItsHolderHasCalled() throws IOException {
+    source.addOpenBlock(BLOCK + 1, List.of(firstNode));
+    source.sendIncrementalReport(firstNode, firstNode.storeReplica(BLOCK + 1));
+    copyIndex(2);
+    receiver.becomeActive(1);
+    assertThat(receiver.manager.findProcessId(firstNode.key)).isNull();
+    assertThat(findHoldersOfSecondBlock().isTransient()).isTrue();
+
+    assertThat(collectCommands(firstNode)).isEmpty();
+    assertThat(receiver.manager.findProcessId(firstNode.key))
+        .isNotNull()
+        .isEqualTo(source.manager.findProcessId(firstNode.key));
+    assertThat(findHoldersOfSecondBlock()).isNull();
+  }
+
+  @Test
+  void discardsCopiedProcessOfNodeThatHasRestarted() throws IOException {
+    source.addOpenBlock(BLOCK + 1, List.of(firstNode));
+    source.sendIncrementalReport(firstNode, firstNode.storeReplica(BLOCK + 1));
+    copyIndex(2);
+    receiver.becomeActive(1);
+    receiver.clientIdLow++;
+    assertReportRequested(firstNode);
+    assertThat(receiver.manager.findProcessId(firstNode.key))
+        .isNotEqualTo(source.manager.findProcessId(firstNode.key));
+    assertThat(findHoldersOfSecondBlock().nodeKeys()).isEmpty();
+    assertThat(findHoldersOfSecondBlock().isTransient()).isTrue();
+  }
+
+  @Test
+  void requestsReportWhenCopiedEntriesGiveOpenBlockNoLocation() throws IOException {
+    source.addOpenBlock(BLOCK + 1, List.of(firstNode));
+    StoredReplica replica = StoredReplica.createFinalized(BLOCK + 1);
+    firstNode.storeReplica(replica.withState(ReplicaState.AWAITING_RECOVERY));
+    source.sendFullReport(firstNode);
+    copyIndex(2);
+    receiver.becomeActive(1);
+    assertThat(collectCommands(firstNode)).isEmpty();
+    assertThat(findHoldersOfSecondBlock().isTransient()).isTrue();
+    assertReportRequested(firstNode);
+
+    receiver.joinNodes(List.of(firstNode));
+    assertThat(findHoldersOfSecondBlock().isTransient()).isFalse();
+  }
+
+  @Test
+  void requestsReportsOfAllHoldersOfRecoveriesAtOnce() throws IOException {
+    source.addOpenBlock(BLOCK + 1, nodes);
+    copyIndex(2);
+    receiver.becomeActive(1);
+    receiver.listener.onBlockChanged(
+        BLOCK + 1,
+        INITIAL_GENERATION_STAMP,
+        0,
+        nodes.size(),
+        new BlockConstruction(
+            BlockConstruction.State.UNDER_RECOVERY, 1002, TestServer.getKeys(nodes)));
+    receiver.applyChanges();
+    receiver.manager.findRecoveries().collectDecisions(StoredAddresses.NONE, StoredProcesses.NONE);
+    nodes.forEach(this::assertReportRequested);
+
+    receiver.registerNode(firstNode);
+    assertThat(collectCommands(firstNode)).isEmpty();
+  }
+
+  @Test
+  void findsFailedAppendThatOnlyTheSourceHasSeen() throws IOException {
+    source.sendIncrementalReport(
+        firstNode, StoredReplica.createFinalized(BLOCK).withState(ReplicaState.UNFINALIZED));
+    copyIndex(1);
+    receiver.becomeActive(1);
+    collectCommands(firstNode);
+    assertThat(receiver.manager.hasFailedAppend(BLOCK)).isFalse();
+    collectCommands(firstNode);
+    assertThat(receiver.manager.hasFailedAppend(BLOCK)).isTrue();
   }
 
   @Test

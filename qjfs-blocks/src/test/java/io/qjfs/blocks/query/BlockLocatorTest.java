@@ -8,6 +8,7 @@ import io.qjfs.blocks.format.BlockIds;
 import io.qjfs.blocks.node.LocationTable;
 import io.qjfs.blocks.node.NodeLocation;
 import io.qjfs.blocks.node.StorageNode;
+import io.qjfs.blocks.wire.ReplicaState;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,6 +87,23 @@ class BlockLocatorTest {
         assertThat(table.tryAddLocation(nodeIndex, 0, client.addressHash(), result)).isTrue();
       }
       assertThat(result).hasSize(3).startsWith(client.encodedInfo());
+    }
+  }
+
+  @Test
+  void standbyLeavesBlockWithoutValidReplicaToTheActive() {
+    try (TestServer standby = new TestServer().finishEmptyLoad()) {
+      TestNode node = new TestNode(0, 0);
+      long blockId = BlockIds.FIRST_ID;
+      standby.addCompleteBlock(blockId, 1);
+      node.storeReplica(
+          new TestNode.StoredReplica(
+              blockId, 1001, 2 * TestNode.BLOCK_LENGTH, ReplicaState.FINALIZED));
+      standby.joinNodes(List.of(node));
+      standby.advanceSeconds(1);
+      assertThat(standby.isReadyToLocate(blockId)).isFalse();
+      standby.becomeActive(1);
+      assertThat(standby.isReadyToLocate(blockId)).isTrue();
     }
   }
 }

@@ -1,8 +1,10 @@
 package io.qjfs.blocks.repair;
 
+import static io.qjfs.store.inode.NamespaceView.INITIAL_GENERATION_STAMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.blocks.TestNode;
+import io.qjfs.blocks.TestNode.StoredReplica;
 import io.qjfs.blocks.TestServer;
 import io.qjfs.blocks.format.BlockIds;
 import io.qjfs.blocks.node.NodeAdministration;
@@ -11,6 +13,7 @@ import io.qjfs.blocks.node.NodeRoster.Rule;
 import io.qjfs.blocks.policy.DeletionPolicy;
 import io.qjfs.blocks.query.NodeReport;
 import io.qjfs.blocks.wire.ReplicaState;
+import io.qjfs.store.inode.BlockConstruction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -113,7 +116,10 @@ class DecommissioningTest {
       for (DatanodeInfoProto info : command.getBlkCmd().getTargets(0).getDatanodesList()) {
         runningNodes.stream()
             .filter(target -> target.uuid.equals(info.getId().getDatanodeUuid()))
-            .forEach(target -> server.sendIncrementalReport(target, target.storeReplica(BLOCK)));
+            .forEach(
+                target ->
+                    server.sendIncrementalReport(
+                        target, target.storeReplica(node.replicas.get(BLOCK))));
       }
     }
   }
@@ -166,6 +172,7 @@ class DecommissioningTest {
     assertThat(getState(excluded)).isEqualTo(AdminState.DECOMMISSIONED);
     assertThat(findHolders()).isEqualTo(nodes);
     assertThat(server.manager.getReplicaNodeKeys(BLOCK)).hasSize(3).doesNotContain(excluded.key);
+    assertThat(server.manager.getSourceNodeKeys(BLOCK)).hasSize(3).doesNotContain(excluded.key);
 
     commitRules(Map.of());
     runNodes(60);
@@ -244,6 +251,39 @@ class DecommissioningTest {
     runNodes(60);
     assertThat(getState(excluded)).isEqualTo(AdminState.DECOMMISSIONED);
     assertThat(findHolders()).isEqualTo(nodes);
+  }
+
+  @Test
+  void copiesLongerReplicaOfALostAppendAndCompletesAfterItsRepair() {
+    excluded.storeReplica(
+        new StoredReplica(
+            BLOCK, INITIAL_GENERATION_STAMP, 2 * TestNode.BLOCK_LENGTH, ReplicaState.FINALIZED));
+    addBlock(1);
+    excludeNode(excluded, NodeRoster.NO_END);
+    runNodes(60);
+    assertThat(findHolders()).hasSize(2);
+    assertThat(getState(excluded)).isEqualTo(AdminState.DECOMMISSION_INPROGRESS);
+
+    findHolders().forEach(node -> server.sendIncrementalReport(node, node.storeReplica(BLOCK)));
+    runNodes(60);
+    assertThat(getState(excluded)).isEqualTo(AdminState.DECOMMISSIONED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,ENTERING_MAINTENANCE", "2,IN_MAINTENANCE"})
+  void maintenanceNeedsANodeInServiceInThePipelineOfAnAppend(
+      int targetCount, AdminState expectedState) {
+    addBlock(2, 0, 1);
+    List<TestNode> targets = nodes.subList(0, targetCount);
+    server.listener.onBlockChanged(
+        BLOCK,
+        INITIAL_GENERATION_STAMP + targetCount - 1,
+        TestNode.BLOCK_LENGTH,
+        2,
+        BlockConstruction.ofTargets(TestServer.getKeys(targets)));
+    excludeNode(excluded, MAINTENANCE_END);
+    runNodes(30);
+    assertThat(getState(excluded)).isEqualTo(expectedState);
   }
 
   @Test

@@ -249,7 +249,7 @@ class ReplicaRepairTest {
 
     assertThat(deletionCount).isZero();
     assertThat(server.getLocations(BLOCK)).hasSize(3);
-    assertThat(server.manager.getContext().suspects.pollReplica())
+    assertThat(server.suspects.pollReplica())
         .isEqualTo(
             reportsDeletion
                 ? null

@@ -6,6 +6,7 @@ import io.qjfs.blocks.TestNode;
 import io.qjfs.blocks.TestServer;
 import io.qjfs.blocks.format.BlockIds;
 import io.qjfs.blocks.node.StoredAddresses;
+import io.qjfs.blocks.node.StoredProcesses;
 import io.qjfs.store.inode.BlockConstruction;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -59,7 +60,12 @@ class ReportLeasesTest {
         new BlockConstruction(
             BlockConstruction.State.UNDER_RECOVERY, 1002, new long[] {holder.key});
     server.listener.onBlockChanged(BlockIds.FIRST_ID, 1001, 0, 1, recovery);
-    assertThat(server.manager.findRecoveries().collectDecisions(StoredAddresses.NONE)).isEmpty();
+    assertThat(
+            server
+                .manager
+                .findRecoveries()
+                .collectDecisions(StoredAddresses.NONE, StoredProcesses.NONE))
+        .isEmpty();
     assertThat(server.requestLease(holder)).isNotZero();
   }
 

@@ -72,7 +72,7 @@ final class ServerSession implements ReplyHandler {
   private final EventLoop eventLoop;
   private final ClientConnection connection;
   private final ReportBufferPool bufferPool;
-  private final ClientId clientId = ClientId.createRandom();
+  private final ClientId clientId;
   private final ReplicaList pendingChanges = new ReplicaList();
   private final Future<?> heartbeatTimer;
   private final Future<?> fullReportTimer;
@@ -110,6 +110,7 @@ final class ServerSession implements ReplyHandler {
       ReportBufferPool bufferPool) {
     this.context = context;
     this.node = node;
+    clientId = node.getClientId();
     this.eventLoop = eventLoop;
     this.connection = connection;
     this.bufferPool = bufferPool;

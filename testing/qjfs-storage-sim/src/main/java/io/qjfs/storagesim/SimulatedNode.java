@@ -1,6 +1,7 @@
 package io.qjfs.storagesim;
 
 import io.qjfs.protocol.client.ClientConnection;
+import io.qjfs.protocol.client.ClientId;
 import io.qjfs.protocol.client.RpcClient;
 import io.qjfs.protocol.wire.Protocols;
 import io.qjfs.storagesim.site.NodeTopology;
@@ -34,6 +35,9 @@ final class SimulatedNode {
   private @Nullable ServerSession activeSession;
   private long lastActiveTxid;
 
+  /** A DataNode draws it at its start, and sends it to every server. */
+  private ClientId clientId = ClientId.createRandom();
+
   SimulatedNode(SimulatorContext context, NodeShard shard, int index) {
     this.context = context;
     this.shard = shard;
@@ -63,6 +67,10 @@ final class SimulatedNode {
     return nodeId;
   }
 
+  ClientId getClientId() {
+    return clientId;
+  }
+
   NodeReplicas getReplicas() {
     return replicas;
   }
@@ -84,6 +92,7 @@ final class SimulatedNode {
       return;
     }
     lastActiveTxid = -1;
+    clientId = ClientId.createRandom();
     RpcClient client = shard.getRpcClient();
     for (InetSocketAddress server : context.options.addresses().namespaceServers()) {
       ClientConnection connection = createConnection(client, server);
