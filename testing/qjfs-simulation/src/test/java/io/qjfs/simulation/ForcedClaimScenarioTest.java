@@ -103,12 +103,14 @@ class ForcedClaimScenarioTest extends ScenarioTestBase {
 
   @Test
   void interruptedForcedClaimIsNotRepeatedWithoutTheBestLog() {
+    // Otherwise ns1 would hold the edits of that log itself.
+    dropMessages(Message.Edits.class::isInstance);
     interruptForcedClaim(Message.Promise.class);
     rebootWithEmptyDisk(jn3);
     jn1.start();
     runMillis(30_000);
 
-    assertThat(ns1.isActive()).isFalse();
+    assertThat(jn3.getStatus().promisedEpoch()).isZero();
   }
 
   @Test
