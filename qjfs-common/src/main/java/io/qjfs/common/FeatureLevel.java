@@ -48,7 +48,7 @@ public enum FeatureLevel {
   /** Returns the error message for an operation that needs this level. */
   public String describeRequirement(String operation) {
     return ("%s needs feature level %d, which the cluster reaches once every server runs release"
-            + " %s or later. `qjfs status` lists the servers that it waits for.")
+            + " %s or later. 'qjfs admin status' lists the servers that it waits for.")
         .formatted(operation, getNumber(), release);
   }
 }

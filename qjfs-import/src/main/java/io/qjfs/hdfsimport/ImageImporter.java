@@ -2,6 +2,7 @@ package io.qjfs.hdfsimport;
 
 import io.qjfs.common.ChunkSink;
 import io.qjfs.common.Failures;
+import io.qjfs.common.FeatureLevel;
 import io.qjfs.namespace.storage.HdfsImport;
 import io.qjfs.store.chunk.NamespaceChunkWriter;
 import io.qjfs.store.chunk.NamespaceChunkWriter.Totals;
@@ -128,6 +129,7 @@ public record ImageImporter(
       throws IOException {
     List<StoredRecord> records = new ArrayList<>(tokens);
     records.add(new HdfsImport(lastBlockId, true).toRecord());
+    records.add(StoredRecord.forFeatureLevel(FeatureLevel.LATEST));
     var writer = new NamespaceChunkWriter(sink);
     writer.addRecords(records);
     return writer.finishChunks();

@@ -60,7 +60,7 @@ public final class NamespaceServer implements AutoCloseable {
   private final FailoverHistory failoverHistory;
   private final ScheduledExecutorService backgroundThreads =
       Executors.newScheduledThreadPool(
-          7, Thread.ofPlatform().name("background-", 0).daemon().factory());
+          8, Thread.ofPlatform().name("background-", 0).daemon().factory());
   private final Thread supervisorThread;
 
   private NamespaceServer(
@@ -94,11 +94,10 @@ public final class NamespaceServer implements AutoCloseable {
             new CheckpointReplicator(
                 resources.checkpoints(), config.checkpoint().retainedEdits(), System::nanoTime));
     warmUp.setTarget(() -> preparation.getWarmUpTarget(supervisor.findService()));
+    var reporter = new ClusterReporter(config, resources.adminClient());
     failoverHistory =
         new FailoverHistory(
-            server.id(),
-            resources.dataDirectory().getPath(),
-            new ClusterReporter(config, resources.adminClient())::collectReport);
+            server.id(), resources.dataDirectory().getPath(), reporter::collectReport);
     addAdminHandlers(resources.adminServer());
     resources.checkpoints().transfer().setJournalFilter(this::belongsToJournal);
     backgroundThreads.scheduleAtFixedRate(
@@ -117,6 +116,12 @@ public final class NamespaceServer implements AutoCloseable {
     // This task uses no disk, so it continues while the local disk hangs.
     scheduleServiceTask(checkpointMaintenance::maintainCopies, Duration.ofMillis(250));
     scheduleServiceTask(preparation::prefetchGroupsIfDue, Duration.ofSeconds(1));
+    scheduleServiceTask(
+        service ->
+            service
+                .getFeatureLevelControl()
+                .raiseIfReadable(() -> reporter.collectReport().getFeatureLevel()),
+        Duration.ofSeconds(1));
     supervisorThread = Thread.ofPlatform().name("supervisor").start(supervisor::superviseService);
   }
 

@@ -5,6 +5,7 @@ import io.qjfs.checkpoint.CheckpointRepository;
 import io.qjfs.checkpoint.CheckpointScrubber;
 import io.qjfs.checkpoint.CheckpointTransfer;
 import io.qjfs.common.DataDirectory;
+import io.qjfs.common.FeatureLevel;
 import io.qjfs.common.admin.AdminClient;
 import io.qjfs.common.admin.AdminServer;
 import io.qjfs.common.config.ClusterConfig;
@@ -96,7 +97,8 @@ public record ServerResources(
         identity.getExpiryTime().toEpochMilli(),
         dataDirectory.getPath().toFile().getUsableSpace(),
         ((ThreadMXBean) ManagementFactory.getThreadMXBean()).getTotalThreadAllocatedBytes(),
-        coverage != null && scrubber.getVerifiedCheckpoints().stream().anyMatch(coverage::isMetBy));
+        coverage != null && scrubber.getVerifiedCheckpoints().stream().anyMatch(coverage::isMetBy),
+        FeatureLevel.LATEST.getNumber());
   }
 
   @Override

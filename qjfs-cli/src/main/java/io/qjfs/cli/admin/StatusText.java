@@ -119,6 +119,7 @@ final class StatusText {
     BlockStatistics blocks = namespace.blocks();
     TextTable table = new TextTable("Cluster", report.clusterId());
     table.addRow("Digests", report.getDigestSummary());
+    table.addRow("Feature level", report.getFeatureLevel().getSummary());
     table.addRow(
         "Namespace",
         "%,d files, %,d directories".formatted(namespace.fileCount(), namespace.directoryCount()));

@@ -29,6 +29,12 @@ public record HdfsImport(long lastBlockId, boolean isPending) {
         : new HdfsImport(ByteBuffer.wrap(value).getLong(), value[Long.BYTES] != 0);
   }
 
+  /** Returns whether {@code view} is an import that has had no edit, not even its ID floors. */
+  public static boolean isUnmodifiedIn(NamespaceView view) {
+    HdfsImport state = readFrom(view);
+    return state.isPending && state.lastBlockId == view.getLastBlockId();
+  }
+
   public StoredRecord toRecord() {
     ByteBuffer value = ByteBuffer.allocate(Long.BYTES + 1).putLong(lastBlockId);
     return new StoredRecord(RECORD_TYPE, RECORD_KEY, value.put((byte) (isPending ? 1 : 0)).array());

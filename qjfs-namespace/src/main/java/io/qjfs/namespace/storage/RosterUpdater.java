@@ -4,6 +4,7 @@ import io.qjfs.blocks.node.NodeAdministration;
 import io.qjfs.blocks.node.NodeAdministration.RosterUpdate;
 import io.qjfs.blocks.node.NodeRoster;
 import io.qjfs.blocks.node.NodeRoster.Rule;
+import io.qjfs.common.FeatureLevel;
 import io.qjfs.namespace.call.AsyncMethod;
 import io.qjfs.namespace.call.BackgroundTask;
 import io.qjfs.namespace.call.CallContext;
@@ -33,6 +34,7 @@ import java.util.function.Function;
 public final class RosterUpdater implements BackgroundTask {
   private static final long SCAN_INTERVAL_MILLIS = 500;
   private static final long REFRESH_TIMEOUT_SECONDS = 20;
+  private static final FeatureLevel REQUIRED_LEVEL = FeatureLevel.NODE_ADMINISTRATION;
   private static final int MAX_NODES_PER_EDIT = 256;
 
   private record Refresh(
@@ -58,9 +60,16 @@ public final class RosterUpdater implements BackgroundTask {
     AsyncMethod refreshNodes =
         (context, caller, _) -> {
           context.checkSuperuser(caller);
+          if (!isEnabled(context)) {
+            throw new RemoteError(ErrorType.IO, REQUIRED_LEVEL.describeRequirement("refreshNodes"));
+          }
           return fileReader.apply(caller).thenCompose(this::commitRules);
         };
     methods.register(Protocols.CLIENT, "refreshNodes", refreshNodes);
+  }
+
+  private static boolean isEnabled(CallContext context) {
+    return context.getView().getFeatureLevel().includes(REQUIRED_LEVEL);
   }
 
   private CompletableFuture<byte[]> commitRules(Map<String, Long> endMillisByAddress) {
@@ -92,6 +101,9 @@ public final class RosterUpdater implements BackgroundTask {
 
   @Override
   public List<? extends Change> collectChanges(CallContext context, long elapsedMillis) {
+    if (!isEnabled(context)) {
+      return List.of();
+    }
     applyRoster(context.getView());
     NodeRoster roster = nodes.getRoster();
     Refresh refresh = refreshes.peek();

@@ -6,6 +6,7 @@ import io.qjfs.common.Epochs;
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.call.Change;
 import io.qjfs.namespace.request.ChangeDescription;
+import io.qjfs.namespace.storage.HdfsImport;
 import io.qjfs.namespace.token.TokenRevocation;
 import io.qjfs.store.edit.EditBuilder;
 import io.qjfs.store.inode.NamespaceView;
@@ -13,7 +14,7 @@ import io.qjfs.store.inode.NamespaceView;
 /**
  * Raises the counters to the values at which an incarnation starts. Storage nodes and writers may
  * still use the block IDs, generation stamps and inode IDs of the edits that a rollback has lost.
- * The same edit revokes the delegation tokens.
+ * The same edit revokes the delegation tokens, unless it is the first one after an import.
  */
 record IdFloors(long incarnation) implements Change {
   /** Returns the highest incarnation whose floor one of the counters has reached. */
@@ -24,7 +25,8 @@ record IdFloors(long incarnation) implements Change {
   }
 
   static long findIncarnation(long blockId, long generationStamp) {
-    return Math.max(BlockIds.getWrapCount(blockId), GenerationStamps.findIncarnation(generationStamp));
+    return Math.max(
+        BlockIds.getWrapCount(blockId), GenerationStamps.findIncarnation(generationStamp));
   }
 
   boolean areReachedIn(NamespaceView view) {
@@ -47,7 +49,9 @@ record IdFloors(long incarnation) implements Change {
         Epochs.getFirstEpoch(incarnation),
         BlockIds.composeId(incarnation, 0),
         GenerationStamps.forIncarnation(incarnation).floor());
-    TokenRevocation.revokeAllTokens(context.getView(), edit);
+    if (!HdfsImport.isUnmodifiedIn(context.getView())) {
+      TokenRevocation.revokeAllTokens(context.getView(), edit);
+    }
     return new byte[0];
   }
 

@@ -37,6 +37,10 @@ public record ClusterReport(
     return readiness.digestsCompared() ? "agree" : "not compared";
   }
 
+  public FeatureLevelReport getFeatureLevel() {
+    return FeatureLevelReport.evaluateServers(namespaceServers, journalServers);
+  }
+
   static ClusterReport create(
       String clusterId,
       Instant time,

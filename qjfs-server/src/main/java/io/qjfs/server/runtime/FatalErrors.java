@@ -1,5 +1,7 @@
 package io.qjfs.server.runtime;
 
+import io.qjfs.common.Failures;
+import io.qjfs.common.UnsupportedFeatureLevelException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +36,11 @@ public final class FatalErrors {
       return;
     }
     try {
-      LOG.error("Terminating after an internal error", failure);
+      if (Failures.unwrapFailure(failure) instanceof UnsupportedFeatureLevelException refusal) {
+        LOG.error("Terminating: {}", refusal.getMessage());
+      } else {
+        LOG.error("Terminating after an internal error", failure);
+      }
     } finally {
       Runtime.getRuntime().halt(EXIT_CODE);
     }

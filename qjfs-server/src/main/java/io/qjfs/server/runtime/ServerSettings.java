@@ -2,6 +2,7 @@ package io.qjfs.server.runtime;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.qjfs.blocks.config.BlockOptions;
+import io.qjfs.common.FeatureLevel;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.NamespaceConfig;
 import io.qjfs.common.config.StorageConfig;
@@ -11,6 +12,7 @@ import io.qjfs.server.audit.AuditLog;
 import io.qjfs.server.retry.RetryLimits;
 import io.qjfs.server.retry.RetryTable;
 import io.qjfs.store.NamespaceStore;
+import io.qjfs.store.edit.EditBuilder;
 import io.qjfs.store.inode.BlockListener;
 import io.qjfs.store.inode.InodeAttributes;
 import java.lang.management.ManagementFactory;
@@ -38,13 +40,21 @@ public final class ServerSettings {
 
   private ServerSettings() {}
 
+  /** Returns the namespace of a new cluster, which starts at the latest feature level. */
   public static NamespaceStore createEmptyStore(ClusterConfig config, BlockListener listener) {
     NamespaceConfig namespace = config.namespace();
-    return NamespaceStore.createEmpty(
-        getMemoryLimitBytes(config),
-        listener,
-        new InodeAttributes(
-            namespace.getSuperuser(), namespace.supergroup(), ROOT_PERMISSION, 0, 0));
+    NamespaceStore store =
+        NamespaceStore.createEmpty(
+            getMemoryLimitBytes(config),
+            listener,
+            new InodeAttributes(
+                namespace.getSuperuser(), namespace.supergroup(), ROOT_PERMISSION, 0, 0));
+    EditBuilder edit = new EditBuilder();
+    edit.setFeatureLevel(FeatureLevel.LATEST);
+    store.apply(edit.getPrimitives());
+    store.sealVersion(0);
+    store.publish(0);
+    return store;
   }
 
   public static int getClientThreadCount(ClusterConfig config) {

@@ -24,6 +24,7 @@ import io.qjfs.namespace.memory.MemoryLimits;
 import io.qjfs.namespace.token.StoreTokenVerifier;
 import io.qjfs.protocol.RpcHandler;
 import io.qjfs.protocol.server.RpcServer;
+import io.qjfs.server.admin.FeatureLevelControl;
 import io.qjfs.server.admin.ImportControl;
 import io.qjfs.server.admin.StorageAdministration;
 import io.qjfs.server.checkpoint.SnapshotSource;
@@ -72,6 +73,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
   private final ShutdownDrain drain = new ShutdownDrain();
   private final SnapshotSource snapshots;
   private final ImportControl importControl;
+  private final FeatureLevelControl featureLevelControl;
   private final StorageAdministration storageAdministration;
   private final JournalSession journal;
   private final FailoverControl failoverControl;
@@ -136,6 +138,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
             context.recorders().auditLog()::recordServerAction,
             context.rebuildRequests());
     pipeline = core.getPipeline();
+    featureLevelControl = new FeatureLevelControl(state.getStore().getLatestView(), pipeline);
     importControl = new ImportControl(state.getStore().getLatestView(), pipeline, blocks);
     storageAdministration =
         new StorageAdministration(
@@ -246,7 +249,8 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
         Math.max(
             0, blockStatistics.liveNodeCount() - blocks.getStorageReach().reachableNodeCount()),
         isInSafeMode,
-        importControl.isPending());
+        importControl.isPending(),
+        featureLevelControl.getLevel().getNumber());
   }
 
   public FailoverControl getFailoverControl() {
@@ -266,6 +270,10 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
 
   public StorageAdministration getStorageAdministration() {
     return storageAdministration;
+  }
+
+  public FeatureLevelControl getFeatureLevelControl() {
+    return featureLevelControl;
   }
 
   public ImportControl getImportControl() {
@@ -398,6 +406,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
     rootSummary = view.getSummary(NamespaceView.ROOT_DIRECTORY);
     context.security().refreshBlockKeys(view);
     isInSafeMode = SafeMode.isEnabled(view);
+    featureLevelControl.refreshLevel(view);
     importControl.refreshRetention(view);
     storageAdministration.applyRoster(view);
     reader.end();

@@ -75,7 +75,8 @@ public record NamespaceServerStatus(
       RpcStatistics clientRpc,
       long silentNodeCount,
       boolean safeMode,
-      boolean importPending) {
+      boolean importPending,
+      int featureLevel) {
     public long getUsedBytes() {
       return memory.usedBytes();
     }

@@ -35,7 +35,8 @@ class JournalHealthTest {
     var log =
         new JournalServerStatus(
             true, false, 1, 1, txid, txid, 0, 1, 0, 0, leaseHolderId, List.of(), supersessions);
-    var process = new ProcessStatus(1, Long.MAX_VALUE, Long.MAX_VALUE, 0, holderIds.contains(id));
+    var process =
+        new ProcessStatus(1, Long.MAX_VALUE, Long.MAX_VALUE, 0, holderIds.contains(id), 0);
     return new JournalProcessStatus(id, log, null, null, obstacle, eventCounts, 0, null, process);
   }
 
@@ -166,7 +167,7 @@ class JournalHealthTest {
             List.of(),
             List.of(),
             null,
-            new ProcessStatus(1, Long.MAX_VALUE, Long.MAX_VALUE, 0, true));
+            new ProcessStatus(1, Long.MAX_VALUE, Long.MAX_VALUE, 0, true, 0));
     return new ClusterReport(
             "cluster",
             0,

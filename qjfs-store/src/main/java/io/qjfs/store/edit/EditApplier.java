@@ -126,7 +126,7 @@ public final class EditApplier {
       case Opcode.CLOSE_FILE -> files.closeFile(operands.readVarint(), operands.readVarint());
       case Opcode.FREE_DETACHED ->
           directories.freeDetached(operands.readBoundedInt("workLimit", Integer.MAX_VALUE));
-      case Opcode.PUT_RECORD -> putRecord();
+      case Opcode.PUT_RECORD, Opcode.SET_FEATURE_LEVEL -> putRecord();
       case Opcode.REMOVE_RECORD -> removeRecord();
       case Opcode.RAISE_COUNTERS ->
           counters.raiseLastValues(

@@ -202,16 +202,21 @@ public final class EditBuilder {
 
   /** Adds or replaces a record. A key has at most 254 bytes. */
   public void putRecord(RecordType recordType, byte[] key, byte[] value) {
+    checkFeatureLevel(recordType);
     writeRecordKey(recordType, key);
     operands.writeByteString(value);
     endPrimitive(Opcode.PUT_RECORD);
     cost.putRecord(recordType, key, value);
   }
 
-  /** Permits the formats of {@code level} in all later edits and checkpoints. */
+  /**
+   * Permits the formats of {@code level} in all later edits and checkpoints. A release that cannot
+   * read them stops at this primitive.
+   */
   public void setFeatureLevel(FeatureLevel level) {
-    putRecord(
-        RecordType.SETTING, FeatureLevelRecord.getKey(), FeatureLevelRecord.encodeValue(level));
+    writeRecordKey(RecordType.SETTING, FeatureLevelRecord.getKey());
+    operands.writeByteString(FeatureLevelRecord.encodeValue(level));
+    endPrimitive(Opcode.SET_FEATURE_LEVEL);
   }
 
   /** Removes a record if it exists. */
@@ -271,6 +276,19 @@ public final class EditBuilder {
     operands.writeVarint(parent);
     operands.writeByte(nameLength);
     operands.writeBytes(name, 0, nameLength);
+  }
+
+  private void checkFeatureLevel(RecordType recordType) {
+    if (recordType.getMinLevel() == FeatureLevel.BASE) {
+      return;
+    }
+    FeatureLevel level =
+        Objects.requireNonNull(latestView, "reset(view) must precede putRecord").getFeatureLevel();
+    if (!level.includes(recordType.getMinLevel())) {
+      throw new IllegalStateException(
+          "Not every server can read the record: recordType=%s, featureLevel=%s"
+              .formatted(recordType, level));
+    }
   }
 
   private void writeRecordKey(RecordType recordType, byte[] key) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link RecordType#SETTING} record of the {@link FeatureLevel}: one byte, absent at the base
- * level. Every release keeps unknown records and includes them in its digest.
+ * level.
  */
 public final class FeatureLevelRecord {
   private static final byte[] KEY = "featureLevel".getBytes(UTF_8);

@@ -28,6 +28,7 @@ public final class Opcode {
   public static final int PUT_RECORD = 33;
   public static final int REMOVE_RECORD = 34;
   public static final int RAISE_COUNTERS = 35;
+  public static final int SET_FEATURE_LEVEL = 36;
 
   // Local: only EditCompactor writes these, and they are never journaled.
   public static final int MOVE_STAGED = 251;

@@ -99,6 +99,7 @@ public final class EditCompactor {
             Opcode.UPDATE_LAST_BLOCK,
             Opcode.PUT_RECORD,
             Opcode.REMOVE_RECORD,
+            Opcode.SET_FEATURE_LEVEL,
             Opcode.RAISE_COUNTERS -> {}
         default -> throw Opcode.createUnknownError(opcode);
       }

@@ -19,7 +19,9 @@ import io.qjfs.store.inode.FeatureLevelRecord;
 import io.qjfs.store.inode.NamespaceView;
 import io.qjfs.store.inode.RecordType;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -56,11 +58,26 @@ class FeatureLevelTest {
   }
 
   @Test
+  void recordTypeNeedsItsLevel() {
+    byte[] key = {1};
+    Consumer<EditBuilder> change = edit -> edit.putRecord(RecordType.EXCLUDE_RULE, key, key);
+    assertThatThrownBy(() -> applyEdit(store, change)).hasMessageContaining("EXCLUDE_RULE");
+
+    applyEdit(store, edit -> edit.setFeatureLevel(FeatureLevel.NODE_ADMINISTRATION));
+    applyEdit(store, change);
+
+    assertThat(store.getLatestView().getRecord(RecordType.EXCLUDE_RULE, key)).isEqualTo(key);
+  }
+
+  @Test
   void editOfALaterLevelIsRefused() {
     EditBuilder edit = new EditBuilder().reset(store.getLatestView());
-    edit.putRecord(RecordType.SETTING, FeatureLevelRecord.getKey(), FUTURE_LEVEL);
+    edit.setFeatureLevel(FeatureLevel.LATEST);
+    ByteBuffer primitive = edit.getPrimitives();
+    assertThat(primitive.get(0)).as("opcode that stops release 0.3.0").isEqualTo((byte) 36);
+    primitive.put(primitive.limit() - 1, FUTURE_LEVEL);
 
-    assertThatThrownBy(() -> store.replayEdits(store.compactEdits(edit.getPrimitives())))
+    assertThatThrownBy(() -> store.replayEdits(store.compactEdits(primitive)))
         .isInstanceOf(UnsupportedFeatureLevelException.class)
         .hasMessageContaining("featureLevel=" + FUTURE_LEVEL[0]);
   }
