@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.qjfs.common.FeatureLevel;
 import io.qjfs.namespace.call.AsyncMethod;
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.call.Change;
@@ -260,6 +261,11 @@ public final class NamespaceFixture implements AutoCloseable {
     replayChecker.addEdit(edit.getPrimitives());
     assertThat(usage.getOpenFileBytes()).isLessThanOrEqualTo(maxOpenFileBytes);
     assertThat(usage.getBlockIndexBytes()).isLessThanOrEqualTo(maxIndexBytes);
+  }
+
+  public void setFeatureLevel(FeatureLevel level) {
+    edit.reset(getView()).setFeatureLevel(level);
+    applyEdit();
   }
 
   public String runCheckSlice(FileSystemCheck check) throws RemoteError {

@@ -3,10 +3,12 @@ package io.qjfs.namespace.storage;
 import static io.qjfs.namespace.NamespaceFixture.ALICE;
 import static io.qjfs.namespace.NamespaceFixture.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.qjfs.blocks.BlockManager;
 import io.qjfs.blocks.config.BlockOptions;
 import io.qjfs.blocks.node.NodeRoster;
+import io.qjfs.common.FeatureLevel;
 import io.qjfs.namespace.NamespaceFixture;
 import io.qjfs.namespace.call.AsyncMethod;
 import io.qjfs.protocol.wire.ErrorType;
@@ -53,6 +55,7 @@ class RosterUpdaterTest {
 
   @Test
   void ruleKeepsItsIdOnlyWhileItKeepsItsKind() throws Exception {
+    namespace.setFeatureLevel(FeatureLevel.NODE_ADMINISTRATION);
     long maintenanceId = refreshNodes(Map.of("a:0", 10L)).rules().get("a:0").id();
     assertThat(refreshNodes(Map.of("a:0", 20L)).rules())
         .containsEntry("a:0", new NodeRoster.Rule(maintenanceId, 20));
@@ -65,10 +68,18 @@ class RosterUpdaterTest {
 
   @Test
   void maintenanceExpires() throws Exception {
+    namespace.setFeatureLevel(FeatureLevel.NODE_ADMINISTRATION);
     refreshNodes(Map.of("a:0", 10L, "b:0", 11L, "c:0", NodeRoster.NO_END));
     timeMillis = 10;
     namespace.advanceSeconds(2);
     assertThat(blocks.getNodeAdministration().getRoster().rules()).containsOnlyKeys("b:0", "c:0");
+  }
+
+  @Test
+  @Timeout(60)
+  void refreshNeedsTheFeatureLevel() {
+    assertThatThrownBy(() -> namespace.callMethod(ROOT, "refreshNodes", ""))
+        .hasMessageContaining("refreshNodes needs feature level 1");
   }
 
   @Test

@@ -129,9 +129,12 @@ function renderTables(report) {
     ]));
 }
 
-function renderTotals(namespace, { digestsAgree, digestsCompared }) {
+function renderTotals(namespace, { digestsAgree, digestsCompared }, featureLevel) {
   const agreement = digestsCompared ? "agree" : "not compared";
   const totals = [["Digests", digestsAgree ? agreement : "differ", !digestsAgree]];
+  if (featureLevel.pendingServerIds.length > 0) {
+    totals.push(["Feature level", featureLevel.summary]);
+  }
   if (namespace) {
     const { blockCount, missingBlockCount, liveNodeCount, staleNodeCount, deadNodeCount } = namespace.blocks;
     const nodeCounts = [liveNodeCount - staleNodeCount, liveNodeCount + deadNodeCount].map(formatCount);
@@ -200,7 +203,7 @@ function renderReport(report, serverId) {
   renderService(report.service);
   renderReadiness(report.readiness, report.warnings.length > 0);
   renderList("warnings", report.warnings);
-  renderTotals(active?.namespace, report.readiness);
+  renderTotals(active?.namespace, report.readiness, report.featureLevel);
   renderTables(report);
   const timeSeconds = report.timeMillis / 1000;
   samples = samples.filter((sample) =>

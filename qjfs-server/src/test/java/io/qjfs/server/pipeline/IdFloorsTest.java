@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.blocks.format.BlockIds;
 import io.qjfs.common.Epochs;
+import io.qjfs.namespace.storage.HdfsImport;
 import io.qjfs.store.NamespaceStore;
+import io.qjfs.store.chunk.StoredRecord;
 import io.qjfs.store.edit.EditBuilder;
 import io.qjfs.store.inode.NamespaceView;
 import io.qjfs.store.inode.RecordType;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -68,18 +71,50 @@ class IdFloorsTest {
 
   @Test
   void rollbackRevokesTheDelegationTokens() {
+    addToken();
+
+    applyFloors(INCARNATION);
+
+    assertThat(readRevocation()).isEqualTo(ByteBuffer.allocate(Long.BYTES).putLong(8).array());
+  }
+
+  @Test
+  void importKeepsTheDelegationTokensUntilTheFirstRollback() {
+    addToken();
+    StoredRecord record = new HdfsImport(1L << 30, true).toRecord();
+    applyEdit(edit -> edit.putRecord(record.recordType(), record.key(), record.value()));
+    applyEdit(edit -> edit.raiseCounters(400_000_000, 1L << 30, 5000));
+
+    applyFloors(INCARNATION);
+    assertThat(readRevocation()).isNull();
+
+    applyFloors(2 * INCARNATION);
+    assertThat(readRevocation()).isNotNull();
+  }
+
+  private void addToken() {
+    byte[] key = ByteBuffer.allocate(12).putLong(7).array();
+    applyEdit(edit -> edit.putRecord(RecordType.DELEGATION_TOKEN, key, new byte[1]));
+  }
+
+  private void applyFloors(long incarnation) {
+    var context = server.methods.newContext().reset(server.state.getStore().getLatestView(), false);
+    applyEdit(edit -> new IdFloors(incarnation).plan(context, 0, edit));
+  }
+
+  private void applyEdit(Consumer<EditBuilder> change) {
     NamespaceStore store = server.state.getStore();
     EditBuilder edit = new EditBuilder().reset(store.getLatestView());
-    edit.putRecord(RecordType.DELEGATION_TOKEN, ByteBuffer.allocate(12).putLong(7).array(), new byte[1]);
+    change.accept(edit);
     store.apply(edit.getPrimitives());
+  }
 
-    NamespaceView view = store.getLatestView();
-    new IdFloors(INCARNATION)
-        .plan(server.methods.newContext().reset(view, false), 0, edit.reset(view));
-    store.apply(edit.getPrimitives());
-
-    assertThat(store.getLatestView().getRecord(RecordType.TOKEN_REVOCATION, new byte[1]))
-        .isEqualTo(ByteBuffer.allocate(Long.BYTES).putLong(8).array());
+  private byte[] readRevocation() {
+    return server
+        .state
+        .getStore()
+        .getLatestView()
+        .getRecord(RecordType.TOKEN_REVOCATION, new byte[1]);
   }
 
   @Test

@@ -57,7 +57,7 @@ public final class PipelineFixture implements TaskScheduler, RebuildListener, Au
   private final List<Runnable> timers = new ArrayList<>();
   final BlockManager blocks =
       new BlockManager(BlockOptions.newBuilder().build(), () -> 0, this, Random::new);
-  final ReplicatedState state =
+  public final ReplicatedState state =
       new ReplicatedState(
           NamespaceStore.createEmpty(
               1 << 26, blocks.getBlockListener(), new InodeAttributes("root", "root", 0755, 0, 0)),
