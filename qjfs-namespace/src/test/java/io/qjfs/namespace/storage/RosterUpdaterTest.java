@@ -46,7 +46,10 @@ class RosterUpdaterTest {
     fileContent = endMillisByAddress;
     var reply =
         ((AsyncMethod) namespace.findMethod("refreshNodes"))
-            .start(namespace.methods.newContext(), ROOT, new byte[0]);
+            .start(
+                namespace.methods.newContext().reset(namespace.getView(), false),
+                ROOT,
+                new byte[0]);
     assertThat(reply).isNotDone();
     namespace.advanceSeconds(2);
     assertThat(reply).isCompleted();
