@@ -3,6 +3,7 @@ package io.qjfs.hdfsimport;
 import io.qjfs.common.ChunkSink;
 import io.qjfs.common.Failures;
 import io.qjfs.common.FeatureLevel;
+import io.qjfs.common.HeapBudget;
 import io.qjfs.namespace.storage.HdfsImport;
 import io.qjfs.store.chunk.NamespaceChunkWriter;
 import io.qjfs.store.chunk.NamespaceChunkWriter.Totals;
@@ -112,7 +113,9 @@ public record ImageImporter(
             nextIndex.set(partitionCount);
           }
         };
-    int threadCount = Runtime.getRuntime().availableProcessors();
+    int threadCount =
+        HeapBudget.limitThreadCount(
+            Runtime.getRuntime().availableProcessors(), NamespaceChunkWriter.HEAP_BYTES);
     try (ExecutorService threads = Executors.newFixedThreadPool(threadCount)) {
       return Stream.generate(() -> CompletableFuture.supplyAsync(worker, threads))
           .limit(threadCount)
