@@ -4,6 +4,7 @@ import static io.qjfs.systemtests.InstalledPrograms.assumeInstalled;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.harness.LocalCluster;
+import io.qjfs.systemtests.TestClusters;
 import io.qjfs.systemtests.compatibility.ComparedSystem.TreeEntry;
 import io.qjfs.systemtests.compatibility.OperationGenerator.Operation;
 import java.io.IOException;
@@ -40,7 +41,7 @@ class DifferentialTest {
     assumeInstalled("python3");
     Path java17Home = ExternalPrograms.findJava17Home();
     qjfsCluster =
-        LocalCluster.newBuilder(directory.resolve("qjfs"))
+        TestClusters.newBuilder(directory.resolve("qjfs"))
             .addArguments("--data-nodes", "1")
             .setConfig("storage.heartbeat-interval", "1s")
             .setConfig("namespace.min-block-size", 1024)

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.qjfs.harness.Commands;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
+import io.qjfs.systemtests.TestClusters;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -25,7 +26,7 @@ class MemoryLimitTest {
   void refusesCreatesAtTheLimitButServesReadsDeletesAndFailover(
       @TempDir java.nio.file.Path directory) throws Exception {
     try (LocalCluster cluster =
-            LocalCluster.newBuilder(directory)
+            TestClusters.newBuilder(directory)
                 .addArguments("--journal-servers=1", "--storage-nodes=0")
                 .setConfig("resources.memory-limit-bytes", LIMIT_BYTES)
                 .start();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.harness.LocalCluster;
+import io.qjfs.systemtests.TestClusters;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -34,7 +35,7 @@ class RestrictedHostTest {
   @BeforeAll
   static void startCluster(@TempDir Path directory) {
     cluster =
-        LocalCluster.newBuilder(directory)
+        TestClusters.newBuilder(directory)
             .setLauncher(
                 List.of(
                     "prlimit",

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
+import io.qjfs.systemtests.TestClusters;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -37,7 +38,7 @@ class HadoopCommandsTest {
   @BeforeAll
   static void startCluster() throws IOException {
     cluster =
-        LocalCluster.newBuilder(directory.resolve("cluster"))
+        TestClusters.newBuilder(directory.resolve("cluster"))
             .addArguments("--data-nodes", "1")
             .setConfig("storage.heartbeat-interval", "1s")
             .setConfig("namespace.trash-interval", "60m")

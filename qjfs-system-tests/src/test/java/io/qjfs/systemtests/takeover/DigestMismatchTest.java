@@ -15,6 +15,7 @@ import io.qjfs.harness.Polling;
 import io.qjfs.journal.runtime.SegmentInspector;
 import io.qjfs.server.JournalServerProcess;
 import io.qjfs.server.NamespaceServer;
+import io.qjfs.systemtests.TestClusters;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 class DigestMismatchTest {
   @Test
   void divergedStandbyRebuildsOnceAndThenNeedsAnOperator(@TempDir Path directory) throws Exception {
-    try (LocalCluster cluster = LocalCluster.newBuilder(directory).start();
+    try (LocalCluster cluster = TestClusters.newBuilder(directory).start();
         FileSystem fileSystem = cluster.openFileSystem()) {
       String activeId = cluster.waitForActive();
       String standbyId = cluster.waitForStandby();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.qjfs.harness.Commands;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
+import io.qjfs.systemtests.TestClusters;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,7 +21,7 @@ class WarmUpTest {
   void standbyWarmsUpWithoutTraceAndReceivesNoHandoverBeforeItIsReady(@TempDir Path directory)
       throws Exception {
     try (LocalCluster cluster =
-        LocalCluster.newBuilder(directory).addArguments("--generate-scale", "0.0005").start()) {
+        TestClusters.newBuilder(directory).addArguments("--generate-scale", "0.0005").start()) {
       String activeId = cluster.waitForActive();
       String standbyId = cluster.waitForStandby();
       assertThat(cluster.readLog(standbyId)).contains("Warmed up the serving path");

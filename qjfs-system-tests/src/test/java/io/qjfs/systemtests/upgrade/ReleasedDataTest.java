@@ -7,6 +7,7 @@ import io.qjfs.checkpoint.CheckpointReader;
 import io.qjfs.common.PrivateFiles;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
+import io.qjfs.systemtests.TestClusters;
 import io.qjfs.systemtests.clients.KerberosRealm;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -91,7 +92,7 @@ class ReleasedDataTest {
   void journalDiskFromBeforeTheUpgradeRejoins(@TempDir Path original) throws IOException {
     FileUtil.unZip(
         getClass().getResourceAsStream("/releases/" + release + ".zip"), original.toFile());
-    try (LocalCluster cluster = LocalCluster.newBuilder(directory).start()) {
+    try (LocalCluster cluster = TestClusters.newBuilder(directory).start()) {
       cluster.waitUntilHealthy();
       cluster.killNode("jn1");
       Path data = cluster.getDataDirectory("jn1");
@@ -121,7 +122,7 @@ class ReleasedDataTest {
   }
 
   private void startAndCheckCluster(boolean hasRaisedCounters) throws IOException {
-    try (LocalCluster cluster = LocalCluster.newBuilder(directory).start();
+    try (LocalCluster cluster = TestClusters.newBuilder(directory).start();
         var fixture = new ReleaseFixture(cluster)) {
       if (!hasRaisedCounters) {
         assertThat(
