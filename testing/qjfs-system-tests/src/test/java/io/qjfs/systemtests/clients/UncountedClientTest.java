@@ -3,7 +3,7 @@ package io.qjfs.systemtests.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.harness.LocalCluster;
-import io.qjfs.protocol.Protocols;
+import io.qjfs.protocol.wire.Protocols;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
