@@ -105,6 +105,8 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 - [The aged site](aged-site.md)
 - [The load driver and a fair comparison with HDFS](load-driver.md)
 - [Machine and network faults in the benchmark](benchmark-faults.md)
+- [Where the time of the main job goes](where-the-time-goes.md)
+- [The phases of a failover, and the benchmark's disk](benchmark-phases.md)
 - [The baseline](baseline.md)
 - [Earlier figures](earlier-figures.md), superseded in part by [figures-0.2.0](figures-0.2.0.md)
 - [The figures of release 0.2.0](figures-0.2.0.md)

@@ -66,7 +66,7 @@ public final class AdminCommand {
       while (!isReady.test(report) && System.nanoTime() - deadlineNanos < 0) {
         progress.setMessage(
             Stream.concat(report.readiness().obstacles().stream(), report.warnings().stream())
-                    .collect(Collectors.joining("; ")));
+                .collect(Collectors.joining("; ")));
         Thread.sleep(POLL_INTERVAL);
         report = session.collectReport();
       }

@@ -10,13 +10,11 @@ import io.qjfs.common.tls.TlsIdentity;
 import io.qjfs.server.report.ClusterReport;
 import io.qjfs.server.report.ClusterReporter;
 import io.qjfs.server.report.FailoverReadiness;
-import io.qjfs.server.report.ServerReport;
 import io.qjfs.server.status.AdminApi;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Calls a cluster's servers with the administrator's certificate. */

@@ -1,7 +1,7 @@
 package io.qjfs.cli.admin;
 
-import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.JournalStatus;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.server.report.ClusterReport;
 import io.qjfs.server.report.ServerReport;

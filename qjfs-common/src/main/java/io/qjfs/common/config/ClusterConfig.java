@@ -95,6 +95,17 @@ public record ClusterConfig(
     MappingNode root = ConfigDocument.parseMapping("configuration", yaml.getBytes(UTF_8));
     overrides.forEach(override -> ConfigDocument.applyOverride(root, override));
     new ConfigBinder(Path.of("")).bindRecord(ClusterConfig.class, root, "");
+    return formatYaml(root);
+  }
+
+  /** Returns {@code yaml} without {@code keys}, such as {@code audit.enabled}, and its comments. */
+  public static String removeKeys(String yaml, List<String> keys) {
+    MappingNode root = ConfigDocument.parseMapping("configuration", yaml.getBytes(UTF_8));
+    keys.forEach(key -> ConfigDocument.removeKey(root, key));
+    return formatYaml(root);
+  }
+
+  private static String formatYaml(MappingNode root) {
     DumpSettings settings = DumpSettings.builder().build();
     return new Present(settings)
         .emitToString(new Serialize(settings).serializeOne(root).iterator());

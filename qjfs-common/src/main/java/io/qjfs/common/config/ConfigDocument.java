@@ -82,6 +82,18 @@ final class ConfigDocument {
     putChild(parent, names[names.length - 1], override.substring(separatorIndex + 1), override);
   }
 
+  /** Removes {@code dotted.key}, if it exists. */
+  static void removeKey(@Nullable Node parent, String key) {
+    String[] names = key.split("\\.", 2);
+    if (parent instanceof MappingNode mapping) {
+      if (names.length == 1) {
+        mapping.getValue().removeIf(entry -> hasText(entry.getKeyNode(), key));
+      } else {
+        removeKey(findChild(mapping, names[0]), names[1]);
+      }
+    }
+  }
+
   private static Node putChild(Node parent, String name, String yaml, String override) {
     if (!(parent instanceof MappingNode mapping)) {
       throw new ConfigException(

@@ -1,13 +1,12 @@
 package io.qjfs.bench;
 
-import java.util.Optional;
-import io.qjfs.bench.scenario.CheckpointAging;
 import static io.qjfs.bench.driver.ClientGroup.RESERVED_DESCRIPTOR_COUNT;
 
 import io.qjfs.bench.driver.ClientCredentials;
 import io.qjfs.bench.driver.ClientGroup;
 import io.qjfs.bench.report.ProgressLog;
 import io.qjfs.bench.report.ScenarioResult;
+import io.qjfs.bench.scenario.CheckpointAging;
 import io.qjfs.bench.scenario.Scenario;
 import io.qjfs.bench.scenario.ScenarioRunner;
 import io.qjfs.bench.scenario.TargetCluster;
@@ -31,6 +30,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -247,7 +247,14 @@ public final class BenchCommand implements Callable<Integer> {
         credentials = realm.issueTokens(cluster.loadClientConfiguration(), getConnectionCount());
       }
       TargetCluster target = TargetCluster.openLocal(cluster, network, qjfs);
-      passed = runOnCluster(target, credentials, namespace, log, output, () -> findFullDisk(directory).or(target::findDeadNode));
+      passed =
+          runOnCluster(
+              target,
+              credentials,
+              namespace,
+              log,
+              output,
+              () -> findFullDisk(directory).or(target::findDeadNode));
       if (passed && clusterOptions.directory == null) {
         target.killAllNodes();
       }
@@ -265,7 +272,8 @@ public final class BenchCommand implements Callable<Integer> {
   private List<String> checkDiskSpace(SiteModel model) throws IOException {
     double loadSeconds = warmupSeconds;
     for (Scenario scenario : scenarios) {
-      loadSeconds += Objects.requireNonNullElse(findSeconds(scenario), (double) scenario.getDefaultSeconds());
+      loadSeconds +=
+          Objects.requireNonNullElse(findSeconds(scenario), (double) scenario.getDefaultSeconds());
     }
     boolean agesCheckpoint =
         model.getParameters().isAged() && scenarios.stream().anyMatch(Scenario::restartsServer);

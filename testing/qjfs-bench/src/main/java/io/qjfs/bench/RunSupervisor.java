@@ -1,7 +1,7 @@
 package io.qjfs.bench;
 
-import io.qjfs.common.Failures;
 import io.qjfs.bench.report.ProgressLog;
+import io.qjfs.common.Failures;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;

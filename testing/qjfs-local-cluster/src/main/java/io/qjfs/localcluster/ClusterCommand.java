@@ -46,9 +46,12 @@ public final class ClusterCommand {
     try (Closeable _ = directory.acquireLock()) {
       if (!directory.isFormatted()) {
         ClusterFormatter.formatCluster(directory, options);
-      } else if (!options.topology.overrides.isEmpty()) {
-        directory.writeConfig(
-            Files.readString(directory.getConfigFile()), options.topology.overrides);
+      } else {
+        directory.upgradeConfig();
+        if (!options.topology.overrides.isEmpty()) {
+          directory.writeConfig(
+              Files.readString(directory.getConfigFile()), options.topology.overrides);
+        }
       }
       nodes = LocalTopology.loadNodes(directory);
       for (LocalNode node : nodes) {
@@ -85,22 +88,27 @@ public final class ClusterCommand {
       @Mixin DirectoryOption option,
       @Parameters(paramLabel = "ID", description = "ID of the node.") String id)
       throws IOException, InterruptedException {
-    List<LocalNode> nodes = LocalTopology.loadNodes(option.getDirectory());
-    LocalNode node =
-        nodes.stream()
-            .filter(candidate -> candidate.id().equals(id))
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new ConfigException(
-                        "No node has the ID '%s'; the cluster has %s"
-                            .formatted(id, nodes.stream().map(LocalNode::id).toList())));
-    try (Closeable _ = option.getDirectory().acquireLock()) {
+    ClusterDirectory directory = option.getDirectory();
+    directory.checkFormatted();
+    try (Closeable _ = directory.acquireLock()) {
+      directory.upgradeConfig();
+      LocalNode node = findNode(LocalTopology.loadNodes(directory), id);
       System.out.println(
-          LocalTopology.startIfStopped(option.getDirectory(), node)
+          LocalTopology.startIfStopped(directory, node)
               ? "Started " + id
               : id + " is already running");
     }
+  }
+
+  private static LocalNode findNode(List<LocalNode> nodes, String id) {
+    return nodes.stream()
+        .filter(candidate -> candidate.id().equals(id))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new ConfigException(
+                    "No node has the ID '%s'; the cluster has %s"
+                        .formatted(id, nodes.stream().map(LocalNode::id).toList())));
   }
 
   @Command(
@@ -113,6 +121,7 @@ public final class ClusterCommand {
     try (Closeable _ = directory.acquireLock()) {
       // The PID files identify the nodes even if the configuration has become invalid.
       NodeProcess.stopProcesses(directory.listProcesses());
+      directory.upgradeConfig();
       directory.deleteMarks();
     }
   }

@@ -24,6 +24,10 @@ record ClusterDirectory(Path path) {
   /** Starts the generated cluster ID, after which the default mark directory is named. */
   static final String CLUSTER_ID_PREFIX = "local-";
 
+  /** Keys that {@code --set} stored in releases up to 0.3.0, and that now stop a server. */
+  private static final List<String> REMOVED_KEYS =
+      List.of("resources.cpu-placement", "namespace.handover-preconnect");
+
   private static final String LOCK_FILE = "launcher.lock";
 
   Path getConfigFile() {
@@ -61,6 +65,16 @@ record ClusterDirectory(Path path) {
 
   ClusterConfig loadConfig() {
     return ClusterConfig.load(getConfigFile());
+  }
+
+  /** Deletes the removed keys from the configuration file. The caller holds the lock. */
+  void upgradeConfig() throws IOException {
+    String yaml = Files.readString(getConfigFile());
+    String upgraded = ClusterConfig.removeKeys(yaml, REMOVED_KEYS);
+    // Otherwise the user's comments are kept.
+    if (!upgraded.equals(ClusterConfig.removeKeys(yaml, List.of()))) {
+      PrivateFiles.writeFile(getConfigFile(), upgraded);
+    }
   }
 
   /** Writes the configuration of the servers and, derived from it, that of the clients. */

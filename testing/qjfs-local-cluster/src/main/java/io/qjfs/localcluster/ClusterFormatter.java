@@ -1,12 +1,12 @@
 package io.qjfs.localcluster;
 
-import io.qjfs.common.DataDirectory;
-import io.qjfs.server.ServerResources;
 import io.qjfs.bench.generator.SiteAttributes;
 import io.qjfs.cli.server.FormatCommand;
+import io.qjfs.common.DataDirectory;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.ServerConfig;
 import io.qjfs.common.tls.CertificateAuthority;
+import io.qjfs.server.ServerResources;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;

@@ -1,14 +1,15 @@
 package io.qjfs.bench.driver;
 
 import static java.util.Objects.requireNonNull;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.List;
+
 import io.netty.channel.EventLoop;
 import io.qjfs.protocol.wire.ProtoReader;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

@@ -1,7 +1,5 @@
 package io.qjfs.bench.scenario;
 
-import io.qjfs.bench.driver.LatencyTimeline;
-import io.qjfs.bench.report.ScenarioResult;
 import io.qjfs.bench.scenario.ServerFaults.Action;
 import io.qjfs.bench.workload.LoadSample;
 import io.qjfs.harness.Polling;

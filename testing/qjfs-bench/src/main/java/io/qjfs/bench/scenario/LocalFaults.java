@@ -1,6 +1,5 @@
 package io.qjfs.bench.scenario;
 
-import java.util.EnumSet;
 import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.LoopbackFaults;
@@ -8,6 +7,7 @@ import io.qjfs.harness.LoopbackFaults.Port;
 import io.qjfs.harness.Signal;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -31,7 +31,8 @@ final class LocalFaults implements ServerFaults {
   @Override
   public Runnable prepareAction(Action action, String id) {
     List<String> ids = cluster.getColocatedIds(id);
-    if (EnumSet.of(Action.KILL, Action.TERMINATE, Action.KILL_ALL, Action.REBOOT).contains(action)) {
+    if (EnumSet.of(Action.KILL, Action.TERMINATE, Action.KILL_ALL, Action.REBOOT)
+        .contains(action)) {
       cluster.expectExit(ids);
     }
     return switch (action) {

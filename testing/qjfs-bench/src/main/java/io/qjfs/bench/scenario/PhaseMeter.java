@@ -144,7 +144,8 @@ final class PhaseMeter {
                         getRate(pids, end, (from, to) -> to.userSeconds() - from.userSeconds()),
                         getRate(pids, end, (from, to) -> to.kernelSeconds() - from.kernelSeconds()),
                         getRate(pids, end, (from, to) -> to.getRunQueueSecondsSince(from)),
-                        getRate(pids, end, (from, to) -> (to.diskBytes() - from.diskBytes()) / 1e6))));
+                        getRate(
+                            pids, end, (from, to) -> (to.diskBytes() - from.diskBytes()) / 1e6))));
     MachineCounters first = start.machine();
     MachineCounters last = end.machine();
     return new Phase(
@@ -164,7 +165,9 @@ final class PhaseMeter {
 
   /** Returns the increase per second for those of {@code pids} that run at the phase's end. */
   private BigDecimal getRate(
-      List<Long> pids, Counters end, ToDoubleBiFunction<ProcessCounters, ProcessCounters> increase) {
+      List<Long> pids,
+      Counters end,
+      ToDoubleBiFunction<ProcessCounters, ProcessCounters> increase) {
     double sum = 0;
     for (long pid : pids) {
       ProcessCounters last = end.processesByPid().get(pid);

@@ -5,8 +5,6 @@ import io.qjfs.bench.workload.LoadSample;
 import io.qjfs.harness.ClusterStatus;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package io.qjfs.bench.scenario;
 
-import java.util.function.Consumer;
 import io.qjfs.bench.report.ProgressLog;
 import io.qjfs.bench.report.ScenarioResult;
 import io.qjfs.bench.workload.LoadSample;
@@ -16,7 +15,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /** What one scenario works with. The site load is running when the scenario starts. */
 final class ScenarioRun {

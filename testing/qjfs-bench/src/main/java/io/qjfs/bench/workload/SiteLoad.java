@@ -1,9 +1,9 @@
 package io.qjfs.bench.workload;
 
-import io.qjfs.bench.driver.CallSpan;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.channel.EventLoop;
+import io.qjfs.bench.driver.CallSpan;
 import io.qjfs.bench.driver.ClientCredentials;
 import io.qjfs.bench.driver.ClientGroup;
 import io.qjfs.bench.driver.Connections;

@@ -66,9 +66,59 @@ class BenchCommandTest {
     assertThat(failover.required("defaultTimeoutStallMs").asDouble()).isPositive();
     assertThat(failover.required("checkpointAgeEdits").asLong()).isGreaterThanOrEqualTo(100);
     assertThat(failover.required("digestsEqual").asBoolean()).isTrue();
+    assertPhases(failover);
+    assertThat(run.errorOutput()).containsPattern("\\| takeover +\\|");
     assertThat(results.get(5).required("liveHeapBytes").asLong()).isPositive();
     assertThat(results.get(5).required("loadInodesPerSecond").asDouble()).isPositive();
     assertThat(results.get(6).required("replayedEdits").asLong()).isGreaterThanOrEqualTo(1800);
+  }
+
+  private static void assertPhases(JsonNode failover) {
+    assertThat(failover.requiredAt("/clientsServedMs/count").asInt()).isPositive();
+    JsonNode knownSeconds = failover.required("storageNodesKnownSeconds");
+    assertThat(knownSeconds.required("count")).isEqualTo(failover.required("storageNodes"));
+    assertThat(knownSeconds.required("half").asDouble()).isPositive();
+    assertThat(failover.required("warmSeconds").asDouble())
+        .isPositive()
+        .isLessThanOrEqualTo(failover.required("rejoinSeconds").asDouble());
+    assertThat(failover.required("phases").valueStream())
+        .extracting(phase -> phase.required("name").asString())
+        .startsWith("before", "takeover", "fault")
+        .hasSizeGreaterThan(3);
+    String returningServer = "/processes/" + failover.required("formerActive").asString();
+    assertThat(failover.required("phases").valueStream().skip(3))
+        .anyMatch(phase -> phase.requiredAt(returningServer + "/userCores").asDouble() > 0);
+  }
+
+  @Test
+  void stopsWhenANodeHasDied(@TempDir Path directory) throws IOException {
+    Path clusterDirectory = directory.resolve("cluster");
+    CompletableFuture<Commands.Result> bench =
+        CompletableFuture.supplyAsync(
+            () ->
+                runBench(
+                    "steady",
+                    "--site=fresh",
+                    "--scenario-seconds=steady=600",
+                    "--set=audit.directory=" + directory.resolve("audit"),
+                    "--dir=" + clusterDirectory));
+    Polling.waitUntil(
+        "the driver's first change",
+        Duration.ofMinutes(5),
+        () -> {
+          try (Stream<Path> files = Files.walk(directory.resolve("audit"))) {
+            return files.anyMatch(
+                file -> Files.isRegularFile(file) && file.toFile().length() > 9999);
+          }
+        });
+
+    Signal.KILL.sendTo(
+        Long.parseLong(Files.readString(clusterDirectory.resolve("jn1/pid")).strip()));
+
+    Commands.Result run = bench.join();
+    assertThat(run.exitCode()).as("%s", run).isEqualTo(3);
+    assertThat(run.errorOutput()).contains("The run stops. Node jn1 has exited");
+    assertThat(run.output()).isEmpty();
   }
 
   @Test

@@ -1,0 +1,86 @@
+# Where the time of the main job goes
+
+The aged site at full size and load: 400 million inodes, 1.1 billion blocks, 4,000 storage nodes, 10,000 connections and 69,000
+operations/s. One 32-core, 128 GiB virtual machine ran everything. Three alternating runs of 8669448 (*main*, release 0.3.0) and of
+dcec442 (*patch*: the features of 0.4.0 on 988b1ed, before their merge), with
+[`profile_main_job.py`](../experiments/main-job-profile/profile_main_job.py) `--scale 1 --seed 4103`. No run had a wrong
+answer or a failed call. The host took up to 4.6 cores before the kill in the first run of main.
+
+| In run order | Main | Patch | Limit |
+|---|---|---|---|
+| **From the restart to a warm standby, s** | **269; 199; 223** | **26; 27; 31** | 3 (1); 12 after a machine loss (2) |
+| Process started, s | 4.3; 4.5; 4.2 | 2.8; 2.7; 2.8 | |
+| Checkpoint loaded, or state copied, s | 85; 76; 82 | 25; 24; 26 | |
+| Half of the replicas reported, s (3) | 179; 134; 144 | No reports | |
+| 90% reported, s | 244; 179; 200 | | |
+| Tail from there until ready, s | 25; 20; 24 | | |
+| Warm-up ended, s | 107; 96; 102 | 17; 17; 18 | |
+| **Slowest call at the takeover, ms** | **191; 219; 219** | **138; 171; 169** | About 50 (4) |
+| Of that, detection, claim, recovery and replay, ms | 21; 11; 7 | 15; 9; 16 | |
+| **Slowest call during the return, ms** | **882; 2,033; 1,394** | **228; 210; 198** | That without a fault |
+| Read p50 / p99 through the whole job, ms | 4.3-4.9 / 89-102 | 3.9-4.2 / 30-32 | |
+| Without a fault: read p50 / p99, ms | 4.0 / 43; 1.3 / 5.2; 1.4 / 5.9 | 1.6 / 3.8-4.0 | 0.2 |
+| Change p50 / p99, ms | 7.2 / 76; 2.2 / 8.2; 2.4 / 10 | 2.3-2.4 / 5.3-5.5 | 0.4 |
+| CPU of the active per operation, µs | 134; 141; 141 | 102; 102; 102 | 19 to 33 (5) |
+| Peak resident memory, GiB | 44.4 to 44.6 | 35.5 to 35.8 | About 32 by encodings |
+
+1. The process start, mapping the tables that the killed process left (below), and replaying the 0.2 million edits of its absence.
+   Each pass over the tables would add seconds. The patch verifies the store's digest only after it is ready.
+2. 36 GB at 25 Gbit/s. From a local disk at 1.4 to 1.9 GB/s it is 19 to 26 s.
+3. Replicas, not nodes, in steps of 5 s. The servers record no finishing time per node or per client.
+4. Calculated: 10 ms for the role, and 10,000 accepts at 33 µs and their calls, spread over 12 cores.
+5. The TCP work alone ([request-path.md](request-path.md)).
+
+| The returning server, range of the runs | Computing, cores | Waiting for a CPU, threads | Disk reads, MB/s | Loopback beyond the clients', MB/s | Machine: idle / disk wait, cores |
+|---|---|---|---|---|---|
+| Main, load | 8.3 to 8.9 | 0.7 to 1.2 | 316 to 356 | 0 | 5.5 / 0.3 |
+| Main, reports up to 90% | 10.7 to 12.2 | 9.6 to 14.3 | 0 | 340 to 520 | 3.9 to 4.7 / 0.2 |
+| Patch, copy | 6.1 to 6.4 | 0.2 to 0.3 | 0 | 1,700 | 5.7 / 0.1 |
+
+## What follows
+
+- **Main is busy, and has no tail.** It spends over 2,000 core-seconds rebuilding what it knew a moment before. The last reports are
+  last because they wait for their turn. Up to 3.3 cores go to `namespace-scan` threads meanwhile. The remedy is less work, not tuning.
+- **The patch's copy is bound by its source**: the active goes from 7 to 11.5 cores and its threads queue for a CPU, which is the
+  likely cause of the p99 of 30 ms. On a 200 MB/s link, the copy would take 3 minutes. So do not copy what the machine still has.
+- **After that, the compiler's warm-up is the limit**, at 17 s.
+- **About nine tenths of a takeover's stall follow the role change.** With 350 connections, the stall is 18 to 28 ms. So it is probably
+  closing, reconnecting and the backlog; nobody has split it.
+- **Without a fault, 45% of the active's CPU time is in the kernel.** On main, client loops take 5.5 cores, storage loops 2.0, the
+  journal 0.8 and the sequencer 0.5.
+- **Main cannot run this job on a machine with 80 GB of free disk.** The four copies of its 25 GB checkpoint filled the disk, the simulator died,
+  and `qjfs bench` spent 13 minutes reporting wrong answers. The runs above used hard links. Zstandard shrinks the patch's checkpoint only 1.2 to 1.3 times.
+
+## Other scenarios of main at full size
+
+One run each, on another 32-core machine. Nothing was profiled.
+
+| Scenario | Result | Cores: active / driver / simulator / idle |
+|---|---|---|
+| `report-storm`, directly after `saturation` | **97 s; read / change p99 1,786 / 643 ms; slowest call 6,317 ms**; no node declared dead | 10.7 / 5.1 / 4.6 / 4.6 |
+| `saturation` | 208,000 operations/s at 60 µs; read / change p99 29 / 149 ms | 12.4 / 2.9 / 4.7 / 7.1 |
+| `lagging-standby` | The server measured a takeover of 2.47 s, of which 2.38 replayed 2.47 million edits. The disk then filled, so there is no client figure. | |
+| A cold start | 150 s from the process start until the last report | |
+
+## Keeping memory across a restart
+
+[`memory_handover.c`](../experiments/main-job-profile/memory_handover.c): 16 GiB, 8 threads on a busy machine, three runs, with `shmem_enabled` at its default of `never`.
+One process played both parts, with a second mapping; none was killed.
+
+| Tables in | First fill, s | To get them again, s | Dependent load, ns |
+|---|---|---|---|
+| Private huge pages, as today | 0.3 to 0.5 | 4.4 to 10.5, by `process_vm_readv`, and twice the memory | 325 to 388 |
+| A memfd | 4.3 to 4.6 | 2.0 to 2.4 | 589 to 652 |
+| A memfd after `MADV_COLLAPSE` | 4.7 to 8.9 more | **0.015** | 353 to 465 |
+
+## Against tuned HDFS 3.5
+
+Main, on the fresh site at scale 0.01 with empty files and load 0.035; three alternating runs on a quiet 32-core machine.
+
+| | qjfs | HDFS | Ratio of medians |
+|---|---|---|---|
+| Stall after a kill, ms | 18; 28; 21 | 1,210; 875; 849 | 42 |
+| Stall after a freeze, ms | 99; 97; 78 | 3,118; 2,859; 3,671 | 32 |
+| Saturation, thousand operations/s | 742; 793; 608 | 26; 27; 29 | 27 |
+| Median read; median change, ms | 0.35 to 0.41; 0.88 to 1.08 | 0.35 to 0.38; 1.7 to 1.9 | 1.0; 2.0 |
+| CPU per operation at that low load, µs | 539; 572; 549 | 308; 303; 293 | **0.55** |
