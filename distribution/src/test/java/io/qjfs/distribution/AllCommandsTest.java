@@ -175,6 +175,8 @@ class AllCommandsTest {
               null,
               null,
               List.of(),
+              List.of(),
+              null,
               process);
       try (AdminServer server =
           AdminServer.start(cluster.getServer("ns1").getAdminAddress(), identity)) {

@@ -78,7 +78,7 @@ class StorageSimulatorTest {
     assertThat(active.getReplicas(2)).isEqualTo(expected).isEqualTo(standby.getReplicas(2));
     assertThat(active.fullReports)
         .extracting(FullReport::storageCount, FullReport::sorted)
-        .containsOnly(age == SiteAge.AGED ? tuple(12, false) : tuple(1, true));
+        .containsOnly(age == SiteAge.FRESH ? tuple(1, true) : tuple(12, false));
 
     control.reregisterAllNodes();
     waitForReports();

@@ -41,7 +41,9 @@ class FaultScenariosTest {
     assertThat(results.getLast().required("failovers").asInt()).isPositive();
     assertThat(directory.resolve("cluster/jn1/server.log"))
         .content()
-        .contains("isMachineSilent=true");
+        .contains("The lease has expired");
+    assertThat(results.get(1).required("packetsDropped").asBoolean()).isTrue();
+    assertThat(results.get(1).required("failovers").asInt()).isPositive();
     assertThat(directory.resolve("cluster/qjfs.yaml"))
         .content()
         .contains("kerberos")
