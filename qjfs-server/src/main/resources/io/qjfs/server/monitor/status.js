@@ -137,13 +137,14 @@ function renderTotals(namespace, { digestsAgree, digestsCompared }, featureLevel
   }
   if (namespace) {
     const { blockCount, missingBlockCount, liveNodeCount, staleNodeCount, deadNodeCount } = namespace.blocks;
-    const nodeCounts = [liveNodeCount - staleNodeCount, liveNodeCount + deadNodeCount].map(formatCount);
+    const silentNodeCount = Math.max(namespace.silentNodeCount, staleNodeCount);
+    const nodeCounts = [liveNodeCount - silentNodeCount, liveNodeCount + deadNodeCount].map(formatCount);
     totals.push(
       ["Files", formatCount(namespace.fileCount)],
       ["Directories", formatCount(namespace.directoryCount)],
       ["Blocks", formatCount(blockCount)],
       ["Missing blocks", missingBlockCount < 0 ? "not known yet" : formatCount(missingBlockCount), missingBlockCount > 0],
-      ["Responsive storage nodes", nodeCounts.join(" of "), staleNodeCount + deadNodeCount > 0]);
+      ["Responsive storage nodes", nodeCounts.join(" of "), silentNodeCount + deadNodeCount > 0]);
   }
   updateChildren(getElement("totals"), totals.map(([label, value, isBad]) =>
     createElement("div", [createElement("dt", [label]), createElement("dd", [value], isBad ? "bad" : "")])));

@@ -114,7 +114,7 @@ class StatusPageTest {
   @Test
   void reportsTheWholeOutageOfAJournalMajority() throws Exception {
     cluster.killNode("jn1");
-    browser.waitForElement("warnings", "One more journal server failure stops service");
+    browser.waitForElement("warnings", "The loss of another journal server stops service");
     long startMillis = System.currentTimeMillis();
     cluster.killNode("jn2");
     browser.waitForElement("service", "^bad:Clients are not being served: the journal servers");
