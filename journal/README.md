@@ -10,6 +10,7 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 - [When a restarted journal server may vote](rejoin.md)
 - [Cluster identity and journal members](cluster-identity.md)
 - [Rollbacks: forced claims and restores](rollback.md)
+- [A rollback lost the synced bytes of an open file](bug-restored-open-file.md)
 - [Speed of the journal](journal-speed.md)
 - [Configuration and TLS between servers](configuration-and-tls.md)
 
@@ -21,6 +22,7 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 - [Speed of apply, replay and path lookup](store-speed.md), superseded in part by [replay-speed](replay-speed.md)
 - [Moving a change's work off the sequencer](change-preparation.md)
 - [The retry table](retry-table.md)
+- [Two designs of the client methods](merge-namespace.md)
 - [Replay and the sequencer](replay-speed.md), superseded in part by [parallel-replay](parallel-replay.md)
 - [Parallel replay and the lagging standby](parallel-replay.md), superseded in part by [replay-fallback](replay-fallback.md)
 - [When replay compacts](replay-fallback.md)

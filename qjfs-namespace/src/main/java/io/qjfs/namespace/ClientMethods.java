@@ -141,9 +141,10 @@ public final class ClientMethods extends MethodTable {
    */
   public boolean isBroadcastChange(String protocol, String name, byte[] request) {
     return protocol.equals(Protocols.CLIENT)
-        && (name.equals("refreshNodes") || (name.equals("setSafeMode")
-        && SafeModeMethods.isUnchecked(request)
-        && SafeModeMethods.findQueryMethod(request) == null));
+        && (name.equals("refreshNodes")
+            || (name.equals("setSafeMode")
+                && SafeModeMethods.isUnchecked(request)
+                && SafeModeMethods.findQueryMethod(request) == null));
   }
 
   /** Returns a context for the calls of one thread. */

@@ -88,6 +88,9 @@ public final class OpenBlockLocator {
                 isImported && pipeline.size() < block.replication,
                 journaledLength,
                 storedProcesses);
+    if (mayHaveLeftPipeline(block, offered)) {
+      offered = List.of();
+    }
     if (!offered.isEmpty()
         && offered.size() == possibleHolders.size()
         && possibleHolders.stream().allMatch(StorageNode::isLive)) {
@@ -117,6 +120,13 @@ public final class OpenBlockLocator {
       }
     }
     return isReportMissing;
+  }
+
+  /** After a rollback, targets without a replica do not prove that the block is empty. */
+  private static boolean mayHaveLeftPipeline(BlockRecord block, List<Replica> offered) {
+    return block.constructionState == BlockConstruction.State.UNDER_CONSTRUCTION
+        && block.stamps.predatesRollback(block.blockId, block.generationStamp)
+        && offered.stream().allMatch(replica -> replica.state == ReplicaState.EXPECTED);
   }
 
   /** The Go client returns a replica's last checksum chunk whole, with the bytes to be removed. */

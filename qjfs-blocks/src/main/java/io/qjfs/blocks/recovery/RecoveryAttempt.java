@@ -11,6 +11,7 @@ import io.qjfs.blocks.recovery.RecoveryHolder.Condition;
 import io.qjfs.blocks.wire.ReplicaState;
 import io.qjfs.protocol.auth.Caller;
 import io.qjfs.store.inode.BlockConstruction;
+import io.qjfs.store.inode.NamespaceView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -40,6 +41,7 @@ final class RecoveryAttempt {
 
   private boolean usesCorruptReplicas;
   private boolean isForced;
+  private boolean awaitsMovedReplica;
 
   RecoveryAttempt(NodeRegistry registry, RecoveryTimer timer, long recoveryId, long[] targetKeys) {
     this.registry = registry;
@@ -69,7 +71,8 @@ final class RecoveryAttempt {
 
   String describeHolders() {
     return holders.stream().map(RecoveryHolder::toString).collect(Collectors.joining(", "))
-        + (targetKeys.length == 0 ? " (an imported block may have further holders)" : "");
+        + (targetKeys.length == 0 ? " (an imported block may have further holders)" : "")
+        + (awaitsMovedReplica ? " (the replicas may have moved before a rollback)" : "");
   }
 
   /** Gives up the unreachable holders and the journaled length. */
@@ -178,6 +181,9 @@ final class RecoveryAttempt {
       holder.setOpeningProcessId(block.findOpeningProcessId(holder.getNode(), storedProcesses));
       holder.updateCondition(block);
     }
+    if (holders.stream().anyMatch(holder -> hasPipelineReplica(block, holder))) {
+      holders.removeIf(holder -> mayHaveMissedRecovery(block, holder));
+    }
     return true;
   }
 
@@ -186,12 +192,38 @@ final class RecoveryAttempt {
     if (isTruncation(block)) {
       return replica.generationStamp >= block.generationStamp;
     }
-    // A node that executed the last recovery late has that recovery's stamp but its own length.
-    boolean missedLastRecovery =
-        replica.state == ReplicaState.FINALIZED
-            && replica.generationStamp == block.generationStamp
-            && replica.length > block.length;
-    return block.isValid(replica) && !missedLastRecovery;
+    return block.isValid(replica)
+        && (mayHaveMoved(block) || !isLongerWithSameStamp(block, replica));
+  }
+
+  /** A rollback may have lost the end of the block, after which its replicas left the pipeline. */
+  private static boolean mayHaveMoved(BlockRecord block) {
+    return block.stamps.predatesRollback(block.blockId, block.generationStamp);
+  }
+
+  /** A node that executed the last recovery late has that recovery's stamp but its own length. */
+  private static boolean isLongerWithSameStamp(BlockRecord block, Replica replica) {
+    return replica.state == ReplicaState.FINALIZED
+        && replica.generationStamp == block.generationStamp
+        && replica.length > block.length;
+  }
+
+  /** Such a replica looks like a moved one, so it is used only if no target has the block. */
+  private boolean mayHaveMissedRecovery(BlockRecord block, RecoveryHolder holder) {
+    Replica replica = block.findReplica(holder.getNode());
+    return !isTruncation(block)
+        && block.generationStamp != NamespaceView.INITIAL_GENERATION_STAMP
+        && holder.getCondition() == Condition.OUTSIDE_PIPELINE
+        && !holder.hasCommand()
+        && replica != null
+        && isLongerWithSameStamp(block, replica);
+  }
+
+  private boolean hasPipelineReplica(BlockRecord block, RecoveryHolder holder) {
+    return holder.getNode().isAmong(targetKeys)
+        && (holder.getCondition() == Condition.RECOVERED
+            || holder.getCondition() == Condition.RESTARTED)
+        && holder.getLength() >= Math.max(1, block.length);
   }
 
   private RecoveryHolder findOrAddHolder(StorageNode node) {
@@ -230,6 +262,7 @@ final class RecoveryAttempt {
       BlockRecord block, boolean isInherited) {
     minRestartedLength = Long.MAX_VALUE;
     usesCorruptReplicas = false;
+    awaitsMovedReplica = false;
     int unknownCount = selectCandidates(Condition.INTACT).size() + countUnnamedHolders(block);
     long restartedLength =
         Math.max(
@@ -285,6 +318,12 @@ final class RecoveryAttempt {
   }
 
   private boolean mayCloseWithoutReplica(BlockRecord block, boolean isUnsynced, int unknownCount) {
+    // A node that has not reported may have synced bytes, which the closed file would invalidate.
+    awaitsMovedReplica =
+        mayHaveMoved(block) && !isForced && selectHolders(Condition.REWRITTEN).isEmpty();
+    if (awaitsMovedReplica) {
+      return false;
+    }
     if (block.length == 0) {
       if (!isForced && !selectHolders(Condition.REWRITTEN).isEmpty()) {
         // Without the block, readers would miss its synced bytes and get no error.

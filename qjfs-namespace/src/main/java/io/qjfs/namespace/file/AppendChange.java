@@ -125,8 +125,7 @@ final class AppendChange extends PathChange {
       return LeaseRecovery.encodeRecoveryStarted(path);
     }
     if (reopensLastBlock(file)
-        && (needsNewStamp(file)
-            || blocks.getReplicaNodeKeys(getLastBlockId(file)).length == 0)) {
+        && (needsNewStamp(file) || blocks.getReplicaNodeKeys(getLastBlockId(file)).length == 0)) {
       rollbackRepair.startTruncation(context, path, file, edit);
       return LeaseRecovery.encodeRecoveryStarted(path);
     }

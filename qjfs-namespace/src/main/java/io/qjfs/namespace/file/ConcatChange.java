@@ -92,8 +92,7 @@ final class ConcatChange extends PathChange {
     return Outcomes.EMPTY;
   }
 
-  private Inode getSource(CallContext context, PathLookup source, Inode target)
-      throws RemoteError {
+  private Inode getSource(CallContext context, PathLookup source, Inode target) throws RemoteError {
     Inode found = source.resolvePath(context, new Inode());
     source.checkTraversal();
     if (found != null) {

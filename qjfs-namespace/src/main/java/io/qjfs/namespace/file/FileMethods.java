@@ -36,12 +36,19 @@ public record FileMethods(
         "complete",
         (caller, bytes) ->
             new CompleteChange(blocks, replicaWaits, options.closeWaitsForReport(), caller, bytes));
-    methods.register(Protocols.CLIENT, "append", new ChangeMethod(
-        (caller, bytes) -> new AppendChange(blocks, replicaWaits, leaseRecovery, rollbackRepair, caller, bytes),
-        (outcome, reader, reply) -> AppendOutcome.writeReply(blocks, outcome, reader, reply)));
+    methods.register(
+        Protocols.CLIENT,
+        "append",
+        new ChangeMethod(
+            (caller, bytes) ->
+                new AppendChange(
+                    blocks, replicaWaits, leaseRecovery, rollbackRepair, caller, bytes),
+            (outcome, reader, reply) -> AppendOutcome.writeReply(blocks, outcome, reader, reply)));
     methods.registerChange(
         "truncate",
-        (caller, bytes) -> new TruncateChange(blocks, replicaWaits, leaseRecovery, rollbackRepair, caller, bytes));
-    methods.registerChange("concat", (caller, bytes) -> new ConcatChange(rollbackRepair, caller, bytes));
+        (caller, bytes) ->
+            new TruncateChange(blocks, replicaWaits, leaseRecovery, rollbackRepair, caller, bytes));
+    methods.registerChange(
+        "concat", (caller, bytes) -> new ConcatChange(rollbackRepair, caller, bytes));
   }
 }

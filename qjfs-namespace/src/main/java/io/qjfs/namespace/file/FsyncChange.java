@@ -45,7 +45,8 @@ final class FsyncChange extends LeasedFileChange {
     if (construction != null
         && mayConcernPreviousBlock(file)
         && !blocks.hasRecentHeartbeat(
-            construction.targetKeys(), replicaWaits.pollTotalWaitedMillis(context) - CLOCK_TOLERANCE_MILLIS)) {
+            construction.targetKeys(),
+            replicaWaits.pollTotalWaitedMillis(context) - CLOCK_TOLERANCE_MILLIS)) {
       long blockId = file.getBlockId(file.getBlockCount() - 1);
       context.waitUntil(!replicaWaits.mayWaitForReplica(context, blockId));
       timedOutBlockId = blockId;
@@ -53,7 +54,8 @@ final class FsyncChange extends LeasedFileChange {
   }
 
   @Override
-  public byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
+  public byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit)
+      throws RemoteError {
     Inode file = leasedFile.getFile(context);
     if (!mayConcernPreviousBlock(file)) {
       LeasedFile.raiseLastBlockLength(file, length, edit);

@@ -90,7 +90,8 @@ public final class LeaseMonitor implements BackgroundTask {
               boolean isDue =
                   recoveryId == 0
                       ? isHardLimitExpired(file)
-                      : recoveries.needsNewId(file.getBlockId(file.getBlockCount() - 1), recoveryId);
+                      : recoveries.needsNewId(
+                          file.getBlockId(file.getBlockCount() - 1), recoveryId);
               if (isDue && changes.size() < MAX_RECOVERIES_PER_SCAN) {
                 changes.add(new RecoveryChange(file.getId(), recoveryId));
               } else if (isDue && recoveryId != 0) {
@@ -111,8 +112,7 @@ public final class LeaseMonitor implements BackgroundTask {
   }
 
   private boolean isHardLimitExpired(Inode file) {
-    return leaseTimers.isExpired(
-        LeaseHolder.fromFile(file), options.leaseHardLimit());
+    return leaseTimers.isExpired(LeaseHolder.fromFile(file), options.leaseHardLimit());
   }
 
   /** Recovers a file unless it has changed or its lease was renewed since the scan. */
@@ -136,7 +136,8 @@ public final class LeaseMonitor implements BackgroundTask {
           LeaseRecovery.startBlockRecovery(blocks, context.getView(), file, edit);
         } else if (isHardLimitExpired(file)) {
           actions = List.of(describeExpiry(file));
-          LeaseRecovery.recoverFile(blocks, context.getView(), file, LeaseHolder.SERVER, timeMillis, edit);
+          LeaseRecovery.recoverFile(
+              blocks, context.getView(), file, LeaseHolder.SERVER, timeMillis, edit);
         }
       }
       return Outcomes.EMPTY;

@@ -91,7 +91,12 @@ public final class LeaseRecovery {
    * Closes the file and returns true, or gives it to {@code newHolder} until its block recovers.
    */
   static boolean recoverFile(
-      BlockService blocks, NamespaceView view, Inode file, LeaseHolder newHolder, long timeMillis, EditBuilder edit) {
+      BlockService blocks,
+      NamespaceView view,
+      Inode file,
+      LeaseHolder newHolder,
+      long timeMillis,
+      EditBuilder edit) {
     if (file.getConstruction() == null) {
       edit.closeFile(file.getId(), timeMillis);
       return true;
@@ -105,7 +110,8 @@ public final class LeaseRecovery {
   }
 
   /** Assigns a new recovery ID to an incomplete last block. */
-  static void startBlockRecovery(BlockService blocks, NamespaceView view, Inode file, EditBuilder edit) {
+  static void startBlockRecovery(
+      BlockService blocks, NamespaceView view, Inode file, EditBuilder edit) {
     BlockConstruction current = requireNonNull(file.getConstruction());
     var recovery =
         new BlockConstruction(

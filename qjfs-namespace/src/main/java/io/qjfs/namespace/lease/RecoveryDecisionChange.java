@@ -36,7 +36,8 @@ final class RecoveryDecisionChange extends GuardedChange {
       var truncation =
           new BlockConstruction(
               BlockConstruction.State.UNDER_TRUNCATION,
-              BlockReopening.computeNextStamp(blocks, context.getView(), file, file.getBlockCount() - 1, length),
+              BlockReopening.computeNextStamp(
+                  blocks, context.getView(), file, file.getBlockCount() - 1, length),
               decision.holderKeys());
       edit.updateLastBlock(file.getId(), getLastBlockStamp(file), length, truncation);
     } else {

@@ -96,7 +96,9 @@ public final class RollbackRepair implements BackgroundTask {
   @Override
   public List<? extends Change> collectChanges(CallContext context, long elapsedMillis) {
     BlockRecoveries recoveries = blocks.findRecoveries();
-    if (recoveries == null || !blocks.hasInitialReports() || SafeMode.isEnabled(context.getView())) {
+    if (recoveries == null
+        || !blocks.hasInitialReports()
+        || SafeMode.isEnabled(context.getView())) {
       return List.of();
     }
     List<RepairRequest> requests = new ArrayList<>(pendingRequests);
@@ -143,8 +145,7 @@ public final class RollbackRepair implements BackgroundTask {
   }
 
   public boolean hasLostAppend(Inode file, int index) {
-    return predatesRollback(file, index)
-        && blocks.hasLostAppend(file.getBlockId(index));
+    return predatesRollback(file, index) && blocks.hasLostAppend(file.getBlockId(index));
   }
 
   /** Returns whether {@code file} has a last block that {@link #predatesRollback}. */
@@ -169,9 +170,7 @@ public final class RollbackRepair implements BackgroundTask {
     }
     requestIfNeeded(path, file);
     throw new RemoteError(
-        blocks.isAwaitingReports() || needsRepair(file)
-            ? ErrorType.RETRIABLE
-            : ErrorType.IO,
+        blocks.isAwaitingReports() || needsRepair(file) ? ErrorType.RETRIABLE : ErrorType.IO,
         "blockId=%d of %s has no valid replica, and no new stamp since the last rollback"
             .formatted(file.getBlockId(index), path));
   }
@@ -206,14 +205,12 @@ public final class RollbackRepair implements BackgroundTask {
     }
 
     @Override
-    public byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
-      var lookup =
-          new PathLookup(
-              Caller.createLocal(superuser), ByteString.copyFromUtf8(path));
+    public byte[] planEdit(CallContext context, long timeMillis, EditBuilder edit)
+        throws RemoteError {
+      var lookup = new PathLookup(Caller.createLocal(superuser), ByteString.copyFromUtf8(path));
       Inode file = lookup.resolvePath(context, context.inode);
       if (file != null
-          && (needsRepair(file)
-              || (renewsStamp && !file.isOpen() && hasOldStamp(file)))) {
+          && (needsRepair(file) || (renewsStamp && !file.isOpen() && hasOldStamp(file)))) {
         startTruncation(context, lookup.getPath(), file, edit);
       }
       return Outcomes.EMPTY;

@@ -47,7 +47,8 @@ final class OpenFileReads {
    * A read fails its checksum while a DataNode truncates the replica. The block manager must have
    * applied the view's edits.
    */
-  static void waitForRunningTruncation(BlockService blocks, CallContext context, Inode file) throws NotReadyException {
+  static void waitForRunningTruncation(BlockService blocks, CallContext context, Inode file)
+      throws NotReadyException {
     BlockRecoveries recoveries = blocks.findRecoveries();
     context.waitUntil(
         recoveries == null

@@ -55,7 +55,8 @@ public final class StatusMethods {
   private final StatusWriter statusWriter;
   private final ReplicaWaits replicaWaits;
 
-  public StatusMethods(BlockService blocks, ReplicaWaits replicaWaits, RollbackRepair rollbackRepair) {
+  public StatusMethods(
+      BlockService blocks, ReplicaWaits replicaWaits, RollbackRepair rollbackRepair) {
     this.blocks = blocks;
     this.rollbackRepair = rollbackRepair;
     statusWriter = new StatusWriter(blocks);
@@ -136,11 +137,7 @@ public final class StatusMethods {
     if (!StatusWriter.hasFinalLength(file)) {
       byte[] response = ByteBufUtil.getBytes(reply, start, reply.writerIndex() - start);
       OpenFileReads.checkLastBlockLocated(
-          lookup.getPath(),
-          response,
-          offset,
-          length,
-          !hasLocations || blocks.isAwaitingReports());
+          lookup.getPath(), response, offset, length, !hasLocations || blocks.isAwaitingReports());
     } else if (file.getConstruction() != null) {
       OpenFileReads.waitForRunningTruncation(blocks, context, file);
     }

@@ -68,7 +68,8 @@ public record ProcessRecords(NamespaceView view) implements StoredProcesses {
     return value == null ? null : ByteBuffer.wrap(value);
   }
 
-  private static @Nullable UUID findUnstoredId(BlockService blocks, NamespaceView view, long nodeKey) {
+  private static @Nullable UUID findUnstoredId(
+      BlockService blocks, NamespaceView view, long nodeKey) {
     UUID processId = blocks.findProcessId(nodeKey);
     NodeRecord node = new ProcessRecords(view).findNodeRecord(nodeKey);
     return node != null && node.processId().equals(processId) ? null : processId;
@@ -85,7 +86,8 @@ public record ProcessRecords(NamespaceView view) implements StoredProcesses {
   }
 
   /** Records that the nodes' processes precede the block ID or stamp that {@code edit} assigns. */
-  public static void storeProcesses(BlockService blocks, NamespaceView view, long[] nodeKeys, EditBuilder edit) {
+  public static void storeProcesses(
+      BlockService blocks, NamespaceView view, long[] nodeKeys, EditBuilder edit) {
     for (long nodeKey : nodeKeys) {
       UUID processId = findUnstoredId(blocks, view, nodeKey);
       if (processId != null) {
@@ -99,15 +101,19 @@ public record ProcessRecords(NamespaceView view) implements StoredProcesses {
   }
 
   /** Like {@link #storeProcesses}, but adds no record, which the memory limit could refuse. */
-  public static void replaceProcesses(BlockService blocks, NamespaceView view, long[] nodeKeys, EditBuilder edit) {
+  public static void replaceProcesses(
+      BlockService blocks, NamespaceView view, long[] nodeKeys, EditBuilder edit) {
     var records = new ProcessRecords(view);
-    storeProcesses(blocks, view,
+    storeProcesses(
+        blocks,
+        view,
         Arrays.stream(nodeKeys).filter(key -> records.findNodeRecord(key) != null).toArray(),
         edit);
   }
 
   /** Records that the nodes' processes precede an append, which keeps the block's ID and stamp. */
-  public static void storeAppend(BlockService blocks, NamespaceView view, Inode file, long[] nodeKeys, EditBuilder edit) {
+  public static void storeAppend(
+      BlockService blocks, NamespaceView view, Inode file, long[] nodeKeys, EditBuilder edit) {
     long blockId = file.getBlockId(file.getBlockCount() - 1);
     long generationStamp = file.getBlockGenerationStamp(file.getBlockCount() - 1);
     var records = new ProcessRecords(view);

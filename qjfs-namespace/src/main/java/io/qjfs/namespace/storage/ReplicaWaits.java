@@ -87,8 +87,7 @@ public final class ReplicaWaits implements BackgroundTask {
       return context.isWaitingAllowed();
     }
     blocks.prioritizeReports(blockId);
-    boolean isTimedOut =
-        blocks.hasInitialReports() && pollTimeout(blockId);
+    boolean isTimedOut = blocks.hasInitialReports() && pollTimeout(blockId);
     return !isTimedOut && context.isWaitingAllowed();
   }
 

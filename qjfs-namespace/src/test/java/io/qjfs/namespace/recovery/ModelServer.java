@@ -62,11 +62,7 @@ final class ModelServer implements AutoCloseable {
   ModelServer(List<ByteBuffer> journal, LongSupplier nanoClock, Random random) {
     this.journal = journal;
     blocks =
-        new BlockManager(
-            BlockOptions.newBuilder().build(),
-            nanoClock,
-            Runnable::run,
-            () -> random);
+        new BlockManager(BlockOptions.newBuilder().build(), nanoClock, Runnable::run, () -> random);
     store =
         NamespaceStore.createEmpty(
             1L << 30, blocks.getBlockListener(), new InodeAttributes("root", "root", 0777, 0, 0));

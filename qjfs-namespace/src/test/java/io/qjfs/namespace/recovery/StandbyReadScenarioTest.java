@@ -25,21 +25,33 @@ class StandbyReadScenarioTest extends ModelScenario {
     ModelServer standby = cluster.getStandby();
     standby.replayJournal();
     return List.of(
-        () -> standby.callMethod(GetBlockLocationsResponseProto.parser(), "getBlockLocations", "src: '/file' offset: 0 length: 1"),
-        () -> standby.callMethod(GetLocatedFileInfoResponseProto.parser(), "getLocatedFileInfo", "src: '/file'"),
-        () -> standby.callMethod(GetListingResponseProto.parser(), "getListing", "src: '/' startAfter: '' needLocation: true"));
+        () ->
+            standby.callMethod(
+                GetBlockLocationsResponseProto.parser(),
+                "getBlockLocations",
+                "src: '/file' offset: 0 length: 1"),
+        () ->
+            standby.callMethod(
+                GetLocatedFileInfoResponseProto.parser(), "getLocatedFileInfo", "src: '/file'"),
+        () ->
+            standby.callMethod(
+                GetListingResponseProto.parser(),
+                "getListing",
+                "src: '/' startAfter: '' needLocation: true"));
   }
 
   private void assertRedirected() {
     for (Callable<?> read : createLocationReads()) {
       assertThatThrownBy(read::call)
-          .isInstanceOfSatisfying(NotReadyException.class, e -> assertThat(e.hasProgress()).isFalse());
+          .isInstanceOfSatisfying(
+              NotReadyException.class, e -> assertThat(e.hasProgress()).isFalse());
     }
   }
 
   private void assertServed(ModelFile file) throws Exception {
     for (Callable<?> read : createLocationReads()) {
-      assertThat(read.call().toString()).contains(file.pipeline.getFirst().getId().getDatanodeUuid());
+      assertThat(read.call().toString())
+          .contains(file.pipeline.getFirst().getId().getDatanodeUuid());
     }
   }
 
