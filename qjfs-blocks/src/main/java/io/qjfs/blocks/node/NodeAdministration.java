@@ -112,7 +112,7 @@ public final class NodeAdministration {
     absentNodes.forEach(
         (key, info) -> {
           StorageNode node = registry.findNode(key);
-          if (node != null && node.hasLocation()
+          if ((node != null && node.hasLocation())
               ? node.isForgotten()
               : liveEndpoints.contains(NodeLocation.formatEndpoint(info.getId()))) {
             keys.add(key);
