@@ -203,18 +203,19 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Returns whether the node's process exists, frozen or not. */
   public boolean isRunning(String id) {
-    try {
-      String status = Files.readString(Path.of("/proc/" + getPid(id) + "/status"));
-      // The main thread becomes a zombie before the last thread has closed the descriptors.
-      return !(status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
-    } catch (IOException e) {
-      return false;
-    }
+    return ProcessStat.readState(directory.resolve(id), getPid(id)) != ProcessStat.State.ABSENT;
   }
 
   /** Sends {@code signal} to the node and returns at once. */
   public void sendSignal(String id, Signal signal) {
-    signal.sendTo(getPid(id));
+    signal.sendTo(getRunningPid(id));
+  }
+
+  private long getRunningPid(String id) {
+    if (!isRunning(id)) {
+      throw new IllegalStateException("The node is not running: id=" + id);
+    }
+    return getPid(id);
   }
 
   /** Sends SIGKILL and waits until the process has exited. */
@@ -251,7 +252,8 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void signalChildren(String id, Signal signal) {
-    for (ProcessHandle child : ProcessHandle.of(getPid(id)).orElseThrow().children().toList()) {
+    for (ProcessHandle child :
+        ProcessHandle.of(getRunningPid(id)).orElseThrow().children().toList()) {
       try {
         signal.sendTo(child.pid());
       } catch (IllegalStateException e) {

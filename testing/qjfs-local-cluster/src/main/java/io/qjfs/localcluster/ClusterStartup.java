@@ -3,6 +3,7 @@ package io.qjfs.localcluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.qjfs.cli.support.ProgressReporter;
+import io.qjfs.harness.ProcessStat;
 import io.qjfs.storagesim.SimulatorControl;
 import io.qjfs.storagesim.SimulatorStatistics;
 import java.io.IOException;
@@ -61,7 +62,7 @@ final class ClusterStartup {
   /** A standby may still be loading, and a frozen node is not waited for. */
   private static boolean hasStarted(LocalClusterStatus.NodeStatus status) {
     return !Set.of(LocalClusterStatus.UNREACHABLE, "connecting").contains(status.state())
-        || status.node().process().getState() == NodeProcess.State.FROZEN;
+        || status.node().process().getState() == ProcessStat.State.FROZEN;
   }
 
   private static boolean haveNodesReported(LocalClusterStatus status, SimulatorControl simulators) {
@@ -82,7 +83,7 @@ final class ClusterStartup {
         .map(LocalClusterStatus.NodeStatus::node)
         .filter(
             node ->
-                node.role().equals(role) && node.process().getState() == NodeProcess.State.FROZEN)
+                node.role().equals(role) && node.process().getState() == ProcessStat.State.FROZEN)
         .count();
   }
 

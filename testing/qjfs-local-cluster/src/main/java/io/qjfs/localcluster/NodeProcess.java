@@ -2,6 +2,8 @@ package io.qjfs.localcluster;
 
 import io.qjfs.common.PrivateFiles;
 import io.qjfs.harness.LocalCluster;
+import io.qjfs.harness.ProcessStat;
+import io.qjfs.harness.ProcessStat.State;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,14 +23,6 @@ record NodeProcess(Path directory) {
   private static final Duration EXIT_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
-  enum State {
-    ABSENT,
-    RUNNING,
-    FROZEN,
-    /** Killed, but still holding its locks and ports. */
-    EXITING
-  }
-
   static String getLauncher() {
     return LocalCluster.findQjfsScript().toString();
   }
@@ -46,15 +40,7 @@ record NodeProcess(Path directory) {
   }
 
   State getState() {
-    try {
-      ProcessStat stat = ProcessStat.readStat(readPid().orElse(0));
-      // The start time distinguishes the node from a later process with the same PID.
-      return stat.getStartId().equals(Files.readString(directory.resolve("start-id")))
-          ? stat.getState()
-          : State.ABSENT;
-    } catch (IOException e) {
-      return State.ABSENT;
-    }
+    return ProcessStat.readState(directory, readPid().orElse(0));
   }
 
   /**
@@ -84,7 +70,8 @@ record NodeProcess(Path directory) {
             .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
             .start()
             .pid();
-    PrivateFiles.writeFile(directory.resolve("start-id"), ProcessStat.readStat(pid).getStartId());
+    PrivateFiles.writeFile(
+        directory.resolve(ProcessStat.START_ID_FILE), ProcessStat.readStat(pid).getStartId());
     PrivateFiles.writeFile(directory.resolve("pid"), pid + "\n");
     return true;
   }

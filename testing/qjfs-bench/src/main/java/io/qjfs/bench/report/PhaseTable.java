@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 
 /** Formats phases as a compact Markdown table, whose columns docs/testing/benchmarks.md defines. */
 final class PhaseTable {
-  private static final int MAXIMUM_NAME_LENGTH = 22;
+  private static final int MAXIMUM_NAME_LENGTH = 16;
 
   private PhaseTable() {}
 

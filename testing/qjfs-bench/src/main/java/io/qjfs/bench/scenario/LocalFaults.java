@@ -70,6 +70,7 @@ final class LocalFaults implements ServerFaults {
   private Runnable prepareSignal(List<String> ids, Signal signal) {
     List<ProcessHandle> processes =
         ids.stream()
+            .filter(local::isRunning)
             .flatMap(id -> ProcessHandle.of(local.getPid(id)).stream())
             .flatMap(process -> Stream.concat(process.descendants(), Stream.of(process)))
             .toList();

@@ -88,6 +88,9 @@ final class PhaseMeter {
   }
 
   private void observeReason(String text) {
+    if (text.startsWith(TargetCluster.NO_STATUS)) {
+      return;
+    }
     String reason = text.replaceAll("^it (is|has) | \\(.*|\\b\\d[\\d,]* ", "");
     if (!reason.equals(name)
         && ScenarioRun.getSecondsSince(start.timeNanos()) >= MINIMUM_WAIT_SECONDS) {

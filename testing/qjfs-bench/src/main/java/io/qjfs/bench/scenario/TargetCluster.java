@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 public final class TargetCluster implements AutoCloseable {
   public static final Duration TIMEOUT = Duration.ofMinutes(10);
 
-  private static final String NO_STATUS = "no answer";
+  static final String NO_STATUS = "no answer";
 
   private static final int LOG_LINE_COUNT = 3;
 
@@ -320,12 +320,15 @@ public final class TargetCluster implements AutoCloseable {
     return Optional.empty();
   }
 
-  /** Returns the local processes: each namespace server by its ID, and the others by role. */
+  /** Returns the running processes: each namespace server by its ID, and the others by role. */
   Map<String, List<Long>> getPidsByName() {
     Map<String, List<Long>> pids = new LinkedHashMap<>();
     for (ClusterStatus.Node node : topology.nodes()) {
       String name = node.role().equals(ClusterStatus.NAMESPACE_ROLE) ? node.id() : node.role();
-      pids.computeIfAbsent(name, _ -> new ArrayList<>()).add(getLocal().getPid(node.id()));
+      List<Long> rolePids = pids.computeIfAbsent(name, _ -> new ArrayList<>());
+      if (getLocal().isRunning(node.id())) {
+        rolePids.add(getLocal().getPid(node.id()));
+      }
     }
     pids.put("driver", List.of(ProcessHandle.current().pid()));
     return pids;
@@ -380,6 +383,7 @@ public final class TargetCluster implements AutoCloseable {
     Map<Long, Double> secondsByPid =
         cpuSecondsByNodeAndPid.computeIfAbsent(id, _ -> new HashMap<>());
     ProcessHandle.of(getLocal().getPid(id))
+        .filter(_ -> getLocal().isRunning(id))
         .ifPresent(process -> secondsByPid.merge(process.pid(), getCpuSeconds(process), Math::max));
     return secondsByPid.values().stream().mapToDouble(Double::doubleValue).sum();
   }
@@ -438,6 +442,7 @@ public final class TargetCluster implements AutoCloseable {
 
   private long readLargestMemoryField(String prefix) {
     return getNodeIds(ClusterStatus.NAMESPACE_ROLE).stream()
+        .filter(getLocal()::isRunning)
         .mapToLong(id -> readMemoryField(id, prefix))
         .max()
         .orElse(0);
