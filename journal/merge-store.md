@@ -16,3 +16,9 @@ checkpoint decodes them again.
 **Import and rollback.** An import starts an incarnation, whose first edit revoked the imported tokens. It now keeps them if the block
 ID counter still equals the import's. Imported blocks remain blocks that predate a rollback: going back to HDFS and importing again
 loses appends just as a restore does.
+
+**Stamp codes.** They predict consecutive stamps, but 0.3.0 advances its counter by 2^20. Only a block that was appended to or
+recovered has such a stamp; the initial stamp keeps the code 0 whatever is predicted. With 20 pseudorandom bits appended to the aged
+site's raised stamps, `MemoryBenchmark 0.1 0` gave 48.95 bytes per inode instead of 48.68 (one run each), or 0.1 GiB at full size.
+Deriving the tag from the sequence number would save at most that, and would tie the store to `GenerationStamps`. The site keeps its
+short stamps: the storage simulator encodes 56 bits, and six years need 57.

@@ -13,6 +13,8 @@ import java.util.EnumSet;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BlockListCodecTest {
   @AutoClose private final IdRangeBases bases = new IdRangeBases();
@@ -51,6 +53,21 @@ class BlockListCodecTest {
     }
 
     assertThat(assertRoundTrip(BLOCK_SIZE, false)).isBetween(2000, 2020);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1L << 30, 1L << 50})
+  void appendStampDoesNotLengthenTheOtherBlocks(long firstBlockId) {
+    long appendStamp = (1L << 36 << 20) | 0x9e377;
+    for (int i = 0; i < 1000; i++) {
+      blocks.addBlock(
+          firstBlockId + i,
+          i % 500 == 0 ? appendStamp + (i << 20) : INITIAL_GENERATION_STAMP,
+          BLOCK_SIZE);
+    }
+
+    assertThat(assertRoundTrip(BLOCK_SIZE, true)).isBetween(2000, 2030);
+    assertThat(assertRoundTrip(BLOCK_SIZE, false)).isBetween(2000, 2030);
   }
 
   @Test
