@@ -421,7 +421,7 @@ public final class TargetCluster implements AutoCloseable {
         .killNodes(
             topology.nodes().stream()
                 .map(ClusterStatus.Node::id)
-                .filter(getLocal()::isRunning)
+                .filter(id -> getLocal().isRunning(id))
                 .toList());
   }
 
@@ -442,7 +442,7 @@ public final class TargetCluster implements AutoCloseable {
 
   private long readLargestMemoryField(String prefix) {
     return getNodeIds(ClusterStatus.NAMESPACE_ROLE).stream()
-        .filter(getLocal()::isRunning)
+        .filter(id -> getLocal().isRunning(id))
         .mapToLong(id -> readMemoryField(id, prefix))
         .max()
         .orElse(0);
