@@ -19,7 +19,7 @@
     <!-- The optimizing compiler doubles the CPU time of a cluster's start (journal/test-time.md). -->
     <test.clusterOptions>-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=${test.processorCount}</test.clusterOptions>
     <!-- A pause of the test's JVM stops its TCP proxies, which is a network fault of its own. -->
-    <test.jvmOptions>${test.clusterOptions} -XX:+UseZGC -XX:SoftMaxHeapSize=512m</test.jvmOptions>
+    <test.jvmOptions>${test.clusterOptions} -XX:+UseZGC -Xms64m -XX:SoftMaxHeapSize=512m</test.jvmOptions>
     <test.classArchive>${project.build.directory}</test.classArchive>
   </properties>
 

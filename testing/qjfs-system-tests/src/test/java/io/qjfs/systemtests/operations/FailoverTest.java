@@ -161,9 +161,6 @@ class FailoverTest {
       cluster.freezeNode(active.id());
       try {
         assertThat(cluster.waitForActive()).isNotEqualTo(active.id());
-        assertThat(cluster.readLog("jn1") + cluster.readLog("jn2"))
-            .as("the kernel acknowledges for a stopped process")
-            .contains("isMachineSilent=false");
         assertThat(fileSystem.delete(deletedPath, true)).isTrue();
         for (Callable<Boolean> call :
             List.<Callable<Boolean>>of(

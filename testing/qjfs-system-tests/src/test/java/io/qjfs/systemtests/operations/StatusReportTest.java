@@ -42,7 +42,7 @@ class StatusReportTest {
 
       cluster.killNodes(List.of(cluster.waitForStandby(), "jn1", "dn1"));
       assertThat(waitForReport("Storage nodes without a recent heartbeat: 1"))
-          .contains("0 live, 1 stale", "The loss of another journal server stops service")
+          .contains("0 live, 1 silent", "The loss of another journal server stops service")
           .containsPattern("Digests +not compared");
 
       cluster.killNode("jn2");
