@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.harness.LocalCluster;
+import io.qjfs.harness.Polling;
 import io.qjfs.systemtests.TestClusters;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.Socket;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A server on a host with few file descriptors and a temporary directory without execution. */
 class RestrictedHostTest {
   private static final int DESCRIPTOR_LIMIT = 2048;
+  private static final int MAX_CLIENT_CONNECTIONS = 555;
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   @AutoClose private static LocalCluster cluster;
@@ -63,13 +67,18 @@ class RestrictedHostTest {
         ClusterConfig.load(cluster.getDirectory().resolve("qjfs.yaml"), List.of())
             .getNamespaceServer("ns1");
     InetAddress floodAddress = InetAddress.ofLiteral("127.0.0.2");
-    List<Socket> sockets = new ArrayList<>();
+    List<SocketChannel> sockets = new ArrayList<>();
     try (HttpClient http = HttpClient.newHttpClient()) {
       while (sockets.size() < DESCRIPTOR_LIMIT) {
-        sockets.add(new Socket(server.host(), server.clientPort(), floodAddress, 0));
+        sockets.add(SocketChannel.open().bind(new InetSocketAddress(floodAddress, 0)));
+        sockets.getLast().connect(new InetSocketAddress(server.host(), server.clientPort()));
+        sockets.getLast().configureBlocking(false);
       }
-      sockets.getLast().setSoTimeout((int) TIMEOUT.dividedBy(2).toMillis());
-      assertThat(sockets.getLast().getInputStream().read()).isEqualTo(-1);
+      // A new connection replaces a silent one. The others would time out only after a minute.
+      Polling.waitUntil(
+          "at most " + MAX_CLIENT_CONNECTIONS + " open connections",
+          TIMEOUT.dividedBy(2),
+          () -> countOpenSockets(sockets) <= MAX_CLIENT_CONNECTIONS);
 
       for (String path : List.of("/ready", "/metrics")) {
         URI uri = URI.create("http://%s:%d%s".formatted(server.host(), server.httpPort(), path));
@@ -84,5 +93,13 @@ class RestrictedHostTest {
     } finally {
       CloseHelper.closeAll(sockets);
     }
+  }
+
+  private static int countOpenSockets(List<SocketChannel> sockets) throws IOException {
+    int openCount = 0;
+    for (SocketChannel socket : sockets) {
+      openCount += socket.read(ByteBuffer.allocate(1)) < 0 ? 0 : 1;
+    }
+    return openCount;
   }
 }
