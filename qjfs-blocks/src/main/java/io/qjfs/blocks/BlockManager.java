@@ -7,8 +7,11 @@ import io.qjfs.blocks.config.BlockPool;
 import io.qjfs.blocks.config.ServiceClock;
 import io.qjfs.blocks.copy.BlockUndoLog;
 import io.qjfs.blocks.copy.CopyVerifier;
+import io.qjfs.blocks.copy.IndexAdoption;
 import io.qjfs.blocks.copy.IndexExport;
 import io.qjfs.blocks.copy.IndexImport;
+import io.qjfs.blocks.copy.IndexPin;
+import io.qjfs.blocks.copy.IndexRestartPoint;
 import io.qjfs.blocks.datanode.DatanodeService;
 import io.qjfs.blocks.datanode.HeartbeatHandler;
 import io.qjfs.blocks.event.BlockEventApplier;
@@ -66,6 +69,8 @@ import io.qjfs.blocks.token.BlockTokens;
 import io.qjfs.blocks.transfer.ReplicaReader;
 import io.qjfs.common.StorageIdentity;
 import io.qjfs.common.ThreadScheduling;
+import io.qjfs.common.memory.RecordLog;
+import io.qjfs.common.memory.RegionSource;
 import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.inode.BlockConstruction;
@@ -116,6 +121,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
   public final ReplicaUpdater updater;
 
   private final BlockOptions options;
+  private final RegionSource regions;
   private final Supplier<RandomGenerator> randomSource;
   private final ServiceClock clock;
   private final BlockPool pool = new BlockPool();
@@ -155,12 +161,26 @@ public final class BlockManager implements BlockService, AutoCloseable {
       LongSupplier nanoClock,
       Executor workers,
       Supplier<RandomGenerator> randomSource) {
+    this(options, RegionSource.PRIVATE, nanoClock, workers, randomSource);
+  }
+
+  /**
+   * The same, with the index in {@code regions}. If they are not empty, call {@link
+   * #beginAdoption}.
+   */
+  public BlockManager(
+      BlockOptions options,
+      RegionSource regions,
+      LongSupplier nanoClock,
+      Executor workers,
+      Supplier<RandomGenerator> randomSource) {
+    this.regions = regions;
     this.options = options;
     this.randomSource = randomSource;
     long heartbeatMillis = options.heartbeatIntervalMillis();
     clock = new ServiceClock(nanoClock);
     registry = new NodeRegistry(options, clock);
-    index = new BlockIndex(registry);
+    index = new BlockIndex(registry, regions);
     allocator = new BlockIdAllocator(index, options.minReusableSlots());
 
     placement = new ReplicaPlacement(registry, randomSource);
@@ -316,13 +336,13 @@ public final class BlockManager implements BlockService, AutoCloseable {
   /**
    * Creates a manager with its own threads. Their failures go to the uncaught exception handler.
    */
-  public static BlockManager start(BlockOptions options) {
+  public static BlockManager start(BlockOptions options, RegionSource regions) {
     // At most one task per storage node is queued.
     ExecutorService workers =
         Executors.newFixedThreadPool(
             options.reportThreadCount(), ThreadScheduling.newBackgroundFactory("block-report"));
     BlockManager manager =
-        new BlockManager(options, System::nanoTime, workers, ThreadLocalRandom::current);
+        new BlockManager(options, regions, System::nanoTime, workers, ThreadLocalRandom::current);
     manager.ownedExecutors.add(workers);
     manager.updates.pretouchQueues();
     manager.startTimer(
@@ -420,8 +440,26 @@ public final class BlockManager implements BlockService, AutoCloseable {
   }
 
   public IndexExport newExport(long maxUndoBytes) {
-    return new IndexExport(
-        clock, registry, index, lifecycle, updates, coverage, failedAppends, maxUndoBytes);
+    return new IndexExport(getPinSource(), maxUndoBytes);
+  }
+
+  public IndexRestartPoint newRestartPoint(RecordLog undoLog, RecordLog eventLog) {
+    return new IndexRestartPoint(getPinSource(), reportScheduler, undoLog, eventLog);
+  }
+
+  private IndexPin.Source getPinSource() {
+    return new IndexPin.Source(clock, registry, index, lifecycle, updates, coverage, failedAppends);
+  }
+
+  public RegionSource getRegions() {
+    return regions;
+  }
+
+  /** Starts to take over the index of the previous process, instead of filling it. */
+  public IndexAdoption beginAdoption(ByteBuffer header, RecordLog undoLog, RecordLog eventLog)
+      throws IOException {
+    return new IndexAdoption(
+        registry, index, updater, this::beginImport, header, undoLog, eventLog);
   }
 
   /** Starts to fill the index from another server, instead of through the listener. */

@@ -24,6 +24,11 @@ public final class Libc {
       linkFunction(
           "fallocate", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG));
 
+  private static final MethodHandle FTRUNCATE =
+      linkFunction("ftruncate", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG));
+  private static final MethodHandle FLOCK =
+      linkFunction("flock", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
+
   private Libc() {}
 
   public static int open(Path file, int flags) {
@@ -42,6 +47,23 @@ public final class Libc {
 
   public static int fallocate(int descriptor, int mode, long offset, long length) {
     return invokeFunction(FALLOCATE, descriptor, mode, offset, length);
+  }
+
+  public static int ftruncate(int descriptor, long length) {
+    return invokeFunction(FTRUNCATE, descriptor, length);
+  }
+
+  public static int flock(int descriptor, int operation) {
+    return invokeFunction(FLOCK, descriptor, operation);
+  }
+
+  public static int memfdCreate(String name, int flags) {
+    try (Arena arena = Arena.ofConfined()) {
+      return invokeFunction(
+          linkFunction("memfd_create", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT)),
+          arena.allocateFrom(name),
+          flags);
+    }
   }
 
   /** Returns free malloc memory to the operating system. Does nothing without glibc. */

@@ -2,6 +2,7 @@ package io.qjfs.server;
 
 import io.qjfs.blocks.BlockManager;
 import io.qjfs.checkpoint.CheckpointInfo;
+import io.qjfs.common.ClusterIdentity;
 import io.qjfs.common.Failures;
 import io.qjfs.common.JournalId;
 import io.qjfs.common.admin.AdminClient;
@@ -9,6 +10,7 @@ import io.qjfs.common.admin.AdminException;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.common.memory.HeapCommitter;
+import io.qjfs.common.memory.RegionSource;
 import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.server.checkpoint.CheckpointLoader;
 import io.qjfs.server.checkpoint.CheckpointRequirement;
@@ -19,9 +21,11 @@ import io.qjfs.server.copy.LoadEnvironment;
 import io.qjfs.server.copy.StateCopier;
 import io.qjfs.server.report.ClusterReporter;
 import io.qjfs.server.report.ServerReport;
+import io.qjfs.server.restart.MemoryRetention;
 import io.qjfs.server.runtime.ServerSettings;
 import io.qjfs.server.service.NamespaceService;
 import io.qjfs.server.service.ServerContext;
+import io.qjfs.server.state.ReplicatedState;
 import io.qjfs.server.state.StateLoader;
 import io.qjfs.server.status.JournalProcessStatus;
 import io.qjfs.server.warmup.TakeoverPreparation;
@@ -43,12 +47,15 @@ import org.slf4j.LoggerFactory;
 final class ServiceSupervisor {
   private static final Logger LOG = LoggerFactory.getLogger(ServiceSupervisor.class);
   private static final Duration LOAD_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration RENEWAL_POLL_INTERVAL = Duration.ofMillis(100);
 
   private final ServerContext context;
   private final AdminClient adminClient;
   private final Checkpointer checkpointer;
   private final ExecutorService backgroundThreads;
   private final CheckpointLoader loader;
+  private final MemoryRetention retention;
+  private final LoadEnvironment environment;
   private final StateCopier copier;
   private final JournalIdFile journalIdFile;
   private final CompactionFallback compactionPolicy;
@@ -80,6 +87,18 @@ final class ServiceSupervisor {
             resources.checkpoints(), this::requestJournalIds, ServerSettings.LOAD_THREAD_COUNT);
     compactionPolicy =
         new CompactionFallback(resources.dataDirectory().getPath(), context.rebuildRequests());
+    retention =
+        MemoryRetention.open(
+            resources.dataDirectory().getPath(), config.resources().retainMemory());
+    environment =
+        new LoadEnvironment(
+            resources.checkpoints().repository(),
+            (pool, binding, listener) ->
+                context.transport().connectJournal(pool, binding, server.id(), listener),
+            retention::createRegions,
+            ServerSettings.getMemoryLimitBytes(config),
+            ServerSettings.getRetryLimits(config),
+            ServerSettings.LOAD_THREAD_COUNT);
     copier =
         new StateCopier(
             config,
@@ -88,13 +107,7 @@ final class ServiceSupervisor {
             resources.adminClient(),
             loader,
             journalIdFile,
-            new LoadEnvironment(
-                resources.checkpoints().repository(),
-                (pool, binding, listener) ->
-                    context.transport().connectJournal(pool, binding, server.id(), listener),
-                ServerSettings.getMemoryLimitBytes(config),
-                ServerSettings.getRetryLimits(config),
-                ServerSettings.LOAD_THREAD_COUNT));
+            environment);
   }
 
   CheckpointLoader getLoader() {
@@ -122,18 +135,12 @@ final class ServiceSupervisor {
 
   /** Runs until its thread is interrupted. */
   void superviseService() {
-    try {
-      CheckpointRequirement requirement = CheckpointRequirement.NONE;
+    try (retention) {
+      Optional<NamespaceService> adopted = adoptService();
+      CheckpointRequirement requirement =
+          runService(adopted.isPresent() ? adopted.get() : loadService(CheckpointRequirement.NONE));
       while (true) {
-        try (NamespaceService current = loadService(requirement)) {
-          current.setWatchdog(watchdog);
-          service = current;
-          try {
-            requirement = context.rebuildRequests().awaitRequest();
-          } finally {
-            service = null;
-          }
-        }
+        requirement = runService(loadService(requirement));
       }
     } catch (InterruptedException e) {
       LOG.info("Stopped");
@@ -143,11 +150,87 @@ final class ServiceSupervisor {
   }
 
   /**
+   * Closes {@code current} when a rebuild is requested, and returns which checkpoints it may use.
+   */
+  private CheckpointRequirement runService(NamespaceService current)
+      throws IOException, InterruptedException {
+    try (current) {
+      current.setWatchdog(watchdog);
+      service = current;
+      try {
+        do {
+          if (current.hasDigestMismatch()) {
+            retention.withdrawRestartPoint();
+          } else {
+            retention.renewRestartPoint(
+                current.getRestartSource(), !checkpointer.isCopyUnverified());
+          }
+        } while (!context.rebuildRequests().pollRequest(RENEWAL_POLL_INTERVAL));
+        CheckpointRequirement requirement = context.rebuildRequests().awaitRequest();
+        retention.withdrawRestartPoint();
+        return requirement;
+      } catch (InterruptedException e) {
+        retention.keepTables();
+        throw e;
+      } finally {
+        service = null;
+      }
+    }
+  }
+
+  /** Continues with the tables of this server's previous process, if it has left usable ones. */
+  private Optional<NamespaceService> adoptService() throws IOException {
+    long startNanos = System.nanoTime();
+    loadingReason = "it is taking over the memory of its previous process";
+    var source =
+        CompletableFuture.supplyAsync(
+            () -> copier.findSource(preparation::setActiveCallRate),
+            Thread.ofPlatform().name("copy-status").daemon()::start);
+    Optional<MemoryRetention.Adopted> result =
+        retention.adoptState(
+            this::startBlocks,
+            environment,
+            (identity, epoch) -> {
+              checkpointer.refreshLatestCheckpoint();
+              loader.checkOrigin(loader.findJournalId(journalIdFile), identity, epoch);
+            },
+            () -> source.join().isPresent());
+    if (result.isEmpty()) {
+      return Optional.empty();
+    }
+    MemoryRetention.Adopted adopted = result.get();
+    requireVerification(adopted.state(), startNanos);
+    return Optional.of(createService(adopted.identity(), adopted.state(), adopted.blocks()));
+  }
+
+  private BlockManager startBlocks(RegionSource regions) {
+    return BlockManager.start(ServerSettings.getBlockOptions(context.config()), regions);
+  }
+
+  private void requireVerification(ReplicatedState state, long loadStartNanos) {
+    checkpointer.requireVerification(
+        state.getCommittedVersion().txid(), Duration.ofNanos(System.nanoTime() - loadStartNanos));
+  }
+
+  private NamespaceService createService(
+      ClusterIdentity identity, ReplicatedState state, BlockManager blocks) throws IOException {
+    state.setCompactionPolicy(compactionPolicy);
+    // Usually finished during the load. Until then, an allocation can stall the lease.
+    HeapCommitter.commitHeap();
+    return new NamespaceService(
+        context,
+        journalIdFile.completeIdentity(identity),
+        state,
+        blocks,
+        preparation::needsWarmUp,
+        this::startCheckpoint);
+  }
+
+  /**
    * Tries to copy each current server once, and then checkpoints until one meets the requirement.
    */
   private NamespaceService loadService(CheckpointRequirement requirement)
       throws IOException, InterruptedException {
-    ClusterConfig config = context.config();
     copier.clearAttempts();
     while (!backgroundThreads.isShutdown()) {
       // After a digest mismatch, only an independent replay shows which server is wrong.
@@ -161,7 +244,7 @@ final class ServiceSupervisor {
               .map(server -> "it is copying the namespace from " + server.id())
               .orElse("it is loading a checkpoint");
       long startNanos = System.nanoTime();
-      BlockManager blocks = BlockManager.start(ServerSettings.getBlockOptions(config));
+      BlockManager blocks = startBlocks(retention.createRegions());
       CheckpointLoader.Loaded loaded;
       try {
         checkpointer.refreshLatestCheckpoint();
@@ -181,21 +264,11 @@ final class ServiceSupervisor {
         continue;
       }
       if (source.isPresent()) {
-        checkpointer.requireVerification(
-            loaded.state().getCommittedVersion().txid(),
-            Duration.ofNanos(System.nanoTime() - startNanos));
+        requireVerification(loaded.state(), startNanos);
       }
-      loaded.state().setCompactionPolicy(compactionPolicy);
+
       blocks.finishLoad(loaded.state().getStore().getLatestView().getLastBlockId());
-      // Usually finished during the load. Until then, an allocation can stall the lease.
-      HeapCommitter.commitHeap();
-      return new NamespaceService(
-          context,
-          journalIdFile.completeIdentity(loaded.identity()),
-          loaded.state(),
-          blocks,
-          preparation::needsWarmUp,
-          this::startCheckpoint);
+      return createService(loaded.identity(), loaded.state(), blocks);
     }
     throw new InterruptedException();
   }
@@ -204,7 +277,9 @@ final class ServiceSupervisor {
       BlockManager blocks, CheckpointRequirement requirement) throws IOException {
     long limitBytes = ServerSettings.getMemoryLimitBytes(context.config());
     try (var stateLoader =
-        new StateLoader(NamespaceStore.newLoader(limitBytes, blocks.getBlockListener()))) {
+        new StateLoader(
+            NamespaceStore.newLoader(
+                limitBytes, retention.createRegions(), blocks.getBlockListener()))) {
       return loader.loadState(
           stateLoader, requirement, ServerSettings.getRetryLimits(context.config()));
     }

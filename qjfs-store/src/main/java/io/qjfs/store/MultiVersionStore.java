@@ -1,6 +1,8 @@
 package io.qjfs.store;
 
 import io.qjfs.common.FeatureLevel;
+import io.qjfs.common.memory.RecordLog;
+import io.qjfs.common.memory.RegionSource;
 import io.qjfs.store.edit.EditApplier;
 import io.qjfs.store.inode.MemoryUsage;
 import io.qjfs.store.inode.NamespaceView;
@@ -10,6 +12,7 @@ import io.qjfs.store.replay.EditReplayer;
 import io.qjfs.store.replay.FileStager;
 import io.qjfs.store.snapshot.PinnedSnapshot;
 import io.qjfs.store.snapshot.SnapshotRetention;
+import io.qjfs.store.snapshot.StoreRestartPoint;
 import io.qjfs.store.table.Tables;
 import io.qjfs.store.tree.NamespacePrefetcher;
 import io.qjfs.store.version.LatestMemoryUsage;
@@ -135,16 +138,29 @@ final class MultiVersionStore implements NamespaceStore {
 
   @Override
   public PinnedSnapshot pinSnapshot() {
-    var snapshot =
-        new PinnedSnapshot(
-            tables,
-            registry,
-            latest.directoryNumbers.getDirectoryLimit(),
-            latest.accounts.copyCommitted(),
-            readPublishedLevel());
-    retention.addSnapshot(snapshot);
-    retention.drainReleasedSnapshots();
-    return snapshot;
+    return new PinnedSnapshot(
+        tables,
+        registry,
+        retention,
+        latest.directoryNumbers.getDirectoryLimit(),
+        latest.accounts.copyCommitted(),
+        readPublishedLevel());
+  }
+
+  @Override
+  public StoreRestartPoint pinRestartPoint(RecordLog rowLog) {
+    return new StoreRestartPoint(
+        tables,
+        registry,
+        retention,
+        latest.directoryNumbers.getDirectoryLimit(),
+        latest.accounts.copyCommitted(),
+        rowLog);
+  }
+
+  @Override
+  public RegionSource getRegions() {
+    return tables.regions;
   }
 
   @Override

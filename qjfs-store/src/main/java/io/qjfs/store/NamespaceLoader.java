@@ -1,6 +1,7 @@
 package io.qjfs.store;
 
 import io.qjfs.common.ChunkSink;
+import io.qjfs.common.memory.RegionSource;
 import java.io.IOException;
 
 /** Builds a store from chunks of types 1 to 99, accepted on many threads and in any order. */
@@ -13,6 +14,9 @@ public interface NamespaceLoader extends ChunkSink, AutoCloseable {
    *     from the one in the chunks
    */
   NamespaceStore finishLoad(long txid, int threadCount) throws IOException;
+
+  /** Returns where the tables are. */
+  RegionSource getRegions();
 
   /** Releases the memory, unless {@link #finishLoad} has returned a store. */
   @Override

@@ -1,11 +1,14 @@
 package io.qjfs.store;
 
+import io.qjfs.common.memory.RecordLog;
+import io.qjfs.common.memory.RegionSource;
 import io.qjfs.store.inode.BlockListener;
 import io.qjfs.store.inode.InodeAttributes;
 import io.qjfs.store.inode.MemoryUsage;
 import io.qjfs.store.inode.NamespaceView;
 import io.qjfs.store.replay.CompactedEdits;
 import io.qjfs.store.snapshot.NamespaceSnapshot;
+import io.qjfs.store.snapshot.StoreRestartPoint;
 import io.qjfs.store.table.Tables;
 import io.qjfs.store.tree.NamespacePrefetcher;
 import io.qjfs.store.version.NamespaceReader;
@@ -33,13 +36,32 @@ public interface NamespaceStore extends AutoCloseable {
 
   /** Starts loading a checkpoint. The parameters are those of {@link #createEmpty}. */
   static NamespaceLoader newLoader(long memoryLimitBytes, BlockListener listener) {
-    return StoreLoader.forCheckpoint(
-        new Tables(memoryLimitBytes, Tables.MAX_DICTIONARY_SIZE), listener);
+    return newLoader(memoryLimitBytes, RegionSource.PRIVATE, listener);
+  }
+
+  /** The same, with the tables in the empty {@code regions}. */
+  static NamespaceLoader newLoader(
+      long memoryLimitBytes, RegionSource regions, BlockListener listener) {
+    return StoreLoader.forCheckpoint(createTables(memoryLimitBytes, regions), listener);
   }
 
   /** Starts loading {@link NamespaceSnapshot#writeImage}. The listener gets only later changes. */
-  static NamespaceLoader newImageLoader(long memoryLimitBytes, BlockListener listener) {
-    return StoreLoader.forImage(new Tables(memoryLimitBytes, Tables.MAX_DICTIONARY_SIZE), listener);
+  static NamespaceLoader newImageLoader(
+      long memoryLimitBytes, RegionSource regions, BlockListener listener) {
+    return StoreLoader.forImage(createTables(memoryLimitBytes, regions), listener);
+  }
+
+  /**
+   * Starts to return the tables in {@code regions} to a {@link StoreRestartPoint}, whose chunks the
+   * loader needs. The listener gets only later changes.
+   */
+  static NamespaceLoader newRetainedLoader(
+      long memoryLimitBytes, RegionSource regions, RecordLog rowLog, BlockListener listener) {
+    return StoreLoader.forRetainedTables(createTables(memoryLimitBytes, regions), rowLog, listener);
+  }
+
+  private static Tables createTables(long memoryLimitBytes, RegionSource regions) {
+    return new Tables(memoryLimitBytes, Tables.MAX_DICTIONARY_SIZE, regions);
   }
 
   /** Returns the view that includes every applied edit. It is always the same object. */
@@ -88,6 +110,12 @@ public interface NamespaceStore extends AutoCloseable {
 
   /** Pins the published version. */
   NamespaceSnapshot pinSnapshot();
+
+  /** Pins the published version for the next process. {@code rowLog} must be empty. */
+  StoreRestartPoint pinRestartPoint(RecordLog rowLog);
+
+  /** Returns where the tables are. Any thread. */
+  RegionSource getRegions();
 
   /** Registers a reader. Any thread. */
   NamespaceReader newReader();

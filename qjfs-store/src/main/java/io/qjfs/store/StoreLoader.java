@@ -1,5 +1,7 @@
 package io.qjfs.store;
 
+import io.qjfs.common.memory.RecordLog;
+import io.qjfs.common.memory.RegionSource;
 import io.qjfs.store.chunk.NamespaceChunkWriter;
 import io.qjfs.store.encoding.StoreFormatException;
 import io.qjfs.store.inode.BlockListener;
@@ -7,6 +9,7 @@ import io.qjfs.store.inode.InodeAttributes;
 import io.qjfs.store.inode.NamespaceView;
 import io.qjfs.store.snapshot.CheckpointBuilder;
 import io.qjfs.store.snapshot.ImageBuilder;
+import io.qjfs.store.snapshot.RetainedBuilder;
 import io.qjfs.store.snapshot.VersionBuilder;
 import io.qjfs.store.table.Tables;
 import io.qjfs.store.version.LatestVersion;
@@ -39,6 +42,10 @@ public final class StoreLoader implements NamespaceLoader {
 
   static StoreLoader forImage(Tables tables, BlockListener listener) {
     return new StoreLoader(tables, new ImageBuilder(tables, listener));
+  }
+
+  static StoreLoader forRetainedTables(Tables tables, RecordLog rowLog, BlockListener listener) {
+    return new StoreLoader(tables, new RetainedBuilder(tables, rowLog, listener));
   }
 
   public static NamespaceStore loadEmptyNamespace(
@@ -85,6 +92,11 @@ public final class StoreLoader implements NamespaceLoader {
     } finally {
       lock.writeLock().unlock();
     }
+  }
+
+  @Override
+  public RegionSource getRegions() {
+    return tables.regions;
   }
 
   @Override

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  * The blocks that edits have changed or removed since a version was pinned, as they were before
  * each edit. Off the heap: {@link CopyFormat} entries, each followed by its size. Thread-safe.
  */
-public final class BlockUndoLog implements AutoCloseable {
+public final class BlockUndoLog implements IndexPin.UndoSink, AutoCloseable {
   /** About 30 million blocks. */
   public static final long MAX_SIZE_BYTES = 1L << 30;
 
@@ -29,15 +29,28 @@ public final class BlockUndoLog implements AutoCloseable {
     region = NativeRegion.reserveSparse(maxSizeBytes);
   }
 
-  long getSizeBytes() {
+  @Override
+  public long getSizeBytes() {
     return sizeBytes;
   }
 
-  synchronized void addBlock(BlockRecord block) {
+  @Override
+  public synchronized void addBlock(BlockRecord block) {
     if (isSealed || hasOverflowed) {
       return;
     }
-    entry = CopyFormat.ensureRemaining(CopyFormat.writeEntry(block, entry.clear()), Integer.BYTES);
+    entry = CopyFormat.writeEntry(block, entry.clear());
+    appendEntry();
+  }
+
+  /** Appends the remaining bytes of a heap buffer, which are one entry. */
+  synchronized void addEntry(ByteBuffer bytes) {
+    entry = CopyFormat.ensureRemaining(entry.clear(), bytes.remaining()).put(bytes);
+    appendEntry();
+  }
+
+  private void appendEntry() {
+    entry = CopyFormat.ensureRemaining(entry, Integer.BYTES);
     entry.putInt(entry.position()).flip();
     hasOverflowed = sizeBytes + entry.remaining() > region.getSizeBytes();
     if (!hasOverflowed) {

@@ -57,6 +57,13 @@ final class CopiedNodes {
     }
   }
 
+  /** Selects the nodes of {@code registrations}, to filter rows with. */
+  CopiedNodes(List<StorageNode> nodes, List<Registration> registrations) {
+    this.nodes = List.copyOf(nodes);
+    usages = List.of();
+    registrations.forEach(registration -> isCurrentByIndex[registration.node().getIndex()] = true);
+  }
+
   /** Returns false if a node index has been given to another node. */
   boolean isPrefixOf(List<StorageNode> currentNodes) {
     return nodes.equals(currentNodes.subList(0, nodes.size()));

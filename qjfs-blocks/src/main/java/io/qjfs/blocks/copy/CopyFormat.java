@@ -26,7 +26,8 @@ import java.util.Objects;
  */
 final class CopyFormat {
   /**
-   * Must change with this format, {@link RowFormat}, {@link RecordFormat} and {@code BlockTable}.
+   * Must change with this format, {@link RowFormat}, {@link RecordFormat}, {@code NodeEventLog} and
+   * the layout of each region in {@code BlockIndex}, which a restarted server takes over.
    */
   static final int VERSION = 1;
 

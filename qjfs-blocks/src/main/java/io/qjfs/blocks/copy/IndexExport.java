@@ -2,33 +2,23 @@ package io.qjfs.blocks.copy;
 
 import static io.qjfs.store.inode.NamespaceView.INITIAL_GENERATION_STAMP;
 
-import io.qjfs.blocks.config.ServiceClock;
-import io.qjfs.blocks.event.IndexUpdateQueue;
 import io.qjfs.blocks.format.BlockRecord;
 import io.qjfs.blocks.format.RecordFormat;
 import io.qjfs.blocks.format.Row;
-import io.qjfs.blocks.health.FailedAppends;
-import io.qjfs.blocks.health.LocationCoverage;
 import io.qjfs.blocks.index.BlockIndex;
 import io.qjfs.blocks.index.BlockPrefetcher;
-import io.qjfs.blocks.index.IndexLifecycle;
-import io.qjfs.blocks.node.NodeRegistry;
 import io.qjfs.blocks.table.BlockTable;
 import io.qjfs.blocks.table.SparseSegments;
 import io.qjfs.blocks.table.SparseTable;
 import io.qjfs.blocks.wire.ReplicaBatch;
 import io.qjfs.common.ChunkSink;
-import java.io.ByteArrayOutputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.agrona.collections.LongArrayList;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the block index for an {@link IndexImport}, while edits and reports go on. The pages are
@@ -38,99 +28,39 @@ import org.jspecify.annotations.Nullable;
  * <p>Call {@link #pinVersion}, {@link #encodeHeader}, the writers and {@link #writeUndoLog}, in
  * this order.
  */
-public final class IndexExport implements IndexUpdateQueue.BlockPreserver, AutoCloseable {
+public final class IndexExport implements AutoCloseable {
   private static final int PAGES_PER_UNIT = 128;
   private static final int SEGMENTS_PER_UNIT = 64;
   private static final int UNITS_PER_SPARSE_TABLE =
       SparseSegments.SEGMENT_COUNT / SEGMENTS_PER_UNIT;
 
-  private final ServiceClock clock;
-  private final NodeRegistry registry;
+  private final IndexPin.Source source;
   private final BlockIndex index;
-  private final IndexLifecycle lifecycle;
-  private final IndexUpdateQueue updates;
-  private final LocationCoverage coverage;
-  private final FailedAppends failedAppends;
   private final BlockTable table;
   private final BlockUndoLog undoLog;
+  private final IndexPin pin;
   private final AtomicLong nextUnit = new AtomicLong();
 
-  private volatile IndexUpdateQueue.@Nullable Pin pin;
-
-  private CopiedNodes nodes = new CopiedNodes(List.of(), 0);
-
-  // Set by encodeHeader.
+  /** Set by {@link #encodeHeader}. */
   private List<SparseTable> sparseTables = List.of();
-  private long pageCount;
-  private int[] wrapValues = new int[0];
 
-  public IndexExport(
-      ServiceClock clock,
-      NodeRegistry registry,
-      BlockIndex index,
-      IndexLifecycle lifecycle,
-      IndexUpdateQueue updates,
-      LocationCoverage coverage,
-      FailedAppends failedAppends,
-      long maxUndoBytes) {
-    this.clock = clock;
-    this.registry = registry;
-    this.index = index;
-    this.lifecycle = lifecycle;
-    this.updates = updates;
-    this.coverage = coverage;
-    this.failedAppends = failedAppends;
+  public IndexExport(IndexPin.Source source, long maxUndoBytes) {
+    this.source = source;
+    index = source.index();
     table = index.getTable();
     undoLog = new BlockUndoLog(maxUndoBytes);
+    pin = new IndexPin(source, undoLog);
   }
 
   /** Selects the changes that the listener has received. Call it on the listener's thread. */
   public void pinVersion() {
-    nodes = new CopiedNodes(registry.getNodes(), clock.getTimeMillis());
-    pin = updates.addPin(this);
-  }
-
-  @Override
-  public void preserveBlock(long blockId, BlockRecord block) {
-    if (blockId <= getPin().lastBlockId() && index.snapshotBlock(blockId, block)) {
-      nodes.filterReplicas(block);
-      undoLog.addBlock(block);
-    }
-  }
-
-  @Override
-  public long getUndoBytes() {
-    return undoLog.getSizeBytes();
-  }
-
-  private IndexUpdateQueue.Pin getPin() {
-    return Objects.requireNonNull(pin, "pinVersion was not called");
+    pin.pinVersion();
   }
 
   public byte[] encodeHeader() throws IOException {
-
-    accessIndex(
-        () -> {
-          updates.applyChangesAndRemovals();
-          wrapValues = table.getHighWrapCounts().getValues();
-        });
-
-    pageCount = table.getSlotLimit() / BlockTable.PAGE_SLOTS;
+    byte[] header = pin.encodeHeader();
     sparseTables = index.getSparseTables().stream().filter(SparseTable::mayHaveRows).toList();
-
-    var bytes = new ByteArrayOutputStream();
-    var output = new DataOutputStream(bytes);
-    output.writeInt(CopyFormat.VERSION);
-    output.writeLong(getPin().idDigest());
-    output.writeLong(pageCount);
-    output.writeBoolean(coverage.hasInitialReports());
-    output.writeInt(wrapValues.length);
-    for (int value : wrapValues) {
-      output.writeInt(value);
-    }
-    nodes.writeTo(output);
-    nodes.writeOpenReplicas(output, failedAppends);
-    return bytes.toByteArray();
+    return header;
   }
 
   /** Returns the state of one writing thread. Packing halves a page, and doubles its CPU time. */
@@ -144,22 +74,16 @@ public final class IndexExport implements IndexUpdateQueue.BlockPreserver, AutoC
       throw new IOException(
           "Too many blocks have changed during the copy: undoBytes=" + undoLog.getSizeBytes());
     }
-    if (!nodes.isPrefixOf(registry.getNodes())) {
+    if (!pin.getNodes().isPrefixOf(source.registry().getNodes())) {
       throw new IOException("A storage node index was reused during the copy");
     }
-    updates.removePin(this);
+    pin.close();
     undoLog.writeChunks(sink);
-  }
-
-  private void accessIndex(Runnable task) throws IOException {
-    if (!lifecycle.runIfOpen(task)) {
-      throw new IOException("The block index is closed");
-    }
   }
 
   @Override
   public void close() {
-    updates.removePin(this);
+    pin.close();
     undoLog.close();
   }
 
@@ -167,8 +91,10 @@ public final class IndexExport implements IndexUpdateQueue.BlockPreserver, AutoC
   public final class Writer {
     private final ChunkSink sink;
     private final BooleanSupplier shouldPack;
-    private final long lastBlockId = getPin().lastBlockId();
-    private final PageImage image = new PageImage(table, wrapValues);
+    private final long lastBlockId = pin.getLastBlockId();
+    private final long pageCount = pin.getPageCount();
+    private final CopiedNodes nodes = pin.getNodes();
+    private final PageImage image = new PageImage(table, pin.getWrapValues());
     private final BlockRecord block = new BlockRecord();
     private final BlockPrefetcher prefetcher = new BlockPrefetcher();
     private final long[] batchIds = new long[ReplicaBatch.CAPACITY];
@@ -210,7 +136,7 @@ public final class IndexExport implements IndexUpdateQueue.BlockPreserver, AutoC
         throws IOException {
       for (long position = start; position < end; position++) {
         long encodedPosition = position;
-        accessIndex(() -> encoder.accept(encodedPosition));
+        source.accessIndex(() -> encoder.accept(encodedPosition));
         if (chunk.position() >= (position + 1 < end ? CopyFormat.CHUNK_BYTES : 1)) {
           sink.acceptChunk(chunkType, chunk.flip());
           chunk.clear();

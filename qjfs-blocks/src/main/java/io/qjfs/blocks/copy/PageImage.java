@@ -62,14 +62,7 @@ final class PageImage {
     long pageAddress = table.getRowAddress(firstSlot);
     NativeMemory.getBytes(pageAddress, bytes, 0, ROWS_BYTES);
     VarHandle.fullFence();
-    for (int i = 0; i < wrapByteCount; i++) {
-      NativeMemory.getBytes(
-          table.getHighWrapCounts().getAddress(i, firstSlot),
-          bytes,
-          getWrapOffset(i),
-          BlockTable.PAGE_SLOTS);
-    }
-    decodeWrapNumbers();
+    readWrapNumbers(firstSlot);
     lockChangedGroups(bytes, pageAddress);
     VarHandle.fullFence();
     // After the numbers have grown by a byte, the copied bytes do not identify a new block.
@@ -85,6 +78,55 @@ final class PageImage {
       encodeGroups();
       encodeWrapNumbers();
       output.put((byte) 0).put(bytes);
+    }
+  }
+
+  private void readWrapNumbers(long firstSlot) {
+    for (int i = 0; i < wrapByteCount; i++) {
+      NativeMemory.getBytes(
+          table.getHighWrapCounts().getAddress(i, firstSlot),
+          bytes,
+          getWrapOffset(i),
+          BlockTable.PAGE_SLOTS);
+    }
+    decodeWrapNumbers();
+  }
+
+  /**
+   * Does to a retained page, in place, what {@link #readPage} and {@link #writePage} do to a copied
+   * one, and releases its locks. No other thread accesses the page.
+   *
+   * @param otherRows receives the indexes of the kept rows that are incomplete or have a record
+   * @return their number
+   */
+  int adoptPage(long firstSlot, long lastBlockId, CopiedNodes nodes, int[] otherRows) {
+    readWrapNumbers(firstSlot);
+    int otherCount = 0;
+    long address = table.getRowAddress(firstSlot);
+    for (int rowIndex = 0; rowIndex < BlockTable.PAGE_SLOTS; address += Long.BYTES) {
+      long extensionsAddress = address + BlockTable.EXTENSIONS_OFFSET;
+      if (NativeMemory.getLong(extensionsAddress) < 0) {
+        SpinLocks.unlockWord(extensionsAddress);
+      }
+      for (; address < extensionsAddress; address += Long.BYTES, rowIndex++) {
+        long word = NativeMemory.getLong(address);
+        if (word == 0 || getBlockId(firstSlot, rowIndex, word) > lastBlockId) {
+          freeRow(firstSlot, rowIndex, address);
+        } else if (RowFormat.isCompleteRow(word)) {
+          NativeMemory.putLong(address, nodes.filterWord(word));
+        } else {
+          otherRows[otherCount++] = rowIndex;
+        }
+      }
+    }
+    return otherCount;
+  }
+
+  /** A wrap number that was assigned after the restart point will get another value. */
+  private void freeRow(long firstSlot, int rowIndex, long rowAddress) {
+    NativeMemory.putLong(rowAddress, 0);
+    for (int i = 0; i < wrapByteCount; i++) {
+      NativeMemory.putByte(table.getHighWrapCounts().getAddress(i, firstSlot + rowIndex), 0);
     }
   }
 
@@ -156,6 +198,7 @@ final class PageImage {
       input.get(bytes);
       decodeWrapNumbers();
     }
+    table.preparePage(firstSlot);
     NativeMemory.putBytes(table.getRowAddress(firstSlot), bytes, 0, ROWS_BYTES);
     for (int i = 0; i < wrapByteCount; i++) {
       NativeMemory.putBytes(

@@ -14,6 +14,7 @@ import io.qjfs.blocks.table.RowTable;
 import io.qjfs.blocks.table.SlotPolicy;
 import io.qjfs.blocks.table.SparseTable;
 import io.qjfs.blocks.table.StampBases;
+import io.qjfs.common.memory.RegionSource;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,13 +32,13 @@ public final class BlockIndex implements AutoCloseable {
   /** A result of {@link #tryReplaceCode}. */
   static final int NOT_REPLACED = -1;
 
-  private final BlockTable table = new BlockTable();
-  private final SlotPolicy slotPolicy = new SlotPolicy(table);
-  private final StampBases stampBases = new StampBases(SparseTable.MIN_WIDE_ID);
-  private final SparseTable narrowTable = new SparseTable(false, stampBases);
-  private final SparseTable wideTable = new SparseTable(true, stampBases);
-  private final List<SparseTable> sparseTables = List.of(narrowTable, wideTable);
-  private final OverflowRecords records = new OverflowRecords();
+  private final BlockTable table;
+  private final SlotPolicy slotPolicy;
+  private final StampBases stampBases;
+  private final SparseTable narrowTable;
+  private final SparseTable wideTable;
+  private final List<SparseTable> sparseTables;
+  private final OverflowRecords records;
   private final ReplicaChecksums checksums = new ReplicaChecksums();
   private final NodeRegistry registry;
   private final AtomicLong lastBlockId = new AtomicLong();
@@ -49,8 +50,16 @@ public final class BlockIndex implements AutoCloseable {
   /** The complete blocks whose repair an operator has forced since this server's last takeover. */
   private final Set<Long> forcedBlockIds = ConcurrentHashMap.newKeySet();
 
-  public BlockIndex(NodeRegistry registry) {
+  /** {@code regions} holds the rows and the records. Everything derived is private memory. */
+  public BlockIndex(NodeRegistry registry, RegionSource regions) {
     this.registry = registry;
+    table = new BlockTable(regions);
+    slotPolicy = new SlotPolicy(table);
+    stampBases = new StampBases(regions, SparseTable.MIN_WIDE_ID);
+    narrowTable = new SparseTable(regions, false, stampBases);
+    wideTable = new SparseTable(regions, true, stampBases);
+    sparseTables = List.of(narrowTable, wideTable);
+    records = new OverflowRecords(regions);
   }
 
   public GenerationStamps getStamps() {
@@ -84,7 +93,7 @@ public final class BlockIndex implements AutoCloseable {
     return narrowTable.mayHaveRows() || wideTable.mayHaveRows();
   }
 
-  OverflowRecords getRecords() {
+  public OverflowRecords getRecords() {
     return records;
   }
 

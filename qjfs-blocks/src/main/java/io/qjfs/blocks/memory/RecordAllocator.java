@@ -2,7 +2,9 @@ package io.qjfs.blocks.memory;
 
 import io.qjfs.common.memory.NativeMemory;
 import io.qjfs.common.memory.NativeRegion;
+import io.qjfs.common.memory.RegionSource;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
 /**
@@ -42,14 +44,14 @@ public final class RecordAllocator implements AutoCloseable {
   private static final int DESCRIPTOR_BYTES = 16;
   private static final int NO_INDEX = -1;
 
-  private final LazyRegion pages = new LazyRegion((PAGE_LIMIT + 2) * PAGE_BYTES);
+  private final LazyRegion pages;
   private final NativeRegion descriptors =
       NativeRegion.reserveSparse(PAGE_LIMIT * DESCRIPTOR_BYTES);
 
   /** Apart from the descriptors, because readers need nothing else. */
-  private final NativeRegion recordSizes = NativeRegion.reserveSparse(PAGE_LIMIT * Character.BYTES);
+  private final NativeRegion recordSizes;
 
-  private final long sizesAddress = recordSizes.getAddress();
+  private final long sizesAddress;
 
   /** Per shard and class, the first page that has room. A shard's array is also its monitor. */
   private final int[][] partialPages = new int[SHARD_COUNT][CLASS_SIZES.length];
@@ -60,6 +62,13 @@ public final class RecordAllocator implements AutoCloseable {
   private int firstReleasedPage;
   private int lastPage;
   private volatile long usedBytes;
+
+  /** {@code regions} holds what a reader needs: the records and their sizes. */
+  public RecordAllocator(RegionSource regions) {
+    pages = new LazyRegion(regions, "records", (PAGE_LIMIT + 2) * PAGE_BYTES);
+    recordSizes = regions.openRegion("record-sizes", PAGE_LIMIT * Character.BYTES);
+    sizesAddress = recordSizes.getAddress();
+  }
 
   /** Returns the size of the record that an allocation of {@code sizeBytes} gives. */
   public static int roundUpSize(int sizeBytes) {
@@ -170,11 +179,89 @@ public final class RecordAllocator implements AutoCloseable {
     } else if (lastPage + 1L < PAGE_LIMIT) {
       page = ++lastPage;
       pages.ensureReserved().pretouchAfter((long) page * PAGE_BYTES);
+      pages.ensureReserved().preparePages((long) page * PAGE_BYTES, PAGE_BYTES);
     } else {
       throw new IllegalStateException("No page is free for block records: usedBytes=" + usedBytes);
     }
     usedBytes += PAGE_BYTES + DESCRIPTOR_BYTES + Character.BYTES;
     return page;
+  }
+
+  /** Starts to rebuild this unused allocator around the records of the previous process. */
+  public Rebuilder beginRebuild() {
+    pages.ensureReserved();
+    return new Rebuilder();
+  }
+
+  /** Learns which retained records are in use, and frees all others. */
+  public final class Rebuilder implements AutoCloseable {
+    private final NativeRegion usedHandles = NativeRegion.reserveSparse(1L << (HANDLE_BITS - 3));
+    private final AtomicInteger lastUsedPage = new AtomicInteger();
+
+    private Rebuilder() {}
+
+    /** Thread-safe. Until the end, a page's {@code NEXT_PAGE} is its shard plus 1. */
+    public void markRecord(int shard, long handle) {
+      int page = (int) (handle >>> INDEX_BITS);
+      if (getField(page, NEXT_PAGE) == 0) {
+        setField(page, NEXT_PAGE, shard + 1);
+        lastUsedPage.accumulateAndGet(page, Math::max);
+      }
+      long address = getWordAddress(handle);
+      long word;
+      do {
+        word = NativeMemory.getLong(address);
+      } while (!NativeMemory.compareAndSetLong(address, word, word | (1L << handle)));
+    }
+
+    /** Requires that no other thread uses the allocator. */
+    public void freeUnmarkedRecords() {
+      synchronized (RecordAllocator.this) {
+        lastPage = lastUsedPage.get();
+        usedBytes = (long) lastPage * (PAGE_BYTES + DESCRIPTOR_BYTES + Character.BYTES);
+      }
+      pages.truncateAt((lastUsedPage.get() + 1L) * PAGE_BYTES);
+      for (int page = 1; page <= lastUsedPage.get(); page++) {
+        int shard = getField(page, NEXT_PAGE) - 1;
+        if (shard < 0) {
+          freePage(page);
+        } else {
+          rebuildPage(page, shard);
+        }
+      }
+    }
+
+    private void rebuildPage(int page, int shard) {
+      long firstHandle = (long) page << INDEX_BITS;
+      int recordCount = PAGE_BYTES / getSizeBytes(firstHandle);
+      int usedCount = recordCount;
+      int freedIndex = NO_INDEX;
+      for (int startIndex = 0; startIndex < recordCount; startIndex += Long.SIZE) {
+        long freeBits = ~NativeMemory.getLong(getWordAddress(firstHandle + startIndex));
+        for (; freeBits != 0; freeBits &= freeBits - 1) {
+          int index = startIndex + Long.numberOfTrailingZeros(freeBits);
+          if (index < recordCount) {
+            NativeMemory.putInt(getAddress(firstHandle + index), freedIndex);
+            freedIndex = index;
+            usedCount--;
+          }
+        }
+      }
+      setField(page, USED_COUNT, usedCount);
+      setField(page, FIRST_FREED_INDEX, freedIndex);
+      if (freedIndex != NO_INDEX) {
+        linkPage(partialPages[shard], getSizeClass(getSizeBytes(firstHandle)), page);
+      }
+    }
+
+    private long getWordAddress(long handle) {
+      return usedHandles.getAddress() + handle / Long.SIZE * Long.BYTES;
+    }
+
+    @Override
+    public void close() {
+      usedHandles.close();
+    }
   }
 
   private synchronized void freePage(int page) {

@@ -93,6 +93,14 @@ public final class DeferredReplicas {
     batch.flushTo(sink);
   }
 
+  /** Passes every entry to {@code sink}, and keeps it. */
+  public void forEachBatch(Consumer<ReplicaBatch> sink) {
+    var copy = new DeferredReplicas();
+    copy.words = words.clone();
+    copy.wordCount = wordCount;
+    copy.removeReplicas(Long.MAX_VALUE, new ReplicaBatch(), sink);
+  }
+
   public void clear() {
     replicaCount = 0;
     wordCount = 0;

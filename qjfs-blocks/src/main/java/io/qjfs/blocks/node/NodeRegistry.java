@@ -39,6 +39,7 @@ public final class NodeRegistry {
   private final AtomicLong declaredDeadCount = new AtomicLong();
   private final AtomicLongArray entryCounts = StorageNode.createEntryCounts();
   private final LocationTable locationTable = new LocationTable();
+  private final NodeEventLog eventLog = new NodeEventLog();
 
   /** The node with index i is at position i - 1. */
   private volatile StorageNode[] nodes = new StorageNode[INITIAL_CAPACITY];
@@ -59,6 +60,10 @@ public final class NodeRegistry {
 
   public LocationTable getLocationTable() {
     return locationTable;
+  }
+
+  public NodeEventLog getEventLog() {
+    return eventLog;
   }
 
   public StorageNode getNode(int nodeIndex) {
@@ -144,10 +149,17 @@ public final class NodeRegistry {
       nodes = Arrays.copyOf(nodes, 2 * count);
       rebuildKeyTable();
     }
-    node = new StorageNode(count + 1, key, entryCounts, locationTable);
+    node = createNode(count + 1, key);
     nodes[count] = node;
     nodeCount = count + 1;
     insertNode(nodesByKey, node);
+    return node;
+  }
+
+  private StorageNode createNode(int nodeIndex, long key) {
+    eventLog.logAddition(nodeIndex, key);
+    var node = new StorageNode(nodeIndex, key, entryCounts, locationTable);
+    node.getReports().setInvalidationListener(() -> eventLog.logInvalidation(nodeIndex));
     return node;
   }
 
@@ -162,7 +174,7 @@ public final class NodeRegistry {
         }
         node.setLiveness(StorageNode.Liveness.UNREGISTERED);
         // A new object, so that the new node inherits neither the address nor the report state.
-        var newNode = new StorageNode(node.getIndex(), key, entryCounts, locationTable);
+        var newNode = createNode(node.getIndex(), key);
         nodes[node.getIndex() - 1] = newNode;
         rebuildKeyTable();
         return newNode;

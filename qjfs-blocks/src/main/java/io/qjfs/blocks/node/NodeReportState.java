@@ -18,6 +18,7 @@ public final class NodeReportState {
   public volatile long priorityDeadlineMillis;
 
   private @Nullable PartialReport partialReport;
+  private Runnable invalidationListener = () -> {};
   private boolean isRewriting;
 
   /** Whether the current report finds every omitted replica. */
@@ -38,6 +39,11 @@ public final class NodeReportState {
   private volatile boolean isReportRequired;
   private volatile boolean isRegistrationCopied;
   private volatile boolean isCopyUsable;
+
+  /** {@code listener} precedes each change that no incremental report describes. Set it first. */
+  void setInvalidationListener(Runnable listener) {
+    invalidationListener = listener;
+  }
 
   /** Returns whether a full report has been applied since the registration. */
   public boolean hasReported() {
@@ -132,6 +138,9 @@ public final class NodeReportState {
 
   /** Asks for a full report ahead of the node's own schedule. */
   public void requireReport() {
+    if (!isReportRequired) {
+      invalidationListener.run();
+    }
     isReportRequired = true;
   }
 
@@ -143,6 +152,7 @@ public final class NodeReportState {
 
   /** Discards what earlier reports and leases proved: the node may have lost replicas since. */
   synchronized void revokeVerification() {
+    invalidationListener.run();
     verifiedEpoch = StorageNode.NO_EPOCH;
     leaseEpoch = StorageNode.NO_EPOCH;
   }
@@ -226,6 +236,9 @@ public final class NodeReportState {
 
   /** Flips the node's parity, once per report. */
   public synchronized void beginRewrite(StorageNode node) {
+    if (!isRewriting) {
+      invalidationListener.run();
+    }
     if (!isRewriting && !node.tryFlipParity()) {
       isExact = false;
       requireReport();
@@ -246,6 +259,7 @@ public final class NodeReportState {
   }
 
   public synchronized void finishReport(StorageNode node, ReportHeader header) {
+    invalidationListener.run();
     partialReport = null;
     heartbeatsSinceReport = 0;
     node.omitUnreportedReplicas();

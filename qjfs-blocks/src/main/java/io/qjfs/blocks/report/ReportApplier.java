@@ -72,6 +72,7 @@ public final class ReportApplier {
           }
           node.getReports().getProcess().recordReplicas(batch, false);
           updater.applyBatch(node, batch, false);
+          registry.getEventLog().logReplicas(node.getIndex(), batch);
           waiters.runCallbacks(batch);
         });
   }

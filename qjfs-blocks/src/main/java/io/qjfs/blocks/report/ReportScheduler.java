@@ -4,6 +4,8 @@ import io.qjfs.blocks.config.BlockPool;
 import io.qjfs.blocks.config.ServiceClock;
 import io.qjfs.blocks.event.CurrentIndex;
 import io.qjfs.blocks.index.IndexLifecycle;
+import io.qjfs.blocks.node.DeferredReplicas;
+import io.qjfs.blocks.node.NodeEventLog;
 import io.qjfs.blocks.node.NodeRegistry;
 import io.qjfs.blocks.node.ReportQueue;
 import io.qjfs.blocks.node.StorageNode;
@@ -165,10 +167,26 @@ public final class ReportScheduler {
         });
   }
 
-  private void runIfIdle(StorageNode node, Runnable task) {
-    if (node.getReportQueue().tryLock()) {
+  /**
+   * Repeats the deferred replicas in the event log, for a restart point that has just joined it.
+   */
+  public void logDeferredReplicas() {
+    NodeEventLog log = registry.getEventLog();
+    for (StorageNode node : registry.getNodes()) {
+      DeferredReplicas deferred = node.getReports().deferredReplicas;
+      Runnable task = () -> deferred.forEachBatch(batch -> log.logReplicas(node.getIndex(), batch));
+      if (deferred.getMinBlockId() != Long.MAX_VALUE && !runIfIdle(node, task)) {
+        log.logInvalidation(node.getIndex());
+      }
+    }
+  }
+
+  private boolean runIfIdle(StorageNode node, Runnable task) {
+    boolean isIdle = node.getReportQueue().tryLock();
+    if (isIdle) {
       task.run();
       startNextTask(node.getReportQueue());
     }
+    return isIdle;
   }
 }

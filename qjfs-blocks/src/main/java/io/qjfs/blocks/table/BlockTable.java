@@ -9,6 +9,7 @@ import io.qjfs.blocks.format.RowFormat;
 import io.qjfs.blocks.memory.SpinLocks;
 import io.qjfs.common.memory.NativeMemory;
 import io.qjfs.common.memory.NativeRegion;
+import io.qjfs.common.memory.RegionSource;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
@@ -40,19 +41,24 @@ public final class BlockTable implements RowTable, AutoCloseable {
 
   private static final VarHandle INT = ValueLayout.JAVA_INT.varHandle();
 
-  private final NativeRegion rowRegion =
-      NativeRegion.reserve(getWordOffset(BlockIds.SLOT_COUNT + PAGE_SLOTS));
+  private final NativeRegion rowRegion;
   private final NativeRegion pageRegion =
       NativeRegion.reserve(getPageOffset(BlockIds.SLOT_COUNT + PAGE_SLOTS));
 
   /** Preceded by one group that stays free. */
-  private final long baseAddress = rowRegion.getAddress() + GROUP_BYTES;
+  private final long baseAddress;
 
   private final MemorySegment pageCounts = pageRegion.getSegment();
-  private final WrapCountColumn highWrapCounts = new WrapCountColumn();
+  private final WrapCountColumn highWrapCounts;
   private final AtomicLong slotLimit = new AtomicLong();
   private final LongAdder usedSlotCount = new LongAdder();
   private volatile boolean isCounting;
+
+  public BlockTable(RegionSource regions) {
+    rowRegion = regions.openRegion("blocks", getWordOffset(BlockIds.SLOT_COUNT + PAGE_SLOTS));
+    baseAddress = rowRegion.getAddress() + GROUP_BYTES;
+    highWrapCounts = new WrapCountColumn(regions);
+  }
 
   /** Returns the address of the word of {@code slot}, which identifies its row. */
   public long getRowAddress(long slot) {
@@ -275,6 +281,9 @@ public final class BlockTable implements RowTable, AutoCloseable {
 
   /** Raises the slot limit above {@code slot}. Returns whether it changed. */
   public boolean includeSlot(long slot) {
+    if (!isCounting) {
+      preparePage(slot);
+    }
     if (slot < slotLimit.get()) {
       return false;
     }
@@ -285,6 +294,19 @@ public final class BlockTable implements RowTable, AutoCloseable {
   /** Keeps the page faults of further growth off the calling thread. */
   public void pretouchRows() {
     rowRegion.pretouchAfter(getWordOffset(getSlotLimit()));
+    highWrapCounts.pretouchAfter(getSlotLimit());
+  }
+
+  /** Precedes the first write to the page of {@code slot} during a load. */
+  public void preparePage(long slot) {
+    rowRegion.preparePages(getWordOffset(slot), GROUP_BYTES);
+    highWrapCounts.preparePage(slot);
+  }
+
+  /** Removes the retained rows from the slot limit on. */
+  public void truncateRows() {
+    rowRegion.truncateAt(GROUP_BYTES + getWordOffset(getSlotLimit()));
+    highWrapCounts.truncateAt(getSlotLimit());
   }
 
   /** Adjusts the occupancy of the page that contains {@code slot}. */

@@ -4,6 +4,7 @@ import io.qjfs.blocks.format.RecordFormat;
 import io.qjfs.blocks.format.Row;
 import io.qjfs.blocks.memory.RecordAllocator;
 import io.qjfs.common.memory.NativeMemory;
+import io.qjfs.common.memory.RegionSource;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -20,9 +21,25 @@ public final class OverflowRecords implements AutoCloseable {
   /** Consecutive IDs use one shard, so that a small index has few partly used pages. */
   private static final int SHARD_ID_SHIFT = 16;
 
-  private final RecordAllocator allocator = new RecordAllocator();
+  private final RecordAllocator allocator;
   private final AtomicLongArray versions = new AtomicLongArray(VERSION_COUNT);
   private final AtomicLong surplusBytes = new AtomicLong();
+
+  public OverflowRecords(RegionSource regions) {
+    allocator = new RecordAllocator(regions);
+  }
+
+  public RecordAllocator.Rebuilder beginRebuild() {
+    return allocator.beginRebuild();
+  }
+
+  /** Keeps the retained record of a row. */
+  public void markRecord(RecordAllocator.Rebuilder rebuilder, long blockId, long word) {
+    rebuilder.markRecord(getShard(blockId), RecordFormat.getHandle(word));
+    if ((word & RecordFormat.SURPLUS_FLAG) != 0) {
+      surplusBytes.addAndGet(getSizeBytes(word));
+    }
+  }
 
   public long getUsedBytes() {
     return allocator.getUsedBytes();

@@ -2,6 +2,7 @@ package io.qjfs.blocks.table;
 
 import io.qjfs.blocks.memory.LazyRegion;
 import io.qjfs.common.memory.NativeMemory;
+import io.qjfs.common.memory.RegionSource;
 import org.agrona.BitUtil;
 
 /**
@@ -60,17 +61,23 @@ public final class SparseSegments implements AutoCloseable {
   private final long layerBytes;
   private final LazyRegion region;
 
-  SparseSegments(boolean isWide) {
+  SparseSegments(RegionSource regions, boolean isWide) {
     this.isWide = isWide;
     rowWords = isWide ? 3 : 2;
     layerBytes =
         (long) SEGMENT_COUNT * LAYER_POSITIONS * rowWords * Long.BYTES + LAYER_PADDING_BYTES;
-    region = new LazyRegion(getSizeBytes(MAX_CAPACITY));
+    region =
+        new LazyRegion(regions, isWide ? "wide-rows" : "narrow-rows", getSizeBytes(MAX_CAPACITY));
   }
 
-  /** Must happen before any access to a position. */
-  void reserveAddressSpace() {
-    region.ensureReserved();
+  /** Must happen before any access to a position below {@code capacity}. */
+  void reserveCapacity(int capacity) {
+    region.ensureReserved().preparePages(0, getSizeBytes(capacity));
+  }
+
+  /** Opens the retained rows, and frees the layers that follow {@code capacity} positions. */
+  void truncateAt(int capacity) {
+    region.truncateAt(getSizeBytes(capacity));
   }
 
   long getSizeBytes(int capacity) {

@@ -12,6 +12,8 @@ import io.qjfs.blocks.format.RowFormat;
 import io.qjfs.blocks.memory.SpinLocks;
 import io.qjfs.common.memory.NativeMemory;
 import io.qjfs.common.memory.NativeRegion;
+import io.qjfs.common.memory.RegionSource;
+import java.io.IOException;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
@@ -67,9 +69,8 @@ public final class SparseTable implements RowTable, AutoCloseable {
   private final boolean isWide;
   private final SparseSegments segments;
   private final StampBases stampBases;
-  private final NativeRegion headerRegion =
-      NativeRegion.reserve((long) SEGMENT_COUNT * HEADER_BYTES);
-  private final long headersAddress = headerRegion.getAddress();
+  private final NativeRegion headerRegion;
+  private final long headersAddress;
   private final LongAdder rowCount = new LongAdder();
   private volatile GrowthPolicy growthPolicy = LOADING_GROWTH;
 
@@ -84,10 +85,34 @@ public final class SparseTable implements RowTable, AutoCloseable {
   /** The next segment to shrink, or SEGMENT_COUNT. Maintenance thread only. */
   private int nextShrunkSegment = SEGMENT_COUNT;
 
-  public SparseTable(boolean isWide, StampBases stampBases) {
+  public SparseTable(RegionSource regions, boolean isWide, StampBases stampBases) {
     this.isWide = isWide;
     this.stampBases = stampBases;
-    segments = new SparseSegments(isWide);
+    segments = new SparseSegments(regions, isWide);
+    headerRegion =
+        regions.openRegion(
+            isWide ? "wide-headers" : "narrow-headers", (long) SEGMENT_COUNT * HEADER_BYTES);
+    headersAddress = headerRegion.getAddress();
+  }
+
+  /**
+   * Takes over the retained rows of the previous process: releases its locks and counts the rows.
+   *
+   * @throws IOException if that process was killed while it moved the rows of a segment
+   */
+  public synchronized void adoptRows() throws IOException {
+    for (int segment = 0; segment < SEGMENT_COUNT; segment++) {
+      if ((getState(segment) & VERSION_INCREMENT) != 0
+          || getCapacity(segment) > SparseSegments.MAX_CAPACITY) {
+        throw new IOException("A segment of the sparse block table is torn: segment=" + segment);
+      }
+      residentCapacity = Math.max(residentCapacity, getCapacity(segment));
+      SpinLocks.unlockWord(getHeaderAddress(segment));
+      rowCount.add(getSegmentRowCount(segment));
+    }
+    targetCapacity = residentCapacity;
+    growthPolicy = SERVING_GROWTH;
+    segments.truncateAt(residentCapacity);
   }
 
   /** Returns false if the table is certainly empty. */
@@ -296,8 +321,8 @@ public final class SparseTable implements RowTable, AutoCloseable {
     int position = segments.findPosition(segment, capacity, SparseKeys.getKey(hash));
     incrementVersion(segment, capacity);
     segments.freePosition(segment, capacity, position);
-    incrementVersion(segment, capacity);
     addRows(segment, -1);
+    incrementVersion(segment, capacity);
   }
 
   private void ensureFreePosition(int segment) {
@@ -311,7 +336,7 @@ public final class SparseTable implements RowTable, AutoCloseable {
     }
     if (minCapacity > targetCapacity) {
       int capacity = roundUpCapacity(minCapacity + minCapacity / growthPolicy.growthDivisor());
-      segments.reserveAddressSpace();
+      segments.reserveCapacity(capacity);
       residentCapacity = Math.max(residentCapacity, capacity);
       targetCapacity = capacity;
     }

@@ -4,6 +4,7 @@ import static io.qjfs.store.inode.NamespaceView.INITIAL_GENERATION_STAMP;
 
 import io.qjfs.common.memory.NativeMemory;
 import io.qjfs.common.memory.NativeRegion;
+import io.qjfs.common.memory.RegionSource;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -26,8 +27,8 @@ public final class StampBases implements AutoCloseable {
   private final long baseAddress;
   private final AtomicLong usedBytes = new AtomicLong();
 
-  public StampBases(long blockIdLimit) {
-    region = NativeRegion.reserve(getOffset(blockIdLimit, 0));
+  public StampBases(RegionSource regions, long blockIdLimit) {
+    region = regions.openRegion("stamp-bases", getOffset(blockIdLimit, 0));
     baseAddress = region.getAddress();
   }
 

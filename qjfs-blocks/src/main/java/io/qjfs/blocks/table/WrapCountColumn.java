@@ -4,6 +4,7 @@ import io.qjfs.blocks.format.BlockIds;
 import io.qjfs.blocks.format.RowFormat;
 import io.qjfs.common.memory.NativeMemory;
 import io.qjfs.common.memory.NativeRegion;
+import io.qjfs.common.memory.RegionSource;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -25,12 +26,18 @@ public final class WrapCountColumn implements AutoCloseable {
   private final NativeRegion valuesByNumber = NativeRegion.reserveSparse(2 * DICTIONARY_BYTES);
 
   private final long valuesAddress = valuesByNumber.getAddress();
+  private final RegionSource regions;
+
   private volatile int lastNumber;
   private volatile NativeRegion[] byteArrays = new NativeRegion[0];
 
   // Published by lastNumber.
   private long firstByteAddress;
   private long secondByteAddress;
+
+  WrapCountColumn(RegionSource regions) {
+    this.regions = regions;
+  }
 
   long getValue(long slot) {
     int maxNumber = lastNumber;
@@ -113,7 +120,9 @@ public final class WrapCountColumn implements AutoCloseable {
     int number = lastNumber + 1;
     if (number >>> (byteArrays.length * Byte.SIZE) != 0) {
       NativeRegion[] arrays = Arrays.copyOf(byteArrays, byteArrays.length + 1);
-      arrays[byteArrays.length] = NativeRegion.reserve(BlockIds.SLOT_COUNT + BlockTable.PAGE_SLOTS);
+      arrays[byteArrays.length] =
+          regions.openRegion(
+              getRegionName(byteArrays.length), BlockIds.SLOT_COUNT + BlockTable.PAGE_SLOTS);
       byteArrays = arrays;
       firstByteAddress = arrays[0].getAddress();
       secondByteAddress = arrays[Math.min(1, arrays.length - 1)].getAddress();
@@ -122,6 +131,33 @@ public final class WrapCountColumn implements AutoCloseable {
     lastNumber = number;
     VarHandle.releaseFence();
     NativeMemory.putInt(numbersByValue.getAddress() + value * Integer.BYTES, number);
+  }
+
+  private static String getRegionName(int byteIndex) {
+    return "wrap-numbers-" + byteIndex;
+  }
+
+  /** Returns whether the previous process has left wider numbers than the known values need. */
+  public boolean hasUnopenedArray() {
+    return regions.hasRegion(getRegionName(byteArrays.length));
+  }
+
+  void preparePage(long slot) {
+    for (NativeRegion array : byteArrays) {
+      array.preparePages(slot, 1);
+    }
+  }
+
+  void pretouchAfter(long slotLimit) {
+    for (NativeRegion array : byteArrays) {
+      array.pretouchAfter(slotLimit);
+    }
+  }
+
+  void truncateAt(long slotLimit) {
+    for (NativeRegion array : byteArrays) {
+      array.truncateAt(slotLimit);
+    }
   }
 
   /** Returns an upper bound for the arrays: their untouched pages use no memory. */

@@ -12,9 +12,11 @@ import java.util.Optional;
  *     an eighth of it
  * @param retryTableOutcomes outcomes of changes that are retained for retries
  * @param watchdog whether child processes end the connections of a killed or paused server
+ * @param retainMemory whether the tables outlive the process, for the next one
  */
 public record ResourceConfig(
     @Range(min = 1, max = 1024) Optional<Integer> clientThreads,
     @Range(min = 1 << 20, max = 1L << 42) Optional<Long> memoryLimitBytes,
     @Default("16777216") @Range(min = 1, max = 1 << 25) int retryTableOutcomes,
-    @Default("true") boolean watchdog) {}
+    @Default("true") boolean watchdog,
+    @Default("true") boolean retainMemory) {}

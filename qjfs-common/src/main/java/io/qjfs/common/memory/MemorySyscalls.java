@@ -14,10 +14,13 @@ final class MemorySyscalls {
   static final int MADV_HUGEPAGE = 14;
   static final int MADV_NOHUGEPAGE = 15;
   static final int MADV_POPULATE_WRITE = 23;
+  static final int MADV_COLLAPSE = 25;
 
   private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
   private static final int PROT_READ_WRITE = 0x3;
+  private static final int MAP_SHARED = 0x1;
   private static final int MAP_PRIVATE = 0x2;
+  private static final int MAP_FIXED = 0x10;
   private static final int MAP_ANONYMOUS = IS_LINUX ? 0x20 : 0x1000;
   private static final int MAP_NORESERVE = IS_LINUX ? 0x4000 : 0;
   private static final long MAP_FAILED = -1;
@@ -32,10 +35,22 @@ final class MemorySyscalls {
   private MemorySyscalls() {}
 
   static long mapMemory(long sizeBytes) {
-    int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
+    return invokeMmap(0, sizeBytes, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  }
+
+  /** Replaces a part of a mapping by a shared mapping of a file. */
+  static void mapFileAt(long address, long sizeBytes, int descriptor, long fileOffset) {
+    invokeMmap(address, sizeBytes, MAP_SHARED | MAP_FIXED, descriptor, fileOffset);
+  }
+
+  private static long invokeMmap(
+      long requestedAddress, long sizeBytes, int flags, int descriptor, long fileOffset) {
     long address;
     try {
-      address = (long) MMAP.invokeExact(0L, sizeBytes, PROT_READ_WRITE, flags, -1, 0L);
+      address =
+          (long)
+              MMAP.invokeExact(
+                  requestedAddress, sizeBytes, PROT_READ_WRITE, flags, descriptor, fileOffset);
     } catch (Throwable e) {
       throw new IllegalStateException("mmap downcall failed: sizeBytes=" + sizeBytes, e);
     }

@@ -7,9 +7,11 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.BitUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A zero-filled range of address space that never moves and uses memory only where it is touched.
+ * A range of address space that never moves and uses memory only where it is touched. It is
+ * zero-filled, unless a {@link RetainedMemory} has kept it from an earlier process.
  *
  * <p>The first 2 MiB use small pages, so a nearly empty region costs a few KiB. The rest uses
  * transparent huge pages, which shorten both TLB misses and the exit of a killed process.
@@ -18,7 +20,7 @@ import org.agrona.BitUtil;
  * thread that uses the region first.
  */
 public final class NativeRegion implements AutoCloseable {
-  private static final long HUGE_PAGE_BYTES = 2L << 20;
+  static final long HUGE_PAGE_BYTES = 2L << 20;
   private static final long ALIGNMENT_BYTES =
       RegionBounds.IS_ENABLED ? RegionBounds.GRANULE_BYTES : HUGE_PAGE_BYTES;
   private static final long MAX_PRETOUCH_BYTES = 16L << 20;
@@ -36,9 +38,11 @@ public final class NativeRegion implements AutoCloseable {
   private final long sizeBytes;
   private final MemorySegment segment;
   private final AtomicLong pretouchLimit = new AtomicLong(HUGE_PAGE_BYTES);
+  private final @Nullable FileExtent extent;
+  private final @Nullable PageCollapser collapser;
   private boolean isClosed;
 
-  private NativeRegion(long sizeBytes, int pageSizeAdvice) {
+  private NativeRegion(long sizeBytes, int pageSizeAdvice, @Nullable FileExtent extent) {
     if (sizeBytes <= 0) {
       throw new IllegalArgumentException("sizeBytes must be positive: sizeBytes=" + sizeBytes);
     }
@@ -46,6 +50,11 @@ public final class NativeRegion implements AutoCloseable {
     mappingBytes = BitUtil.align(sizeBytes, ALIGNMENT_BYTES) + ALIGNMENT_BYTES;
     mappingAddress = MemorySyscalls.mapMemory(mappingBytes);
     address = BitUtil.align(mappingAddress, ALIGNMENT_BYTES);
+    this.extent = extent;
+    collapser = extent == null ? null : new PageCollapser(address, alignToHugePage(sizeBytes));
+    if (extent != null) {
+      extent.mapAt(address, alignToHugePage(sizeBytes));
+    }
     RegionBounds.addRegion(address, sizeBytes);
     segment = NativeMemory.getSegment(address, sizeBytes);
     if (sizeBytes > HUGE_PAGE_BYTES) {
@@ -56,7 +65,12 @@ public final class NativeRegion implements AutoCloseable {
 
   /** Reserves {@code sizeBytes} of address space, which may exceed physical memory. */
   public static NativeRegion reserve(long sizeBytes) {
-    return new NativeRegion(sizeBytes, MemorySyscalls.MADV_HUGEPAGE);
+    return new NativeRegion(sizeBytes, MemorySyscalls.MADV_HUGEPAGE, null);
+  }
+
+  /** Maps {@code extent}, which the region then owns. */
+  static NativeRegion mapExtent(FileExtent extent, long sizeBytes) {
+    return new NativeRegion(sizeBytes, MemorySyscalls.MADV_HUGEPAGE, extent);
   }
 
   /**
@@ -64,7 +78,7 @@ public final class NativeRegion implements AutoCloseable {
    * cannot anticipate. Such a page fault takes microseconds instead of up to milliseconds.
    */
   public static NativeRegion reserveSparse(long sizeBytes) {
-    return new NativeRegion(sizeBytes, MemorySyscalls.MADV_NOHUGEPAGE);
+    return new NativeRegion(sizeBytes, MemorySyscalls.MADV_NOHUGEPAGE, null);
   }
 
   /** Returns the start address, aligned to 2 MiB, for use with {@link NativeMemory}. */
@@ -95,7 +109,20 @@ public final class NativeRegion implements AutoCloseable {
     }
   }
 
+  /**
+   * Precedes the first write to a range during a load. In retained memory, where a page fault gives
+   * only a small page, it allocates huge ones. Cheap enough to call for every row.
+   */
+  public void preparePages(long offset, long lengthBytes) {
+    if (collapser != null) {
+      collapser.collapseRange(offset, lengthBytes);
+    }
+  }
+
   private synchronized void populatePages(long start, long end) {
+    if (!isClosed) {
+      preparePages(start, end - start);
+    }
     // One call per page: the kernel holds the process's mmap lock for the duration of each call.
     for (long offset = start; offset < end && !isClosed; offset += HUGE_PAGE_BYTES) {
       MemorySyscalls.adviseMemory(
@@ -106,7 +133,17 @@ public final class NativeRegion implements AutoCloseable {
   /** Returns a page-aligned range to the operating system. It reads as zeros afterwards. */
   public void releasePages(long offset, long lengthBytes) {
     Objects.checkFromIndexSize(offset, lengthBytes, sizeBytes);
-    MemorySyscalls.adviseMemory(address + offset, lengthBytes, MemorySyscalls.MADV_DONTNEED);
+    if (extent == null) {
+      MemorySyscalls.adviseMemory(address + offset, lengthBytes, MemorySyscalls.MADV_DONTNEED);
+    } else {
+      extent.clearRange(offset, lengthBytes);
+    }
+  }
+
+  /** Zeroes a retained region from any offset to its end, and frees those pages. */
+  public void truncateAt(long offset) {
+    Objects.requireNonNull(extent, "The region is not retained")
+        .clearRange(offset, FileExtent.SIZE_BYTES - offset);
   }
 
   /** Like {@link #close}, but returns at once. */
@@ -128,6 +165,9 @@ public final class NativeRegion implements AutoCloseable {
       isClosed = true;
       RegionBounds.removeRegion(address, sizeBytes);
       MemorySyscalls.unmapMemory(mappingAddress, mappingBytes);
+      if (extent != null) {
+        extent.releaseAction().run();
+      }
     }
   }
 

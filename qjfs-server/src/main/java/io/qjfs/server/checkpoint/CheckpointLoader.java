@@ -205,8 +205,24 @@ public final class CheckpointLoader {
     return new LogPosition(checkpoint.epoch(), checkpoint.txid());
   }
 
+  /**
+   * Throws unless a state that is no checkpoint may replace the local one.
+   *
+   * @param journalId the result of {@link #findJournalId(JournalIdFile)}
+   */
+  public void checkOrigin(JournalId journalId, ClusterIdentity identity, long epoch)
+      throws IOException {
+    if (!identity.journalId().equals(journalId)) {
+      throw new IOException("%s does not match journalId=%s".formatted(identity, journalId));
+    }
+    if (hasOtherIncarnation(epoch)) {
+      // Only a start from that checkpoint shows whether it has rolled-back edits, and archives it.
+      throw new IOException("The local checkpoint precedes a forced claim: epoch=" + epoch);
+    }
+  }
+
   /** Returns whether a rollback separates the local checkpoint from {@code epoch}. */
-  public boolean hasOtherIncarnation(long epoch) throws IOException {
+  private boolean hasOtherIncarnation(long epoch) throws IOException {
     return peers
         .repository()
         .findLatest()

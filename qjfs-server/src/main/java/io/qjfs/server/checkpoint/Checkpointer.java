@@ -54,8 +54,8 @@ public final class Checkpointer {
   }
 
   /**
-   * Makes the periodic work verify a state that was copied from another server, and the local
-   * checkpoint, which was not read.
+   * Makes the periodic work verify a state that was copied from another server or retained, and the
+   * local checkpoint, which was not read.
    *
    * @param delay keeps that work, and any checkpoint, out of the time in which the server catches
    *     up
@@ -64,6 +64,11 @@ public final class Checkpointer {
     copiedTxid = txid;
     earliestStartNanos = System.nanoTime() + delay.toNanos();
     isCopyUnverified = true;
+  }
+
+  /** Returns whether no digest has been recomputed since {@link #requireVerification}. */
+  public boolean isCopyUnverified() {
+    return isCopyUnverified;
   }
 
   /** Returns whether the state is a copy that this server could not restore from its own disk. */

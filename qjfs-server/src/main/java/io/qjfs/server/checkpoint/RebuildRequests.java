@@ -4,6 +4,7 @@ import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Rollback;
 import io.qjfs.server.pipeline.RebuildListener;
 import io.qjfs.server.state.StateVersion;
+import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +57,14 @@ public final class RebuildRequests implements RebuildListener {
     }
     isRebuildRequested = false;
     return requirement;
+  }
+
+  /** Returns whether {@link #awaitRequest} would return at once, as soon as it would. */
+  public synchronized boolean pollRequest(Duration timeout) throws InterruptedException {
+    if (!isRebuildRequested) {
+      wait(timeout.toMillis());
+    }
+    return isRebuildRequested;
   }
 
   public synchronized int getDigestMismatchCount() {

@@ -1,7 +1,9 @@
 package io.qjfs.server.checkpoint;
 
 import io.qjfs.common.ClusterIdentity;
+import io.qjfs.common.memory.RecordLog;
 import io.qjfs.server.pipeline.RequestPipeline;
+import io.qjfs.server.state.StateRestartPoint;
 import io.qjfs.server.state.StateSnapshot;
 import io.qjfs.server.state.StateVersion;
 import java.io.IOException;
@@ -51,6 +53,12 @@ public final class SnapshotSource implements AutoCloseable {
     } finally {
       removeRequest();
     }
+  }
+
+  /** Like {@link #readSnapshot(Runnable, SnapshotReader)}, but the caller closes the result. */
+  public CompletableFuture<StateRestartPoint> pinRestartPoint(
+      RecordLog rowLog, Runnable pinAction) {
+    return pipeline.pinRestartPoint(rowLog, pinAction);
   }
 
   /** Reports that the digest recomputed from a snapshot differs from the journaled one. */

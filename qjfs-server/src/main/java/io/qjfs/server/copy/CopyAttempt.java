@@ -97,7 +97,9 @@ final class CopyAttempt implements AutoCloseable {
     try (var loader =
         new StateLoader(
             NamespaceStore.newImageLoader(
-                environment.memoryLimitBytes(), blocks.getBlockListener()))) {
+                environment.memoryLimitBytes(),
+                environment.regionFactory().get(),
+                blocks.getBlockListener()))) {
       receiver.requestNextPart();
       receivePart("namespace", new ImageSink(loader, environment.retryLimits()));
       return loader.finishLoad(

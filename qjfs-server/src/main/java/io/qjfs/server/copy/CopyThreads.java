@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs loops on temporary low-priority threads. */
-final class CopyThreads {
+public final class CopyThreads {
   /** The body of one thread's loop. */
   @FunctionalInterface
   interface Step {
@@ -22,14 +22,14 @@ final class CopyThreads {
 
   /** Work that runs once. */
   @FunctionalInterface
-  interface Task {
+  public interface Task {
     void run() throws IOException;
   }
 
   private CopyThreads() {}
 
   /** Runs each task on a thread of its own, and waits for all. */
-  static void runTasks(String threadName, Task... tasks) throws IOException {
+  public static void runTasks(String threadName, Task... tasks) throws IOException {
     var nextIndex = new AtomicInteger();
     Step step =
         () -> {

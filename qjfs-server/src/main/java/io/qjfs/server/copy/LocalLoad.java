@@ -124,7 +124,9 @@ final class LocalLoad implements AutoCloseable {
 
   private ReplicatedState loadCheckpoint() throws IOException {
     try (var loader =
-            new StateLoader(NamespaceStore.newLoader(environment.memoryLimitBytes(), listener));
+            new StateLoader(
+                NamespaceStore.newLoader(
+                    environment.memoryLimitBytes(), environment.regionFactory().get(), listener));
         CheckpointReader reader = environment.repository().openReader(checkpoint.txid())) {
       reader.readChunks(
           (chunkType, chunk) -> {

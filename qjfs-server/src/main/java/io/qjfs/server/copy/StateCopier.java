@@ -134,19 +134,14 @@ public final class StateCopier {
     var receiver =
         new ChunkReceiver(
             identity, source.getAdminAddress(), CopyHeader.PATH, localId, SENDING_THREAD_COUNT);
+
     JournalId journalId = checkpoints.findJournalId(journalIdFile);
     ByteBuffer headerBytes = receiver.readHeader();
     CopyHeader header = CopyHeader.readFrom(headerBytes);
-    if (!header.identity().journalId().equals(journalId)
-        || !requirement.isMetBy(new LogPosition(header.epoch(), header.version().txid()))) {
-      throw new IOException(
-          "%s does not match journalId=%s and %s".formatted(header, journalId, requirement));
+    if (!requirement.isMetBy(new LogPosition(header.epoch(), header.version().txid()))) {
+      throw new IOException("%s does not match %s".formatted(header, requirement));
     }
-    if (checkpoints.hasOtherIncarnation(header.epoch())) {
-      // Only a start from that checkpoint shows whether it has rolled-back edits, and archives it.
-      throw new IOException(
-          "The local checkpoint precedes a forced claim: epoch=" + header.epoch());
-    }
+    checkpoints.checkOrigin(journalId, header.identity(), header.epoch());
     long sizeBytes = header.indexBytes() + header.namespaceBytes();
     LongConsumer progressListener =
         bytes ->

@@ -1,6 +1,7 @@
 package io.qjfs.server.pipeline;
 
 import io.qjfs.common.Epochs;
+import io.qjfs.common.memory.RecordLog;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalListener;
 import io.qjfs.journal.protocol.Batch;
@@ -22,6 +23,7 @@ import io.qjfs.server.dispatch.StandbyReads;
 import io.qjfs.server.dispatch.TaskScheduler;
 import io.qjfs.server.state.ReplayGroup;
 import io.qjfs.server.state.ReplicatedState;
+import io.qjfs.server.state.StateRestartPoint;
 import io.qjfs.server.state.StateSnapshot;
 import io.qjfs.server.state.StateVersion;
 import io.qjfs.store.inode.NamespaceView;
@@ -34,6 +36,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -183,11 +186,21 @@ public final class RequestPipeline implements JournalListener {
 
   /** Also runs {@code action} on the sequencer, before any later version is published. */
   public CompletableFuture<StateSnapshot> pinSnapshot(Runnable action) {
+    return pinVersion(ReplicatedState::pinSnapshot, action);
+  }
+
+  /** Like {@link #pinSnapshot(Runnable)}, for the next process. */
+  public CompletableFuture<StateRestartPoint> pinRestartPoint(RecordLog rowLog, Runnable action) {
+    return pinVersion(published -> published.pinRestartPoint(rowLog), action);
+  }
+
+  private <T> CompletableFuture<T> pinVersion(
+      Function<ReplicatedState, T> pinner, Runnable action) {
     // Unlike supplyAsync, this lets a violated invariant reach the sequencer's executor.
-    CompletableFuture<StateSnapshot> snapshot = new CompletableFuture<>();
+    CompletableFuture<T> snapshot = new CompletableFuture<>();
     sequencerThread.execute(
         () -> {
-          StateSnapshot pinned = sequencer.pinSnapshot();
+          T pinned = pinner.apply(sequencer.getPublishedState());
           action.run();
           snapshot.complete(pinned);
         });

@@ -11,7 +11,6 @@ import io.qjfs.server.dispatch.ServerRole;
 import io.qjfs.server.dispatch.TaskScheduler;
 import io.qjfs.server.state.ReplayGroup;
 import io.qjfs.server.state.ReplicatedState;
-import io.qjfs.server.state.StateSnapshot;
 import io.qjfs.server.state.StateVersion;
 import java.time.InstantSource;
 import java.util.List;
@@ -185,11 +184,12 @@ final class Sequencer {
     journal.submitCall(client -> client.setEligible(true));
   }
 
-  StateSnapshot pinSnapshot() {
+  /** Returns the state, with every committed batch published. */
+  ReplicatedState getPublishedState() {
     if (changeQueue == null) {
       publishReplayedBatches();
     }
-    return state.pinSnapshot();
+    return state;
   }
 
   /** The flush runs after the tasks already queued, so that their work forms one batch. */

@@ -1,8 +1,11 @@
 package io.qjfs.server.retry;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Queue;
 
 /**
  * Append-only off-heap log of outcomes, addressed by byte position. One thread writes; a {@link
@@ -21,16 +24,59 @@ final class OutcomeLog {
   private static final int PAGE_BYTES = 1 << PAGE_SHIFT;
 
   private final List<ByteBuffer> pages = new ArrayList<>();
-  final PageAllocator pageAllocator = new PageAllocator(PAGE_BYTES);
+  final PageAllocator pageAllocator;
 
-  /** Released pages that a read view may still read. */
-  private final List<ByteBuffer> pinnedPages = new ArrayList<>();
+  private record PinnedPage(long pageNumber, ByteBuffer page) {}
+
+  /** Released pages that a read view may still read, in order. */
+  private final Queue<PinnedPage> pinnedPages = new ArrayDeque<>();
 
   /** No read view has a page with this or a higher number. */
   private long pinnedPageLimit;
 
   private long firstPageNumber;
   private long endPosition;
+
+  OutcomeLog(PageSource source) {
+    pageAllocator = new PageAllocator(source, PAGE_BYTES);
+  }
+
+  /** Lists the retained pages that hold a range of positions, for {@link #adoptPages}. */
+  ByteBuffer encodePages(long startPosition, long limitPosition) {
+    long firstNumber = startPosition >>> PAGE_SHIFT;
+    long pageCount =
+        startPosition == limitPosition ? 0 : (limitPosition >>> PAGE_SHIFT) - firstNumber + 1;
+    ByteBuffer output =
+        ByteBuffer.allocate(
+            Math.toIntExact(Integer.BYTES + pageCount * (Long.BYTES + Integer.BYTES)));
+    output.putInt(pageCount == 0 ? 0 : getOffset(startPosition));
+    for (long index = 0; index < pageCount; index++) {
+      ByteBuffer page = getPage((firstNumber + index) << PAGE_SHIFT);
+      // The last page may be growing.
+      output.putLong(pageAllocator.source.getOffset(page));
+      output.putInt(index == pageCount - 1 ? getOffset(limitPosition) : page.limit());
+    }
+    return output.flip();
+  }
+
+  /** Fills an empty log with the previous process's pages, and returns its start position. */
+  long adoptPages(ByteBuffer input) {
+    long startPosition = input.getInt();
+    var usedPages = new BitSet();
+    while (input.hasRemaining()) {
+      long offset = input.getLong();
+      usedPages.set((int) (offset >>> PAGE_SHIFT));
+      pages.add(pageAllocator.source.adoptPage(offset, PAGE_BYTES).limit(input.getInt()));
+      endPosition = ((pages.size() - 1L) << PAGE_SHIFT) + pages.getLast().limit();
+    }
+    for (int index = usedPages.nextClearBit(0);
+        index < usedPages.length();
+        index = usedPages.nextClearBit(index + 1)) {
+      pageAllocator.freePage(
+          pageAllocator.source.adoptPage((long) index << PAGE_SHIFT, PAGE_BYTES));
+    }
+    return startPosition;
+  }
 
   /** Appends an entry whose outcome is a range of source, and returns its position. */
   long append(int clientIndex, long sequence, ByteBuffer source, int sourceOffset, int length) {
@@ -130,7 +176,7 @@ final class OutcomeLog {
   void releaseBefore(long position) {
     for (; firstPageNumber < position >>> PAGE_SHIFT; firstPageNumber++) {
       if (firstPageNumber < pinnedPageLimit) {
-        pinnedPages.add(pages.removeFirst());
+        pinnedPages.add(new PinnedPage(firstPageNumber, pages.removeFirst()));
       } else {
         pageAllocator.freePage(pages.removeFirst());
       }
@@ -138,22 +184,25 @@ final class OutcomeLog {
   }
 
   /**
-   * Returns a log that shares and pins the current pages. It is valid until {@link #unpinPages}.
+   * Returns a log that shares and pins the current pages. It is valid until {@link
+   * #unpinPagesBefore} passes its start.
    */
   OutcomeLog createReadView() {
     pinnedPageLimit = Math.max(pinnedPageLimit, firstPageNumber + pages.size());
-    OutcomeLog view = new OutcomeLog();
+    OutcomeLog view = new OutcomeLog(pageAllocator.source);
     view.pages.addAll(pages);
     view.firstPageNumber = firstPageNumber;
     return view;
   }
 
-  /** Declares that no read view is in use any more. */
-  void unpinPages() {
-    if (pinnedPageLimit > 0) {
+  /** Declares that no read view needs a position below {@code position} any more. */
+  void unpinPagesBefore(long position) {
+    long pageNumber = position >>> PAGE_SHIFT;
+    while (!pinnedPages.isEmpty() && pinnedPages.element().pageNumber() < pageNumber) {
+      pageAllocator.freePage(pinnedPages.remove().page());
+    }
+    if (pageNumber >= pinnedPageLimit) {
       pinnedPageLimit = 0;
-      pinnedPages.forEach(pageAllocator::freePage);
-      pinnedPages.clear();
     }
   }
 

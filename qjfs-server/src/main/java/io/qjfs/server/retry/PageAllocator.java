@@ -12,13 +12,15 @@ import org.jspecify.annotations.Nullable;
 final class PageAllocator {
   private static final int PAGES_PER_SLAB = 16;
 
+  final PageSource source;
   private final int pageBytes;
   private final ArrayDeque<ByteBuffer> freePages = new ArrayDeque<>();
   private @Nullable ParallelTask<ByteBuffer> nextSlab;
   private boolean isPreallocating;
   private int allocationCount;
 
-  PageAllocator(int pageBytes) {
+  PageAllocator(PageSource source, int pageBytes) {
+    this.source = source;
     this.pageBytes = pageBytes;
   }
 
@@ -28,13 +30,12 @@ final class PageAllocator {
 
   ByteBuffer allocatePage() {
     if (freePages.isEmpty()) {
-      ByteBuffer slab =
-          nextSlab == null ? ByteBuffer.allocateDirect(pageBytes) : nextSlab.getResult();
+      ByteBuffer slab = nextSlab == null ? source.allocateSlab(pageBytes) : nextSlab.getResult();
       for (int offset = 0; offset < slab.capacity(); offset += pageBytes) {
         freePages.add(slab.slice(offset, pageBytes));
       }
       if (isPreallocating && ++allocationCount >= PAGES_PER_SLAB) {
-        nextSlab = new ParallelTask<>(() -> ByteBuffer.allocateDirect(PAGES_PER_SLAB * pageBytes));
+        nextSlab = new ParallelTask<>(() -> source.allocateSlab(PAGES_PER_SLAB * pageBytes));
         nextSlab.submitToPool();
       }
     }

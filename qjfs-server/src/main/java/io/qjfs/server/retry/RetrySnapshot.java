@@ -3,7 +3,6 @@ package io.qjfs.server.retry;
 import io.qjfs.common.ChunkSink;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Committed state of the retry table, written as the chunks that {@link RetryTableLoader} reads.
@@ -18,21 +17,23 @@ public final class RetrySnapshot implements AutoCloseable {
   /** The first entry's ordinal, then repeated: clientIndex, sequence, length, outcome. */
   static final int OUTCOMES_CHUNK = 102;
 
+  /** In a restart point, instead of the outcomes: {@link OutcomeLog#encodePages}. */
+  static final int PAGES_CHUNK = 103;
+
   private static final int CLIENT_BYTES = ClientKey.SIZE_BYTES + 2 * Integer.BYTES + 3 * Long.BYTES;
   private static final int MAX_CHUNK_BYTES = 4 << 20;
 
   private final RetryTable.Counters counters;
   private final ClientRows clients;
   private final OutcomeLog log;
-  private final Runnable releaseAction;
-  private final AtomicBoolean isClosed = new AtomicBoolean();
+  private final SnapshotPins.Pin pin;
 
   RetrySnapshot(
-      RetryTable.Counters counters, ClientRows clients, OutcomeLog log, Runnable releaseAction) {
+      RetryTable.Counters counters, ClientRows clients, OutcomeLog log, SnapshotPins.Pin pin) {
     this.counters = counters;
     this.clients = clients;
     this.log = log;
-    this.releaseAction = releaseAction;
+    this.pin = pin;
   }
 
   /**
@@ -40,12 +41,29 @@ public final class RetrySnapshot implements AutoCloseable {
    * the snapshot, so that the table reuses its pages while the namespace is written.
    */
   public long writeChunks(ChunkSink sink) throws IOException {
-    ByteBuffer chunk = ByteBuffer.allocate((int) Math.min(getMaxSizeBytes(), MAX_CHUNK_BYTES));
-    chunk.putLong(counters.firstOrdinal()).putLong(counters.serviceMillis());
-    flushChunk(sink, COUNTERS_CHUNK, chunk);
+    ByteBuffer chunk = writeCounters(sink);
     long digestSum = writeClients(sink, chunk) + writeOutcomes(sink, chunk);
     close();
     return RetryTable.combineDigests(digestSum, counters.nextOrdinal(), counters.serviceMillis());
+  }
+
+  /**
+   * Writes the chunks from which the next process takes over a table in retained memory. The
+   * outcomes stay in their pages until {@link #close}.
+   */
+  public void writeRestartChunks(ChunkSink sink) throws IOException {
+    long _ = writeClients(sink, writeCounters(sink));
+    pin.releaseClients();
+    sink.acceptChunk(
+        PAGES_CHUNK, log.encodePages(counters.startPosition(), counters.endPosition()));
+  }
+
+  /** Returns the buffer for the other chunks. */
+  private ByteBuffer writeCounters(ChunkSink sink) throws IOException {
+    ByteBuffer chunk = ByteBuffer.allocate((int) Math.min(getMaxSizeBytes(), MAX_CHUNK_BYTES));
+    chunk.putLong(counters.firstOrdinal()).putLong(counters.serviceMillis());
+    flushChunk(sink, COUNTERS_CHUNK, chunk);
+    return chunk;
   }
 
   /** Returns an upper bound of the chunks' size. */
@@ -106,8 +124,6 @@ public final class RetrySnapshot implements AutoCloseable {
 
   @Override
   public void close() {
-    if (!isClosed.getAndSet(true)) {
-      releaseAction.run();
-    }
+    pin.releaseAll();
   }
 }

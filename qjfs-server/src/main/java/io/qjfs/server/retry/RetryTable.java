@@ -5,7 +5,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +55,7 @@ public final class RetryTable {
 
   private final OutcomeIndex outcomeIndex;
   private final ArrayDeque<Savepoint> savepoints = new ArrayDeque<>();
-  private final AtomicInteger openSnapshotCount = new AtomicInteger();
+  private final SnapshotPins pins = new SnapshotPins();
   private long startPosition;
   private long firstOrdinal;
   private long nextOrdinal;
@@ -64,7 +63,7 @@ public final class RetryTable {
   private long serviceMillis;
 
   public RetryTable(RetryLimits limits) {
-    this(limits, new ClientTable(), new OutcomeLog(), 0, 0);
+    this(limits, new ClientTable(), new OutcomeLog(PageSource.PRIVATE), 0, 0, 0);
   }
 
   /** Indexes the loaded log and recomputes its digest. */
@@ -72,11 +71,13 @@ public final class RetryTable {
       RetryLimits limits,
       ClientTable clients,
       OutcomeLog log,
+      long startPosition,
       long firstOrdinal,
       long serviceMillis) {
     this.limits = limits;
     this.clients = clients;
     this.log = log;
+    this.startPosition = startPosition;
     this.firstOrdinal = firstOrdinal;
     this.nextOrdinal = firstOrdinal;
     this.serviceMillis = serviceMillis;
@@ -84,7 +85,9 @@ public final class RetryTable {
     // The log can exceed a lowered limit.
     long loadedCount = log.getEndPosition() / RetryLimits.MEAN_OUTCOME_BYTES;
     outcomeIndex = new OutcomeIndex(log, (int) Math.max(limits.maxOutcomeCount(), loadedCount));
-    for (long position = 0; position < log.getEndPosition(); position = log.getEntryEnd(position)) {
+    for (long position = startPosition;
+        position < log.getEndPosition();
+        position = log.getEntryEnd(position)) {
       position = log.skipPadding(position);
       indexEntry(position, log.getClientIndex(position), log.getSequence(position));
       outcomeDigest +=
@@ -254,9 +257,9 @@ public final class RetryTable {
   public RetrySnapshot pinSnapshot() {
     ClientRows records = clients.rows.shareRows();
     getClientUndos().forEach(undo -> undo.restoreRow(records));
-    openSnapshotCount.incrementAndGet();
+    Counters counters = getCommittedCounters();
     return new RetrySnapshot(
-        getCommittedCounters(), records, log.createReadView(), openSnapshotCount::decrementAndGet);
+        counters, records, log.createReadView(), pins.addPin(counters.startPosition()));
   }
 
   public long getOutcomeCount() {
@@ -300,8 +303,8 @@ public final class RetryTable {
     long committedStartPosition =
         savepoints.isEmpty() ? startPosition : savepoints.element().counters().startPosition();
     outcomeIndex.addEntry(position, clientIndex, sequence, committedStartPosition);
-    if (openSnapshotCount.get() == 0) {
-      log.unpinPages();
+    log.unpinPagesBefore(pins.getMinPosition());
+    if (!pins.areClientsShared()) {
       clients.rows.endSharing();
     }
     log.releaseBefore(committedStartPosition);

@@ -1,6 +1,7 @@
 package io.qjfs.server.retry;
 
 import io.qjfs.common.ChunkSink;
+import io.qjfs.common.memory.RegionSource;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -14,8 +15,17 @@ public final class RetryTableLoader implements ChunkSink {
 
   private final ClientTable clients = new ClientTable();
   private final Map<Long, OutcomeLog> logsByFirstOrdinal = new ConcurrentSkipListMap<>();
+  private final PageSource pages;
+  private final OutcomeLog log;
+  private long startPosition;
   private long firstOrdinal;
   private long serviceMillis;
+
+  /** {@code regions} holds the outcomes. */
+  public RetryTableLoader(RegionSource regions) {
+    pages = new PageSource(regions);
+    log = new OutcomeLog(pages);
+  }
 
   public static boolean isRetryChunk(int chunkType) {
     return chunkType >= RetrySnapshot.COUNTERS_CHUNK;
@@ -28,6 +38,7 @@ public final class RetryTableLoader implements ChunkSink {
         case RetrySnapshot.COUNTERS_CHUNK -> loadCounters(chunk.slice());
         case RetrySnapshot.CLIENTS_CHUNK -> loadClients(chunk.slice());
         case RetrySnapshot.OUTCOMES_CHUNK -> loadOutcomes(chunk.slice());
+        case RetrySnapshot.PAGES_CHUNK -> adoptPages(chunk.slice());
         default -> throw new IOException("Unknown checkpoint chunk: chunkType=" + chunkType);
       }
     } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
@@ -37,10 +48,9 @@ public final class RetryTableLoader implements ChunkSink {
 
   /** Returns the table, which is empty if the checkpoint had no retry table chunks. */
   public synchronized RetryTable buildTable(RetryLimits limits) throws IOException {
-    OutcomeLog log = new OutcomeLog();
     logsByFirstOrdinal.values().forEach(log::appendLog);
     try {
-      return new RetryTable(limits, clients, log, firstOrdinal, serviceMillis);
+      return new RetryTable(limits, clients, log, startPosition, firstOrdinal, serviceMillis);
     } catch (IndexOutOfBoundsException e) {
       throw new IOException("A retry table outcome refers to an unknown client", e);
     }
@@ -49,6 +59,10 @@ public final class RetryTableLoader implements ChunkSink {
   private synchronized void loadCounters(ByteBuffer chunk) {
     firstOrdinal = chunk.getLong();
     serviceMillis = chunk.getLong();
+  }
+
+  private synchronized void adoptPages(ByteBuffer chunk) {
+    startPosition = log.adoptPages(chunk);
   }
 
   private synchronized void loadClients(ByteBuffer chunk) {
@@ -70,14 +84,14 @@ public final class RetryTableLoader implements ChunkSink {
 
   private void loadOutcomes(ByteBuffer chunk) {
     long ordinal = chunk.getLong();
-    OutcomeLog log = new OutcomeLog();
+    OutcomeLog part = new OutcomeLog(pages);
     do {
       int clientIndex = chunk.getInt();
       long sequence = chunk.getLong();
       int length = Objects.checkIndex(chunk.getChar(), RetryTable.MAX_OUTCOME_BYTES + 1);
-      log.append(clientIndex, sequence, chunk, chunk.position(), length);
+      part.append(clientIndex, sequence, chunk, chunk.position(), length);
       chunk.position(chunk.position() + length);
     } while (chunk.hasRemaining());
-    logsByFirstOrdinal.put(ordinal, log);
+    logsByFirstOrdinal.put(ordinal, part);
   }
 }

@@ -13,7 +13,14 @@ public final class FatalErrors {
   private static final Logger LOG = LoggerFactory.getLogger(FatalErrors.class);
   private static final int EXIT_CODE = 70;
 
+  private static volatile Runnable terminationAction = () -> {};
+
   private FatalErrors() {}
+
+  /** Sets what precedes the termination. It must neither block nor allocate. */
+  public static void setTerminationAction(Runnable action) {
+    terminationAction = action;
+  }
 
   /** Makes an uncaught exception fatal. Its thread may have held a lock of the block table. */
   public static void installDefaultHandler() {
@@ -36,6 +43,7 @@ public final class FatalErrors {
       return;
     }
     try {
+      terminationAction.run();
       if (Failures.unwrapFailure(failure) instanceof UnsupportedFeatureLevelException refusal) {
         LOG.error("Terminating: {}", refusal.getMessage());
       } else {

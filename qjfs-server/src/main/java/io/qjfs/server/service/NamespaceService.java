@@ -35,6 +35,7 @@ import io.qjfs.server.failover.HandoverPolicy;
 import io.qjfs.server.failover.Readiness;
 import io.qjfs.server.forwarding.ForwardingService;
 import io.qjfs.server.pipeline.RequestPipeline;
+import io.qjfs.server.restart.RestartPoint;
 import io.qjfs.server.runtime.DescriptorBudget;
 import io.qjfs.server.runtime.NettyScheduler;
 import io.qjfs.server.runtime.ServerSettings;
@@ -291,6 +292,11 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
           AdminException.UNAVAILABLE, "The server is no source, because " + notReadyReason);
     }
     return new StateCopySource(snapshots, state.getStore(), blocks);
+  }
+
+  public RestartPoint.Source getRestartSource() {
+    return new RestartPoint.Source(
+        snapshots::pinRestartPoint, snapshots::getIdentity, state.getStore(), blocks);
   }
 
   public SnapshotSource getSnapshots() {

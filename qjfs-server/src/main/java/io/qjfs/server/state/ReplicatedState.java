@@ -1,5 +1,6 @@
 package io.qjfs.server.state;
 
+import io.qjfs.common.memory.RecordLog;
 import io.qjfs.journal.protocol.Batch;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.server.retry.RetryTable;
@@ -147,6 +148,12 @@ public final class ReplicatedState implements AutoCloseable {
   public StateSnapshot pinSnapshot() {
     return new StateSnapshot(
         journaledEpoch, journaledVersion, store.pinSnapshot(), retryTable.pinSnapshot());
+  }
+
+  /** Like {@link #pinSnapshot}, for a state in retained memory. {@code rowLog} must be empty. */
+  public StateRestartPoint pinRestartPoint(RecordLog rowLog) {
+    return new StateRestartPoint(
+        journaledEpoch, journaledVersion, store.pinRestartPoint(rowLog), retryTable.pinSnapshot());
   }
 
   /** Any thread, once the sequencer has stopped. */

@@ -7,6 +7,7 @@ import io.qjfs.common.StorageIdentity;
 import io.qjfs.common.admin.AdminClient;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
+import io.qjfs.common.memory.RegionSource;
 import io.qjfs.server.audit.AuditLog;
 import io.qjfs.server.checkpoint.RebuildRequests;
 import io.qjfs.server.forwarding.ForwardingChannel;
@@ -88,7 +89,8 @@ final class ScratchCluster implements AutoCloseable {
             new RebuildRequests(),
             new TakeoverHistory(),
             recorders);
-    BlockManager blocks = BlockManager.start(ServerSettings.getBlockOptions(config));
+    BlockManager blocks =
+        BlockManager.start(ServerSettings.getBlockOptions(config), RegionSource.PRIVATE);
     var state =
         new ReplicatedState(
             ServerSettings.createEmptyStore(config, blocks.getBlockListener()),

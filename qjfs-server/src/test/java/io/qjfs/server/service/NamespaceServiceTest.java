@@ -10,6 +10,7 @@ import io.qjfs.checkpoint.DamagedCheckpointException;
 import io.qjfs.common.ClusterIdentity;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
+import io.qjfs.common.memory.RegionSource;
 import io.qjfs.common.tls.CertificateAuthority;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.server.JournalStatuses;
@@ -73,7 +74,8 @@ class NamespaceServiceTest {
             config,
             server,
             CertificateAuthority.generate(config.clusterId()).issueIdentity(server.id()));
-    BlockManager blocks = BlockManager.start(ServerSettings.getBlockOptions(config));
+    BlockManager blocks =
+        BlockManager.start(ServerSettings.getBlockOptions(config), RegionSource.PRIVATE);
     interceptors.put(
         "pinSnapshot", original -> createProxy(NamespaceSnapshot.class, original.call()));
     ReplicatedState state =

@@ -85,6 +85,7 @@ public final class TableBuilder {
     accounts.addDirectory(inode, 1);
     counters.extendedDirectoryCount += inode.hasExtension() ? 1 : 0;
     long identity = DirectoryRow.packIdentity(inode);
+    directories.prepareRow(directory);
     directories.setField(directory, DirectoryRow.IDENTITY, identity);
     directories.setField(directory, DirectoryRow.MODIFICATION_TIME, inode.modificationTime);
     directories.setField(

@@ -2,6 +2,7 @@ package io.qjfs.store.heap;
 
 import io.qjfs.common.memory.NativeMemory;
 import io.qjfs.common.memory.NativeRegion;
+import io.qjfs.common.memory.RegionSource;
 import io.qjfs.store.encoding.StoreFormatException;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -65,8 +66,12 @@ public final class NodeHeap implements AutoCloseable {
   private int freeCount;
 
   public NodeHeap(long capacityBytes) {
+    this(capacityBytes, RegionSource.PRIVATE);
+  }
+
+  public NodeHeap(long capacityBytes, RegionSource regions) {
     granuleLimit = Math.min(capacityBytes, MAX_CAPACITY_BYTES) >>> GRANULE_SHIFT;
-    region = NativeRegion.reserve((granuleLimit << GRANULE_SHIFT) + GUARD_BYTES);
+    region = regions.openRegion("nodes", (granuleLimit << GRANULE_SHIFT) + GUARD_BYTES);
     boundaryBitmap = NativeRegion.reserve(granuleLimit / Byte.SIZE + Long.BYTES);
     addresses = newAddresses();
     Arrays.fill(cachedNodes, NO_NODES);
@@ -82,6 +87,15 @@ public final class NodeHeap implements AutoCloseable {
 
   public long getUsedBytes() {
     return usedGranules << GRANULE_SHIFT;
+  }
+
+  /** Returns a bound above every node that was ever allocated. */
+  public long getTopGranule() {
+    return topGranule;
+  }
+
+  public long getGranuleLimit() {
+    return granuleLimit;
   }
 
   public long getResidentBytes() {
@@ -129,6 +143,19 @@ public final class NodeHeap implements AutoCloseable {
    * and free space alternate.
    */
   public long importNodes(int firstNode, byte[] source, int offset, int sizeBytes) {
+    long endGranule = markNodes(firstNode, sizeBytes);
+    preparePages(firstNode, sizeBytes);
+    NativeMemory.putBytes(getAddress(firstNode), source, offset, sizeBytes);
+    return endGranule;
+  }
+
+  /** Precedes the first write to new nodes during a load. Thread-safe. */
+  void preparePages(int firstNode, int sizeBytes) {
+    region.preparePages(getAddress(firstNode) - region.getAddress(), sizeBytes);
+  }
+
+  /** Like {@link #importNodes}, for nodes whose bytes are already in place. */
+  public long markNodes(int firstNode, int sizeBytes) {
     long start = Integer.toUnsignedLong(firstNode);
     long end = start + toGranules(sizeBytes);
     if (start == NULL || end > granuleLimit) {
@@ -136,7 +163,6 @@ public final class NodeHeap implements AutoCloseable {
           "The memory image exceeds this server's memory limit: endGranule=%d, granuleLimit=%d"
               .formatted(end, granuleLimit));
     }
-    NativeMemory.putBytes(getAddress(firstNode), source, offset, sizeBytes);
     toggleBoundaryAtomically(start);
     toggleBoundaryAtomically(end);
     return end;

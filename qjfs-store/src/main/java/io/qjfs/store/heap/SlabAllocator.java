@@ -44,6 +44,7 @@ public final class SlabAllocator implements NodeAllocator {
     synchronized (heap) {
       nextNode = heap.allocateBytes(slabBytes);
     }
+    heap.preparePages(nextNode, slabBytes);
     remainingGranules = NodeHeap.toGranules(slabBytes);
     nextSlabBytes = Math.min(2 * nextSlabBytes, MAX_SLAB_BYTES);
   }

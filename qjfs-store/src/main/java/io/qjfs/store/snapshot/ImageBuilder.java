@@ -43,8 +43,8 @@ public final class ImageBuilder implements VersionBuilder {
     directories = tables.directories;
   }
 
-  @Override
-  public void addChunk(int chunkType, ByteBuffer chunk) {
+  /** Checks the version, and returns a reader for the bytes that follow it. */
+  static ByteReader openChunk(ByteBuffer chunk) {
     ByteReader input = new ByteReader();
     input.wrapArray(
         chunk.array(), chunk.arrayOffset() + chunk.position(), chunk.arrayOffset() + chunk.limit());
@@ -54,6 +54,12 @@ public final class ImageBuilder implements VersionBuilder {
           "Unsupported memory image: version=%d, supportedVersion=%d"
               .formatted(version, ImageFormat.VERSION));
     }
+    return input;
+  }
+
+  @Override
+  public void addChunk(int chunkType, ByteBuffer chunk) {
+    ByteReader input = openChunk(chunk);
     switch (chunkType) {
       case ImageFormat.NODES_CHUNK -> addNodes(input);
       case ImageFormat.ROWS_CHUNK -> addRows(input);
@@ -81,25 +87,36 @@ public final class ImageBuilder implements VersionBuilder {
           Math.max(
               endGranule, tables.heap.importNodes((int) run, input.getArray(), offset, sizeBytes));
     }
-    topGranule.accumulateAndGet(endGranule, Math::max);
+    raiseLimits(0, endGranule);
   }
 
   private void addRows(ByteReader input) {
     int limit = 0;
     while (input.getRemainingBytes() > 0) {
       int directory = input.readBoundedInt("directory", directories.getMaxDirectory());
+      directories.prepareRow(directory);
       for (int field = DirectoryRow.LINKS; field < DirectoryRow.FIELD_COUNT; field++) {
         directories.setField(directory, field, input.readLong());
       }
-      if (directories.isInUse(directory)) {
-        directories.addToFieldAtomically(directory, PENDING_COUNT, 1);
-        if (directories.getParent(directory) != NO_DIRECTORY) {
-          directories.addToFieldAtomically(directories.getParent(directory), PENDING_COUNT, 1);
-        }
-      }
+      countRow(directory);
       limit = Math.max(limit, directory + 1);
     }
-    directoryLimit.accumulateAndGet(limit, Math::max);
+    raiseLimits(limit, 0);
+  }
+
+  /** Registers a stored row with its parent, for the computation of the heights. */
+  void countRow(int directory) {
+    if (directories.isInUse(directory)) {
+      directories.addToFieldAtomically(directory, PENDING_COUNT, 1);
+      if (directories.getParent(directory) != NO_DIRECTORY) {
+        directories.addToFieldAtomically(directories.getParent(directory), PENDING_COUNT, 1);
+      }
+    }
+  }
+
+  void raiseLimits(int endDirectory, long endGranule) {
+    directoryLimit.accumulateAndGet(endDirectory, Math::max);
+    topGranule.accumulateAndGet(endGranule, Math::max);
   }
 
   @Override

@@ -26,6 +26,9 @@ final class ImageFormat {
   /** Repeated: an open file, as {@link OpenFileChunks} encodes it. */
   static final int OPEN_FILES_CHUNK = 7;
 
+  /** In a restart point, instead of the nodes and rows: the directory limit and the top granule. */
+  static final int LIMITS_CHUNK = 8;
+
   /** Each chunk costs one request. */
   static final int DEFAULT_CHUNK_BYTES = 2 << 20;
 

@@ -4,13 +4,11 @@ import io.qjfs.common.ChunkSink;
 import io.qjfs.store.encoding.ByteWriter;
 import io.qjfs.store.encoding.Bytes;
 import io.qjfs.store.encoding.ParallelRanges;
-import io.qjfs.store.heap.LeafNode;
 import io.qjfs.store.heap.NodeHeader;
 import io.qjfs.store.heap.NodeHeap;
 import io.qjfs.store.table.DirectoryRow;
 import io.qjfs.store.table.PinnedRows;
 import io.qjfs.store.table.Tables;
-import io.qjfs.store.tree.InteriorNode;
 import java.io.IOException;
 
 /** Writes one thread's share of a snapshot's {@link ImageFormat memory image}. Not thread-safe. */
@@ -18,6 +16,7 @@ final class ImageWriter implements ParallelRanges.Worker {
   private static final int NO_RUN = -1;
 
   private final NodeHeap.Addresses heap;
+  private final TreeWalker walker;
   private final PinnedRows pinnedRows;
   private final ChunkSink sink;
   private final int chunkBytes;
@@ -31,6 +30,7 @@ final class ImageWriter implements ParallelRanges.Worker {
 
   ImageWriter(Tables tables, PinnedRows pinnedRows, ChunkSink sink, int chunkBytes) {
     heap = tables.heap.newAddresses();
+    walker = new TreeWalker(tables.heap, tables.heap.getGranuleLimit(), this::writeNode);
     this.pinnedRows = pinnedRows;
     this.sink = sink;
     this.chunkBytes = chunkBytes;
@@ -47,10 +47,7 @@ final class ImageWriter implements ParallelRanges.Worker {
     if (rows.getSize() >= chunkBytes) {
       flushChunk(ImageFormat.ROWS_CHUNK, rows);
     }
-    int root = DirectoryRow.getRoot(pinnedRows.getField(directory, DirectoryRow.LINKS));
-    if (root != NodeHeap.NULL) {
-      writeTree(root);
-    }
+    walker.walkTree(DirectoryRow.getRoot(pinnedRows.getField(directory, DirectoryRow.LINKS)));
   }
 
   /** Writes the buffered nodes and rows, and returns the number of this writer's chunks. */
@@ -60,33 +57,8 @@ final class ImageWriter implements ParallelRanges.Worker {
     return chunkCount;
   }
 
-  /** Ends the image, after every writer has finished its chunks. */
-  void writeState(ByteWriter state, long previousChunkCount) throws IOException {
-    int partCount = Math.ceilDiv(state.getSize(), chunkBytes);
-    for (int index = 0; index < partCount; index++) {
-      int offset = index * chunkBytes;
-      rows.writeVarint(index);
-      rows.writeByteString(
-          state.getArray(), offset, Math.min(chunkBytes, state.getSize() - offset));
-      flushChunk(ImageFormat.STATE_CHUNK, rows);
-    }
-    rows.writeVarint(previousChunkCount + partCount);
-    flushChunk(ImageFormat.END_CHUNK, rows);
-  }
-
-  private void writeTree(int node) throws IOException {
+  private void writeNode(int node) throws IOException {
     long address = heap.getAddress(node);
-    boolean isInterior = NodeHeader.isInterior(address);
-    int slotCount = NodeHeader.getSlotCount(address);
-    for (int index = 0; index < slotCount; index++) {
-      int child =
-          isInterior
-              ? InteriorNode.getChild(address, index)
-              : LeafNode.getOverflowNode(address, index);
-      if (child != NodeHeap.NULL) {
-        writeTree(child);
-      }
-    }
     // An overflow node can exceed a chunk.
     int granuleCount = NodeHeap.toGranules(NodeHeader.getSizeBytes(address));
     int maxGranuleCount = NodeHeap.toGranules(chunkBytes);

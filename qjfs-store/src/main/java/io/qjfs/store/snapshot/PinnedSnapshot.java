@@ -4,12 +4,10 @@ import io.qjfs.common.ChunkSink;
 import io.qjfs.common.FeatureLevel;
 import io.qjfs.common.HeapBudget;
 import io.qjfs.store.chunk.NamespaceChunkWriter;
-import io.qjfs.store.encoding.ByteWriter;
 import io.qjfs.store.encoding.ParallelRanges;
 import io.qjfs.store.inode.Counters;
 import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.MemoryAccounts;
-import io.qjfs.store.inode.OpenFile;
 import io.qjfs.store.table.DirectoryRow;
 import io.qjfs.store.table.PinnedRows;
 import io.qjfs.store.table.Tables;
@@ -18,49 +16,31 @@ import io.qjfs.store.tree.TreeCursor;
 import io.qjfs.store.version.ReaderRegistry;
 import io.qjfs.store.version.Version;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 
 /** Writes a pinned version as checkpoint chunks or as a memory image. Thread-safe. */
 public final class PinnedSnapshot implements NamespaceSnapshot {
-  final Version version;
-  final PinnedRows rows;
-
   private final Tables tables;
-  private final ReaderRegistry registry;
-  private final MemoryAccounts accounts;
   private final FeatureLevel featureLevel;
-  private final OpenFileChunks openFileChunks;
-  private volatile boolean isClosed;
-  private volatile boolean isReleased;
-  private int activeScanCount;
+  private final PinnedRows rows;
+  private final VersionPin pin;
+  private final Version version;
 
   /** Pins the published version. Sequencer only. */
   public PinnedSnapshot(
       Tables tables,
       ReaderRegistry registry,
+      SnapshotRetention retention,
       int directoryLimit,
       MemoryAccounts accounts,
       FeatureLevel featureLevel) {
-    this.featureLevel = featureLevel;
-    this.accounts = accounts;
-    registry.addSnapshot();
     this.tables = tables;
-    this.registry = registry;
+    this.featureLevel = featureLevel;
     version = registry.getPublished();
-    rows = tables.directories.pinRows(version.undoLimit(), directoryLimit);
-    Queue<OpenFile> openFiles = new ArrayDeque<>();
-    tables.openFiles.forEachCandidateId(
-        inodeId -> {
-          OpenFile file = tables.openFiles.findFile(inodeId, version.number());
-          if (file != null) {
-            openFiles.add(file);
-          }
-          return true;
-        });
-    openFileChunks = new OpenFileChunks(openFiles);
+    rows = new PinnedRows(tables.directories.newReader(), version.undoLimit(), directoryLimit);
+    pin = new VersionPin(tables, registry, rows, accounts);
+    retention.addPin(pin);
   }
 
   @Override
@@ -90,12 +70,12 @@ public final class PinnedSnapshot implements NamespaceSnapshot {
       scanners.add(
           new DirectoryScanner(new NamespaceChunkWriter(sink, chunkBytes, featureLevel, tables)));
     }
-    beginScan();
+    pin.beginScan();
     try {
       scanDirectories(scanners);
-      openFileChunks.writeRecords(tables, scanners.getFirst().writer);
+      pin.openFileChunks.writeRecords(tables, scanners.getFirst().writer);
     } finally {
-      endScan();
+      pin.endScan();
     }
     Counters recomputed = new Counters().copyFrom(version.counters());
     recomputed.recordDigest = 0;
@@ -115,17 +95,16 @@ public final class PinnedSnapshot implements NamespaceSnapshot {
     for (int i = 0; i < threadCount; i++) {
       writers.add(new ImageWriter(tables, rows, sink, chunkBytes));
     }
-    beginScan();
+    pin.beginScan();
     try {
       scanDirectories(writers);
-      long chunkCount = openFileChunks.writeImageChunks(sink);
+      long chunkCount = 0;
       for (ImageWriter writer : writers) {
         chunkCount += writer.finishChunks();
       }
-      ByteWriter state = new ImageState(tables).encodeState(version.counters(), accounts);
-      writers.getFirst().writeState(state, chunkCount);
+      pin.writeHeapState(sink, chunkBytes, chunkCount);
     } finally {
-      endScan();
+      pin.endScan();
     }
   }
 
@@ -134,47 +113,17 @@ public final class PinnedSnapshot implements NamespaceSnapshot {
     for (ParallelRanges.Worker worker : workers) {
       checkedWorkers.add(
           directory -> {
-            checkOpen();
+            pin.checkOpen();
             worker.processDirectory(directory);
           });
     }
     ParallelRanges.runWorkers(checkedWorkers, rows.getDirectoryLimit());
   }
 
-  /** Returns whether the snapshot is closed and no thread reads its memory any more. */
-  boolean isReleased() {
-    return isReleased;
-  }
-
   /** A concurrent {@link #writeChunks} fails soon afterwards. */
   @Override
-  public synchronized void close() {
-    isClosed = true;
-    releaseIfUnused();
-  }
-
-  private synchronized void beginScan() throws IOException {
-    checkOpen();
-    activeScanCount++;
-  }
-
-  private synchronized void endScan() {
-    activeScanCount--;
-    releaseIfUnused();
-  }
-
-  private void releaseIfUnused() {
-    if (isClosed && activeScanCount == 0 && !isReleased) {
-      isReleased = true;
-      registry.removeSnapshot();
-      openFileChunks.close();
-    }
-  }
-
-  private void checkOpen() throws IOException {
-    if (isClosed) {
-      throw new IOException("Snapshot is closed: txid=" + version.txid());
-    }
+  public void close() {
+    pin.close();
   }
 
   /** The state of one scanning thread. */

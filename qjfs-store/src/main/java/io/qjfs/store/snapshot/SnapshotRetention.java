@@ -16,7 +16,7 @@ public final class SnapshotRetention {
   /** Bounds the pause when a released snapshot has retained millions of nodes. */
   private static final int MAX_RELEASED_NODES_PER_CALL = 256;
 
-  private record Retainer(PinnedSnapshot snapshot, LongQueue nodes) {}
+  private record Retainer(VersionPin snapshot, LongQueue nodes) {}
 
   private final Tables tables;
   private final VersionedAllocator allocator;
@@ -29,8 +29,9 @@ public final class SnapshotRetention {
     this.allocator = allocator;
   }
 
-  public void addSnapshot(PinnedSnapshot snapshot) {
-    retainers.add(new Retainer(snapshot, new LongQueue()));
+  void addPin(VersionPin pin) {
+    retainers.add(new Retainer(pin, new LongQueue()));
+    drainReleasedSnapshots();
   }
 
   /** Disposes of the nodes retired in {@code version}, which no reader precedes. */

@@ -7,6 +7,7 @@ import static io.qjfs.store.table.DirectoryRow.LINKS;
 
 import io.qjfs.common.memory.NativeMemory;
 import io.qjfs.common.memory.NativeRegion;
+import io.qjfs.common.memory.RegionSource;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
@@ -29,12 +30,12 @@ public final class DirectoryTable implements AutoCloseable {
   private final NativeRegion region;
   private final RowReader rows;
   private final int maxDirectory;
-  private final List<PinnedRows> pinnedRows = new ArrayList<>();
+  private final List<RowPin> pinnedRows = new ArrayList<>();
   private long latestVersionStart = undoLog.getTailPosition();
 
-  DirectoryTable(long capacityBytes) {
+  DirectoryTable(long capacityBytes, RegionSource regions) {
     maxDirectory = (int) Math.min(capacityBytes / DirectoryRow.SIZE_BYTES, Integer.MAX_VALUE - 1);
-    region = NativeRegion.reserve((maxDirectory + 1L) * DirectoryRow.SIZE_BYTES);
+    region = regions.openRegion("directories", (maxDirectory + 1L) * DirectoryRow.SIZE_BYTES);
     rows = newReader();
   }
 
@@ -123,6 +124,16 @@ public final class DirectoryTable implements AutoCloseable {
     setField(directory, IDENTITY, getField(directory, IDENTITY) | flags);
   }
 
+  /** Precedes the first write to a row during a load. Thread-safe. */
+  public void prepareRow(int directory) {
+    region.preparePages((long) directory * DirectoryRow.SIZE_BYTES, DirectoryRow.SIZE_BYTES);
+  }
+
+  /** Requires retained memory. */
+  void removeRowsFrom(int directory) {
+    region.truncateAt((long) directory * DirectoryRow.SIZE_BYTES);
+  }
+
   public void pretouchAfter(int directory) {
     region.pretouchAfter((long) directory * DirectoryRow.SIZE_BYTES);
   }
@@ -147,16 +158,14 @@ public final class DirectoryTable implements AutoCloseable {
   }
 
   /** Preserves the rows of a version independently of the undo log, until {@link #unpinRows}. */
-  public PinnedRows pinRows(long undoLimit, int directoryLimit) {
-    PinnedRows pinned = new PinnedRows(newReader(), undoLimit, directoryLimit);
-    for (long position = undoLimit; position < undoLog.getTailPosition(); position++) {
+  public void pinRows(RowPin pinned) {
+    for (long position = pinned.undoLimit; position < undoLog.getTailPosition(); position++) {
       pinned.saveIfVisible(undoLog, position);
     }
     pinnedRows.add(pinned);
-    return pinned;
   }
 
-  public void unpinRows(PinnedRows pinned) {
+  public void unpinRows(RowPin pinned) {
     if (pinnedRows.remove(pinned)) {
       pinned.close();
     }
@@ -164,7 +173,7 @@ public final class DirectoryTable implements AutoCloseable {
 
   @Override
   public void close() {
-    pinnedRows.forEach(PinnedRows::close);
+    pinnedRows.forEach(RowPin::close);
     region.close();
   }
 }

@@ -3,32 +3,21 @@ package io.qjfs.store.table;
 import io.qjfs.common.memory.NativeMemory;
 import io.qjfs.common.memory.NativeRegion;
 
-/**
- * The directory rows of a snapshot. The sequencer saves a row here before its first update, so a
- * snapshot costs at most one image per directory however long it lives.
- */
-public final class PinnedRows implements AutoCloseable {
+/** The directory rows of a snapshot, which other threads read while the table changes. */
+public final class PinnedRows extends RowPin {
   private final RowReader table;
-  private final long undoLimit;
-  private final int directoryLimit;
 
   /** An image number (0 for none) per directory, followed by the images. */
   private final NativeRegion region;
 
   private int imageCount;
 
-  PinnedRows(RowReader table, long undoLimit, int directoryLimit) {
+  public PinnedRows(RowReader table, long undoLimit, int directoryLimit) {
+    super(undoLimit, directoryLimit);
     this.table = table;
-    this.undoLimit = undoLimit;
-    this.directoryLimit = directoryLimit;
     region =
         NativeRegion.reserveSparse(
             (long) directoryLimit * (Integer.BYTES + DirectoryRow.SIZE_BYTES));
-  }
-
-  /** Returns a bound above every directory number in the snapshot. */
-  public int getDirectoryLimit() {
-    return directoryLimit;
   }
 
   /** Any thread. */
@@ -41,29 +30,13 @@ public final class PinnedRows implements AutoCloseable {
     return NativeMemory.getLong(image + (long) field * Long.BYTES);
   }
 
-  void saveIfVisible(int directory, long undoPosition, long rowAddress) {
-    if (isVisible(directory, undoPosition)) {
-      NativeMemory.copyBytes(rowAddress, allocateImage(directory), DirectoryRow.SIZE_BYTES);
-    }
-  }
-
-  void saveIfVisible(UndoLog log, long position) {
-    int directory = log.getDirectory(position);
-    if (isVisible(directory, log.getPreviousPosition(position))) {
-      long image = allocateImage(directory);
-      for (int field = 0; field < DirectoryRow.FIELD_COUNT; field++) {
-        NativeMemory.putLong(image + (long) field * Long.BYTES, log.getField(position, field));
-      }
-    }
-  }
-
-  private boolean isVisible(int directory, long undoPosition) {
-    return undoPosition < undoLimit && directory < directoryLimit;
-  }
-
-  private long allocateImage(int directory) {
+  @Override
+  void saveImage(int directory, long[] image) {
     NativeMemory.putInt(getIndexAddress(directory), ++imageCount);
-    return getImageAddress(imageCount);
+    long address = getImageAddress(imageCount);
+    for (int field = 0; field < image.length; field++) {
+      NativeMemory.putLong(address + (long) field * Long.BYTES, image[field]);
+    }
   }
 
   private long getIndexAddress(int directory) {
@@ -71,7 +44,7 @@ public final class PinnedRows implements AutoCloseable {
   }
 
   private long getImageAddress(int imageNumber) {
-    return getIndexAddress(directoryLimit) + (imageNumber - 1L) * DirectoryRow.SIZE_BYTES;
+    return getIndexAddress(getDirectoryLimit()) + (imageNumber - 1L) * DirectoryRow.SIZE_BYTES;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.qjfs.store.table;
 
 import io.qjfs.common.memory.HeapShare;
+import io.qjfs.common.memory.RegionSource;
 import io.qjfs.store.encoding.AdmissionFilter;
 import io.qjfs.store.encoding.ByteReader;
 import io.qjfs.store.encoding.Dictionary;
@@ -24,6 +25,7 @@ public final class Tables implements AutoCloseable {
 
   private static final long MIN_HEADROOM_BYTES = 1L << 30;
 
+  public final RegionSource regions;
   public final NodeHeap heap;
   public final DirectoryTable directories;
   public final DirectoryHeights heights;
@@ -36,11 +38,17 @@ public final class Tables implements AutoCloseable {
   final long memoryLimitBytes;
 
   public Tables(long memoryLimitBytes, int maxAttributesCount) {
+    this(memoryLimitBytes, maxAttributesCount, RegionSource.PRIVATE);
+  }
+
+  /** {@code regions} holds the nodes and the rows. Everything else is private memory. */
+  public Tables(long memoryLimitBytes, int maxAttributesCount, RegionSource regions) {
+    this.regions = regions;
     this.memoryLimitBytes = memoryLimitBytes;
     // Replay and deletion continue past the limit, so the address space is larger than it.
     long capacityBytes = 2 * memoryLimitBytes + MIN_HEADROOM_BYTES;
-    heap = new NodeHeap(capacityBytes);
-    directories = new DirectoryTable(capacityBytes);
+    heap = new NodeHeap(capacityBytes, regions);
+    directories = new DirectoryTable(capacityBytes, regions);
     heights = new DirectoryHeights(directories);
     nameTemplates = new NameTemplates(Math.ceilDiv(maxAttributesCount, 4));
     extensions = new SharedExtensions(Math.ceilDiv(maxAttributesCount, 4));

@@ -2,6 +2,7 @@ package io.qjfs.bench.store;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.qjfs.bench.generator.NamespaceGenerator;
+import io.qjfs.common.memory.RegionSource;
 import io.qjfs.storagesim.site.SiteAge;
 import io.qjfs.storagesim.site.SiteModel;
 import io.qjfs.storagesim.site.SiteParameters;
@@ -77,7 +78,9 @@ public final class LoadBenchmark {
 
   private static NamespaceStore copyImage(NamespaceStore source) throws IOException {
     try (NamespaceSnapshot snapshot = source.pinSnapshot();
-        var loader = NamespaceStore.newImageLoader(MEMORY_LIMIT_BYTES, BlockListener.NONE)) {
+        var loader =
+            NamespaceStore.newImageLoader(
+                MEMORY_LIMIT_BYTES, RegionSource.PRIVATE, BlockListener.NONE)) {
       snapshot.writeImage(loader, THREAD_COUNT);
       return loader.finishLoad(0, THREAD_COUNT);
     }

@@ -4,6 +4,7 @@ import io.qjfs.blocks.BlockManager;
 import io.qjfs.blocks.copy.IndexExport;
 import io.qjfs.blocks.copy.IndexImport;
 import io.qjfs.common.ChunkSink;
+import io.qjfs.common.memory.RegionSource;
 import io.qjfs.journal.protocol.Batch;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.server.copy.GatedBlockListener;
@@ -108,7 +109,8 @@ record StateCopy(
     if (batches.isEmpty() || position.txid() % 2 == 0) {
       var loader =
           new StateLoader(
-              NamespaceStore.newImageLoader(PipelineServer.MEMORY_LIMIT_BYTES, listener));
+              NamespaceStore.newImageLoader(
+                  PipelineServer.MEMORY_LIMIT_BYTES, RegionSource.PRIVATE, listener));
       return namespace.loadState(loader, position.txid(), workload.retryLimits, world.getRandom());
     }
     world.countPath("copy.local_checkpoint");

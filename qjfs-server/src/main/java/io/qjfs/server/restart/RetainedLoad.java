@@ -1,0 +1,148 @@
+package io.qjfs.server.restart;
+
+import io.qjfs.blocks.BlockManager;
+import io.qjfs.blocks.copy.IndexAdoption;
+import io.qjfs.common.admin.Json;
+import io.qjfs.common.memory.RetainedMemory;
+import io.qjfs.server.copy.CopyThreads;
+import io.qjfs.server.copy.LoadEnvironment;
+import io.qjfs.server.state.ReplicatedState;
+import io.qjfs.server.state.StateLoader;
+import io.qjfs.store.NamespaceStore;
+import io.qjfs.store.inode.NamespaceView;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Returns the tables of the previous process to its {@link RestartPoint}. */
+final class RetainedLoad implements AutoCloseable {
+  /** Memory that makes a process hang until it is killed must not be used for ever. */
+  private static final int MAX_UNVERIFIED_RESTARTS = 3;
+
+  private final RetainedMemory memory;
+  private final RestartLogs logs;
+  private final Map<Integer, byte[]> headerChunks = new HashMap<>();
+
+  /**
+   * Takes the memory's root, which must not be 0. The load changes the tables, so if this process
+   * ends before it has made a restart point of its own, the next one finds none.
+   */
+  RetainedLoad(RetainedMemory memory) {
+    this.memory = memory;
+    logs = RestartLogs.open(memory.openGroup(memory.getRoot()));
+    memory.setRoot(0);
+  }
+
+  /** Also frees every region that the point does not need. */
+  RestartHeader readHeader() throws IOException {
+    logs.state()
+        .readRecords(
+            (chunkType, chunk) -> {
+              if (chunkType >= RestartHeader.CHUNK_TYPE) {
+                headerChunks.put(chunkType, Arrays.copyOf(chunk.array(), chunk.remaining()));
+              }
+            });
+    RestartHeader header =
+        Json.MAPPER.readValue(getHeaderChunk(RestartHeader.CHUNK_TYPE), RestartHeader.class);
+    if (header.unverifiedRestartCount() >= MAX_UNVERIFIED_RESTARTS) {
+      throw new IOException(
+          "No process has lived to verify it: restartCount=" + header.unverifiedRestartCount());
+    }
+    memory.freeUnusedRegions(Set.of(header.stateGroupId(), header.indexGroupId()));
+    return header;
+  }
+
+  private byte[] getHeaderChunk(int chunkType) throws IOException {
+    byte[] chunk = headerChunks.get(chunkType);
+    if (chunk == null) {
+      throw new IOException("The restart point has another layout: missingChunkType=" + chunkType);
+    }
+    return chunk;
+  }
+
+  /**
+   * Also ends the load of {@code blocks}, which must be closed after a failure.
+   *
+   * @param hasAlternative asked if the locations are incomplete: whether to give up for a copy
+   */
+  ReplicatedState loadState(
+      RestartHeader header,
+      BlockManager blocks,
+      LoadEnvironment environment,
+      BooleanSupplier hasAlternative)
+      throws IOException {
+    ByteBuffer indexHeader = ByteBuffer.wrap(getHeaderChunk(RestartHeader.INDEX_CHUNK_TYPE));
+    try (IndexAdoption index =
+        blocks.beginAdoption(indexHeader, logs.blocks(), logs.nodeEvents())) {
+      if (!index.readNodeEvents() && hasAlternative.getAsBoolean()) {
+        throw new IOException("It lacks many block locations, which another server has");
+      }
+      ReplicatedState state = adoptTables(header, index, blocks, environment);
+      try {
+        if (!state.getCommittedVersion().equals(header.version())) {
+          throw new IOException(
+              "The namespace has %s, expected %s"
+                  .formatted(state.getCommittedVersion(), header.version()));
+        }
+        NamespaceView view = state.getStore().getLatestView();
+        index.finishAdoption(view.getBlockCount());
+        blocks.finishLoad(view.getLastBlockId());
+        index.replayReports();
+        state.setCheckpointEpoch(header.epoch());
+        return state;
+      } catch (IOException | RuntimeException e) {
+        state.close();
+        throw e;
+      }
+    }
+  }
+
+  /** The store, the retry table and the index are independent, and each has serial steps. */
+  private ReplicatedState adoptTables(
+      RestartHeader header, IndexAdoption index, BlockManager blocks, LoadEnvironment environment)
+      throws IOException {
+    var state = new AtomicReference<@Nullable ReplicatedState>();
+    try (var loader =
+        new StateLoader(
+            NamespaceStore.newRetainedLoader(
+                environment.memoryLimitBytes(),
+                memory.openGroup(header.stateGroupId()),
+                logs.rows(),
+                blocks.getBlockListener()))) {
+      logs.state()
+          .readRecords(
+              (chunkType, chunk) -> {
+                if (chunkType < RestartHeader.CHUNK_TYPE) {
+                  loader.acceptChunk(chunkType, chunk);
+                }
+              });
+      CopyThreads.runTasks(
+          "retained-load",
+          () -> index.adoptRows(environment.threadCount()),
+          () -> loader.buildRetryTable(environment.retryLimits()),
+          () ->
+              state.set(
+                  loader.finishLoad(
+                      header.version().txid(),
+                      environment.retryLimits(),
+                      environment.threadCount())));
+    } catch (IOException e) {
+      Optional.ofNullable(state.get()).ifPresent(ReplicatedState::close);
+      throw e;
+    }
+    return Objects.requireNonNull(state.get());
+  }
+
+  @Override
+  public void close() {
+    logs.close();
+  }
+}

@@ -1,0 +1,54 @@
+package io.qjfs.store.snapshot;
+
+import io.qjfs.common.ChunkSink;
+import io.qjfs.common.memory.RecordLog;
+import io.qjfs.store.encoding.ByteWriter;
+import io.qjfs.store.inode.MemoryAccounts;
+import io.qjfs.store.table.LoggedRows;
+import io.qjfs.store.table.Tables;
+import io.qjfs.store.version.ReaderRegistry;
+import java.io.IOException;
+
+/**
+ * A version to which the next process can return the retained tables, whenever this one is killed.
+ * Its nodes stay allocated, and each row is logged before it changes. Thread-safe.
+ */
+public final class StoreRestartPoint implements AutoCloseable {
+  private final VersionPin pin;
+  private final long topGranule;
+
+  /** Pins the published version. Sequencer only. */
+  public StoreRestartPoint(
+      Tables tables,
+      ReaderRegistry registry,
+      SnapshotRetention retention,
+      int directoryLimit,
+      MemoryAccounts accounts,
+      RecordLog rowLog) {
+    var rows = new LoggedRows(rowLog, registry.getPublished().undoLimit(), directoryLimit);
+    pin = new VersionPin(tables, registry, rows, accounts);
+    retention.addPin(pin);
+    topGranule = tables.heap.getTopGranule();
+  }
+
+  /** Writes the chunks of a {@link RetainedBuilder}, once. */
+  public void writeChunks(ChunkSink sink) throws IOException {
+    ByteWriter limits = new ByteWriter();
+    limits.writeByte(ImageFormat.VERSION);
+    limits.writeVarint(pin.rows.getDirectoryLimit());
+    limits.writeVarint(topGranule);
+    pin.beginScan();
+    try {
+      sink.acceptChunk(ImageFormat.LIMITS_CHUNK, limits.asByteBuffer());
+      pin.writeHeapState(sink, ImageFormat.DEFAULT_CHUNK_BYTES, 0);
+      pin.openFileChunks.close();
+    } finally {
+      pin.endScan();
+    }
+  }
+
+  @Override
+  public void close() {
+    pin.close();
+  }
+}

@@ -1,0 +1,59 @@
+package io.qjfs.store.snapshot;
+
+import io.qjfs.store.encoding.StoreFormatException;
+import io.qjfs.store.heap.LeafNode;
+import io.qjfs.store.heap.NodeHeader;
+import io.qjfs.store.heap.NodeHeap;
+import io.qjfs.store.tree.InteriorNode;
+import java.io.IOException;
+
+/** Visits the nodes of a directory's tree, each after its children, as a load allocates them. */
+final class TreeWalker {
+  /** Far above the height of any tree. */
+  private static final int MAX_DEPTH = 32;
+
+  /** Receives a node reference. */
+  @FunctionalInterface
+  interface NodeVisitor {
+    void visitNode(int node) throws IOException;
+  }
+
+  private final NodeHeap.Addresses heap;
+  private final long topGranule;
+  private final NodeVisitor visitor;
+
+  /** Every valid node is below {@code topGranule}. */
+  TreeWalker(NodeHeap heap, long topGranule, NodeVisitor visitor) {
+    this.heap = heap.newAddresses();
+    this.topGranule = topGranule;
+    this.visitor = visitor;
+  }
+
+  /** {@code root} may be {@link NodeHeap#NULL}. */
+  void walkTree(int root) throws IOException {
+    if (root != NodeHeap.NULL) {
+      walkNode(root, 0);
+    }
+  }
+
+  private void walkNode(int node, int depth) throws IOException {
+    if (Integer.toUnsignedLong(node) >= topGranule || depth > MAX_DEPTH) {
+      throw new StoreFormatException(
+          "Invalid tree: node=%s, topGranule=%d, depth=%d"
+              .formatted(Integer.toUnsignedString(node), topGranule, depth));
+    }
+    long address = heap.getAddress(node);
+    boolean isInterior = NodeHeader.isInterior(address);
+    int slotCount = NodeHeader.getSlotCount(address);
+    for (int index = 0; index < slotCount; index++) {
+      int child =
+          isInterior
+              ? InteriorNode.getChild(address, index)
+              : LeafNode.getOverflowNode(address, index);
+      if (child != NodeHeap.NULL) {
+        walkNode(child, depth + 1);
+      }
+    }
+    visitor.visitNode(node);
+  }
+}
