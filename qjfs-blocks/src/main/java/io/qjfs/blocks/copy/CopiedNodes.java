@@ -37,6 +37,7 @@ import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
 final class CopiedNodes {
   private final List<StorageNode> nodes;
   private final List<NodeUsage> usages;
+  private final int liveCount;
   private final Map<StorageNode, ReportedProcess> processes = new HashMap<>();
   private final boolean[] isCurrentByIndex = new boolean[StorageNode.MAX_INDEX + 1];
 
@@ -44,6 +45,7 @@ final class CopiedNodes {
     this.nodes = List.copyOf(nodes);
     // First, so that the receiver finds a disk that fails later missing from the next heartbeat.
     usages = this.nodes.stream().map(StorageNode::getUsage).toList();
+    liveCount = (int) this.nodes.stream().filter(StorageNode::isLive).count();
     for (StorageNode node : this.nodes) {
       ReportedProcess process = node.getReports().findReportedProcess();
       if (process != null
@@ -61,7 +63,13 @@ final class CopiedNodes {
   CopiedNodes(List<StorageNode> nodes, List<Registration> registrations) {
     this.nodes = List.copyOf(nodes);
     usages = List.of();
+    liveCount = registrations.size();
     registrations.forEach(registration -> isCurrentByIndex[registration.node().getIndex()] = true);
+  }
+
+  /** Returns the number of live nodes that are not current. */
+  int getOmittedCount() {
+    return Math.max(0, liveCount - processes.size());
   }
 
   /** Returns false if a node index has been given to another node. */

@@ -24,6 +24,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -51,6 +52,7 @@ public final class IndexAdoption implements AutoCloseable {
   private final RecordLog undoLog;
   private final RecordLog eventLog;
   private final long lastBlockId;
+  private final int omittedNodeCount;
 
   /** Starts the import whose header follows that of an {@link IndexRestartPoint}. */
   @FunctionalInterface
@@ -75,6 +77,7 @@ public final class IndexAdoption implements AutoCloseable {
     table = index.getTable();
     records = index.getRecords();
     lastBlockId = header.order(ByteOrder.LITTLE_ENDIAN).getLong();
+    omittedNodeCount = header.getInt();
     indexImport = importFactory.beginImport(header);
   }
 
@@ -98,15 +101,19 @@ public final class IndexAdoption implements AutoCloseable {
           }
         });
     List<CopiedNodes.Registration> registrations = indexImport.getRegistrations();
-    int nodeCount = registrations.size();
+    int nodeCount = registrations.size() + omittedNodeCount;
     registrations.removeIf(registration -> invalidatedIndexes.get(registration.node().getIndex()));
     int removedCount = nodeCount - registrations.size();
     boolean hadMostLocations = indexImport.hasMostLocations();
-    if (removedCount > nodeCount / INVALIDATED_DIVISOR) {
+    if (isLargeShare(removedCount, nodeCount)) {
       indexImport.expectReports();
     }
     return indexImport.hasMostLocations()
         || (hadMostLocations && removedCount <= MAX_CHEAP_REPORT_COUNT);
+  }
+
+  static boolean isLargeShare(int count, int nodeCount) {
+    return count > nodeCount / INVALIDATED_DIVISOR;
   }
 
   /** Removes the newer blocks, and rebuilds everything that derives from the rows. */
@@ -175,14 +182,17 @@ public final class IndexAdoption implements AutoCloseable {
 
   /** Follows {@code BlockManager.finishLoad}, and precedes every call of a storage node. */
   public void replayReports() throws IOException {
+    var registrations = new Int2ObjectHashMap<CopiedNodes.Registration>();
+    indexImport.getRegistrations().forEach(each -> registrations.put(each.node().getIndex(), each));
     NodeEventLog.readEvents(
         eventLog,
         new NodeEventLog.Listener() {
           @Override
           public void onReplicasReported(int nodeIndex, ReplicaBatch batch) {
-            StorageNode node = registry.getNode(nodeIndex);
-            if (node.isLive()) {
-              updater.applyBatch(node, batch, false);
+            CopiedNodes.Registration registration = registrations.get(nodeIndex);
+            if (registration != null) {
+              registration.process().process().recordReplicas(batch, false);
+              updater.applyBatch(registration.node(), batch, false);
             }
           }
         });

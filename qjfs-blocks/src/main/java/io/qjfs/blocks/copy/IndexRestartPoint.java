@@ -37,10 +37,17 @@ public final class IndexRestartPoint implements AutoCloseable {
     pin.pinVersion();
   }
 
+  /** Returns whether a later point would keep the locations of considerably more nodes. */
+  public boolean lacksManyNodes() {
+    return IndexAdoption.isLargeShare(
+        pin.getNodes().getOmittedCount(), source.registry().getNodes().size());
+  }
+
   public ByteBuffer encodeHeader() throws IOException {
     byte[] importHeader = pin.encodeHeader();
-    return CopyFormat.allocateBuffer(Long.BYTES + importHeader.length)
+    return CopyFormat.allocateBuffer(Long.BYTES + Integer.BYTES + importHeader.length)
         .putLong(pin.getLastBlockId())
+        .putInt(pin.getNodes().getOmittedCount())
         .put(importHeader)
         .flip();
   }

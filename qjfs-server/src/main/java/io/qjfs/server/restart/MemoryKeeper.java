@@ -34,7 +34,7 @@ public final class MemoryKeeper {
       exec 3<"$1" && echo && exec >&- || exit
       read -r line
       seconds=0
-      while [ -e "$2$$" ] && [ $((seconds += 1)) -le "$3" ]; do sleep 1 3<&-; done
+      while [ -e "$2$$" ] && [ $((seconds += 1)) -le "$3" ]; do sleep 1; done
       rm -f "$2$$"
       """;
 

@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,8 +35,7 @@ public final class MemoryRetention implements AutoCloseable {
     void checkOrigin(ClusterIdentity identity, long epoch) throws IOException;
   }
 
-  private record Retained(
-      RetainedMemory memory, RestartPoints points, @Nullable MemoryKeeper keeper) {}
+  private record Retained(RetainedMemory memory, RestartPoints points, MemoryKeeper keeper) {}
 
   /** Null if the tables are in private memory. */
   private final @Nullable Retained retained;
@@ -46,11 +44,6 @@ public final class MemoryRetention implements AutoCloseable {
 
   private MemoryRetention(@Nullable Retained retained) {
     this.retained = retained;
-  }
-
-  /** Uses {@code memory} without a keeper. */
-  static MemoryRetention of(RetainedMemory memory, LongSupplier nanoClock) {
-    return new MemoryRetention(new Retained(memory, new RestartPoints(memory, nanoClock), null));
   }
 
   /** Falls back to private memory on any failure. The caller has locked the data directory. */
@@ -76,7 +69,7 @@ public final class MemoryRetention implements AutoCloseable {
       }
       var keeper = MemoryKeeper.start(memory, dataDirectory);
       FatalErrors.setTerminationAction(memory::discardContent);
-      return new Retained(memory, new RestartPoints(memory, System::nanoTime), keeper);
+      return new Retained(memory, new RestartPoints(memory), keeper);
     } catch (IOException e) {
       memory.close();
       throw e;
@@ -159,9 +152,7 @@ public final class MemoryRetention implements AutoCloseable {
     if (retained != null) {
       retained.points().releasePoint();
       retained.memory().close();
-      if (retained.keeper() != null) {
-        retained.keeper().detach();
-      }
+      retained.keeper().detach();
     }
   }
 }

@@ -86,6 +86,10 @@ public final class RestartPoint implements AutoCloseable {
     return logs.groupId();
   }
 
+  boolean lacksManyNodes() {
+    return index.lacksManyNodes();
+  }
+
   long getChangeBytes() {
     return logs.getChangeBytes();
   }

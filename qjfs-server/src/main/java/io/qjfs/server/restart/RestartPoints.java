@@ -3,7 +3,6 @@ package io.qjfs.server.restart;
 import io.qjfs.common.memory.RetainedMemory;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +13,9 @@ final class RestartPoints {
   /** The next process replays the edits and reports of at most about this long. */
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** After a start, until the storage nodes have called. */
+  private static final long SHORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** A burst of changes ends the interval early. */
   private static final long MAX_CHANGE_BYTES = 64L << 20;
 
@@ -21,27 +23,29 @@ final class RestartPoints {
   private static final int IDLE_TIME_FACTOR = 20;
 
   private final RetainedMemory memory;
-  private final LongSupplier nanoClock;
+
   private @Nullable RestartPoint current;
   private long dueNanos;
 
-  RestartPoints(RetainedMemory memory, LongSupplier nanoClock) {
+  RestartPoints(RetainedMemory memory) {
     this.memory = memory;
-    this.nanoClock = nanoClock;
   }
 
   void renewIfDue(RestartPoint.Source source, int unverifiedRestartCount)
       throws IOException, InterruptedException {
-    long startNanos = nanoClock.getAsLong();
+    long startNanos = System.nanoTime();
     if (current == null
         || startNanos - dueNanos >= 0
         || current.getChangeBytes() > MAX_CHANGE_BYTES) {
-      replacePoint(RestartPoint.create(source, memory.createGroup(), unverifiedRestartCount));
-      long endNanos = nanoClock.getAsLong();
+      RestartPoint next = RestartPoint.create(source, memory.createGroup(), unverifiedRestartCount);
+      replacePoint(next);
+      long endNanos = System.nanoTime();
       dueNanos =
           endNanos
               + Math.clamp(
-                  IDLE_TIME_FACTOR * (endNanos - startNanos), INTERVAL_NANOS, 6 * INTERVAL_NANOS);
+                  IDLE_TIME_FACTOR * (endNanos - startNanos),
+                  next.lacksManyNodes() ? SHORT_INTERVAL_NANOS : INTERVAL_NANOS,
+                  6 * INTERVAL_NANOS);
     }
   }
 

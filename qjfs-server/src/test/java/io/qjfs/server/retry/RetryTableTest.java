@@ -5,13 +5,13 @@ import static io.qjfs.server.retry.RetryLookup.Absent.NEW_CLIENT;
 import static io.qjfs.server.retry.RetryLookup.Absent.POSSIBLY_EVICTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.qjfs.common.memory.RegionSource;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class RetryTableTest {
@@ -95,15 +95,17 @@ class RetryTableTest {
 
   @Test
   void snapshotReleasesItsPagesOnceWhenWritten() throws IOException {
-    var releaseCount = new AtomicInteger();
+    var pins = new SnapshotPins();
+    pins.addPin(7);
     var counters = new RetryTable.Counters(0, 0, 0, 0, 0, 0);
     try (var snapshot =
         new RetrySnapshot(
-            counters, new ClientRows(), new OutcomeLog(), releaseCount::incrementAndGet)) {
+            counters, new ClientRows(), new OutcomeLog(PageSource.PRIVATE), pins.addPin(0))) {
+      assertThat(pins.getMinPosition()).isZero();
       snapshot.writeChunks((_, _) -> {});
-      assertThat(releaseCount).hasValue(1);
+      assertThat(pins.getMinPosition()).isEqualTo(7);
     }
-    assertThat(releaseCount).hasValue(1);
+    assertThat(pins.getMinPosition()).isEqualTo(7);
   }
 
   @Test
@@ -172,8 +174,8 @@ class RetryTableTest {
   @Test
   void unfinishedSnapshotDoesNotRetainLaterOutcomes() throws IOException {
     ClientTable clients = new ClientTable();
-    OutcomeLog log = new OutcomeLog();
-    RetryTable table = new RetryTable(new RetryLimits(10, 8, 100), clients, log, 0, 0);
+    OutcomeLog log = new OutcomeLog(PageSource.PRIVATE);
+    RetryTable table = new RetryTable(new RetryLimits(10, 8, 100), clients, log, 0, 0, 0);
     recordCall(table, new Call(ALICE, 0, OUTCOME));
     long expectedDigest = table.getDigest();
     try (RetrySnapshot snapshot = table.pinSnapshot()) {
@@ -246,7 +248,7 @@ class RetryTableTest {
   }
 
   private static RetryTable loadTable(List<Chunk> chunks, RetryLimits limits) throws IOException {
-    RetryTableLoader loader = new RetryTableLoader();
+    RetryTableLoader loader = new RetryTableLoader(RegionSource.PRIVATE);
     for (Chunk chunk : chunks) {
       loader.acceptChunk(chunk.type(), ByteBuffer.wrap(chunk.bytes()));
     }

@@ -1,11 +1,13 @@
 package io.qjfs.harness;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +16,7 @@ import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
@@ -218,21 +221,40 @@ public final class LocalCluster implements AutoCloseable {
     return getPid(id);
   }
 
-  /** Sends SIGKILL and waits until the process has exited. */
-  public void killNode(String id) {
-    killNodes(List.of(id));
+  /** Like {@link #killNode}, but a namespace server's next process takes over its memory. */
+  public void killJvm(String id) {
+    killJvms(List.of(id));
   }
 
-  /** Sends SIGKILL to all of {@code ids} at once and waits until they have exited. */
-  public void killNodes(List<String> ids) {
+  /** Like {@link #killJvm}, for all of {@code ids} at once. */
+  public void killJvms(List<String> ids) {
     ids.forEach(id -> sendSignal(id, Signal.KILL));
     ids.forEach(this::waitForExit);
   }
 
-  /** Sends SIGTERM and waits until the process has exited. */
+  /** Sends SIGKILL, waits until the process has exited, and discards its retained memory. */
+  public void killNode(String id) {
+    killNodes(List.of(id));
+  }
+
+  /** Like {@link #killNode}, for all of {@code ids} at once. */
+  public void killNodes(List<String> ids) {
+    killJvms(ids);
+    ids.forEach(this::discardRetainedMemory);
+  }
+
+  /** Like {@link #killNode}, with SIGTERM. */
   public void terminateNode(String id) {
     sendSignal(id, Signal.TERM);
     waitForExit(id);
+    discardRetainedMemory(id);
+  }
+
+  /** Makes a stopped namespace server start as after a reboot, from a peer or a checkpoint. */
+  public void discardRetainedMemory(String id) {
+    File[] markers =
+        getDataDirectory(id).toFile().listFiles((_, name) -> name.startsWith("retained-memory-"));
+    Stream.ofNullable(markers).flatMap(Arrays::stream).forEach(FileUtil::fullyDelete);
   }
 
   /** Stops the node and its watchdog, so that its connections stay open and silent. */

@@ -6,7 +6,9 @@ import io.qjfs.common.PrivateFiles;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.ConfigException;
 import io.qjfs.common.config.JournalServerConfig;
+import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.journal.runtime.JournalServerRuntime;
+import io.qjfs.server.restart.MemoryKeeper;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -106,6 +108,11 @@ record ClusterDirectory(Path path) {
     for (JournalServerConfig server : config.journalServers()) {
       Files.deleteIfExists(
           JournalServerRuntime.getMarkFile(markDirectory, config.clusterId(), server.id()));
+    }
+    for (NamespaceServerConfig server : config.namespaceServers()) {
+      if (Files.isDirectory(server.dataDirectory())) {
+        MemoryKeeper.discardMemory(server.dataDirectory());
+      }
     }
     // A directory that the user has chosen may hold other files.
     if (markDirectory.toString().startsWith(getMarkDirectory(CLUSTER_ID_PREFIX).toString())) {

@@ -161,6 +161,18 @@ public final class FaultCluster implements AutoCloseable {
     ids.forEach(frozenIds::remove);
   }
 
+  /** Like {@link #killNodes}, but each namespace server's next process takes over its memory. */
+  public void killJvms(List<String> ids) {
+    checkNoUnexpectedExit();
+    // A frozen keeper would never free the memory.
+    if (ids.stream().anyMatch(frozenIds::contains)) {
+      killNodes(ids);
+      return;
+    }
+    processes.killJvms(ids.stream().filter(id -> !stoppedIds.contains(id)).toList());
+    stoppedIds.addAll(ids);
+  }
+
   /** Sends SIGTERM, or SIGKILL to a frozen node. */
   public void terminateNode(String id) {
     if (frozenIds.contains(id)) {

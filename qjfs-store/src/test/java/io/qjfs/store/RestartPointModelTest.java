@@ -1,0 +1,172 @@
+package io.qjfs.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.qjfs.common.memory.NativeMemory;
+import io.qjfs.common.memory.NativeRegion;
+import io.qjfs.common.memory.RecordLog;
+import io.qjfs.common.memory.RegionSource;
+import io.qjfs.common.memory.RetainedMemory;
+import io.qjfs.common.memory.TestProcess;
+import io.qjfs.store.StoreFixtures.Chunk;
+import io.qjfs.store.inode.BlockListener;
+import io.qjfs.store.inode.NamespaceView;
+import io.qjfs.store.snapshot.NamespaceSnapshot;
+import io.qjfs.store.snapshot.StoreRestartPoint;
+import io.qjfs.store.table.DirectoryRow;
+import io.qjfs.store.table.Tables;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Abandons a store in retained memory in the middle of a version, and continues in a new one. */
+class RestartPointModelTest {
+  private static final long MAX_LOG_BYTES = 1 << 26;
+
+  private record Point(
+      StoreRestartPoint pin,
+      long groupId,
+      RecordLog rowLog,
+      List<Chunk> chunks,
+      long txid,
+      long digest,
+      NamespaceModel model) {
+    void close() {
+      pin.close();
+      rowLog.close();
+    }
+  }
+
+  @AutoClose private final TestProcess process = new TestProcess();
+  private final long groupId = process.getMemory().createGroup().getGroupId();
+
+  @AutoClose
+  private NamespaceStore store =
+      StoreLoader.loadEmptyNamespace(
+          NamespaceStore.newLoader(
+              StoreFixtures.MEMORY_LIMIT_BYTES,
+              process.getMemory().openGroup(groupId),
+              BlockListener.NONE),
+          StoreFixtures.DIRECTORY_ATTRIBUTES);
+
+  private NamespaceModel model = new NamespaceModel();
+  private NamespaceModel publishedModel = model.copyModel();
+
+  RestartPointModelTest() throws IOException {}
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3, 4})
+  void everyRestartReturnsToItsPoint(long seed) throws IOException {
+    var random = new Random(seed);
+    var generator = new RandomEditGenerator(random);
+    for (int restart = 0; restart < 10; restart++) {
+      Point point = createPoint();
+      for (int renewal = random.nextInt(1, 4); renewal > 0; renewal--) {
+        runChanges(random, generator);
+        Point next = createPoint();
+        runChanges(random, generator);
+        point.close();
+        point = next;
+      }
+      runChanges(random, generator);
+      restartAt(point, () -> {});
+
+      assertThat(store.getPublishedDigest()).isEqualTo(point.digest());
+      model.assertMatches(store.getLatestView());
+      assertThat(store.getLatestView().getHeightBound(NamespaceView.ROOT_DIRECTORY))
+          .isEqualTo(model.root.computeHeight());
+      assertOnlyReachableNodesAreAllocated();
+    }
+  }
+
+  @Test
+  void damagedRootReferenceIsDetected() throws IOException {
+    StoreFixtures.addDirectory(store, NamespaceView.ROOT_DIRECTORY, "a");
+    StoreFixtures.commitVersion(store);
+    Runnable damage =
+        () -> {
+          try (NativeRegion rows =
+              process.getMemory().openGroup(groupId).openRegion("directories", 4096)) {
+            NativeMemory.putInt(
+                rows.getAddress() + DirectoryRow.SIZE_BYTES + DirectoryRow.LINKS * Long.BYTES,
+                1 << 20);
+          }
+        };
+    assertThatThrownBy(() -> restartAt(createPoint(), damage)).hasMessageContaining("Invalid tree");
+  }
+
+  private void runChanges(Random random, RandomEditGenerator generator) {
+    for (int step = random.nextInt(200); step > 0; step--) {
+      int choice = random.nextInt(50);
+      if (choice < 45) {
+        store.apply(ByteBuffer.wrap(generator.generateEdit(model, store.getLatestView())));
+      } else if (choice < 49) {
+        StoreFixtures.commitVersion(store);
+        publishedModel = model.copyModel();
+      } else {
+        store.rollback();
+        model = publishedModel.copyModel();
+      }
+    }
+  }
+
+  private Point createPoint() throws IOException {
+    RegionSource regions = process.getMemory().createGroup();
+    var rowLog = new RecordLog(regions, "rows", MAX_LOG_BYTES);
+    StoreRestartPoint pin = store.pinRestartPoint(rowLog);
+    List<Chunk> chunks = new ArrayList<>();
+    pin.writeChunks((type, chunk) -> chunks.add(new Chunk(type, StoreFixtures.copyBytes(chunk))));
+    return new Point(
+        pin,
+        regions.getGroupId(),
+        rowLog,
+        chunks,
+        store.getPublishedTxid(),
+        store.getPublishedDigest(),
+        publishedModel);
+  }
+
+  private void restartAt(Point point, Runnable actionAfterKill) throws IOException {
+    RetainedMemory memory =
+        process.restart(
+            () -> {
+              store.close();
+              point.close();
+              actionAfterKill.run();
+            });
+    store = StoreFixtures.createStore();
+    try (var rowLog = new RecordLog(memory.openGroup(point.groupId()), "rows", MAX_LOG_BYTES)) {
+      NamespaceLoader loader =
+          NamespaceStore.newRetainedLoader(
+              StoreFixtures.MEMORY_LIMIT_BYTES,
+              memory.openGroup(groupId),
+              rowLog,
+              BlockListener.NONE);
+      NamespaceStore restarted = StoreFixtures.loadChunks(loader, point.chunks(), point.txid());
+      store.close();
+      store = restarted;
+    }
+    publishedModel = point.model();
+    model = publishedModel.copyModel();
+  }
+
+  /** Also recomputes the digest. */
+  private void assertOnlyReachableNodesAreAllocated() throws IOException {
+    try (NamespaceSnapshot snapshot = store.pinSnapshot();
+        NamespaceStore copy =
+            StoreFixtures.loadChunks(
+                StoreFixtures.createImageLoader(Tables.MAX_ATTRIBUTES_INDEX, BlockListener.NONE),
+                StoreFixtures.saveImage(snapshot, 1, 1 << 16),
+                snapshot.getTxid())) {
+      StoreFixtures.saveChunks(snapshot, 1 << 16);
+      assertThat(store.getUsedBytes()).isEqualTo(copy.getUsedBytes());
+    }
+  }
+}
