@@ -68,6 +68,7 @@
               <skip>false</skip>
               <includes>
                 <include>**/ExpectedFailure.class</include>
+                <include>**/TestProcess.class</include>
                 <include>**/ExpectedFailure$*.class</include>
               </includes>
             </configuration>

@@ -19,6 +19,7 @@ import io.qjfs.blocks.query.OpenBlockHolders;
 import io.qjfs.blocks.repair.SuspectedReplicas;
 import io.qjfs.blocks.report.ReportLeases;
 import io.qjfs.common.StorageIdentity;
+import io.qjfs.common.memory.RegionSource;
 import io.qjfs.protocol.FakeCall;
 import io.qjfs.store.inode.BlockConstruction;
 import java.net.InetAddress;
@@ -66,10 +67,15 @@ public final class TestServer implements AutoCloseable {
   }
 
   public TestServer(UnaryOperator<BlockOptions.Builder> customizer) {
+    this(customizer, RegionSource.PRIVATE);
+  }
+
+  public TestServer(UnaryOperator<BlockOptions.Builder> customizer, RegionSource regions) {
     Random random = new Random(1);
     manager =
         new BlockManager(
             customizer.apply(BlockOptions.newBuilder()).build(),
+            regions,
             () -> timeNanos,
             task -> workers.execute(task),
             () -> random);

@@ -13,8 +13,13 @@ import io.qjfs.blocks.index.ReplicaChecksums;
 import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.table.BlockTable;
 import io.qjfs.blocks.wire.ReplicaState;
+import io.qjfs.common.memory.RecordLog;
+import io.qjfs.common.memory.RegionSource;
+import io.qjfs.common.memory.TestProcess;
 import io.qjfs.store.inode.BlockConstruction;
 import io.qjfs.store.inode.BlockListener;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -27,18 +32,24 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Copies an index while one thread edits it, and others apply reports and queued changes. */
+/**
+ * Copies an index while one thread edits it, and others apply reports and queued changes. Also
+ * returns it to a restart point.
+ */
 class IndexCopyModelTest {
   private static final int SLOT_COUNT = 3 * BlockTable.PAGE_SLOTS;
   private static final int COPY_COUNT = 25;
 
   private record Block(long id, long stamp, long length, int replication, boolean isComplete) {}
 
-  @AutoClose private final TestServer source = new TestServer().finishEmptyLoad();
+  @AutoClose private final TestProcess process = new TestProcess();
+  private final long groupId = process.getMemory().createGroup().getGroupId();
+  @AutoClose private TestServer source = openServer().finishEmptyLoad();
   private final List<TestNode> nodes = TestNode.createNodes(6, 2);
   private final List<Block> blocks = new ArrayList<>();
   private final Set<Long> usedSlots = new HashSet<>();
@@ -46,6 +57,9 @@ class IndexCopyModelTest {
   private final List<Consumer<TestServer>> queuedReports = new ArrayList<>();
   private final Random random = new Random();
   private long lastBlockId = BlockIds.FIRST_ID;
+  private boolean isLagging;
+
+  IndexCopyModelTest() throws IOException {}
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
@@ -64,6 +78,103 @@ class IndexCopyModelTest {
         checkCopy(threads);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void restartReturnsToThePointAndLosesNoAcknowledgedReport(long seed) throws IOException {
+    random.setSeed(seed);
+    source.joinNodes(nodes);
+    for (long importedId = 1; importedId <= 300; importedId++) {
+      addBlock(importedId * 1000);
+    }
+    source.advanceSeconds(1);
+    // Later wrap numbers fit the same byte.
+    lastBlockId = BlockIds.composeId(64, 0);
+    for (int i = 0; i < COPY_COUNT; i++) {
+      runChanges(1000);
+      checkRestart();
+    }
+  }
+
+  private TestServer openServer() {
+    return new TestServer(UnaryOperator.identity(), process.getMemory().openGroup(groupId));
+  }
+
+  private void checkRestart() throws IOException {
+    List<Block> pinnedBlocks = List.copyOf(blocks);
+    long pinnedLastId = lastBlockId;
+    // The point lags behind these edits, so their reports are deferred.
+    laterEdits.clear();
+    queuedReports.clear();
+    isLagging = true;
+    for (int i = 0; i < 5; i++) {
+      addBlock(allocateBlockId());
+      reportReplica(nodes.get(i), blocks.getLast(), true);
+    }
+    isLagging = false;
+
+    long logGroupId = process.getMemory().createGroup().getGroupId();
+    List<RecordLog> logs = openLogs(logGroupId);
+    IndexRestartPoint point = source.manager.newRestartPoint(logs.getFirst(), logs.getLast());
+    point.beginLogging();
+    point.pinVersion();
+    laterEdits.forEach(edit -> edit.accept(source.listener));
+    runChanges(random.nextInt(50));
+    ByteBuffer header = point.encodeHeader();
+    runChanges(random.nextInt(1000));
+    TestNode reportingNode = nodes.get(random.nextInt(nodes.size()));
+    boolean hasNodeRestarted = random.nextBoolean();
+    if (hasNodeRestarted) {
+      reportingNode.replicas.keySet().removeIf(_ -> random.nextBoolean());
+      source.joinNodes(List.of(reportingNode));
+    }
+    if (random.nextBoolean()) {
+      source.listener.applyChangesAndRemovals();
+    }
+    // The kill leaves a row locked.
+    source.index.lockBlock(
+        pinnedBlocks.get(random.nextInt(pinnedBlocks.size())).id(), new BlockRecord());
+    process.restart(
+        () -> {
+          source.close();
+          logs.forEach(RecordLog::close);
+        });
+
+    source = openServer();
+    List<RecordLog> retainedLogs = openLogs(logGroupId);
+    try (IndexAdoption adoption =
+        source.manager.beginAdoption(header, retainedLogs.getFirst(), retainedLogs.getLast())) {
+      assertThat(adoption.readNodeEvents()).isTrue();
+      adoption.adoptRows(2);
+      adoption.finishAdoption(pinnedBlocks.size());
+      source.manager.finishLoad(pinnedLastId);
+      pinnedBlocks.forEach(block -> assertHasBlock(source, block));
+      adoption.replayReports();
+    } finally {
+      retainedLogs.forEach(RecordLog::close);
+    }
+    laterEdits.forEach(edit -> edit.accept(source.listener));
+    source.manager.runMaintenance();
+    source.listener.applyChangesAndRemovals();
+    assertEqualIndexes(source, blocks.stream().mapToLong(Block::replication).sum());
+
+    assertThat(source.registry.getNodes())
+        .filteredOn(node -> !node.isLive())
+        .extracting(StorageNode::getKey)
+        .isEqualTo(hasNodeRestarted ? List.of(reportingNode.key) : List.of());
+    if (hasNodeRestarted) {
+      source.joinNodes(List.of(reportingNode));
+    }
+    blocks.forEach(block -> assertHasReplicas(source, block));
+    source.joinNodes(nodes);
+    source.advanceSeconds(1);
+  }
+
+  private List<RecordLog> openLogs(long logGroupId) {
+    RegionSource regions = process.getMemory().openGroup(logGroupId);
+    return List.of(
+        new RecordLog(regions, "blocks", 1 << 24), new RecordLog(regions, "events", 1 << 24));
   }
 
   private void checkCopy(ExecutorService threads) throws Exception {
@@ -89,7 +200,7 @@ class IndexCopyModelTest {
       pinnedBlocks.forEach(block -> assertHasBlock(receiver, block));
 
       replayInRandomOrder(receiver);
-      assertEqualIndexes(receiver, source);
+      assertEqualIndexes(receiver, source.eventApplier.getRequiredReplicaCount());
       blocks.forEach(block -> assertHasReplicas(receiver, block));
     }
   }
@@ -126,6 +237,7 @@ class IndexCopyModelTest {
 
   private void assertHasReplicas(TestServer server, Block block) {
     BlockRecord record = assertHasBlock(server, block);
+    record.retainCopiedReplicas(replica -> !replica.node.isOmittedParity(replica.reportParity));
     for (TestNode node : nodes) {
       Replica entry =
           record.findReplica(Objects.requireNonNull(server.registry.findNode(node.key)));
@@ -142,10 +254,9 @@ class IndexCopyModelTest {
   }
 
   /** Compares the counters, which the receiver has computed from the rows. */
-  private void assertEqualIndexes(TestServer actual, TestServer expected) {
+  private void assertEqualIndexes(TestServer actual, long requiredReplicaCount) {
     assertThat(actual.index.getBlockCount()).isEqualTo(blocks.size());
-    assertThat(actual.eventApplier.getRequiredReplicaCount())
-        .isEqualTo(expected.eventApplier.getRequiredReplicaCount());
+    assertThat(actual.eventApplier.getRequiredReplicaCount()).isEqualTo(requiredReplicaCount);
     long[] entryCounts = new long[nodes.size() + 1];
     long[] checksums = new long[entryCounts.length];
     var record = new BlockRecord();
@@ -235,7 +346,9 @@ class IndexCopyModelTest {
   }
 
   private void applyEdit(Consumer<BlockListener> edit) {
-    edit.accept(source.listener);
+    if (!isLagging) {
+      edit.accept(source.listener);
+    }
     laterEdits.add(edit);
   }
 

@@ -5,10 +5,12 @@ import static io.qjfs.server.retry.RetryLookup.Absent.NEW_CLIENT;
 import static io.qjfs.server.retry.RetryLookup.Absent.POSSIBLY_EVICTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.qjfs.common.memory.NativeRegion;
 import io.qjfs.common.memory.RegionSource;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -185,6 +187,52 @@ class RetryTableTest {
       assertThat(log.getRetainedPageCount()).isLessThan(10);
       assertThat(snapshot.writeChunks((_, _) -> {})).isEqualTo(expectedDigest);
     }
+  }
+
+  @Test
+  void overlappingRestartPointsRetainFewPagesAndRestoreTheirVersion() throws IOException {
+    RetryLimits limits = new RetryLimits(20, 1000, 100);
+    // Both tables use one region, as two processes do.
+    NativeRegion region = NativeRegion.reserve(1 << 26);
+    RegionSource regions =
+        new RegionSource() {
+          @Override
+          public NativeRegion openRegion(String name, long sizeBytes) {
+            return region;
+          }
+
+          @Override
+          public long getGroupId() {
+            return 1;
+          }
+        };
+    var log = new OutcomeLog(new PageSource(regions));
+    var table = new RetryTable(limits, new ClientTable(), log, 0, 0, 0);
+    var loader = new RetryTableLoader(regions);
+    RetrySnapshot point = table.pinSnapshot();
+    long expectedDigest = 0;
+    for (int callId = 0; callId < 30_000; callId++) {
+      if (callId % 3000 == 0) {
+        RetrySnapshot next = table.pinSnapshot();
+        point.close();
+        point = next;
+        expectedDigest = table.getDigest();
+      }
+      byte[] outcome = new byte[60];
+      Arrays.fill(outcome, (byte) callId);
+      recordCall(table, new Call(ALICE, callId, outcome));
+      assertThat(log.getRetainedPageCount()).isLessThan(6);
+    }
+
+    point.writeRestartChunks(loader);
+    RetryTable restarted = loader.buildTable(limits);
+    assertThat(restarted.getDigest()).isEqualTo(expectedDigest);
+    for (int callId = 27_000; callId < 30_000; callId++) {
+      byte[] outcome = new byte[60];
+      Arrays.fill(outcome, (byte) callId);
+      recordCall(restarted, new Call(ALICE, callId, outcome));
+    }
+    assertThat(restarted.pinSnapshot().writeChunks((_, _) -> {})).isEqualTo(table.getDigest());
   }
 
   @Test

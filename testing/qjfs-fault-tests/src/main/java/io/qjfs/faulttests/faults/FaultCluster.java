@@ -66,6 +66,7 @@ public final class FaultCluster implements AutoCloseable {
   private final List<InetSocketAddress> simulatorAddresses;
   private final Set<String> stoppedIds = new TreeSet<>();
   private final Set<String> frozenIds = new HashSet<>();
+  private int killCount;
   private @Nullable ClusterConfig config;
 
   /** Formats and starts a cluster in {@code directory}, with additional environment variables. */
@@ -161,16 +162,20 @@ public final class FaultCluster implements AutoCloseable {
     ids.forEach(frozenIds::remove);
   }
 
-  /** Like {@link #killNodes}, but each namespace server's next process takes over its memory. */
-  public void killJvms(List<String> ids) {
-    checkNoUnexpectedExit();
+  /**
+   * Like {@link #killNodes}, but every other call leaves the retained memory. Returns whether it
+   * has.
+   */
+  public boolean killNodesOrJvms(List<String> ids) {
     // A frozen keeper would never free the memory.
-    if (ids.stream().anyMatch(frozenIds::contains)) {
+    if (++killCount % 2 == 0 || ids.stream().anyMatch(frozenIds::contains)) {
       killNodes(ids);
-      return;
+      return false;
     }
+    checkNoUnexpectedExit();
     processes.killJvms(ids.stream().filter(id -> !stoppedIds.contains(id)).toList());
     stoppedIds.addAll(ids);
+    return true;
   }
 
   /** Sends SIGTERM, or SIGKILL to a frozen node. */

@@ -105,8 +105,7 @@ public record FaultInjector(FaultCluster cluster, RandomGenerator random, String
   }
 
   private String killNodes(List<String> ids) {
-    cluster.killNodes(ids);
-    return String.join(", ", ids);
+    return String.join(", ", ids) + (cluster.killNodesOrJvms(ids) ? " (JVM only)" : "");
   }
 
   private String chooseNamespaceServer() {
