@@ -18,12 +18,17 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Returns the tables of the previous process to its {@link RestartPoint}. */
 final class RetainedLoad implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RetainedLoad.class);
+
   /** Memory that makes a process hang until it is killed must not be used for ever. */
   private static final int MAX_UNVERIFIED_RESTARTS = 3;
 
@@ -93,9 +98,9 @@ final class RetainedLoad implements AutoCloseable {
                   .formatted(state.getCommittedVersion(), header.version()));
         }
         NamespaceView view = state.getStore().getLatestView();
-        index.finishAdoption(view.getBlockCount());
+        runStep("undo log", () -> index.finishAdoption(view.getBlockCount()));
         blocks.finishLoad(view.getLastBlockId());
-        index.replayReports();
+        runStep("reports", index::replayReports);
         state.setCheckpointEpoch(header.epoch());
         return state;
       } catch (IOException | RuntimeException e) {
@@ -126,19 +131,31 @@ final class RetainedLoad implements AutoCloseable {
               });
       CopyThreads.runTasks(
           "retained-load",
-          () -> index.adoptRows(environment.threadCount()),
-          () -> loader.buildRetryTable(environment.retryLimits()),
+          () -> runStep("block index", () -> index.adoptRows(environment.threadCount())),
+          () -> runStep("retry table", () -> loader.buildRetryTable(environment.retryLimits())),
           () ->
-              state.set(
-                  loader.finishLoad(
-                      header.version().txid(),
-                      environment.retryLimits(),
-                      environment.threadCount())));
+              runStep(
+                  "namespace",
+                  () ->
+                      state.set(
+                          loader.finishLoad(
+                              header.version().txid(),
+                              environment.retryLimits(),
+                              environment.threadCount()))));
     } catch (IOException e) {
       Optional.ofNullable(state.get()).ifPresent(ReplicatedState::close);
       throw e;
     }
     return Objects.requireNonNull(state.get());
+  }
+
+  private static void runStep(String name, CopyThreads.Task step) throws IOException {
+    long startNanos = System.nanoTime();
+    step.run();
+    LOG.info(
+        "Took over the {}: durationMillis={}",
+        name,
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
   }
 
   @Override
