@@ -10,6 +10,8 @@ import org.apache.hadoop.thirdparty.protobuf.MessageLite;
 /**
  * One received call. It holds no pooled memory, so it needs no release.
  *
+ * <p>A call that a proxy user relays has the IDs of its original client, and no retry count.
+ *
  * <p>The getters and {@link #isConnectionOpen} are callable from any thread; all other methods only
  * on the event loop that delivered the call. While its connection is open, a call must be completed
  * exactly once, by {@link #sendReply()} or {@link #sendError}, because it counts toward the limits

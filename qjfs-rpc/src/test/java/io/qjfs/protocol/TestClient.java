@@ -41,10 +41,14 @@ public final class TestClient implements AutoCloseable {
   }
 
   public static byte[] encodeFrame(int callId, byte[]... messages) {
+    return encodeFrame(RpcRequestHeaderProto.newBuilder(), callId, messages);
+  }
+
+  private static byte[] encodeFrame(RpcRequestHeaderProto.Builder header, int callId, byte[]... messages) {
     ByteBuf frame = Unpooled.buffer().writeInt(0);
     ProtoMessages.writeDelimited(
         frame,
-        RpcRequestHeaderProto.newBuilder()
+        header
             .setRpcKind(RpcKindProto.RPC_PROTOCOL_BUFFER)
             .setCallId(callId)
             .setClientId(ByteString.fromHex("000102030405060708090a0b0c0d0e0f"))
@@ -65,12 +69,22 @@ public final class TestClient implements AutoCloseable {
   }
 
   public static byte[] encodeCall(int callId, String method, byte[] request) {
+    return encodeCall(RpcRequestHeaderProto.newBuilder(), callId, method, request);
+  }
+
+  public static byte[] encodeCallWithContext(int callId, String method, String context) {
+    var frameHeader = RpcRequestHeaderProto.newBuilder();
+    frameHeader.getCallerContextBuilder().setContext(context).setSignature(ByteString.fromHex("01"));
+    return encodeCall(frameHeader, callId, method, new byte[0]);
+  }
+
+  private static byte[] encodeCall(RpcRequestHeaderProto.Builder frameHeader, int callId, String method, byte[] request) {
     var header =
         RequestHeaderProto.newBuilder()
             .setMethodName(method)
             .setDeclaringClassProtocolName(Protocols.CLIENT)
             .setClientProtocolVersion(1);
-    return encodeFrame(callId, header.build().toByteArray(), request);
+    return encodeFrame(frameHeader, callId, header.build().toByteArray(), request);
   }
 
   public static byte[] concatenateBytes(byte[]... parts) {

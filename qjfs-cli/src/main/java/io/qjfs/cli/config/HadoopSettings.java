@@ -9,6 +9,7 @@ import io.qjfs.common.config.ServerConfig;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -194,6 +195,14 @@ public final class HadoopSettings {
         .put(
             "dfs.client.failover.proxy.provider." + nameservice,
             "org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider");
+    if (!config.security().proxyUsers().isEmpty()) {
+      // Without Kerberos, only this key makes Apache's Router connect as a proxy user.
+      files
+          .hdfs()
+          .put(
+              "dfs.namenode.ip-proxy-users",
+              String.join(",", new TreeSet<>(config.security().proxyUsers().keySet())));
+    }
     config
         .security()
         .kerberos()

@@ -75,7 +75,7 @@ final class AddBlockChange extends BlockCommitChange {
     return blocks.chooseTargets(
         attributes.getReplication(),
         attributes.getBlockSize(),
-        leasedFile.getCaller().remoteAddress(),
+        leasedFile.getCaller().clientAddress(),
         excludedKeys,
         NO_NODES);
   }

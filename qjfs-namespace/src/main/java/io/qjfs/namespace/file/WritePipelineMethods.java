@@ -157,7 +157,7 @@ public final class WritePipelineMethods {
           blocks.chooseTargets(
               request.getNumAdditionalNodes(),
               file.getAttributes().getBlockSize(),
-              caller.remoteAddress(),
+              caller.clientAddress(),
               excludedKeys,
               existingKeys);
     } catch (RemoteError e) {

@@ -26,7 +26,7 @@ public record LeaseHolder(byte[] name, byte[] host) {
 
   public static LeaseHolder fromRequest(Caller caller, byte[] clientName) throws RemoteError {
     Limits.checkIdentifier("clientName", clientName.length);
-    String host = caller.user() + USER_SEPARATOR + caller.remoteAddress().getHostAddress();
+    String host = caller.user() + USER_SEPARATOR + caller.clientAddress().getHostAddress();
     return new LeaseHolder(clientName, host.getBytes(UTF_8));
   }
 

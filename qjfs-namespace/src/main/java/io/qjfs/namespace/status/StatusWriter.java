@@ -312,6 +312,6 @@ public final class StatusWriter {
         file.getBlockGenerationStamp(index),
         file.getBlockLength(index),
         offset,
-        caller.remoteAddress());
+        caller.clientAddress());
   }
 }

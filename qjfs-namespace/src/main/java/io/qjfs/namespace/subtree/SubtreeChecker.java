@@ -28,7 +28,12 @@ public final class SubtreeChecker {
    */
   private static final int MIN_PREPARED_INODE_COUNT = 256;
 
-  private record Subject(Caller caller, long rootInodeId, String path, Purpose purpose) {}
+  private record Subject(Caller caller, long rootInodeId, String path, Purpose purpose) {
+    Subject {
+      // The attempts of a relayed call differ in their contexts.
+      caller = caller.withContext(null);
+    }
+  }
 
   private final AccessChangeLog accessChanges;
   private final SuspendedWalks<Subject, SubtreeAccessCheck> suspendedChecks;

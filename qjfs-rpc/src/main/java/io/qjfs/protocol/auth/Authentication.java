@@ -1,6 +1,7 @@
 package io.qjfs.protocol.auth;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
@@ -119,7 +120,11 @@ public final class Authentication {
               try {
                 Caller resolved = caller.withGroups(groups);
                 authorizeImpersonation(resolved);
-                return CompletableFuture.completedFuture(resolved);
+                CallerContext context = caller.context();
+                return CompletableFuture.completedFuture(
+                    context == null || permitsRelaying(caller)
+                        ? resolved
+                        : resolved.withContext(new CallerContext(context.text(), null)));
               } catch (RemoteError e) {
                 return CompletableFuture.failedFuture(e);
               }
@@ -145,6 +150,18 @@ public final class Authentication {
     return groupResolver
         .resolveGroups(user)
         .thenApply(groups -> new Caller(user, groups, address, AuthenticationMethod.SIMPLE, null));
+  }
+
+  /**
+   * Returns whether {@code caller} may name the client for which it makes a call. A token does not
+   * suffice, because a service passes its tokens to the processes of its users.
+   */
+  public boolean permitsRelaying(Caller caller) {
+    ImpersonationRule rule =
+        impersonationRules.get(requireNonNullElse(caller.realUser(), caller.user()));
+    return rule != null
+        && caller.authenticationMethod() != AuthenticationMethod.TOKEN
+        && rule.networks().test(caller.remoteAddress());
   }
 
   public void authorizeImpersonation(Caller caller) throws RemoteError {

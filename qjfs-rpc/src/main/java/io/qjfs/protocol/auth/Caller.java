@@ -1,13 +1,17 @@
 package io.qjfs.protocol.auth;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.net.InetAddress;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The identity of a connection. Its calls share one instance until the user's groups change.
+ * The identity of a connection. Its calls without a context share one instance until the user's
+ * groups change.
  *
  * @param user the effective short user name, for permission checks and ownership
+ * @param remoteAddress the connection's peer, to which the rules of authentication apply
  * @param realUser the authenticated user when it impersonates {@code user}, otherwise null
  */
 public record Caller(
@@ -15,7 +19,8 @@ public record Caller(
     Set<String> groups,
     InetAddress remoteAddress,
     AuthenticationMethod authenticationMethod,
-    @Nullable String realUser) {
+    @Nullable String realUser,
+    @Nullable CallerContext context) {
   /** Marks an element of {@code groups} that can deny access but not grant it. */
   static final String UNCONFIRMED_PREFIX = ":";
 
@@ -29,6 +34,16 @@ public record Caller(
     groups = Set.copyOf(groups);
   }
 
+  /** Creates a caller without a context. */
+  public Caller(
+      String user,
+      Set<String> groups,
+      InetAddress remoteAddress,
+      AuthenticationMethod authenticationMethod,
+      @Nullable String realUser) {
+    this(user, groups, remoteAddress, authenticationMethod, realUser, null);
+  }
+
   /** Returns a caller on the loopback address with simple authentication. */
   public static Caller createLocal(String user, String... groups) {
     return new Caller(
@@ -36,7 +51,21 @@ public record Caller(
   }
 
   Caller withGroups(Set<String> newGroups) {
-    return new Caller(user, newGroups, remoteAddress, authenticationMethod, realUser);
+    return new Caller(user, newGroups, remoteAddress, authenticationMethod, realUser, context);
+  }
+
+  public Caller withContext(@Nullable CallerContext newContext) {
+    return new Caller(user, groups, remoteAddress, authenticationMethod, realUser, newContext);
+  }
+
+  /** Returns whether a proxy user has passed the call on for another client. */
+  public boolean isRelayed() {
+    return context != null && context.clientAddress() != null;
+  }
+
+  /** Returns the address of the client that has made the call, even if the call is relayed. */
+  public InetAddress clientAddress() {
+    return context == null ? remoteAddress : requireNonNullElse(context.clientAddress(), remoteAddress);
   }
 
   /** Returns whether the name service has neither confirmed nor excluded a membership. */

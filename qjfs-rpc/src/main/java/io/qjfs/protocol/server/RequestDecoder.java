@@ -2,8 +2,10 @@ package io.qjfs.protocol.server;
 
 import static io.qjfs.protocol.wire.ProtoReader.LENGTH_DELIMITED;
 import static io.qjfs.protocol.wire.ProtoReader.VARINT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.auth.CallerContext;
 import io.qjfs.protocol.wire.FrameArrayPool;
 import io.qjfs.protocol.wire.MalformedMessageException;
 import io.qjfs.protocol.wire.PooledRequest;
@@ -13,6 +15,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.apache.hadoop.ipc.protobuf.ProtobufRpcEngine2Protos.RequestHeaderProto;
+import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RPCCallerContextProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcRequestHeaderProto;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,10 @@ final class RequestDecoder {
   private static final int METHOD_TABLE_SIZE = 1024;
   private static final int MAX_METHOD_HEADER_BYTES = 1024;
   private static final int HASHED_PREFIX_BYTES = 16;
+
+  /** Holds the Router's fields and the 128 bytes that HDFS logs of a client's own context. */
+  private static final int MAX_CONTEXT_BYTES = 512;
+
   private static final byte[] EMPTY = new byte[0];
   private static final VarHandle BIG_ENDIAN_LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
@@ -44,6 +51,7 @@ final class RequestDecoder {
   private boolean hasStateId;
   private int clientIdOffset;
   private int clientIdLength;
+  private String contextText = "";
 
   /** Decodes the request header of a frame and returns its call ID. */
   int beginFrame(byte[] array, int offset, int length) {
@@ -54,6 +62,7 @@ final class RequestDecoder {
     retryCount = -1;
     hasStateId = false;
     clientIdLength = 0;
+    contextText = "";
     while (reader.hasRemaining()) {
       int tag = reader.readTag();
       switch (tag) {
@@ -74,6 +83,8 @@ final class RequestDecoder {
           reader.skipField(tag);
           hasStateId = true;
         }
+        case (RpcRequestHeaderProto.CALLERCONTEXT_FIELD_NUMBER << 3) | LENGTH_DELIMITED ->
+            readCallerContext();
         default -> reader.skipField(tag);
       }
     }
@@ -82,6 +93,23 @@ final class RequestDecoder {
       throw new MalformedMessageException("the request header has no callId");
     }
     return callId;
+  }
+
+  private void readCallerContext() {
+    int headerLimit = reader.beginMessage();
+    while (reader.hasRemaining()) {
+      int tag = reader.readTag();
+      if (tag == ((RPCCallerContextProto.CONTEXT_FIELD_NUMBER << 3) | LENGTH_DELIMITED)) {
+        int length = reader.readLength();
+        contextText =
+            new String(
+                reader.getArray(), reader.getPosition(), Math.min(length, MAX_CONTEXT_BYTES), UTF_8);
+        reader.skipBytes(length);
+      } else {
+        reader.skipField(tag);
+      }
+    }
+    reader.endMessage(headerLimit);
   }
 
   private long readClientId(int byteOffset) {
@@ -111,15 +139,22 @@ final class RequestDecoder {
       throw new MalformedMessageException("clientId has " + clientIdLength + " bytes, expected 16");
     }
     MethodHeader header = readMethodHeader();
+    RelayHeader relay =
+        !contextText.isEmpty() && connection.permitsRelaying()
+            ? RelayHeader.parseContext(contextText)
+            : null;
     return new ServerCall(
         connection,
         header,
         callId,
-        readClientId(0),
-        readClientId(Long.BYTES),
-        retryCount,
+        relay != null && relay.identity() != null
+            ? relay.identity()
+            : new CallIdentity(readClientId(0), readClientId(Long.BYTES), callId, retryCount),
         hasStateId,
-        caller,
+        contextText.isEmpty()
+            ? caller
+            : caller.withContext(
+                new CallerContext(contextText, relay == null ? null : relay.clientAddress())),
         pool == null ? reader.readBytes() : EMPTY,
         pool == null ? null : readPooledRequest(pool));
   }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.RpcConnection;
 import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.auth.CallerContext;
 import io.qjfs.protocol.server.RequestDecoder.MethodHeader;
 import io.qjfs.protocol.wire.PooledRequest;
 import io.qjfs.protocol.wire.RemoteError;
@@ -14,10 +15,11 @@ import org.jspecify.annotations.Nullable;
 final class ServerCall implements RpcCall {
   private final ServerConnection connection;
   private final MethodHeader header;
+
+  /** The ID in the frame. {@code identity} has another one if the call is relayed. */
   private final int callId;
-  private final long clientIdHigh;
-  private final long clientIdLow;
-  private final int retryCount;
+
+  private final CallIdentity identity;
   private final boolean hasStateId;
   private final Caller caller;
   private final byte[] request;
@@ -32,9 +34,7 @@ final class ServerCall implements RpcCall {
       ServerConnection connection,
       MethodHeader header,
       int callId,
-      long clientIdHigh,
-      long clientIdLow,
-      int retryCount,
+      CallIdentity identity,
       boolean hasStateId,
       Caller caller,
       byte[] request,
@@ -42,9 +42,7 @@ final class ServerCall implements RpcCall {
     this.connection = connection;
     this.header = header;
     this.callId = callId;
-    this.clientIdHigh = clientIdHigh;
-    this.clientIdLow = clientIdLow;
-    this.retryCount = retryCount;
+    this.identity = identity;
     this.hasStateId = hasStateId;
     this.caller = caller;
     this.request = request;
@@ -63,22 +61,22 @@ final class ServerCall implements RpcCall {
 
   @Override
   public int getCallId() {
-    return callId;
+    return identity.callId();
   }
 
   @Override
   public long getClientIdHigh() {
-    return clientIdHigh;
+    return identity.clientIdHigh();
   }
 
   @Override
   public long getClientIdLow() {
-    return clientIdLow;
+    return identity.clientIdLow();
   }
 
   @Override
   public int getRetryCount() {
-    return retryCount;
+    return identity.retryCount();
   }
 
   @Override
@@ -101,8 +99,11 @@ final class ServerCall implements RpcCall {
     return pooledRequest == null ? ByteBuffer.wrap(request) : pooledRequest.borrowMessage();
   }
 
+  /** Includes the caller context, which the call retains too. */
   int getRequestLength() {
-    return pooledRequest == null ? request.length : pooledRequest.getLength();
+    CallerContext context = caller.context();
+    return (pooledRequest == null ? request.length : pooledRequest.getLength())
+        + (context == null ? 0 : context.text().length());
   }
 
   @Override

@@ -59,6 +59,7 @@ final class ServerConnection implements RpcConnection, SocketHandler {
 
   private volatile boolean open = true;
   private boolean resumeScheduled;
+  private boolean permitsRelaying;
 
   /** Whether buffered input waits for the server, not for more bytes from the client. */
   private boolean inputBlocked;
@@ -272,10 +273,15 @@ final class ServerConnection implements RpcConnection, SocketHandler {
     loop.shares.removeConnection(getOwner());
     handshake = null;
     caller = authenticatedCaller;
+    permitsRelaying = loop.authentication.permitsRelaying(authenticatedCaller);
     quota = loop.admission.acquireQuota(authenticatedCaller.user());
     if (!loop.shares.addConnection(getOwner(), loop.counters.openConnections.get())) {
       closeForLimit(loop.shares.describeRefusal(getOwner()));
     }
+  }
+
+  boolean permitsRelaying() {
+    return permitsRelaying;
   }
 
   /** Returns the key of this connection in {@link ConnectionShares}. */

@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.qjfs.namespace.call.ServerAction;
 import io.qjfs.namespace.request.ChangeDescription;
 import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.auth.CallerContext;
 import io.qjfs.protocol.wire.RemoteError;
 import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,25 +18,33 @@ import tools.jackson.core.io.SerializedString;
 
 /**
  * Encodes audit entries as binary records, and formats each as one JSON line. A record is the time,
- * followed by the UTF-8 value and a terminator for each field. A change of the encoding or of the
- * text needs a new version of {@link AuditBuffer}. An instance is not thread-safe.
+ * followed by the UTF-8 value and a terminator for each field. A change of an existing record's
+ * encoding or text needs a new version of {@link AuditBuffer}. An instance is not thread-safe.
  */
 final class AuditRecords {
   private static final SerializedString TIME = new SerializedString("time");
-  private static final List<SerializedString> FIELD_NAMES =
-      Stream.of("user realUser auth ip method source destination detail error message".split(" "))
-          .map(SerializedString::new)
-          .toList();
+  private static final String BASIC_FIELDS =
+      "user realUser auth ip method source destination detail error message";
+  private static final List<SerializedString> FIELD_NAMES = splitNames(BASIC_FIELDS);
 
-  // Neither byte occurs in UTF-8.
+  /** The fields of a record in which {@link #CONTEXT_TAG} follows the time. */
+  private static final List<SerializedString> CONTEXT_FIELD_NAMES =
+      splitNames(BASIC_FIELDS + " proxyIp context");
+
+  // None of these bytes occurs in UTF-8.
   private static final byte TERMINATOR = (byte) 0xFF;
   private static final byte DROP_TAG = (byte) 0xFE;
+  private static final byte CONTEXT_TAG = (byte) 0xFD;
 
   private static final byte[] NO_VALUE = {};
   private static final long UNKNOWN_COUNT = -1;
 
   private long formattedTimeMillis = Long.MIN_VALUE;
   private SerializedString formattedTime = new SerializedString("");
+
+  private static List<SerializedString> splitNames(String names) {
+    return Stream.of(names.split(" ")).map(SerializedString::new).toList();
+  }
 
   /** Encodes a call. Values are truncated to {@code maxFieldLength} characters. */
   static byte[] encodeCall(
@@ -49,7 +59,7 @@ final class AuditRecords {
       caller.user(),
       caller.realUser(),
       caller.authenticationMethod().name(),
-      caller.remoteAddress().getHostAddress(),
+      caller.clientAddress().getHostAddress(),
       method,
       description.source(),
       description.destination(),
@@ -57,6 +67,12 @@ final class AuditRecords {
       errorClass.substring(errorClass.lastIndexOf('.') + 1),
       error == null ? null : error.getMessage()
     };
+    CallerContext context = caller.context();
+    if (context != null) {
+      values = Arrays.copyOf(values, CONTEXT_FIELD_NAMES.size());
+      values[values.length - 2] = caller.isRelayed() ? caller.remoteAddress().getHostAddress() : null;
+      values[values.length - 1] = context.text();
+    }
     return encodeValues(timeMillis, values, maxFieldLength);
   }
 
@@ -81,12 +97,16 @@ final class AuditRecords {
   private static byte[] encodeValues(
       long timeMillis, @Nullable String[] values, int maxFieldLength) {
     byte[][] fields = new byte[values.length][];
-    int recordBytes = Long.BYTES;
+    boolean hasContext = values.length == CONTEXT_FIELD_NAMES.size();
+    int recordBytes = Long.BYTES + (hasContext ? 1 : 0);
     for (int index = 0; index < values.length; index++) {
       fields[index] = encodeValue(values[index], maxFieldLength);
       recordBytes += fields[index].length + 1;
     }
     ByteBuffer record = ByteBuffer.allocate(recordBytes).putLong(timeMillis);
+    if (hasContext) {
+      record.put(CONTEXT_TAG);
+    }
     for (byte[] field : fields) {
       record.put(field).put(TERMINATOR);
     }
@@ -129,7 +149,9 @@ final class AuditRecords {
     } else if (bytes[start] == DROP_TAG) {
       json.writeNumberProperty("droppedEntries", record.getLong(start + 1));
     } else {
-      for (SerializedString name : FIELD_NAMES) {
+      boolean hasContext = bytes[start] == CONTEXT_TAG;
+      start += hasContext ? 1 : 0;
+      for (SerializedString name : hasContext ? CONTEXT_FIELD_NAMES : FIELD_NAMES) {
         int end = start;
         while (bytes[end] != TERMINATOR) {
           end++;

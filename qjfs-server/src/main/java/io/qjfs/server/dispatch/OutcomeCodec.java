@@ -59,11 +59,11 @@ public final class OutcomeCodec {
 
   /** Returns whether outcome is an error after which clients resend the call with the same ID. */
   public static boolean isTemporaryRefusal(byte[] outcome) {
-    if (!isError(outcome)) {
-      return false;
-    }
-    RemoteError error = decodeError(outcome);
-    return error.hasType(ErrorType.SAFE_MODE) || error.hasType(ErrorType.RETRIABLE);
+    return hasErrorType(outcome, ErrorType.SAFE_MODE) || hasErrorType(outcome, ErrorType.RETRIABLE);
+  }
+
+  public static boolean hasErrorType(byte[] outcome, ErrorType type) {
+    return isError(outcome) && decodeError(outcome).hasType(type);
   }
 
   private static RemoteError decodeError(byte[] outcome) {

@@ -7,12 +7,12 @@ import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.server.ReplyLimitException;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.server.dispatch.TaskScheduler;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import org.apache.hadoop.thirdparty.protobuf.UnsafeByteOperations;
 
 /** The standby's end of one channel: sends calls and relays their replies. Event loop only. */
@@ -37,9 +37,8 @@ final class CallSender implements ForwardingChannel.Listener {
 
   private record PendingCall(RpcCall rpc, boolean isRead, Runnable localDispatch, long sizeBytes) {}
 
-  private final Executor eventLoop;
-  private final Consumer<RpcCall> directContactListener;
-  private final Runnable refusalListener;
+  private final TaskScheduler eventLoop;
+  private final ForwardingPolicy policy;
   private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
   private final Map<String, Long> pendingBytesByUser = new HashMap<>();
   private final ForwardingChannel channel;
@@ -48,14 +47,12 @@ final class CallSender implements ForwardingChannel.Listener {
   private long lastSequence;
 
   CallSender(
-      Executor eventLoop,
-      Consumer<RpcCall> directContactListener,
-      Runnable refusalListener,
+      TaskScheduler eventLoop,
+      ForwardingPolicy policy,
       ForwardingChannel.Connector connector,
       String serverId) {
     this.eventLoop = eventLoop;
-    this.directContactListener = directContactListener;
-    this.refusalListener = refusalListener;
+    this.policy = policy;
     channel = connector.openChannel(serverId, this);
   }
 
@@ -110,13 +107,13 @@ final class CallSender implements ForwardingChannel.Listener {
       case ForwardingMessage.Failure(long sequence, String className, String text) -> {
         var error = new RemoteError(className, text);
         if (error.hasType(ErrorType.STANDBY)) {
-          refusalListener.run();
+          policy.recordRefusal(eventLoop.getTimeNanos());
         }
         removeCall(sequence).sendError(error);
       }
       case ForwardingMessage.Disconnect(long sequence) -> removeCall(sequence).closeConnection();
       case ForwardingMessage.DirectContact(long sequence) ->
-          directContactListener.accept(requireNonNull(pendingCalls.get(sequence)).rpc());
+          policy.endPeriod(requireNonNull(pendingCalls.get(sequence)).rpc());
       case ForwardingMessage.Call _ -> handleClose();
     }
   }
@@ -142,7 +139,7 @@ final class CallSender implements ForwardingChannel.Listener {
     channel.sendMessage(
         new ForwardingMessage.Call(
             sequence,
-            rpc.getCaller(),
+            policy.getForwardedCaller(rpc),
             rpc.getMethod(),
             rpc.getClientIdHigh(),
             rpc.getClientIdLow(),

@@ -2,6 +2,7 @@ package io.qjfs.server.forwarding;
 
 import io.qjfs.protocol.auth.AuthenticationMethod;
 import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.auth.CallerContext;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -29,6 +30,9 @@ final class ForwardingCodec {
   private static final int DISCONNECT = 5;
   private static final int DIRECT_CONTACT = 6;
 
+  /** Has the context after the caller. Release 0.3.0 cannot read it. */
+  private static final int CALL_WITH_CONTEXT = 7;
+
   /** The largest response that Hadoop's client accepts by default. */
   private static final int MAX_FIELD_BYTES = 128 << 20;
 
@@ -38,7 +42,7 @@ final class ForwardingCodec {
     switch (message) {
       case ForwardingMessage.Accepted _ -> output.writeByte(ACCEPTED);
       case ForwardingMessage.Call call -> {
-        writeHeader(output, CALL, call.sequence());
+        writeHeader(output, call.caller().context() == null ? CALL : CALL_WITH_CONTEXT, call.sequence());
         writeCaller(output, call.caller());
         writeString(output, call.method());
         output.writeLong(call.clientIdHigh());
@@ -68,10 +72,10 @@ final class ForwardingCodec {
     return switch (type) {
       case END_OF_BATCH -> null;
       case ACCEPTED -> new ForwardingMessage.Accepted();
-      case CALL ->
+      case CALL, CALL_WITH_CONTEXT ->
           new ForwardingMessage.Call(
               input.readLong(),
-              readCaller(input),
+              readCaller(input).withContext(type == CALL ? null : readContext(input)),
               readString(input).intern(),
               input.readLong(),
               input.readLong(),
@@ -99,13 +103,33 @@ final class ForwardingCodec {
     for (String group : caller.groups()) {
       writeString(output, group);
     }
-    writeBytes(output, ByteString.copyFrom(caller.remoteAddress().getAddress()));
+    writeAddress(output, caller.remoteAddress());
     writeString(output, caller.authenticationMethod().name());
     String realUser = caller.realUser();
     output.writeBoolean(realUser != null);
     if (realUser != null) {
       writeString(output, realUser);
     }
+    CallerContext context = caller.context();
+    if (context != null) {
+      writeString(output, context.text());
+      output.writeBoolean(caller.isRelayed());
+      if (caller.isRelayed()) {
+        writeAddress(output, caller.clientAddress());
+      }
+    }
+  }
+
+  private static CallerContext readContext(DataInputStream input) throws IOException {
+    return new CallerContext(readString(input), input.readBoolean() ? readAddress(input) : null);
+  }
+
+  private static void writeAddress(DataOutputStream output, InetAddress address) throws IOException {
+    writeBytes(output, ByteString.copyFrom(address.getAddress()));
+  }
+
+  private static InetAddress readAddress(DataInputStream input) throws IOException {
+    return InetAddress.getByAddress(readBytes(input).toByteArray());
   }
 
   private static Caller readCaller(DataInputStream input) throws IOException {
@@ -117,7 +141,7 @@ final class ForwardingCodec {
     return new Caller(
         user,
         groups,
-        InetAddress.getByAddress(readBytes(input).toByteArray()),
+        readAddress(input),
         AuthenticationMethod.valueOf(readString(input)),
         input.readBoolean() ? readString(input) : null);
   }

@@ -4,8 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.qjfs.common.FeatureLevel;
 import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.auth.AuthenticationMethod;
+import io.qjfs.protocol.auth.Caller;
 import io.qjfs.server.retry.ClientKey;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -41,6 +43,18 @@ final class ForwardingPolicy {
 
   /** Whether this standby may lack recent edits, such as the cancellation of a token. */
   private volatile boolean isStale;
+
+  /** Whether every server can read a caller context in a forwarded call. */
+  private volatile boolean includesContexts;
+
+  void setFeatureLevel(FeatureLevel level) {
+    includesContexts = level.includes(FeatureLevel.NODE_ADMINISTRATION);
+  }
+
+  /** Returns the part of the caller that the active can read. */
+  Caller getForwardedCaller(RpcCall call) {
+    return includesContexts ? call.getCaller() : call.getCaller().withContext(null);
+  }
 
   void setStale(boolean newIsStale) {
     isStale = newIsStale;

@@ -1,5 +1,6 @@
 package io.qjfs.server.forwarding;
 
+import io.qjfs.common.FeatureLevel;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.protocol.RpcHandler;
 import io.qjfs.server.dispatch.CallForwarder;
@@ -75,6 +76,10 @@ public final class ForwardingService {
   /** Returns the number of calls that standbys have forwarded to this server. */
   public long getReceivedCallCount() {
     return receivedCallCount.sum();
+  }
+
+  public void setFeatureLevel(FeatureLevel level) {
+    policy.setFeatureLevel(level);
   }
 
   /** Must be called on one thread, every {@link FailoverMonitor#PERIOD_NANOS}. */

@@ -71,13 +71,7 @@ final class LoopForwarder implements CallForwarder {
     if (sender == null
         || (sender.isClosed() && nowNanos - connectNanos >= RECONNECT_INTERVAL_NANOS)) {
       connectNanos = nowNanos;
-      sender =
-          new CallSender(
-              eventLoop,
-              policy::endPeriod,
-              () -> policy.recordRefusal(eventLoop.getTimeNanos()),
-              connector,
-              holder.serverId());
+      sender = new CallSender(eventLoop, policy, connector, holder.serverId());
     }
     if (sender.isClosed()) {
       return false;

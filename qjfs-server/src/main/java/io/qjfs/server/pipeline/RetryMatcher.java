@@ -5,6 +5,7 @@ import static io.qjfs.server.retry.RetryLookup.Absent.NEW_CLIENT;
 import static io.qjfs.server.retry.RetryLookup.Absent.POSSIBLY_EVICTED;
 import static io.qjfs.server.retry.RetryLookup.Absent.POSSIBLY_REUSED;
 
+import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.server.dispatch.OutcomeCodec;
 import io.qjfs.server.dispatch.PendingChange;
 import io.qjfs.server.retry.ClientKey;
@@ -104,6 +105,11 @@ final class RetryMatcher {
           : NEW_CALL;
     }
     if (request.retryCount() < 0) {
+      // Behind a relay, only this attempt shows that the client has not reported the refusal.
+      if (OutcomeCodec.hasErrorType(outcome, ErrorType.RETRIABLE)
+          && request.call().rpc().getCaller().isRelayed()) {
+        return NEW_CALL;
+      }
       return ageMillis < UNCOUNTED_RETRY_MILLIS ? recorded : POSSIBLY_REUSED;
     }
     if (request.retryCount() == 0) {

@@ -32,7 +32,7 @@ record HaService(ServiceCore core, FailoverControl failoverControl, NamespaceOpt
   }
 
   /** An active reports its epoch as notReadyReason, so that a client can rank two actives. */
-  private GetServiceStatusResponseProto getServiceStatus() {
+  GetServiceStatusResponseProto getServiceStatus() {
     GetServiceStatusResponseProto.Builder status = GetServiceStatusResponseProto.newBuilder();
     if (core.getPipeline().getRole() instanceof ServerRole.Active(long epoch)) {
       return status

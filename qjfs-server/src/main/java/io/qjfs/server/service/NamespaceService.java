@@ -354,7 +354,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
     return new ClientPortHandler(
         scheduler,
         core.createHandler(scheduler, context.recorders().createObserver(context.takeovers())),
-        new HaService(core, failoverControl, ServerSettings.getNamespaceOptions(context.config())),
+        createHaService(),
         blocks,
         context.recorders().auditLog(),
         drain);
@@ -363,7 +363,11 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
   private RpcHandler createStorageHandler(EventLoop eventLoop) {
     var scheduler = new NettyScheduler(eventLoop);
     pipeline.watchEventLoop(scheduler);
-    return new StoragePortHandler(scheduler, blocks, context.recorders().auditLog());
+    return new StoragePortHandler(scheduler, blocks, createHaService(), state.getStore().newReader(), context.recorders().auditLog());
+  }
+
+  private HaService createHaService() {
+    return new HaService(core, failoverControl, ServerSettings.getNamespaceOptions(context.config()));
   }
 
   private int countClientConnections() {

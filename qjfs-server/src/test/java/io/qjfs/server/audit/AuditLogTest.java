@@ -9,8 +9,10 @@ import io.qjfs.common.admin.Json;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.namespace.request.ChangeDescription;
 import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.auth.CallerContext;
 import io.qjfs.protocol.wire.RemoteError;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
@@ -184,6 +186,26 @@ class AuditLogTest {
     new AuditState(0, false).writeTo(baseDirectory);
     openLog(SMALL_BUFFER).close();
     assertThat(readEntries()).isEmpty();
+  }
+
+  @Test
+  void namesTheContextAndTheClientOfARelayedCall() throws IOException {
+    Caller local = Caller.createLocal("alice");
+    try (AuditLog log = openLog("")) {
+      for (Caller caller :
+          List.of(
+              local.withContext(new CallerContext("job\n1", InetAddress.ofLiteral("192.0.2.7"))),
+              local.withContext(new CallerContext("job2", null)),
+              local)) {
+        log.recordCall(caller, "mkdirs", new ChangeDescription("/a"), null);
+      }
+    }
+    assertThat(readEntries())
+        .map(entry -> Stream.of("user", "ip", "proxyIp", "context").map(name -> entry.path(name).asString("")).toList())
+        .containsExactly(
+            List.of("alice", "192.0.2.7", "127.0.0.1", "job\n1"),
+            List.of("alice", "127.0.0.1", "", "job2"),
+            List.of("alice", "127.0.0.1", "", ""));
   }
 
   @Test

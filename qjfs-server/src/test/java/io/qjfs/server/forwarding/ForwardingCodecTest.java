@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.protocol.auth.AuthenticationMethod;
 import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.auth.CallerContext;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -22,6 +23,13 @@ class ForwardingCodecTest {
       assertRoundTrip(new Caller("zoé", groups, InetAddress.ofLiteral("::1"), method, "hive"));
       assertRoundTrip(new Caller("bob", Set.of(), InetAddress.getLoopbackAddress(), method, null));
     }
+  }
+
+  @Test
+  void callKeepsItsContext() throws IOException {
+    Caller caller = Caller.createLocal("bob");
+    assertRoundTrip(caller.withContext(new CallerContext("job", null)));
+    assertRoundTrip(caller.withContext(new CallerContext("job", InetAddress.ofLiteral("192.0.2.7"))));
   }
 
   private static void assertRoundTrip(Caller caller) throws IOException {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.qjfs.common.FeatureLevel;
 import io.qjfs.common.JournalId;
 import io.qjfs.common.memory.HeapShare;
 import io.qjfs.journal.JournalStatus;
@@ -13,6 +14,7 @@ import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.auth.Authentication;
 import io.qjfs.protocol.auth.AuthenticationMethod;
 import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.auth.CallerContext;
 import io.qjfs.protocol.auth.GroupResolver;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.Protocols;
@@ -154,6 +156,24 @@ class ForwardingTest {
     lookup.complete(change.caller);
     active.runTasks();
     assertThat(active.appendedBatches).hasSize(1);
+  }
+
+  @Test
+  void contextIsForwardedOnceEveryServerCanReadIt() {
+    var context = new CallerContext("job", InetAddress.ofLiteral("192.0.2.7"));
+    Caller caller = Caller.createLocal("root").withContext(context);
+    forwardChange(caller);
+    assertThat(active.observedCalls.getLast().getCaller().context()).isNull();
+
+    standby.forwarding.setFeatureLevel(FeatureLevel.LATEST);
+    forwardChange(caller);
+    assertThat(active.observedCalls.getLast().getCaller()).isEqualTo(caller);
+
+    var groups = new GroupResolver(Map.of("root", Set.of()));
+    active.authorizer = Authentication.createSimple(groups)::authorizeForwardedCaller;
+    forwardChange(caller);
+    assertThat(active.observedCalls.getLast().getCaller().context())
+        .isEqualTo(new CallerContext("job", null));
   }
 
   private FakeCall forwardChange(Caller caller) {

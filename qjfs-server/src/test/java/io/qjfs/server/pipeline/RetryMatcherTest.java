@@ -10,6 +10,7 @@ import io.qjfs.namespace.call.ChangeMethod;
 import io.qjfs.namespace.request.ChangeDescription;
 import io.qjfs.protocol.FakeCall;
 import io.qjfs.protocol.auth.Caller;
+import io.qjfs.protocol.auth.CallerContext;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.Protocols;
 import io.qjfs.protocol.wire.RemoteError;
@@ -20,6 +21,7 @@ import io.qjfs.server.retry.RequestStamp;
 import io.qjfs.server.state.BatchWriter;
 import io.qjfs.store.edit.EditBuilder;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,6 +43,7 @@ class RetryMatcherTest {
   private final List<String> executedRequests = new ArrayList<>();
   private PipelineFixture active = first;
   private boolean isSafeModeEnabled;
+  private boolean isRetryRequested;
 
   /** Replies with the number of executions so far. */
   private final class CountChange implements Change {
@@ -54,6 +57,9 @@ class RetryMatcherTest {
     public byte[] plan(CallContext context, long timeMillis, EditBuilder edit) throws RemoteError {
       if (isSafeModeEnabled) {
         throw new RemoteError(ErrorType.SAFE_MODE, "injected");
+      }
+      if (isRetryRequested) {
+        throw new RemoteError(ErrorType.RETRIABLE, "injected");
       }
       executedRequests.add(request);
       return new byte[] {1 << 3, (byte) executedRequests.size()};
@@ -237,6 +243,41 @@ class RetryMatcherTest {
     sendCallOfOtherUser(100);
     sendCall(1, 1, "a");
     assertThat(executedRequests).as("executions of a forgotten call").containsOnlyOnce("a");
+  }
+
+  @Test
+  void relayedCallIsExecutedOnceAfterARetriableRefusal() {
+    isRetryRequested = true;
+    assertThat(sendRelayedCall(1, "a").error.hasType(ErrorType.RETRIABLE)).isTrue();
+    assertThat(sendRelayedCall(1, "a").error.hasType(ErrorType.RETRIABLE)).isTrue();
+    isRetryRequested = false;
+    byte[] reply = sendRelayedCall(1, "a").reply;
+    failOver();
+    assertThat(sendRelayedCall(1, "a").reply).isNotNull().isEqualTo(reply);
+    assertThat(executedRequests).containsExactly("a");
+  }
+
+  @Test
+  void relayedCallStaysRefusedAfterSafeMode() {
+    isSafeModeEnabled = true;
+    sendRelayedCall(1, "a");
+    isSafeModeEnabled = false;
+    assertThat(sendRelayedCall(1, "a").error.hasType(ErrorType.SAFE_MODE)).isTrue();
+  }
+
+  @Test
+  void eachRequestIntoWhichARelaySplitsACallIsExecutedOnce() {
+    for (String request : List.of("a", "b", "a", "b")) {
+      assertThat(sendRelayedCall(1, request).reply).isNotNull();
+    }
+    assertThat(executedRequests).containsExactly("a", "b");
+  }
+
+  private FakeCall sendRelayedCall(int callId, String request) {
+    FakeCall call = new FakeCall(METHOD, callId, request.getBytes(UTF_8));
+    call.caller = call.caller.withContext(new CallerContext("", InetAddress.ofLiteral("192.0.2.7")));
+    completeCall(call);
+    return call;
   }
 
   private void evictOutcomesAfter(int callId, int retryCount) {

@@ -1,0 +1,90 @@
+package io.qjfs.systemtests.clients;
+
+import io.qjfs.harness.Polling;
+import java.io.File;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.server.federation.router.DFSRouter;
+import org.apache.hadoop.hdfs.server.federation.store.driver.impl.StateStoreFileImpl;
+import org.jspecify.annotations.Nullable;
+
+/** Apache's Router in a process of its own, in front of one nameservice. */
+final class RouterProcess implements AutoCloseable {
+  private final Path directory;
+  private final int port;
+  private @Nullable Process process;
+
+  /** {@code siteDirectory} has the cluster's core-site.xml and hdfs-site.xml. */
+  RouterProcess(Path directory, Path siteDirectory, String nameservice, int port) throws IOException {
+    this.directory = Files.createDirectories(directory);
+    this.port = port;
+    for (String name : new String[] {"core-site.xml", "hdfs-site.xml"}) {
+      Files.copy(siteDirectory.resolve(name), directory.resolve(name));
+    }
+    var settings = new Configuration(false);
+    Map.ofEntries(
+            Map.entry("rpc-address", getAddress()),
+            Map.entry("rpc-bind-host", "127.0.0.1"),
+            Map.entry("handler.count", "32"),
+            Map.entry("default.nameserviceId", nameservice),
+            Map.entry("monitor.namenode", nameservice + ".ns1," + nameservice + ".ns2"),
+            Map.entry("monitor.localnamenode.enable", "false"),
+            Map.entry("heartbeat.interval", "500"),
+            Map.entry("cache.ttl", "500ms"),
+            Map.entry("namenode.heartbeat.jmx.interval", "-1"),
+            Map.entry("store.driver.class", StateStoreFileImpl.class.getName()),
+            Map.entry("store.driver.file.directory", directory.resolve("store").toString()),
+            Map.entry("safemode.enable", "false"),
+            Map.entry("admin.enable", "false"),
+            Map.entry("http.enable", "false"),
+            Map.entry("metrics.enable", "false"))
+        .forEach((key, value) -> settings.set("dfs.federation.router." + key, value));
+    try (OutputStream output = Files.newOutputStream(directory.resolve("hdfs-rbf-site.xml"))) {
+      settings.writeXml(output);
+    }
+  }
+
+  String getAddress() {
+    return "127.0.0.1:" + port;
+  }
+
+  void start() throws IOException {
+    process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx256m",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:+UseSerialGC",
+                "-cp",
+                directory + File.pathSeparator + System.getProperty("java.class.path"),
+                DFSRouter.class.getName())
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(directory.resolve("router.log").toFile()))
+            .start();
+    Polling.waitUntil("a Router on port " + port, Duration.ofMinutes(2), this::isListening);
+  }
+
+  private boolean isListening() throws IOException {
+    try (var _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      return true;
+    } catch (ConnectException _) {
+      return false;
+    }
+  }
+
+  /** Sends SIGKILL, and waits for the exit. */
+  @Override
+  public void close() {
+    if (process != null) {
+      process.destroyForcibly().onExit().join();
+    }
+  }
+}
