@@ -1,7 +1,6 @@
 package io.qjfs.server.pipeline;
 
 import io.qjfs.common.Epochs;
-import io.qjfs.common.FeatureLevel;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalListener;
 import io.qjfs.journal.protocol.Batch;
@@ -56,7 +55,6 @@ public final class RequestPipeline implements JournalListener {
   private final AtomicInteger pendingProbeCount = new AtomicInteger();
   private final Sequencer sequencer;
   private volatile boolean isReadyForStandbyReads;
-  private volatile FeatureLevel featureLevel = FeatureLevel.BASE;
 
   /** Confined to the journal executor. */
   private @Nullable ReplayGroup lastReplayGroup;
@@ -138,11 +136,6 @@ public final class RequestPipeline implements JournalListener {
 
   public boolean isActive() {
     return getRole() instanceof ServerRole.Active;
-  }
-
-  /** Returns the level of the last tick, which is never above that of every server's program. */
-  public FeatureLevel getFeatureLevel() {
-    return featureLevel;
   }
 
   public boolean hasDigestMismatch() {
@@ -304,7 +297,6 @@ public final class RequestPipeline implements JournalListener {
   /** The lease is renewed only while a probe passes through the sequencer and every event loop. */
   private void handleTick() {
     sequencer.addServiceTime(TICK_MILLIS);
-    featureLevel = state.getStore().getLatestView().getFeatureLevel();
     journal.submitCall(activity::reportTo);
     long usedIncarnation = IdFloors.findUsedIncarnation(state.getStore().getLatestView());
     journal.submitCall(client -> client.reportUsedIncarnation(usedIncarnation));

@@ -411,6 +411,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
     context.security().refreshBlockKeys(view);
     isInSafeMode = SafeMode.isEnabled(view);
     featureLevelControl.refreshLevel(view);
+    forwarding.setFeatureLevel(featureLevelControl.getLevel());
     importControl.refreshRetention(view);
     storageAdministration.applyRoster(view);
     reader.end();
