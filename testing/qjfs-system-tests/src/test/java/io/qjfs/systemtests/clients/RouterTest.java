@@ -3,7 +3,7 @@ package io.qjfs.systemtests.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.qjfs.common.Json;
+import io.qjfs.common.admin.Json;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
 import io.qjfs.harness.PortRange;
