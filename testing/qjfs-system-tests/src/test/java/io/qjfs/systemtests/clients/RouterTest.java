@@ -8,6 +8,7 @@ import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
 import io.qjfs.harness.PortRange;
 import io.qjfs.harness.StockClients;
+import io.qjfs.systemtests.TestClusters;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -68,8 +69,7 @@ class RouterTest {
   static void startServers(@TempDir(cleanup = CleanupMode.ON_SUCCESS) java.nio.file.Path directory)
       throws IOException {
     cluster =
-        LocalCluster.newBuilder(directory.resolve("cluster"))
-            .setConfig("journal.lease-timeout", "2s")
+        TestClusters.newBuilder(directory.resolve("cluster"))
             .setConfig(
                 "security.proxy-users." + System.getProperty("user.name"),
                 "{users: [alice], networks: [127.0.0.1/32]}")
