@@ -44,7 +44,8 @@ public final class TestClient implements AutoCloseable {
     return encodeFrame(RpcRequestHeaderProto.newBuilder(), callId, messages);
   }
 
-  private static byte[] encodeFrame(RpcRequestHeaderProto.Builder header, int callId, byte[]... messages) {
+  private static byte[] encodeFrame(
+      RpcRequestHeaderProto.Builder header, int callId, byte[]... messages) {
     ByteBuf frame = Unpooled.buffer().writeInt(0);
     ProtoMessages.writeDelimited(
         frame,
@@ -74,11 +75,15 @@ public final class TestClient implements AutoCloseable {
 
   public static byte[] encodeCallWithContext(int callId, String method, String context) {
     var frameHeader = RpcRequestHeaderProto.newBuilder();
-    frameHeader.getCallerContextBuilder().setContext(context).setSignature(ByteString.fromHex("01"));
+    frameHeader
+        .getCallerContextBuilder()
+        .setContext(context)
+        .setSignature(ByteString.fromHex("01"));
     return encodeCall(frameHeader, callId, method, new byte[0]);
   }
 
-  private static byte[] encodeCall(RpcRequestHeaderProto.Builder frameHeader, int callId, String method, byte[] request) {
+  private static byte[] encodeCall(
+      RpcRequestHeaderProto.Builder frameHeader, int callId, String method, byte[] request) {
     var header =
         RequestHeaderProto.newBuilder()
             .setMethodName(method)

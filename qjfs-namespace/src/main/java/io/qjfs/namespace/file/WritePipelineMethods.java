@@ -82,7 +82,9 @@ public final class WritePipelineMethods {
 
   private Change parseFsync(Caller caller, byte[] bytes) throws RemoteError {
     var request = parseMessage(FsyncRequestProto.parser(), bytes);
-    return new FsyncChange(blocks, replicaWaits, 
+    return new FsyncChange(
+        blocks,
+        replicaWaits,
         new LeasedFile(
             caller,
             bytes,
@@ -168,7 +170,8 @@ public final class WritePipelineMethods {
         LongStream.concat(Arrays.stream(existingKeys), Arrays.stream(registeredKeys))
             .distinct()
             .toArray();
-    replicaWaits.waitForTargets(context, 
+    replicaWaits.waitForTargets(
+        context,
         block.blockId(),
         knowsAllNodes || nodeKeys.length >= existingKeys.length + request.getNumAdditionalNodes());
     Map<Long, byte[]> existingAddresses = new HashMap<>();
@@ -198,7 +201,8 @@ public final class WritePipelineMethods {
         LeasedFile.raiseStatedLength(file, block.length(), edit);
         long generationStamp = BlockReopening.computeNextStamp(blocks, context.getView(), file);
         edit.raiseCounters(0, 0, generationStamp);
-        ProcessRecords.replaceProcesses(blocks, context.getView(), requireNonNull(file.getConstruction()).targetKeys(), edit);
+        ProcessRecords.replaceProcesses(
+            blocks, context.getView(), requireNonNull(file.getConstruction()).targetKeys(), edit);
         ByteBuf response = Unpooled.buffer();
         blocks.writeLocatedBlock(
             response,

@@ -266,8 +266,7 @@ public final class StatusWriter {
   /** During a truncation, some replicas have the old length, so clients must not ask them. */
   static boolean hasFinalLength(Inode file) {
     BlockConstruction construction = file.getConstruction();
-    return construction == null
-        || construction.state() == BlockConstruction.State.UNDER_TRUNCATION;
+    return construction == null || construction.state() == BlockConstruction.State.UNDER_TRUNCATION;
   }
 
   private boolean writeBlock(

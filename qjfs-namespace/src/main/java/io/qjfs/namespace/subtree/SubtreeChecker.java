@@ -57,7 +57,11 @@ public final class SubtreeChecker {
 
   /** Runs one slice on an event loop. Returns the check once it has granted or denied access. */
   private SubtreeAccessCheck finishCheck(
-      CallContext context, PathLookup lookup, Inode root, Purpose purpose, SuspendedWalks.Slice<SubtreeAccessCheck> slice)
+      CallContext context,
+      PathLookup lookup,
+      Inode root,
+      Purpose purpose,
+      SuspendedWalks.Slice<SubtreeAccessCheck> slice)
       throws NotReadyException {
     return suspendedChecks.finishWalk(
         context,
@@ -77,7 +81,12 @@ public final class SubtreeChecker {
         || Quotas.countNames(view.getSummary(root.getDirectory())) < MIN_PREPARED_INODE_COUNT) {
       return null;
     }
-    return finishCheck(context, lookup, root, Purpose.REMOVAL, (check, workLimit) -> check.checkCommittedView(context, workLimit));
+    return finishCheck(
+        context,
+        lookup,
+        root,
+        Purpose.REMOVAL,
+        (check, workLimit) -> check.checkCommittedView(context, workLimit));
   }
 
   public void checkRemoval(

@@ -65,7 +65,9 @@ public record Caller(
 
   /** Returns the address of the client that has made the call, even if the call is relayed. */
   public InetAddress clientAddress() {
-    return context == null ? remoteAddress : requireNonNullElse(context.clientAddress(), remoteAddress);
+    return context == null
+        ? remoteAddress
+        : requireNonNullElse(context.clientAddress(), remoteAddress);
   }
 
   /** Returns whether the name service has neither confirmed nor excluded a membership. */

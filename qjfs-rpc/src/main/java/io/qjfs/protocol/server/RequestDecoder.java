@@ -103,7 +103,10 @@ final class RequestDecoder {
         int length = reader.readLength();
         contextText =
             new String(
-                reader.getArray(), reader.getPosition(), Math.min(length, MAX_CONTEXT_BYTES), UTF_8);
+                reader.getArray(),
+                reader.getPosition(),
+                Math.min(length, MAX_CONTEXT_BYTES),
+                UTF_8);
         reader.skipBytes(length);
       } else {
         reader.skipField(tag);

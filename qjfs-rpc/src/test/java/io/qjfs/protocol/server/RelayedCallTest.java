@@ -59,7 +59,11 @@ class RelayedCallTest {
   void callOfAProxyUserHasTheIdentityOfItsClient(String user, String realUser) throws Exception {
     RpcCall call = sendCall(user, realUser, ROUTER_CONTEXT + ",clientCallId:78");
     assertThat(call)
-        .extracting(RpcCall::getClientIdHigh, RpcCall::getClientIdLow, RpcCall::getCallId, RpcCall::getRetryCount)
+        .extracting(
+            RpcCall::getClientIdHigh,
+            RpcCall::getClientIdLow,
+            RpcCall::getCallId,
+            RpcCall::getRetryCount)
         .containsExactly(0xff00000000000001L, 2L, 77, -1);
     assertThat(call.getCaller().clientAddress()).isEqualTo(InetAddress.ofLiteral("192.0.2.7"));
     assertThat(call.getCaller().remoteAddress().isLoopbackAddress()).isTrue();
@@ -74,7 +78,12 @@ class RelayedCallTest {
   @Test
   void tokenOfAProxyUserPermitsNoRelaying() {
     var caller =
-        new Caller("alice", Set.of(), InetAddress.getLoopbackAddress(), AuthenticationMethod.TOKEN, "router");
+        new Caller(
+            "alice",
+            Set.of(),
+            InetAddress.getLoopbackAddress(),
+            AuthenticationMethod.TOKEN,
+            "router");
     assertThat(authentication.permitsRelaying(caller)).isFalse();
   }
 
@@ -103,7 +112,9 @@ class RelayedCallTest {
   }
 
   private static void assertNotRelayed(RpcCall call, String expectedText) {
-    assertThat(call).extracting(RpcCall::getCallId, RpcCall::getRetryCount).containsExactly(FRAME_CALL_ID, 3);
+    assertThat(call)
+        .extracting(RpcCall::getCallId, RpcCall::getRetryCount)
+        .containsExactly(FRAME_CALL_ID, 3);
     assertThat(call.getCaller().context()).isEqualTo(new CallerContext(expectedText, null));
   }
 }

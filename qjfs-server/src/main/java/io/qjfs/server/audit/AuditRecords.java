@@ -70,7 +70,8 @@ final class AuditRecords {
     CallerContext context = caller.context();
     if (context != null) {
       values = Arrays.copyOf(values, CONTEXT_FIELD_NAMES.size());
-      values[values.length - 2] = caller.isRelayed() ? caller.remoteAddress().getHostAddress() : null;
+      values[values.length - 2] =
+          caller.isRelayed() ? caller.remoteAddress().getHostAddress() : null;
       values[values.length - 1] = context.text();
     }
     return encodeValues(timeMillis, values, maxFieldLength);

@@ -42,7 +42,8 @@ final class ForwardingCodec {
     switch (message) {
       case ForwardingMessage.Accepted _ -> output.writeByte(ACCEPTED);
       case ForwardingMessage.Call call -> {
-        writeHeader(output, call.caller().context() == null ? CALL : CALL_WITH_CONTEXT, call.sequence());
+        writeHeader(
+            output, call.caller().context() == null ? CALL : CALL_WITH_CONTEXT, call.sequence());
         writeCaller(output, call.caller());
         writeString(output, call.method());
         output.writeLong(call.clientIdHigh());
@@ -124,7 +125,8 @@ final class ForwardingCodec {
     return new CallerContext(readString(input), input.readBoolean() ? readAddress(input) : null);
   }
 
-  private static void writeAddress(DataOutputStream output, InetAddress address) throws IOException {
+  private static void writeAddress(DataOutputStream output, InetAddress address)
+      throws IOException {
     writeBytes(output, ByteString.copyFrom(address.getAddress()));
   }
 

@@ -80,7 +80,8 @@ final class ChangePlanner {
                   state.getStore().getLatestView(), rpc.getCaller(), rpc.getRequest(), result);
       return new PlannedCall(request, outcome, replyWriter);
     } catch (RemoteError | RuntimeException e) {
-      return new PlannedCall(request, OutcomeCodec.encodeError(CallFailures.toRemoteError(e)), null);
+      return new PlannedCall(
+          request, OutcomeCodec.encodeError(CallFailures.toRemoteError(e)), null);
     }
   }
 

@@ -81,7 +81,15 @@ public final class RequestPipeline implements JournalListener {
     journal = new JournalLink(() -> state.getCommittedVersion().txid(), sequencerThread);
     sequencer =
         new Sequencer(
-            state, methods, clock, sequencerThread, journal, handlers, roleListener, actionListener, listener);
+            state,
+            methods,
+            clock,
+            sequencerThread,
+            journal,
+            handlers,
+            roleListener,
+            actionListener,
+            listener);
   }
 
   /** Returns the handler for the calls of one event loop. */

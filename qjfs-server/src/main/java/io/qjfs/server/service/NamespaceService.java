@@ -371,11 +371,17 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
   private RpcHandler createStorageHandler(EventLoop eventLoop) {
     var scheduler = new NettyScheduler(eventLoop);
     pipeline.watchEventLoop(scheduler);
-    return new StoragePortHandler(scheduler, blocks, createHaService(), state.getStore().newReader(), context.recorders().auditLog());
+    return new StoragePortHandler(
+        scheduler,
+        blocks,
+        createHaService(),
+        state.getStore().newReader(),
+        context.recorders().auditLog());
   }
 
   private HaService createHaService() {
-    return new HaService(core, failoverControl, ServerSettings.getNamespaceOptions(context.config()));
+    return new HaService(
+        core, failoverControl, ServerSettings.getNamespaceOptions(context.config()));
   }
 
   private int countClientConnections() {

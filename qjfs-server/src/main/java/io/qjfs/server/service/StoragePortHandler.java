@@ -18,7 +18,12 @@ import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SetSaf
  * Serves the storage port on one event loop. That port does not authenticate users. Apache's Router
  * polls a server's role and safe mode there, so these are the only other calls that it answers.
  */
-record StoragePortHandler(Executor eventLoop, BlockManager blocks, HaService haService, NamespaceReader reader, AuditLog auditLog)
+record StoragePortHandler(
+    Executor eventLoop,
+    BlockManager blocks,
+    HaService haService,
+    NamespaceReader reader,
+    AuditLog auditLog)
     implements RpcHandler {
   static boolean servesProtocol(String protocol) {
     return protocol.equals(Protocols.DATANODE) || protocol.equals(Protocols.NAMENODE);

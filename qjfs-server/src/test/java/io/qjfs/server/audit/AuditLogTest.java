@@ -201,7 +201,11 @@ class AuditLogTest {
       }
     }
     assertThat(readEntries())
-        .map(entry -> Stream.of("user", "ip", "proxyIp", "context").map(name -> entry.path(name).asString("")).toList())
+        .map(
+            entry ->
+                Stream.of("user", "ip", "proxyIp", "context")
+                    .map(name -> entry.path(name).asString(""))
+                    .toList())
         .containsExactly(
             List.of("alice", "192.0.2.7", "127.0.0.1", "job\n1"),
             List.of("alice", "127.0.0.1", "", "job2"),

@@ -29,7 +29,8 @@ class ForwardingCodecTest {
   void callKeepsItsContext() throws IOException {
     Caller caller = Caller.createLocal("bob");
     assertRoundTrip(caller.withContext(new CallerContext("job", null)));
-    assertRoundTrip(caller.withContext(new CallerContext("job", InetAddress.ofLiteral("192.0.2.7"))));
+    assertRoundTrip(
+        caller.withContext(new CallerContext("job", InetAddress.ofLiteral("192.0.2.7"))));
   }
 
   private static void assertRoundTrip(Caller caller) throws IOException {

@@ -150,10 +150,7 @@ class BackgroundChangesTest {
 
   private void startBackgroundChanges() {
     new BackgroundChanges(
-            active,
-            active.pipeline,
-            active.methods,
-            active.state.getStore().newReader())
+            active, active.pipeline, active.methods, active.state.getStore().newReader())
         .start();
   }
 }

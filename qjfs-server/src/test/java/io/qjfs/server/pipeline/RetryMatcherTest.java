@@ -275,7 +275,8 @@ class RetryMatcherTest {
 
   private FakeCall sendRelayedCall(int callId, String request) {
     FakeCall call = new FakeCall(METHOD, callId, request.getBytes(UTF_8));
-    call.caller = call.caller.withContext(new CallerContext("", InetAddress.ofLiteral("192.0.2.7")));
+    call.caller =
+        call.caller.withContext(new CallerContext("", InetAddress.ofLiteral("192.0.2.7")));
     completeCall(call);
     return call;
   }

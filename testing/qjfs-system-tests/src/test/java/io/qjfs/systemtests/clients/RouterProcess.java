@@ -23,7 +23,8 @@ final class RouterProcess implements AutoCloseable {
   private @Nullable Process process;
 
   /** {@code siteDirectory} has the cluster's core-site.xml and hdfs-site.xml. */
-  RouterProcess(Path directory, Path siteDirectory, String nameservice, int port) throws IOException {
+  RouterProcess(Path directory, Path siteDirectory, String nameservice, int port)
+      throws IOException {
     this.directory = Files.createDirectories(directory);
     this.port = port;
     for (String name : new String[] {"core-site.xml", "hdfs-site.xml"}) {
@@ -67,7 +68,8 @@ final class RouterProcess implements AutoCloseable {
                 directory + File.pathSeparator + System.getProperty("java.class.path"),
                 DFSRouter.class.getName())
             .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(directory.resolve("router.log").toFile()))
+            .redirectOutput(
+                ProcessBuilder.Redirect.appendTo(directory.resolve("router.log").toFile()))
             .start();
     Polling.waitUntil("a Router on port " + port, Duration.ofMinutes(2), this::isListening);
   }

@@ -134,7 +134,8 @@ class RouterTest {
     configuration.setInt("dfs.client.failover.sleep.max.millis", 200);
     configuration.setInt("dfs.client.failover.max.attempts", 600);
     configuration.setInt("dfs.client.retry.max.attempts", 600);
-    configuration.set("hadoop.rpc.socket.factory.class.default", BoundSocketFactory.class.getName());
+    configuration.set(
+        "hadoop.rpc.socket.factory.class.default", BoundSocketFactory.class.getName());
     return configuration;
   }
 
@@ -230,7 +231,8 @@ class RouterTest {
   private static List<JsonNode> readAuditEntries(String source) throws IOException {
     List<JsonNode> entries = new ArrayList<>();
     for (String id : List.of("ns1", "ns2")) {
-      try (Stream<java.nio.file.Path> files = Files.list(cluster.getDataDirectory(id).resolve("audit"))) {
+      try (Stream<java.nio.file.Path> files =
+          Files.list(cluster.getDataDirectory(id).resolve("audit"))) {
         for (java.nio.file.Path file : files.toList()) {
           Files.readAllLines(file).stream()
               .filter(line -> line.contains('"' + source + '"') && line.endsWith("}"))
@@ -252,12 +254,16 @@ class RouterTest {
     try (DistributedFileSystem fileSystem =
             StockClients.openFileSystem(configuration, System.getProperty("user.name"));
         var haService =
-            new HAServiceProtocolClientSideTranslatorPB(NetUtils.createSocketAddr(address), configuration)) {
+            new HAServiceProtocolClientSideTranslatorPB(
+                NetUtils.createSocketAddr(address), configuration)) {
       assertThat(fileSystem.isInSafeMode()).isFalse();
-      assertThat(haService.getServiceStatus().getState()).isEqualTo(HAServiceProtocol.HAServiceState.ACTIVE);
+      assertThat(haService.getServiceStatus().getState())
+          .isEqualTo(HAServiceProtocol.HAServiceState.ACTIVE);
       assertThatThrownBy(() -> fileSystem.setSafeMode(SafeModeAction.ENTER))
           .hasMessageContaining("The storage port does not serve");
-      var request = new HAServiceProtocol.StateChangeRequestInfo(HAServiceProtocol.RequestSource.REQUEST_BY_USER);
+      var request =
+          new HAServiceProtocol.StateChangeRequestInfo(
+              HAServiceProtocol.RequestSource.REQUEST_BY_USER);
       assertThatThrownBy(() -> haService.transitionToStandby(request))
           .hasMessageContaining("The storage port does not serve");
     }
