@@ -16,6 +16,7 @@ public final class FakeCall implements RpcCall, RpcConnection {
   public boolean hasStateId;
   public long clientIdHigh = 1;
   public long clientIdLow = 2;
+  public boolean isWritable = true;
 
   public volatile byte[] reply;
   public volatile RemoteError error;
@@ -57,6 +58,15 @@ public final class FakeCall implements RpcCall, RpcConnection {
       throw new AssertionError(e);
     }
   }
+
+  @Override
+  public boolean isWritable() {
+    return isWritable;
+  }
+
+  /** Drops {@code task}, because the connection never becomes writable by itself. */
+  @Override
+  public void runWhenWritable(Runnable task) {}
 
   @Override
   public String getProtocol() {

@@ -3,6 +3,7 @@ package io.qjfs.server.dispatch;
 import io.qjfs.common.memory.HeapShare;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.agrona.collections.IntHashSet;
 
@@ -39,6 +40,9 @@ final class CallScheduler {
    * In arrival order, a long backlog would run only calls whose clients are about to time out.
    */
   private static final long RETRY_ADVANCE_NANOS = 500_000_000;
+
+  /** Puts a lease renewal before every other call of its user. */
+  private static final long RENEWAL_ADVANCE_NANOS = TimeUnit.DAYS.toNanos(1);
 
   /** The RPC server's byte budget does not cover the calls of closed connections. */
   private static final long MAX_ABANDONED_BYTES =
@@ -163,7 +167,9 @@ final class CallScheduler {
   }
 
   private static long computeRank(ClientCall call) {
-    return call.arrivalNanos() - Math.max(0, call.rpc().getRetryCount()) * RETRY_ADVANCE_NANOS;
+    return call.arrivalNanos()
+        - Math.max(0, call.rpc().getRetryCount()) * RETRY_ADVANCE_NANOS
+        - (call.isLeaseRenewal() ? RENEWAL_ADVANCE_NANOS : 0);
   }
 
   /** A scheduled task, unlike an executed one, waits until the sockets have been polled again. */

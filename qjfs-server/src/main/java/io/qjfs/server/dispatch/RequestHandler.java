@@ -141,7 +141,7 @@ public final class RequestHandler implements RpcHandler, CallScheduler.Runner {
     try {
       if (call.method() instanceof ChangeMethod method) {
         prepareChange(call, method, nowNanos);
-      } else if (connection.isWritable()) {
+      } else if (connection.isWritable() || call.isLeaseRenewal()) {
         executor.executeRead(runsOnStandby(call) ? standbyReads.adaptCall(call) : call, nowNanos);
       } else {
         connection.runWhenWritable(() -> scheduler.addCall(call));

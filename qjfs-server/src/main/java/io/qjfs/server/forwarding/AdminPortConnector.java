@@ -57,10 +57,7 @@ public record AdminPortConnector(
     try (InputStream replies = endpoint.sendRequest(AdminPortAcceptor.OPEN_PATH, new byte[0])) {
       LOG.info("Forwarding the calls of clients that cannot use the active: activeId={}", serverId);
       startThread("forwarding-writer", channel, listener, () -> writeBatches(endpoint, channel));
-      var input = new DataInputStream(new BufferedInputStream(replies));
-      while (channel.isOpen()) {
-        StreamChannel.deliverBatch(input, listener);
-      }
+      channel.deliverBatches(new DataInputStream(new BufferedInputStream(replies)), listener);
     }
   }
 

@@ -64,9 +64,11 @@ final class CallSender implements ForwardingChannel.Listener {
     String user = rpc.getCaller().user();
     long userBytes = pendingBytesByUser.getOrDefault(user, 0L);
     if (pendingBytes >= MAX_PENDING_BYTES || userBytes >= MAX_USER_BYTES) {
+      // After RetriableException, the client would resend the call to this server at once.
+      policy.endPeriod(rpc);
       rpc.sendError(
           new RemoteError(
-              ErrorType.RETRIABLE,
+              ErrorType.STANDBY,
               "Too many forwarded calls are pending: sizeBytes=%d, userBytes=%d"
                   .formatted(pendingBytes, userBytes)));
       return;

@@ -22,6 +22,7 @@ import org.apache.hadoop.hdfs.protocol.proto.AclProtos.FsPermissionProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetListingRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetListingResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.MkdirsRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.RenewLeaseRequestProto;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -154,6 +155,29 @@ class OverloadTest {
     sendCalls(resent);
     runTurns(1);
     assertThat(resent.getFirst().reply).isNotNull();
+  }
+
+  @Test
+  void leaseRenewalPrecedesEveryCallOfItsUser() {
+    List<FakeCall> backlog = createCalls("alice", "read", 2000, 100);
+    backlog.forEach(call -> call.retryCount = 100);
+    sendCalls(backlog);
+    FakeCall renewal = sendCalls(List.of(createRenewal())).getFirst();
+    runTurns(1);
+    assertThat(renewal.reply).isNotNull();
+  }
+
+  @Test
+  void leaseRenewalDoesNotWaitForTheUnreadRepliesOfItsConnection() {
+    FakeCall renewal = createRenewal();
+    renewal.isWritable = false;
+    sendCalls(List.of(renewal));
+    assertThat(renewal.reply).isNotNull();
+  }
+
+  private FakeCall createRenewal() {
+    byte[] request = RenewLeaseRequestProto.newBuilder().setClientName("client").build().toByteArray();
+    return createCall("alice", "renewLease", request);
   }
 
   @Test

@@ -345,7 +345,7 @@ class ForwardingTest {
         if (!call.isAnswered()) {
           acceptedCounts[userIndex]++;
         } else if (index >= 0) {
-          assertThat(call.error.hasType(ErrorType.RETRIABLE)).isTrue();
+          assertRejected(call);
         }
       }
     }
@@ -355,6 +355,22 @@ class ForwardingTest {
     assertThat(acceptedCounts[0]).isBetween(maxCount * 98 / 100, maxCount);
     assertThat(acceptedCounts[3]).isBetween(maxCount * 98 / 100, maxCount);
     assertThat(acceptedCounts[4]).isZero();
+  }
+
+  @Test
+  void fullChannelSendsAClientBackToTheActive() {
+    startForwarding();
+    FakeCall refused;
+    do {
+      refused = standby.sendCall(createRead(++lastCallId));
+    } while (!refused.isAnswered());
+    assertRejected(refused);
+
+    active.runTasks();
+    active.pipeline.onConfirm(1, active.lastSequence);
+    active.runTasks();
+    standby.runTasks();
+    assertRejected(standby.sendCall(createRead(++lastCallId)));
   }
 
   @Test
