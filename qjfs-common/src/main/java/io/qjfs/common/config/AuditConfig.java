@@ -15,4 +15,24 @@ public record AuditConfig(
     @Default("true") boolean enabled,
     Optional<Path> directory,
     @Default("268435456") @Range(min = 1024) long maxFileBytes,
-    @Default("8") @Range(min = 1) int maxFiles) {}
+    @Range(min = 1) Optional<Integer> maxFiles) {
+  private static final int MIN_DEFAULT_FILES = 8;
+  private static final int FILE_SYSTEM_DIVISOR = 10;
+
+  /** Returns the number of full files that are kept on any file system. */
+  public int getMinRetainedFiles() {
+    return maxFiles.orElse(MIN_DEFAULT_FILES);
+  }
+
+  /**
+   * Returns the number of full files to keep. By default they take a tenth of the file system, as
+   * far as that leaves half of it free.
+   *
+   * @param availableBytes the free space plus the size of the log
+   */
+  public long getRetainedFiles(long fileSystemBytes, long availableBytes) {
+    long budgetBytes =
+        Math.min(fileSystemBytes / FILE_SYSTEM_DIVISOR, availableBytes - fileSystemBytes / 2);
+    return Math.max(getMinRetainedFiles(), maxFiles.isPresent() ? 0 : budgetBytes / maxFileBytes);
+  }
+}

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -111,11 +112,16 @@ final class AuditFile implements Closeable {
                 ? lastNumber
                 : lastNumber + 1,
             progress.fileNumber() + 1);
+    FileStore fileSystem = Files.getFileStore(directory);
+    long logBytes =
+        names.stream().mapToLong(name -> directory.resolve(name.group()).toFile().length()).sum();
+    long retainedCount =
+        config.getRetainedFiles(fileSystem.getTotalSpace(), fileSystem.getUsableSpace() + logBytes);
     double fullFileCount = 1;
     for (Matcher name : names.reversed()) {
       Path file = directory.resolve(name.group());
       fullFileCount += Math.min(1, (double) Files.size(file) / config.maxFileBytes());
-      if (fullFileCount > config.maxFiles()) {
+      if (fullFileCount > retainedCount) {
         PacedDeletion.deleteFile(file);
       }
     }

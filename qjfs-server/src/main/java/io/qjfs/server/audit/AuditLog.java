@@ -131,7 +131,8 @@ public final class AuditLog implements AutoCloseable {
   public static int getBufferBytes(AuditConfig config) {
     long memoryBytes =
         ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
-    long retainedBytes = Math.min(config.maxFileBytes(), MAX_BUFFER_BYTES) * config.maxFiles();
+    long retainedBytes =
+        Math.min(config.maxFileBytes(), MAX_BUFFER_BYTES) * config.getMinRetainedFiles();
     return config.enabled() ? roundBufferBytes(Math.min(memoryBytes / 32, retainedBytes)) : 0;
   }
 

@@ -124,6 +124,17 @@ public final class CallExecutor {
     }
   }
 
+  /** Closes the connection of a change that a later epoch may still commit. */
+  void abandonChange(PendingChange.FromClient request) {
+    ClientCall call = request.call();
+    observer.recordCall(
+        call.rpc(),
+        new ObservedChange(request.change(), null),
+        new RemoteError("OutcomeUnknown", "The server stopped being the active before the commit"),
+        eventLoop.getTimeNanos() - call.arrivalNanos());
+    call.rpc().closeConnection();
+  }
+
   private void beginRead(ClientCall call, long nowNanos) {
     context.reset(reader.begin(), nowNanos - call.arrivalNanos() < CallContext.WAIT_TIMEOUT_NANOS);
     context.setWaitedNanos(nowNanos - call.arrivalNanos());

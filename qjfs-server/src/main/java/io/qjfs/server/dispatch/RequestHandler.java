@@ -193,8 +193,8 @@ public final class RequestHandler implements RpcHandler, CallScheduler.Runner {
     eventLoop.execute(() -> redispatchCalls(List.of(call)));
   }
 
-  public void submitDisconnect(ClientCall call) {
-    eventLoop.execute(call.rpc()::closeConnection);
+  public void submitDisconnect(PendingChange.FromClient request) {
+    eventLoop.execute(() -> executor.abandonChange(request));
   }
 
   /** Only a call that arrives at a standby can show that its client cannot use the active. */

@@ -122,7 +122,10 @@ final class StreamChannel implements ForwardingChannel {
       case ForwardingMessage.Call call -> call.request().size();
       case ForwardingMessage.Success success -> success.response().size();
       case ForwardingMessage.Failure failure -> failure.text().length();
-      case ForwardingMessage.Accepted _, ForwardingMessage.Disconnect _, ForwardingMessage.DirectContact _ -> 0;
+      case ForwardingMessage.Accepted _,
+          ForwardingMessage.Disconnect _,
+          ForwardingMessage.DirectContact _ ->
+          0;
     };
   }
 

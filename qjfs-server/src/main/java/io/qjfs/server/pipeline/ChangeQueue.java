@@ -285,7 +285,7 @@ final class ChangeQueue {
       for (PlannedCall call :
           uncommitted.callsByHandler().values().stream().flatMap(List::stream).toList()) {
         if (uncommitted.batch().firstTxid() <= lastSentTxid) {
-          call.request().handler().submitDisconnect(call.request().call());
+          call.request().handler().submitDisconnect(call.request());
         } else {
           returnChange(call.request());
         }

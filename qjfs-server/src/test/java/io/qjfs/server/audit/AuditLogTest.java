@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.qjfs.common.PrivateFiles;
 import io.qjfs.common.admin.Json;
+import io.qjfs.common.config.AuditConfig;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.namespace.request.ChangeDescription;
 import io.qjfs.protocol.auth.Caller;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -210,6 +212,21 @@ class AuditLogTest {
             List.of("alice", "192.0.2.7", "127.0.0.1", "job\n1"),
             List.of("alice", "127.0.0.1", "", "job2"),
             List.of("alice", "127.0.0.1", "", ""));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', 4000, 3000, 400",
+    "'', 4000, 2100, 100",
+    "'', 4000, 100, 8",
+    "'', 20, 20, 8",
+    "max-files: 3, 4000, 3000, 3"
+  })
+  void defaultRetentionGrowsWithTheFileSystem(
+      String setting, long totalMebibytes, long availableMebibytes, long expectedCount) {
+    AuditConfig config = createConfig("max-file-bytes: 1048576, " + setting).audit();
+    assertThat(config.getRetainedFiles(totalMebibytes << 20, availableMebibytes << 20))
+        .isEqualTo(expectedCount);
   }
 
   @Test

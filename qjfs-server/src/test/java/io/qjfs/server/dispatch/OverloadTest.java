@@ -176,7 +176,8 @@ class OverloadTest {
   }
 
   private FakeCall createRenewal() {
-    byte[] request = RenewLeaseRequestProto.newBuilder().setClientName("client").build().toByteArray();
+    byte[] request =
+        RenewLeaseRequestProto.newBuilder().setClientName("client").build().toByteArray();
     return createCall("alice", "renewLease", request);
   }
 

@@ -36,11 +36,13 @@ class StreamChannelTest implements ForwardingChannel.Listener {
     assertThat(tasks).hasSize(3);
   }
 
-  private DataInputStream encodeBatches(int batchCount, int replyBytes) throws InterruptedException {
+  private DataInputStream encodeBatches(int batchCount, int replyBytes)
+      throws InterruptedException {
     var sender = new StreamChannel();
     var stream = new ByteArrayOutputStream();
     for (int sequence = 0; sequence < batchCount; sequence++) {
-      sentMessages.add(new ForwardingMessage.Success(sequence, ByteString.copyFrom(new byte[replyBytes])));
+      sentMessages.add(
+          new ForwardingMessage.Success(sequence, ByteString.copyFrom(new byte[replyBytes])));
       sender.sendMessage(sentMessages.getLast());
       stream.writeBytes(sender.takeBatch());
     }

@@ -88,6 +88,7 @@ class RequestPipelineTest {
     active.runTasks();
     assertThat(sent.isOpen()).isFalse();
     assertThat(sent.isAnswered()).isFalse();
+    assertThat(active.observedCalls).containsExactly(sent);
     assertThat(unsent.error.hasType(ErrorType.STANDBY)).isTrue();
 
     active.becomeActive(2);
