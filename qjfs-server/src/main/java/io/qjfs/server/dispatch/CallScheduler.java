@@ -3,8 +3,6 @@ package io.qjfs.server.dispatch;
 import io.qjfs.common.memory.HeapShare;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.agrona.collections.IntHashSet;
 
 /**
@@ -41,9 +39,6 @@ final class CallScheduler {
    */
   private static final long RETRY_ADVANCE_NANOS = 500_000_000;
 
-  /** Puts a lease renewal before every other call of its user. */
-  private static final long RENEWAL_ADVANCE_NANOS = TimeUnit.DAYS.toNanos(1);
-
   /** The RPC server's byte budget does not cover the calls of closed connections. */
   private static final long MAX_ABANDONED_BYTES =
       HeapShare.ABANDONED_CALLS.getLimitBytesPerEventLoop();
@@ -68,6 +63,11 @@ final class CallScheduler {
   private final Runner runner;
   private final FairQueue<QueuedCall> shortCalls = new FairQueue<>();
   private final FairQueue<QueuedCall> longCalls = new FairQueue<>();
+
+  /** One service user can have more lease holders than its share of the time could serve. */
+  private final FairQueue<QueuedCall> renewals = new FairQueue<>();
+
+  private final List<FairQueue<QueuedCall>> queues = List.of(renewals, shortCalls, longCalls);
 
   /** How long short calls may run before the next long one. */
   private long shortCreditNanos;
@@ -96,7 +96,7 @@ final class CallScheduler {
   }
 
   private boolean hasBacklog() {
-    return !shortCalls.isEmpty() || !longCalls.isEmpty();
+    return !shortCalls.isEmpty() || !longCalls.isEmpty() || !renewals.isEmpty();
   }
 
   boolean isOverloaded() {
@@ -128,7 +128,7 @@ final class CallScheduler {
   }
 
   void addCall(ClientCall call) {
-    queueCall(shortCalls, call, SHORT_CALL_NANOS);
+    queueCall(call.isLeaseRenewal() ? renewals : shortCalls, call, SHORT_CALL_NANOS);
   }
 
   void addLongCall(ClientCall call, long estimatedNanos) {
@@ -136,7 +136,7 @@ final class CallScheduler {
   }
 
   List<ClientCall> removeAllCalls() {
-    return Stream.of(shortCalls, longCalls)
+    return queues.stream()
         .flatMap(queue -> queue.removeElements(_ -> true).stream())
         .map(QueuedCall::call)
         .toList();
@@ -160,16 +160,14 @@ final class CallScheduler {
     addedBytes += call.rpc().getRequest().length + CALL_OVERHEAD_BYTES;
     if (addedBytes > MAX_ABANDONED_BYTES) {
       addedBytes = 0;
-      for (FairQueue<QueuedCall> calls : List.of(shortCalls, longCalls)) {
+      for (FairQueue<QueuedCall> calls : queues) {
         calls.removeElements(queued -> !queued.call().rpc().isConnectionOpen());
       }
     }
   }
 
   private static long computeRank(ClientCall call) {
-    return call.arrivalNanos()
-        - Math.max(0, call.rpc().getRetryCount()) * RETRY_ADVANCE_NANOS
-        - (call.isLeaseRenewal() ? RENEWAL_ADVANCE_NANOS : 0);
+    return call.arrivalNanos() - Math.max(0, call.rpc().getRetryCount()) * RETRY_ADVANCE_NANOS;
   }
 
   /** A scheduled task, unlike an executed one, waits until the sockets have been polled again. */
@@ -229,8 +227,7 @@ final class CallScheduler {
       }
     }
     runner.finishCalls();
-    shortCalls.resetChargesIfEmpty();
-    longCalls.resetChargesIfEmpty();
+    queues.forEach(FairQueue::resetChargesIfEmpty);
     isTurnPending = hasBacklog();
     if (isTurnPending) {
       turnEndNanos = eventLoop.getTimeNanos();
@@ -242,11 +239,13 @@ final class CallScheduler {
     return !longCalls.isEmpty() && (shortCalls.isEmpty() || shortCreditNanos < 0);
   }
 
-  /** Runs one long call or several short ones. Returns the time afterwards. */
+  /**
+   * Runs several renewals, then one long call or several short ones. Returns the time afterwards.
+   */
   private long runNextGroup() {
-    long startNanos = eventLoop.getTimeNanos();
+    long startNanos = runGroup(renewals, eventLoop.getTimeNanos());
     boolean isLong = isLongCallNext();
-    long endNanos = runGroup(isLong, startNanos);
+    long endNanos = runGroup(isLong ? longCalls : shortCalls, startNanos);
     deficitNanos -= endNanos - startNanos;
     long deltaNanos = (isLong ? SHORT_TIME_FACTOR : -1) * (endNanos - startNanos);
     shortCreditNanos =
@@ -256,8 +255,11 @@ final class CallScheduler {
     return endNanos;
   }
 
-  private long runGroup(boolean isLong, long startNanos) {
-    FairQueue<QueuedCall> queue = isLong ? longCalls : shortCalls;
+  private long runGroup(FairQueue<QueuedCall> queue, long startNanos) {
+    if (queue.isEmpty()) {
+      return startNanos;
+    }
+    boolean isLong = queue.equals(longCalls);
     List<QueuedCall> group = new ArrayList<>(GROUP_SIZE);
     List<ClientCall> openCalls = new ArrayList<>(GROUP_SIZE);
     while (group.size() < (isLong ? 1 : GROUP_SIZE) && !queue.isEmpty()) {

@@ -168,6 +168,19 @@ class OverloadTest {
   }
 
   @Test
+  void leaseRenewalsOfOneUserAreNotLimitedToItsShare() {
+    for (int index = 0; index < 1000; index++) {
+      sendCalls(createCalls("heavy" + index, "read", 20, 30));
+    }
+    servedUsers.clear();
+    List<FakeCall> renewals = sendCalls(Stream.generate(this::createRenewal).limit(240).toList());
+    runTurns(10);
+    assertThat(renewals).allMatch(call -> call.reply != null);
+    // Nor does a flood of renewals stop the other calls.
+    assertThat(servedUsers).hasSizeBetween(200, 240);
+  }
+
+  @Test
   void leaseRenewalDoesNotWaitForTheUnreadRepliesOfItsConnection() {
     FakeCall renewal = createRenewal();
     renewal.isWritable = false;
