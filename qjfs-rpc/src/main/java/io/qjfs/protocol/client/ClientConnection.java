@@ -72,6 +72,8 @@ public final class ClientConnection {
   private boolean replyDeferred;
   private long lastActivityNanos;
   private int pingCount;
+  private long connectedNanos = System.nanoTime();
+  private long authenticatedNanos = connectedNanos;
 
   ClientConnection(RpcClient client, InetSocketAddress address, String protocol, String user) {
     this.client = client;
@@ -100,6 +102,16 @@ public final class ClientConnection {
 
   public boolean isOpen() {
     return socket != null;
+  }
+
+  /** Returns the {@link System#nanoTime} at which the latest socket was seen to be connected. */
+  public long getConnectedNanos() {
+    return connectedNanos;
+  }
+
+  /** Returns the {@link System#nanoTime} at which the latest token handshake ended. */
+  public long getAuthenticatedNanos() {
+    return authenticatedNanos;
   }
 
   public int getPendingCallCount() {
@@ -254,7 +266,10 @@ public final class ClientConnection {
     } else {
       socket.writeBuffer(encoder.encodeSaslStart());
     }
-    connected = socket.isConnected();
+    if (!connected && socket.isConnected()) {
+      connected = true;
+      connectedNanos = System.nanoTime();
+    }
   }
 
   private void continueHandshake(TokenHandshake current, ProtoReader reply) throws IOException {
@@ -264,6 +279,7 @@ public final class ClientConnection {
             RpcSaslProto.parser().parseFrom(reply.getArray(), reply.getPosition(), length));
     if (response == null) {
       handshake = null;
+      authenticatedNanos = System.nanoTime();
       client.scheduleFlush(this);
     } else if (socket != null) {
       socket.writeBuffer(encoder.appendSaslFrame(Unpooled.buffer(), response));
@@ -431,6 +447,7 @@ public final class ClientConnection {
       if (!connected) {
         connected = true;
         resetTimeout();
+        connectedNanos = lastActivityNanos;
       }
     }
 

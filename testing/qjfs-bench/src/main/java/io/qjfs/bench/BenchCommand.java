@@ -361,14 +361,18 @@ public final class BenchCommand implements Callable<Integer> {
       Path directory, SiteNamespace namespace, List<String> overrides, @Nullable TokenRealm realm) {
     SiteParameters site = namespace.getModel().getParameters();
     LocalCluster.Builder builder =
-        LocalCluster.newBuilder(directory)
-            .setTimeout(TargetCluster.TIMEOUT)
-            .addArguments(overrides.stream().map(text -> "--set=" + text).toArray(String[]::new))
-            .addArguments(clusterOptions.topology.getStartArguments().toArray(String[]::new))
-            .addArguments(
-                "--storage-nodes="
-                    + (clusterOptions.isQjfs() || storageNodeCount != null ? site.nodeCount() : 0))
-            .addArguments(clusterOptions.startArguments.toArray(String[]::new));
+        LocalCluster.newBuilder(directory).setTimeout(TargetCluster.TIMEOUT);
+    // These precede the user's settings, which replace them.
+    overrides.forEach(override -> builder.addArguments("--set", override));
+    if (scenarios.contains(Scenario.STORAGE_LOSS)) {
+      builder.setConfig("storage.dead-timeout", "1m");
+    }
+    builder
+        .addArguments(clusterOptions.topology.getStartArguments().toArray(String[]::new))
+        .addArguments(
+            "--storage-nodes="
+                + (clusterOptions.isQjfs() || storageNodeCount != null ? site.nodeCount() : 0))
+        .addArguments(clusterOptions.startArguments.toArray(String[]::new));
     if (clusterOptions.launcher != null) {
       builder.setLauncher(clusterOptions.getLauncherCommand());
     }

@@ -61,10 +61,8 @@ public final class ClusterCommand {
     ClusterStartup.waitUntilServing(nodes);
     System.out.print(LocalClusterStatus.probeNodes(nodes).formatTable());
     System.out.printf(
-        "%nStatus page:          http://%s:%d/%nClient configuration: %s%n",
-        LocalTopology.HOST,
-        directory.loadConfig().namespaceServers().getFirst().httpPort(),
-        directory.getClientDirectory());
+        "%nStatus page:          http://%s/%nClient configuration: %s%n",
+        nodes.getFirst().getHttpAddress(), directory.getClientDirectory());
   }
 
   @Command(

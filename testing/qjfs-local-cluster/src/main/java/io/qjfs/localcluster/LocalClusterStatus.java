@@ -52,7 +52,7 @@ record LocalClusterStatus(List<NodeStatus> nodes) {
   private static String requestState(LocalNode node) {
     try {
       if (node.httpPort().isPresent()) {
-        return requestReadiness(node.httpPort().getAsInt(), node.process().readPid().orElse(0));
+        return requestReadiness(node.getHttpAddress(), node.process().readPid().orElse(0));
       }
       try (Socket socket = new Socket(Proxy.NO_PROXY)) {
         socket.connect(node.getSocketAddress(), PROBE_TIMEOUT_MILLIS);
@@ -63,8 +63,8 @@ record LocalClusterStatus(List<NodeStatus> nodes) {
     }
   }
 
-  private static String requestReadiness(int httpPort, long expectedPid) throws IOException {
-    URI uri = URI.create("http://" + LocalTopology.HOST + ":" + httpPort + "/ready");
+  private static String requestReadiness(String httpAddress, long expectedPid) throws IOException {
+    URI uri = URI.create("http://" + httpAddress + "/ready");
     HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
     connection.setConnectTimeout(PROBE_TIMEOUT_MILLIS);
     connection.setReadTimeout(PROBE_TIMEOUT_MILLIS);
@@ -107,7 +107,7 @@ record LocalClusterStatus(List<NodeStatus> nodes) {
             .node()
             .httpPort()
             .ifPresent(
-                port -> json.writeStringProperty("httpAddress", LocalTopology.HOST + ":" + port));
+                _ -> json.writeStringProperty("httpAddress", status.node().getHttpAddress()));
         json.writeEndObject();
       }
       json.writeEndArray().writeEndObject();

@@ -1,6 +1,6 @@
 package io.qjfs.localcluster;
 
-import java.net.InetAddress;
+import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.OptionalInt;
@@ -15,6 +15,7 @@ import java.util.OptionalInt;
 record LocalNode(
     String id,
     String role,
+    String host,
     int port,
     OptionalInt httpPort,
     List<String> arguments,
@@ -25,10 +26,15 @@ record LocalNode(
   static final String DATA_NODE_ROLE = "datanode";
 
   InetSocketAddress getSocketAddress() {
-    return new InetSocketAddress(InetAddress.ofLiteral(LocalTopology.HOST), port);
+    return new InetSocketAddress(host, port);
   }
 
   String getAddress() {
-    return LocalTopology.HOST + ":" + port;
+    return NetUtil.toSocketAddressString(host, port);
+  }
+
+  /** Throws if the node has no HTTP port. */
+  String getHttpAddress() {
+    return NetUtil.toSocketAddressString(host, httpPort.orElseThrow());
   }
 }

@@ -81,6 +81,7 @@ final class LocalTopology {
     return new LocalNode(
         id,
         LocalNode.DATA_NODE_ROLE,
+        HOST,
         port,
         OptionalInt.of(port + 4),
         arguments,
@@ -108,6 +109,7 @@ final class LocalTopology {
     return new LocalNode(
         server.id(),
         role,
+        server.host(),
         port,
         OptionalInt.of(server.httpPort()),
         arguments,
@@ -136,7 +138,13 @@ final class LocalTopology {
       }
     }
     return new LocalNode(
-        id, LocalNode.STORAGE_ROLE, port, OptionalInt.empty(), arguments, directory.getProcess(id));
+        id,
+        LocalNode.STORAGE_ROLE,
+        HOST,
+        port,
+        OptionalInt.empty(),
+        arguments,
+        directory.getProcess(id));
   }
 
   private static List<String> readOverrides(ClusterDirectory directory, String id)

@@ -10,6 +10,7 @@ import io.qjfs.protocol.wire.MalformedMessageException;
 import io.qjfs.protocol.wire.ProtoReader;
 import io.qjfs.protocol.wire.ProtoWriter;
 import io.qjfs.protocol.wire.RemoteError;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -46,7 +47,9 @@ final class ControlHandler implements RpcHandler {
                   return;
                 }
                 ByteBuf reply = call.beginReply();
-                if (result != null) {
+                if (result instanceof byte[] bitmap) {
+                  reply.writeBytes(bitmap);
+                } else if (result != null) {
                   reply.writeBytes(JsonMapper.shared().writeValueAsBytes(result));
                 }
                 call.sendReply();
@@ -67,10 +70,13 @@ final class ControlHandler implements RpcHandler {
     }
     var request = new ProtoReader(call.getRequest());
     return switch (call.getMethod()) {
-      case ControlProtocol.STORE_REPLICAS -> storeReplicas(request);
+      case ControlProtocol.STORE_REPLICAS ->
+          storeReplicas(request).thenApply(_ -> context.encodeRefusingNodes());
       case ControlProtocol.STOP_NODES -> visitRange(request, SimulatedNode::stopNode);
       case ControlProtocol.START_NODES -> visitRange(request, SimulatedNode::startNode);
       case ControlProtocol.REREGISTER_NODES -> visitRange(request, SimulatedNode::reregisterNode);
+      case ControlProtocol.FAIL_VOLUME -> visitRange(request, SimulatedNode::failVolume);
+      case ControlProtocol.SET_CONDITIONS -> setConditions(request);
       case ControlProtocol.FIND_REPLICAS -> findReplicas(request.readVarint());
       case ControlProtocol.GET_STATISTICS -> collectStatistics();
       case ControlProtocol.SET_INCREMENTAL_REPORT_INTERVAL -> {
@@ -106,9 +112,22 @@ final class ControlHandler implements RpcHandler {
     return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new));
   }
 
+  private CompletableFuture<Void> setConditions(ProtoReader request) {
+    int firstIndex = request.readInt();
+    int count = request.readInt();
+    var conditions =
+        new NodeConditions(
+            request.readVarint(), request.readInt(), Duration.ofNanos(request.readVarint()));
+    return visitRange(firstIndex, count, node -> node.setConditions(conditions));
+  }
+
   private CompletableFuture<Void> visitRange(ProtoReader request, Consumer<SimulatedNode> action) {
-    long firstIndex = request.readInt();
-    long endIndex = firstIndex + request.readInt();
+    return visitRange(request.readInt(), request.readInt(), action);
+  }
+
+  private CompletableFuture<Void> visitRange(
+      long firstIndex, int count, Consumer<SimulatedNode> action) {
+    long endIndex = firstIndex + count;
     return visitNodes(
         node -> {
           if (node.getIndex() >= firstIndex && node.getIndex() < endIndex) {
@@ -142,10 +161,12 @@ final class ControlHandler implements RpcHandler {
     var pendingChangeCount = new LongAdder();
     var pendingWriteSessionCount = new LongAdder();
     var replicaCount = new LongAdder();
+    var queuedCommandCount = new LongAdder();
     return visitNodes(
             node -> {
               runningNodeCount.add(node.isRunning() ? 1 : 0);
               replicaCount.add(node.getReplicas().getReplicaCount());
+              queuedCommandCount.add(node.getQueuedCommandCount());
               for (ServerSession session : node.getSessions()) {
                 session.collectReply();
                 unreportedSessionCount.add(session.isReported() ? 0 : 1);
@@ -168,6 +189,7 @@ final class ControlHandler implements RpcHandler {
                     context.deletedReplicaCount.sum(),
                     context.transferredReplicaCount.sum(),
                     context.recoveredBlockCount.sum(),
-                    context.ignoredCommandCount.sum()));
+                    context.ignoredCommandCount.sum(),
+                    queuedCommandCount.sum()));
   }
 }

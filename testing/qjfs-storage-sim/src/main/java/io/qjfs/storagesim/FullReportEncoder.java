@@ -61,10 +61,7 @@ final class FullReportEncoder {
     var encoder = new FullReportEncoder(output, layout.hasSortedReports());
     List<EncodedStorage> storages = new ArrayList<>();
     for (int index = 0; index < layout.getStorageCount(); index++) {
-      ReplicaCursor generated =
-          site == null
-              ? (_, _, _) -> 0
-              : site.getBlocks().newReplicaCursor(nodeIndex, index, snapshot.removedGenerated());
+      ReplicaCursor generated = layout.newReplicaCursor(snapshot, index);
       storages.add(encoder.encodeStorage(index, generated, writtenByStorage.get(index)));
     }
     return storages;

@@ -18,6 +18,7 @@ import java.util.List;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockReportContextProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockReportRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeRegistrationProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.RegisterDatanodeRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.StorageBlockReportProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
@@ -28,11 +29,9 @@ import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.NamespaceInfoProto
 final class NodeMessages {
   private static final int DATANODE_LAYOUT_VERSION = -57;
   private static final String SOFTWARE_VERSION = "3.5.0";
-  private static final long MINIMUM_CAPACITY_BYTES = 256L << 40;
 
   private final byte[] registration;
   private final byte[] blockPoolId;
-  private final StorageLayout layout;
   private final byte[][] storageIds;
   private final byte[][] storages;
 
@@ -41,7 +40,6 @@ final class NodeMessages {
       StorageLayout layout,
       DatanodeRegistrationProto registration,
       NamespaceInfoProto namespace) {
-    this.layout = layout;
     this.registration = registration.toByteArray();
     blockPoolId = namespace.getBlockPoolIDBytes().toByteArray();
     storageIds = new byte[layout.getStorageCount()][];
@@ -69,25 +67,30 @@ final class NodeMessages {
         .build();
   }
 
-  void writeHeartbeat(ByteBuf request, long nodeUsedBytes, boolean requestLease) {
-    long capacityBytes = Math.max(MINIMUM_CAPACITY_BYTES, 2 * nodeUsedBytes) / storages.length;
-    long usedBytes = nodeUsedBytes / storages.length;
+  void writeHeartbeat(ByteBuf request, NodeDisks disks, int streamCount, boolean requestLease) {
+    StorageLayout layout = disks.getLayout();
+    long capacityBytes = disks.getVolumeCapacityBytes();
+    long usedBytes = disks.getVolumeUsedBytes();
     writeBytesField(request, 1, registration);
-    for (int index = 0; index < storages.length; index++) {
+    for (int index = 0; index < layout.getStorageCount(); index++) {
       int report = beginMessage(request, 2);
       writeBytesField(request, 1, storageIds[index]);
       writeVarintField(request, 3, capacityBytes);
       writeVarintField(request, 4, usedBytes);
-      writeVarintField(request, 5, capacityBytes - usedBytes);
+      writeVarintField(request, 5, Math.max(0, capacityBytes - usedBytes));
       writeVarintField(request, 6, usedBytes);
       writeBytesField(request, 7, storages[index]);
       endMessage(request, report);
     }
+    writeVarintField(request, HeartbeatRequestProto.XCEIVERCOUNT_FIELD_NUMBER, streamCount);
+    writeVarintField(
+        request, HeartbeatRequestProto.FAILEDVOLUMES_FIELD_NUMBER, layout.failedCount());
     ProtoWriter.writeBooleanField(request, 9, requestLease);
   }
 
   /** Writes the first {@code count} changes, whose tags are BlockStatus numbers. */
-  void writeIncrementalReport(ByteBuf request, ReplicaList changes, int count) {
+  void writeIncrementalReport(
+      ByteBuf request, StorageLayout layout, ReplicaList changes, int count) {
     writeBytesField(request, 1, registration);
     writeBytesField(request, 2, blockPoolId);
     int[] storageIndexes = new int[count];

@@ -6,6 +6,7 @@ import io.qjfs.storagesim.site.NodeTopology;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -51,6 +52,7 @@ final class PeerOperations implements AutoCloseable {
     control = new SimulatorControl(controlAddresses);
   }
 
+  /** The copy reaches the targets that precede the first one that refuses blocks. */
   void transferReplica(Replica replica, int[] targets) {
     eventLoop.execute(
         () ->
@@ -60,7 +62,7 @@ final class PeerOperations implements AutoCloseable {
                 replica.length(),
                 replica.state(),
                 targets,
-                targets.length));
+                (int) Arrays.stream(targets).takeWhile(writer::acceptsBlocks).count()));
   }
 
   /** Finalizes a block's replicas at a common length and returns the result for the active. */

@@ -14,6 +14,8 @@ import io.qjfs.protocol.wire.ProtoWriter;
 import io.qjfs.protocol.wire.RemoteError;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -71,6 +73,21 @@ public final class ReplicaWriter {
     }
   }
 
+  /**
+   * Returns false if the node was stopped or full at the last reply. A writer checks its pipeline
+   * with it, because a full node still stores the replicas that it is given.
+   */
+  public boolean acceptsBlocks(int nodeIndex) {
+    for (Destination destination : destinations) {
+      if (destination.refusingNodes.get(nodeIndex)) {
+        // Without a call, the writer would never learn that the node accepts blocks again.
+        destination.scheduleCall();
+        return false;
+      }
+    }
+    return true;
+  }
+
   static void encodeReplicas(ByteBuf output, Replica replica, int[] nodeIndexes, int nodeCount) {
     replica.writeReplica(output);
     ProtoWriter.writeVarint(output, nodeCount);
@@ -83,6 +100,7 @@ public final class ReplicaWriter {
     private final ClientConnection connection;
     private final ByteBuf backlog = Unpooled.buffer();
     private final Runnable sendTask = this::sendBatch;
+    private BitSet refusingNodes = new BitSet();
     private boolean sending;
     private int sentLength;
 
@@ -96,7 +114,13 @@ public final class ReplicaWriter {
             "Storage simulator does not acknowledge replicas: address=%s, backlogBytes=%d"
                 .formatted(connection.getAddress(), backlog.readableBytes()));
       }
-      if (!sending && backlog.isReadable()) {
+      if (backlog.isReadable()) {
+        scheduleCall();
+      }
+    }
+
+    void scheduleCall() {
+      if (!sending) {
         sending = true;
         eventLoop.execute(sendTask);
       }
@@ -110,6 +134,10 @@ public final class ReplicaWriter {
 
     @Override
     public void handleReply(ProtoReader reply) {
+      refusingNodes =
+          BitSet.valueOf(
+              ByteBuffer.wrap(
+                  reply.getArray(), reply.getPosition(), reply.getLimit() - reply.getPosition()));
       backlog.skipBytes(sentLength).discardReadBytes();
       sending = false;
       scheduleBatch();

@@ -161,6 +161,12 @@ final class ServerSession implements ReplyHandler {
     heartbeatDue = true;
   }
 
+  /** Asks for a lease in an immediate heartbeat, as a DataNode does after a volume has failed. */
+  void scheduleFullReport() {
+    fullReportDue = true;
+    heartbeatDue = true;
+  }
+
   /** Queues a replica change for {@link #sendNextCall}. A deletion waits for another report. */
   void addChange(Replica replica, BlockStatus status) {
     changesOverflowed |= pendingChanges.getSize() >= context.maximumPendingChangesPerSession;
@@ -296,7 +302,8 @@ final class ServerSession implements ReplyHandler {
     boolean precedesRegistration = registrationDue;
     registered.writeHeartbeat(
         beginCall(HEARTBEAT),
-        node.getReplicas().estimateUsedBytes(),
+        node.getDisks(),
+        node.getStreamCount(),
         fullReportDue && leaseId == 0 && !precedesRegistration);
     sendCall(
         reply -> {
@@ -318,7 +325,8 @@ final class ServerSession implements ReplyHandler {
     int count = Math.min(pendingChanges.getSize(), MAXIMUM_CHANGES_PER_CALL);
     incrementalReportDue = count < pendingChanges.getSize();
     lastIncrementalReportNanos = System.nanoTime();
-    registered.writeIncrementalReport(beginCall(INCREMENTAL_REPORT), pendingChanges, count);
+    registered.writeIncrementalReport(
+        beginCall(INCREMENTAL_REPORT), node.getDisks().getLayout(), pendingChanges, count);
     replyAction =
         _ -> {
           pendingChanges.removePrefix(count);
@@ -359,12 +367,13 @@ final class ServerSession implements ReplyHandler {
   private void sendFullReport(NodeMessages registered, ByteBuf buffer) {
     state = State.AWAITING_REPLY;
     NodeReplicas.Snapshot snapshot = node.getReplicas().createSnapshot();
+    StorageLayout layout = node.getDisks().getLayout();
     RpcClient client = context.chooseReportClient();
     fullReportCall =
         new FullReportCall(
             client.getEventLoop(), node.createConnection(client, connection.getAddress()));
     fullReportCall
-        .sendReport(registered, context.storageLayout, snapshot, leaseId, buffer)
+        .sendReport(registered, layout, snapshot, leaseId, buffer)
         .whenCompleteAsync(
             (result, failure) -> {
               fullReportCall = null;
@@ -373,7 +382,7 @@ final class ServerSession implements ReplyHandler {
                 return;
               }
               if (failure == null) {
-                replyAction = _ -> finishFullReport(result);
+                replyAction = _ -> finishFullReport(result, layout);
                 handleReply(new ProtoReader());
               } else if (failure.getCause() instanceof RemoteError error) {
                 handleError(error);
@@ -387,9 +396,10 @@ final class ServerSession implements ReplyHandler {
             eventLoop);
   }
 
-  private void finishFullReport(FullReportCall.Result result) {
+  private void finishFullReport(FullReportCall.Result result, StorageLayout reportedLayout) {
     leaseId = 0;
-    fullReportDue = false;
+    // A volume may have failed meanwhile.
+    fullReportDue = reportedLayout.failedCount() != node.getDisks().getLayout().failedCount();
     context.fullReportCount.increment();
     context.reportedReplicaCount.add(result.replicaCount());
     for (byte[] reply : result.replies()) {

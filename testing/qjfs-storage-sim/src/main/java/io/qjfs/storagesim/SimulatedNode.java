@@ -14,6 +14,7 @@ import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeComm
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ReceivedDeletedBlockInfoProto.BlockStatus;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.BlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfosProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.NNHAStatusHeartbeatProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.RecoveringBlockProto;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,8 @@ final class SimulatedNode {
   private final NodeShard shard;
   private final int index;
   private final NodeReplicas replicas;
+  private final NodeDisks disks;
+  private final CommandQueue commands;
   private final DatanodeIDProto nodeId;
 
   /** Empty while the node is stopped. */
@@ -34,6 +37,8 @@ final class SimulatedNode {
 
   private @Nullable ServerSession activeSession;
   private long lastActiveTxid;
+  private int streamCount;
+  private boolean refusesBlocks;
 
   /** A DataNode draws it at its start, and sends it to every server. */
   private ClientId clientId = ClientId.createRandom();
@@ -43,6 +48,8 @@ final class SimulatedNode {
     this.shard = shard;
     this.index = index;
     replicas = new NodeReplicas(index, context.site);
+    disks = new NodeDisks(replicas, context.storageLayout);
+    commands = new CommandQueue(shard.getRpcClient().getEventLoop(), this::finishCommands);
     SimulatorOptions.Addresses addresses = context.options.addresses();
     String ipAddress =
         addresses.distinctSources()
@@ -75,6 +82,42 @@ final class SimulatedNode {
     return replicas;
   }
 
+  NodeDisks getDisks() {
+    return disks;
+  }
+
+  int getStreamCount() {
+    return streamCount;
+  }
+
+  int getQueuedCommandCount() {
+    return commands.getSize();
+  }
+
+  void setConditions(NodeConditions conditions) {
+    disks.setFreeBytes(conditions.freeBytes());
+    streamCount = conditions.streamCount();
+    commands.setCommandTime(conditions.commandTime());
+    updateRefusal();
+  }
+
+  /** No incremental report names the lost replicas. */
+  void failVolume() {
+    for (long blockId : disks.failVolume()) {
+      removeReplica(blockId);
+    }
+    shard.flushLog();
+    sessions.forEach(ServerSession::scheduleFullReport);
+    sendDueCalls();
+  }
+
+  private void updateRefusal() {
+    if (refusesBlocks != (!isRunning() || disks.isFull())) {
+      refusesBlocks = !refusesBlocks;
+      context.setRefusal(index, refusesBlocks);
+    }
+  }
+
   List<ServerSession> getSessions() {
     return sessions;
   }
@@ -99,6 +142,7 @@ final class SimulatedNode {
       ReportBufferPool bufferPool = context.reportBufferPools.get(sessions.size());
       sessions.add(new ServerSession(context, this, client.getEventLoop(), connection, bufferPool));
     }
+    updateRefusal();
     sendDueCalls();
   }
 
@@ -114,6 +158,8 @@ final class SimulatedNode {
     sessions.forEach(ServerSession::close);
     sessions.clear();
     activeSession = null;
+    commands.dropCommands();
+    updateRefusal();
   }
 
   void reregisterNode() {
@@ -133,6 +179,7 @@ final class SimulatedNode {
       shard.getLog().appendPut(index, replica);
       boolean finalized = replica.state() == ReplicaState.FINALIZED;
       addChange(replica, finalized ? BlockStatus.RECEIVED : BlockStatus.RECEIVING);
+      updateRefusal();
     }
   }
 
@@ -160,19 +207,39 @@ final class SimulatedNode {
     } else if (!isActiveSession(source)) {
       context.ignoredCommandCount.increment();
     } else if (command.hasBlkCmd()) {
-      switch (command.getBlkCmd().getAction()) {
-        case INVALIDATE -> deleteReplicas(command.getBlkCmd());
-        case TRANSFER -> transferReplicas(command.getBlkCmd());
-        case SHUTDOWN -> {} // A stock DataNode does not implement it either.
-      }
+      queueBlockCommands(command.getBlkCmd());
     } else if (command.hasRecoveryCmd()) {
       for (RecoveringBlockProto block : command.getRecoveryCmd().getBlocksList()) {
-        shard
-            .getPeers()
-            .thenCompose(peers -> peers.recoverBlock(block))
-            .thenAcceptAsync(this::commitRecovery, shard.getRpcClient().getEventLoop());
+        commands.addCommand(() -> recoverBlock(block));
       }
     }
+    commands.startCommands();
+  }
+
+  private void queueBlockCommands(BlockCommandProto command) {
+    for (int position = 0; position < command.getBlocksCount(); position++) {
+      BlockProto block = command.getBlocks(position);
+      switch (command.getAction()) {
+        case INVALIDATE -> commands.addCommand(() -> deleteReplica(block));
+        case TRANSFER -> {
+          DatanodeInfosProto targets = command.getTargets(position);
+          commands.addCommand(() -> transferReplica(block, targets));
+        }
+        case SHUTDOWN -> {} // A stock DataNode does not implement it either.
+      }
+    }
+  }
+
+  private void finishCommands() {
+    shard.flushLog();
+    updateRefusal();
+  }
+
+  private void recoverBlock(RecoveringBlockProto block) {
+    shard
+        .getPeers()
+        .thenCompose(peers -> peers.recoverBlock(block))
+        .thenAcceptAsync(this::commitRecovery, shard.getRpcClient().getEventLoop());
   }
 
   private void commitRecovery(CommitBlockSynchronizationRequestProto request) {
@@ -181,35 +248,31 @@ final class SimulatedNode {
     }
   }
 
-  private void deleteReplicas(BlockCommandProto command) {
-    int deletedCount = 0;
-    for (BlockProto block : command.getBlocksList()) {
-      Replica replica = findReplica(block);
-      if (replica != null) {
-        replicas.removeReplica(replica.blockId());
-        shard.getLog().appendRemove(index, replica.blockId());
-        addChange(replica, BlockStatus.DELETED);
-        deletedCount++;
-      }
+  private void deleteReplica(BlockProto block) {
+    Replica replica = findReplica(block);
+    if (replica != null) {
+      removeReplica(replica.blockId());
+      addChange(replica, BlockStatus.DELETED);
+      context.deletedReplicaCount.increment();
     }
-    shard.flushLog();
-    context.deletedReplicaCount.add(deletedCount);
   }
 
-  private void transferReplicas(BlockCommandProto command) {
-    for (int position = 0; position < command.getBlocksCount(); position++) {
-      BlockProto block = command.getBlocks(position);
-      Replica replica = findReplica(block);
-      if (replica != null
-          && replica.state() == ReplicaState.FINALIZED
-          && replica.length() >= block.getNumBytes()) {
-        int[] targets =
-            command.getTargets(position).getDatanodesList().stream()
-                .mapToInt(target -> NodeTopology.parseNodeIndex(target.getId().getDatanodeUuid()))
-                .toArray();
-        shard.getPeers().thenAccept(peers -> peers.transferReplica(replica, targets));
-        context.transferredReplicaCount.add(targets.length);
-      }
+  private void removeReplica(long blockId) {
+    replicas.removeReplica(blockId);
+    shard.getLog().appendRemove(index, blockId);
+  }
+
+  private void transferReplica(BlockProto block, DatanodeInfosProto targetInfos) {
+    Replica replica = findReplica(block);
+    if (replica != null
+        && replica.state() == ReplicaState.FINALIZED
+        && replica.length() >= block.getNumBytes()) {
+      int[] targets =
+          targetInfos.getDatanodesList().stream()
+              .mapToInt(target -> NodeTopology.parseNodeIndex(target.getId().getDatanodeUuid()))
+              .toArray();
+      shard.getPeers().thenAccept(peers -> peers.transferReplica(replica, targets));
+      context.transferredReplicaCount.add(targets.length);
     }
   }
 

@@ -8,6 +8,7 @@ import io.qjfs.protocol.client.RpcClient;
 import io.qjfs.storagesim.site.SiteModel;
 import io.qjfs.storagesim.site.SiteParameters;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -34,6 +35,8 @@ final class SimulatorContext implements AutoCloseable {
   private final List<RpcClient> reportClients = new ArrayList<>();
   private final AtomicInteger nextReportClient = new AtomicInteger();
 
+  private final BitSet refusingNodes = new BitSet();
+
   final LongAdder fullReportCount = new LongAdder();
   final LongAdder reportedReplicaCount = new LongAdder();
   final LongAdder incrementalReportCount = new LongAdder();
@@ -59,6 +62,15 @@ final class SimulatorContext implements AutoCloseable {
       eventLoop.execute(ThreadScheduling::setBackgroundPolicy);
       reportClients.add(new RpcClient(eventLoop, options.timeouts()));
     }
+  }
+
+  synchronized void setRefusal(int nodeIndex, boolean refusesBlocks) {
+    refusingNodes.set(nodeIndex, refusesBlocks);
+  }
+
+  /** Returns the bitmap of the nodes that are stopped or full. */
+  synchronized byte[] encodeRefusingNodes() {
+    return refusingNodes.toByteArray();
   }
 
   RpcClient chooseReportClient() {

@@ -71,6 +71,22 @@ public final class SimulatorControl implements AutoCloseable {
     callMethod(ControlProtocol.START_NODES, firstNodeIndex, nodeCount);
   }
 
+  public void setConditions(int firstNodeIndex, int nodeCount, NodeConditions conditions)
+      throws IOException {
+    callMethod(
+        ControlProtocol.SET_CONDITIONS,
+        firstNodeIndex,
+        nodeCount,
+        conditions.freeBytes(),
+        conditions.streamCount(),
+        conditions.commandTime().toNanos());
+  }
+
+  /** Each node loses one more volume with its replicas. Only the aged site has several. */
+  public void failVolume(int firstNodeIndex, int nodeCount) throws IOException {
+    callMethod(ControlProtocol.FAIL_VOLUME, firstNodeIndex, nodeCount);
+  }
+
   public void stopRack(NodeTopology topology, int rackIndex) throws IOException {
     stopNodes(rackIndex * topology.getNodesPerRack(), topology.getNodesPerRack());
   }

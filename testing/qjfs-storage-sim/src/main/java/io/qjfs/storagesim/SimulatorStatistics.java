@@ -18,6 +18,7 @@ package io.qjfs.storagesim;
  * @param transferredReplicaCount replicas copied on command
  * @param recoveredBlockCount block recoveries that the active accepted
  * @param ignoredCommandCount commands from a server that the node did not regard as active
+ * @param queuedCommandCount deletions, copies and recoveries that nodes have yet to execute
  */
 public record SimulatorStatistics(
     long runningNodeCount,
@@ -32,7 +33,8 @@ public record SimulatorStatistics(
     long deletedReplicaCount,
     long transferredReplicaCount,
     long recoveredBlockCount,
-    long ignoredCommandCount) {
+    long ignoredCommandCount,
+    long queuedCommandCount) {
 
   SimulatorStatistics addStatistics(SimulatorStatistics other) {
     return new SimulatorStatistics(
@@ -48,6 +50,7 @@ public record SimulatorStatistics(
         deletedReplicaCount + other.deletedReplicaCount,
         transferredReplicaCount + other.transferredReplicaCount,
         recoveredBlockCount + other.recoveredBlockCount,
-        ignoredCommandCount + other.ignoredCommandCount);
+        ignoredCommandCount + other.ignoredCommandCount,
+        queuedCommandCount + other.queuedCommandCount);
   }
 }

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -49,6 +50,7 @@ final class FakeNamespaceServer implements AutoCloseable {
   final AtomicInteger remainingDroppedReports = new AtomicInteger();
   final List<CommitBlockSynchronizationRequestProto> recoveries = new CopyOnWriteArrayList<>();
   final List<FullReport> fullReports = new CopyOnWriteArrayList<>();
+  final Map<Integer, HeartbeatRequestProto> heartbeatsByNode = new ConcurrentHashMap<>();
   volatile boolean grantLeases = true;
   volatile long heartbeatDelayNanos;
   volatile String clusterId = "test";
@@ -145,6 +147,7 @@ final class FakeNamespaceServer implements AutoCloseable {
     heartbeatCount.incrementAndGet();
     LockSupport.parkNanos(heartbeatDelayNanos);
     int nodeIndex = getNodeIndex(request.getRegistration());
+    heartbeatsByNode.put(nodeIndex, request);
     var response = HeartbeatResponseProto.newBuilder().setHaStatus(haStatus);
     if (!replicasByNode.containsKey(nodeIndex)) {
       response.addCmdsBuilder().setCmdType(DatanodeCommandProto.Type.RegisterCommand);

@@ -1,15 +1,19 @@
 package io.qjfs.storagesim;
 
+import static io.qjfs.storagesim.NodeConditions.UNLIMITED;
 import static io.qjfs.storagesim.ReplicaState.BEING_WRITTEN;
 import static io.qjfs.storagesim.ReplicaState.FINALIZED;
+import static java.time.Duration.ZERO;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.qjfs.common.config.Subnet;
+import io.qjfs.common.net.Transport;
 import io.qjfs.protocol.client.RpcTimeouts;
 import io.qjfs.storagesim.FakeNamespaceServer.FullReport;
 import io.qjfs.storagesim.site.NodeTopology;
@@ -33,6 +37,7 @@ import org.agrona.CloseHelper;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockCommandProto.Action;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeCommandProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.NNHAStatusHeartbeatProto.State;
@@ -250,6 +255,79 @@ class StorageSimulatorTest {
                 .map(InetAddress::ofLiteral)
                 .map(addresses::isTrustedCaller))
         .containsExactly(true, true, false, true);
+  }
+
+  @Test
+  void fullNodeReportsSpaceAndLoadButRefusesBlocks() throws Exception {
+    startSimulator();
+    // One block more than the reserve of each of the 12 volumes.
+    control.setConditions(1, 1, new NodeConditions(12 * ((1L << 30) + (129 << 20)), 7, ZERO));
+    control.stopNodes(2, 1);
+    EventLoopGroup eventLoops = Transport.newEventLoopGroup("writer", 1);
+    try {
+      var writer = new ReplicaWriter(eventLoops.next(), List.of(simulator.getControlAddress()));
+      eventLoops.execute(
+          () -> writer.storeReplicas(NEW_BLOCK_ID, 1001, 128 << 20, FINALIZED, new int[] {1}, 1));
+      Callable<List<Boolean>> acceptance =
+          () ->
+              eventLoops.submit(() -> Stream.of(0, 1, 2).map(writer::acceptsBlocks).toList()).get();
+      waitUntil(() -> acceptance.call().equals(List.of(true, false, false)));
+      waitUntil(() -> active.heartbeatsByNode.get(1).getXceiverCount() == 7);
+      assertThat(active.heartbeatsByNode.get(1).getReports(0).getRemaining())
+          .isBetween(1L << 30, 2L << 30);
+
+      control.setConditions(1, 1, NodeConditions.IDEAL);
+      control.startNodes(2, 1);
+      waitUntil(() -> acceptance.call().equals(List.of(true, true, true)));
+    } finally {
+      Transport.shutdownGroup(eventLoops);
+    }
+  }
+
+  @Test
+  void slowNodeQueuesCommandsAndLosesThemInARestart() throws Exception {
+    startSimulator();
+    control.setConditions(0, 1, new NodeConditions(UNLIMITED, 0, Duration.ofDays(1)));
+    List<Replica> replicas = List.copyOf(active.getReplicas(0).values());
+    for (int index = 0; index < 3; index++) {
+      Replica replica = replicas.get(index);
+      active.addCommand(
+          0,
+          createBlockCommand(Action.INVALIDATE, replica.blockId(), replica.generationStamp(), 0));
+      if (index == 0) {
+        waitUntil(() -> control.getStatistics().queuedCommandCount() == 1);
+        control.stopNodes(0, 1);
+        control.startNodes(0, 1);
+        waitForReports();
+      }
+    }
+    waitUntil(() -> control.getStatistics().queuedCommandCount() == 2);
+    assertThat(control.getStatistics().deletedReplicaCount()).isZero();
+
+    control.setConditions(0, 1, new NodeConditions(UNLIMITED, 0, Duration.ofMillis(1)));
+
+    waitUntil(() -> active.getReplicas(0).size() == replicas.size() - 2);
+    assertThat(active.getReplicas(0)).containsKey(replicas.getFirst().blockId());
+  }
+
+  @Test
+  void failedVolumeLosesOnlyItsReplicas() throws Exception {
+    startSimulator();
+    var layout = new StorageLayout(new SiteModel(site));
+    for (int index = 0; index < 12; index++) {
+      control.storeReplicas(NEW_BLOCK_ID + index, 1001, 1, FINALIZED, 1);
+    }
+    waitUntil(() -> active.getReplicas(1).containsKey(NEW_BLOCK_ID + 11));
+    Map<Long, Replica> expected = active.getReplicas(1);
+    assertThat(expected.keySet().removeIf(id -> layout.getStorageIndex(id) == 11)).isTrue();
+
+    control.failVolume(1, 1);
+    waitForReports();
+
+    assertThat(active.getReplicas(1)).isEqualTo(expected);
+    assertThat(active.heartbeatsByNode.get(1))
+        .extracting(HeartbeatRequestProto::getFailedVolumes, HeartbeatRequestProto::getReportsCount)
+        .containsExactly(1, 11);
   }
 
   @Test

@@ -13,6 +13,7 @@ public enum CallType {
   MKDIRS("mkdirs", true),
   CREATE("create", true),
   ADD_BLOCK("addBlock", true),
+  ABANDON_BLOCK("abandonBlock", true),
   COMPLETE("complete", true),
   RENAME("rename", true),
   DELETE("delete", true),

@@ -128,6 +128,9 @@ final class FastSession implements Session {
     private final Operation operation;
     private final Listener listener;
     private final int callId;
+    private final long sentNanos = System.nanoTime();
+    private long failedNanos = sentNanos;
+    private long resentNanos = sentNanos;
     private int retryCount;
     private int failoverCount;
     private int attemptServerIndex;
@@ -166,8 +169,18 @@ final class FastSession implements Session {
       if (!triesStandby) {
         worker.recordActive(attemptServerIndex, attemptActiveVersion);
       }
-      listener.handleReply(reply, System.nanoTime());
+      listener.handleReply(reply, System.nanoTime(), this::getSteps);
       closeIfUnused(attemptServerIndex);
+    }
+
+    private CallSpan.Steps getSteps() {
+      ClientConnection connection = connections[attemptServerIndex];
+      return new CallSpan.Steps(
+          sentNanos,
+          failedNanos,
+          resentNanos,
+          connection.getConnectedNanos(),
+          connection.getAuthenticatedNanos());
     }
 
     @Override
@@ -201,6 +214,7 @@ final class FastSession implements Session {
     }
 
     private void scheduleRetry(boolean failover, int backoffIndex, Exception cause) {
+      failedNanos = System.nanoTime();
       if (triesStandby) {
         standbyIndex = standbyIndex == attemptServerIndex ? -1 : standbyIndex;
         retryOnActive();
@@ -222,6 +236,7 @@ final class FastSession implements Session {
     }
 
     private void retryCall(boolean failover) {
+      resentNanos = System.nanoTime();
       retryCount++;
       worker.getMeasurement().recordRetry();
       if (failover) {

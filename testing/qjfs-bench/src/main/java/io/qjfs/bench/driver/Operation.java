@@ -29,7 +29,7 @@ public interface Operation {
    * Checks the reply to the current call and advances to the next one.
    *
    * @return {@link #FINISHED}, {@link #NEXT_CALL}, or a delay in milliseconds after which the
-   *     current call is repeated with a new call ID
+   *     current call is sent with a new call ID
    * @throws WrongAnswerException if the reply is not the expected one
    */
   long processReply(ProtoReader reply);

@@ -2,13 +2,15 @@ package io.qjfs.bench.driver;
 
 import io.qjfs.protocol.wire.ProtoReader;
 import java.time.Duration;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One client, which retries each call until a server answers it. Confined to an event loop. */
 interface Session {
   /** Receives the final outcome of a call, on the event loop. */
   interface Listener {
     /** {@code nowNanos} is the time at which the client received {@code reply}. */
-    void handleReply(ProtoReader reply, long nowNanos);
+    void handleReply(ProtoReader reply, long nowNanos, Supplier<CallSpan.@Nullable Steps> steps);
 
     void handleFailure(String description);
   }

@@ -17,6 +17,8 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.crypto.CryptoProtocolVersion;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AbandonBlockRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AddBlockRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CompleteRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CreateRequestProto;
@@ -75,7 +77,8 @@ final class StockSession implements Session {
             byte[] reply =
                 type.isChange() ? invokeChange(type, requestBytes) : invokeRead(type, requestBytes);
             long endNanos = System.nanoTime();
-            eventLoop.execute(() -> listener.handleReply(new ProtoReader(reply), endNanos));
+            eventLoop.execute(
+                () -> listener.handleReply(new ProtoReader(reply), endNanos, () -> null));
           } catch (IOException | RuntimeException e) {
             eventLoop.execute(() -> listener.handleFailure(e.toString()));
           }
@@ -142,10 +145,21 @@ final class StockSession implements Session {
                     request.getSrc(),
                     request.getClientName(),
                     request.hasPrevious() ? PBHelperClient.convert(request.getPrevious()) : null,
-                    null,
+                    request.getExcludeNodesList().stream()
+                        .map(PBHelperClient::convert)
+                        .toArray(DatanodeInfo[]::new),
                     request.getFileId(),
                     null,
                     null)));
+      }
+      case ABANDON_BLOCK -> {
+        var request = AbandonBlockRequestProto.parseFrom(bytes);
+        proxy.abandonBlock(
+            PBHelperClient.convert(request.getB()),
+            request.getFileId(),
+            request.getSrc(),
+            request.getHolder());
+        yield new byte[0];
       }
       case COMPLETE -> {
         var request = CompleteRequestProto.parseFrom(bytes);

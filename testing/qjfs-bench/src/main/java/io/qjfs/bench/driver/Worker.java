@@ -243,12 +243,13 @@ final class Worker {
     }
 
     @Override
-    public void handleReply(ProtoReader reply, long nowNanos) {
+    public void handleReply(
+        ProtoReader reply, long nowNanos, Supplier<CallSpan.@Nullable Steps> steps) {
       measurement.recordCall(operation.getCallType(), dueNanos, nowNanos);
       if (slowestCalls != null) {
         CallSpan slowest = slowestCalls.get(session);
         if (slowest == null || nowNanos - dueNanos > slowest.getLatencyNanos()) {
-          slowestCalls.put(session, new CallSpan(dueNanos, nowNanos));
+          slowestCalls.put(session, new CallSpan(dueNanos, nowNanos, steps.get()));
         }
       }
       long result;
@@ -267,6 +268,10 @@ final class Worker {
         dueNanos = nowNanos;
         session.sendCall(operation, this);
       } else {
+        if (operation.getCallType() == CallType.ABANDON_BLOCK) {
+          // The wait for a silent storage node is no latency of a namespace server.
+          dueNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(result);
+        }
         eventLoop.schedule(() -> session.sendCall(operation, this), result, TimeUnit.MILLISECONDS);
       }
     }

@@ -18,7 +18,7 @@ final class FailoverMeter {
   private final PhaseMeter phases;
   private long rejoinNanos;
 
-  private FailoverMeter(ScenarioRun run, String formerActiveId) {
+  FailoverMeter(ScenarioRun run, String formerActiveId) {
     this.run = run;
     this.formerActiveId = formerActiveId;
     run.getResult().putValue("formerActive", formerActiveId);

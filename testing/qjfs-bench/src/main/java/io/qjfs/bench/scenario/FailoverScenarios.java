@@ -14,7 +14,51 @@ final class FailoverScenarios {
   static LoadSample runRestart(ScenarioRun run, Action fault, Action repair) throws IOException {
     String activeId = run.findActive();
     Runnable injection = prepareFault(run, fault, activeId);
-    var failover = FailoverMeter.measureHealthyPeriod(run, activeId);
+    return replaceActive(
+        run, FailoverMeter.measureHealthyPeriod(run, activeId), injection, repair, activeId);
+  }
+
+  /** Kills the new active at the moment at which the first one is warm again. */
+  static LoadSample runDoubleFailure(ScenarioRun run) throws IOException {
+    String successorId = restartActive(run);
+    run.waitUntilWarm(_ -> {});
+    return killSuccessor(run, successorId);
+  }
+
+  /** Kills the new active one second after the first one was started again. */
+  static LoadSample runEarlyDoubleFailure(ScenarioRun run) throws IOException {
+    String successorId = restartActive(run);
+    ScenarioRun.sleepSeconds(1);
+    // As after a cold start, a server may answer before every node has reported.
+    run.getLoad().getNamespace().setFullyReported(false);
+    try {
+      return killSuccessor(run, successorId);
+    } finally {
+      run.getLoad().getNamespace().setFullyReported(true);
+    }
+  }
+
+  /** Kills and starts the active, and returns its successor. */
+  private static String restartActive(ScenarioRun run) throws IOException {
+    String activeId = run.findActive();
+    run.getCluster().recordFinalFigures(List.of(activeId));
+    run.applyAction(Action.KILL, activeId);
+    try {
+      return run.findSuccessor(activeId);
+    } finally {
+      run.applyAction(Action.START, activeId);
+    }
+  }
+
+  private static LoadSample killSuccessor(ScenarioRun run, String id) throws IOException {
+    run.getResult().putFigure("firstStallMs", run.getLoad().takeSample().site().getMaximumMillis());
+    return replaceActive(
+        run, new FailoverMeter(run, id), prepareFault(run, Action.KILL, id), Action.START, id);
+  }
+
+  private static LoadSample replaceActive(
+      ScenarioRun run, FailoverMeter failover, Runnable injection, Action repair, String activeId)
+      throws IOException {
     run.getCluster().recordFinalFigures(List.of(activeId));
     failover.injectFault(injection);
     try {

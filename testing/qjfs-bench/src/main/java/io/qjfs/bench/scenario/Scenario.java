@@ -24,9 +24,13 @@ public enum Scenario {
   OBSERVE(ObserveScenario::runObservation, 60, 0, Requirement.ADMIN),
   FAILOVER_KILL(createRestartBody(Action.KILL), 5, 1, Requirement.FAULTS),
   FAILOVER_TERM(createRestartBody(Action.TERMINATE), 5, 1, Requirement.FAULTS),
+  DOUBLE_FAILURE(FailoverScenarios::runDoubleFailure, 5, 2, Requirement.QJFS_FAULTS),
+  DOUBLE_FAILURE_EARLY(FailoverScenarios::runEarlyDoubleFailure, 5, 2, Requirement.QJFS_FAULTS),
   FAILOVER_FREEZE(FailoverScenarios::runFreeze, 40, 1, Requirement.FAULTS),
   CONTAINER_KILL(createRestartBody(Action.KILL_ALL), 5, 1, Requirement.FAULTS),
   MACHINE_LOSS(FailoverScenarios::runMachineLoss, 10, 1, Requirement.FAULTS),
+  ZONE_LOSS(StorageLossScenarios::runZoneLoss, 60, 1, Requirement.LOCAL_QJFS),
+  STORAGE_LOSS(StorageLossScenarios::runStorageLoss, 60, 0, Requirement.LOCAL_QJFS),
   GRAY_FAILURE_STORAGE(createGrayFailureBody(Action.CUT_STORAGE), 10, 1, Requirement.QJFS_FAULTS),
   GRAY_FAILURE_CLIENTS(createGrayFailureBody(Action.CUT_CLIENTS), 10, 1, Requirement.QJFS_FAULTS),
   GRAY_FAILURE_DELAY(createGrayFailureBody(Action.DELAY), 10, 1, Requirement.QJFS_FAULTS),
@@ -128,6 +132,9 @@ public enum Scenario {
   public boolean restartsServer() {
     return this == FAILOVER_KILL
         || this == FAILOVER_TERM
+        || this == DOUBLE_FAILURE
+        || this == DOUBLE_FAILURE_EARLY
+        || this == ZONE_LOSS
         || this == CONTAINER_KILL
         || this == MACHINE_LOSS
         || this == LAGGING_STANDBY

@@ -4,6 +4,7 @@ import static io.qjfs.protocol.wire.ProtoWriter.writeBooleanField;
 import static io.qjfs.protocol.wire.ProtoWriter.writeBytesField;
 import static io.qjfs.protocol.wire.ProtoWriter.writeVarintField;
 import static io.qjfs.storagesim.site.SiteModel.BLOCK_SIZE;
+import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.qjfs.bench.driver.CallType;
@@ -17,9 +18,14 @@ import io.qjfs.storagesim.ReplicaWriter;
 import io.qjfs.storagesim.site.SiteModel;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a file as the stock client does: create, one addBlock for each block, complete. */
+/**
+ * Writes a file as the stock client does: create, one addBlock for each block, complete. It
+ * abandons a block whose pipeline has a silent or full node, and excludes that node.
+ */
 final class FileWrite implements Operation {
   private static final int CREATE_FLAG = 1;
   private static final int OVERWRITE_FLAG = 2;
@@ -28,6 +34,9 @@ final class FileWrite implements Operation {
   // The stock client's rules for a complete call that returns false.
   private static final long FIRST_COMPLETE_DELAY_MILLIS = 400;
   private static final int MAXIMUM_COMPLETE_RETRIES = 5;
+
+  /** The default of {@code dfs.client.block.write.retries}. */
+  private static final int MAXIMUM_BLOCK_RETRIES = 3;
 
   /**
    * What the writes of one worker share.
@@ -39,6 +48,7 @@ final class FileWrite implements Operation {
   record Context(
       ReplyChecker checker,
       ReplicaWriter replicaWriter,
+      StorageLoss storageLoss,
       Duration closeTimeout,
       boolean reportsReceiving) {}
 
@@ -56,6 +66,10 @@ final class FileWrite implements Operation {
   private CallType callType = CallType.CREATE;
   private byte @Nullable [] poolId;
   private int addedBlockCount;
+  private List<byte[]> excludedNodes = List.of();
+  private long abandonedBlockId;
+  private long abandonedStamp;
+  private int blockRetryCount;
   private int completeRetryCount;
   private long completeStartNanos;
 
@@ -73,6 +87,13 @@ final class FileWrite implements Operation {
 
   @Override
   public void writeRequest(ByteBuf request, ClientIdentity client) {
+    if (callType == CallType.ABANDON_BLOCK) {
+      writeBlock(request, 1, abandonedBlockId, abandonedStamp, 0);
+      file.writePath(request, 2);
+      writeBytesField(request, 3, client.clientName());
+      writeVarintField(request, 4, file.getInodeId());
+      return;
+    }
     file.writePath(request, 1);
     if (callType == CallType.CREATE) {
       file.setOwner(client.user());
@@ -87,16 +108,29 @@ final class FileWrite implements Operation {
       return;
     }
     writeBytesField(request, 2, client.clientName());
-    if (poolId != null) {
+    if (addedBlockCount > 0) {
       int lastIndex = addedBlockCount - 1;
-      int start = ProtoWriter.beginMessage(request, 3);
-      writeBytesField(request, 1, poolId);
-      writeVarintField(request, 2, file.getBlockId(lastIndex));
-      writeVarintField(request, 3, file.getGenerationStamp(lastIndex));
-      writeVarintField(request, 4, getBlockLength(lastIndex));
-      ProtoWriter.endMessage(request, start);
+      writeBlock(
+          request,
+          3,
+          file.getBlockId(lastIndex),
+          file.getGenerationStamp(lastIndex),
+          getBlockLength(lastIndex));
+    }
+    for (int index = 0; callType == CallType.ADD_BLOCK && index < excludedNodes.size(); index++) {
+      ProtoWriter.writeTag(request, 4, ProtoReader.LENGTH_DELIMITED);
+      request.writeBytes(excludedNodes.get(index));
     }
     writeVarintField(request, callType == CallType.ADD_BLOCK ? 5 : 4, file.getInodeId());
+  }
+
+  private void writeBlock(ByteBuf request, int fieldNumber, long blockId, long stamp, long length) {
+    int start = ProtoWriter.beginMessage(request, fieldNumber);
+    writeBytesField(request, 1, requireNonNull(poolId));
+    writeVarintField(request, 2, blockId);
+    writeVarintField(request, 3, stamp);
+    writeVarintField(request, 4, length);
+    ProtoWriter.endMessage(request, start);
   }
 
   @Override
@@ -106,8 +140,17 @@ final class FileWrite implements Operation {
     }
     if (callType == CallType.CREATE) {
       file.setInodeId(context.checker().checkCreate(reply, file));
-    } else {
-      storeBlock(reply);
+    } else if (callType == CallType.ADD_BLOCK) {
+      LocatedBlockReply block = readBlock(reply);
+      for (int index = 0; index < block.locationCount; index++) {
+        int nodeIndex = block.nodeIndexes[index];
+        if (context.storageLoss().isSilent(nodeIndex)
+            || !context.replicaWriter().acceptsBlocks(nodeIndex)) {
+          prepareAbandonment(block, block.copyLocation(reply, index));
+          return context.storageLoss().recordFailedTarget(nodeIndex);
+        }
+      }
+      storeBlock(block);
     }
     if (addedBlockCount < file.getBlockCount()) {
       callType = CallType.ADD_BLOCK;
@@ -120,13 +163,29 @@ final class FileWrite implements Operation {
     return NEXT_CALL;
   }
 
-  private void storeBlock(ProtoReader reply) {
+  private LocatedBlockReply readBlock(ProtoReader reply) {
     LocatedBlockReply block = context.checker().checkAddBlock(reply, addedBlockCount);
     if (poolId == null) {
       poolId =
           Arrays.copyOfRange(
               reply.getArray(), block.poolIdOffset, block.poolIdOffset + block.poolIdLength);
     }
+    return block;
+  }
+
+  private void prepareAbandonment(LocatedBlockReply block, byte[] failedNode) {
+    if (blockRetryCount++ == MAXIMUM_BLOCK_RETRIES) {
+      throw new WrongAnswerException(
+          "targets", "usable nodes", "a failed pipeline until the stock client gives up");
+    }
+    excludedNodes = Stream.concat(excludedNodes.stream(), Stream.of(failedNode)).toList();
+    abandonedBlockId = block.blockId;
+    abandonedStamp = block.generationStamp;
+    callType = CallType.ABANDON_BLOCK;
+  }
+
+  private void storeBlock(LocatedBlockReply block) {
+    blockRetryCount = 0;
     boolean staysOpen = mode == Mode.LEAVE_OPEN && addedBlockCount == file.getBlockCount() - 1;
     if (staysOpen || context.reportsReceiving()) {
       storeReplicas(block, 0, ReplicaState.BEING_WRITTEN);

@@ -6,6 +6,7 @@ import static io.qjfs.protocol.wire.ProtoReader.VARINT;
 import io.qjfs.bench.driver.WrongAnswerException;
 import io.qjfs.protocol.wire.ProtoReader;
 import io.qjfs.storagesim.site.SiteModel;
+import java.util.Arrays;
 
 /** Reusable decoder of a LocatedBlockProto. Offsets refer to the reader's array. */
 final class LocatedBlockReply {
@@ -14,6 +15,9 @@ final class LocatedBlockReply {
 
   /** A block has excess replicas for a while if a report arrives after its re-replication. */
   final int[] nodeIndexes = new int[2 * SiteModel.MAXIMUM_REPLICATION];
+
+  /** Where each location starts, with its length prefix, and where it ends. */
+  private final int[] locationOffsets = new int[2 * nodeIndexes.length];
 
   int locationCount;
   long blockId;
@@ -45,6 +49,12 @@ final class LocatedBlockReply {
     reader.endMessage(limit);
   }
 
+  /** Returns the length prefix and the DatanodeInfoProto of a location in {@code reader}. */
+  byte[] copyLocation(ProtoReader reader, int index) {
+    return Arrays.copyOfRange(
+        reader.getArray(), locationOffsets[2 * index], locationOffsets[2 * index + 1]);
+  }
+
   private void readExtendedBlock(ProtoReader reader) {
     int limit = reader.beginMessage();
     while (reader.hasRemaining()) {
@@ -69,7 +79,9 @@ final class LocatedBlockReply {
     if (locationCount == nodeIndexes.length) {
       throw new WrongAnswerException("locationCount", nodeIndexes.length, "more");
     }
+    locationOffsets[2 * locationCount] = reader.getPosition();
     int limit = reader.beginMessage();
+    locationOffsets[2 * locationCount + 1] = reader.getLimit();
     ReplyChecker.seekMessageField(reader, 1, "datanodeId");
     int infoLimit = reader.beginMessage();
     ReplyChecker.seekMessageField(reader, 3, "datanodeUuid");

@@ -32,9 +32,11 @@ final class ReplyChecker {
 
   private final int[] expectedNodes = new int[SiteModel.MAXIMUM_REPLICATION];
   private final LongFunction<Set<Integer>> replicaNodesByBlock;
+  private final StorageLoss storageLoss;
 
   /** {@code replicaNodesByBlock} may block; it is called only for an unexpected location. */
-  ReplyChecker(LongFunction<Set<Integer>> replicaNodesByBlock) {
+  ReplyChecker(LongFunction<Set<Integer>> replicaNodesByBlock, StorageLoss storageLoss) {
+    this.storageLoss = storageLoss;
     this.replicaNodesByBlock = replicaNodesByBlock;
   }
 
@@ -186,7 +188,20 @@ final class ReplyChecker {
         unmatchedMask |= 1 << index;
       }
     }
-    if (block.locationCount < expected.getMinimumLocationCount()
+    int minimumCount = expected.getMinimumLocationCount();
+    int affectedNodeCount = storageLoss.getAffectedNodeCount();
+    if (affectedNodeCount > 0) {
+      long intactCount =
+          Arrays.stream(expectedNodes, 0, replication)
+              .filter(node -> node >= affectedNodeCount)
+              .count();
+      if (intactCount < replication) {
+        minimumCount = (int) Math.min(minimumCount, intactCount);
+        // Its copies come and go, so the simulator's answer may be newer than the server's.
+        unmatchedMask = 0;
+      }
+    }
+    if (block.locationCount < minimumCount
         || (unmatchedMask != 0 && !areReplicasStored(unmatchedMask))) {
       throw new WrongAnswerException(
           "locations of block " + block.blockId,

@@ -76,6 +76,7 @@ public final class SiteLoad implements AutoCloseable {
   private final String runDirectory;
   private final List<String> outputDirectories;
   private final List<Clients> allClients = new ArrayList<>();
+  private final StorageLoss storageLoss = new StorageLoss();
   private final Clients fastClients;
   private final Clients stockClients;
   private final Clients providerClients;
@@ -190,8 +191,9 @@ public final class SiteLoad implements AutoCloseable {
     for (EventLoop eventLoop : group.getEventLoops()) {
       var context =
           new FileWrite.Context(
-              new ReplyChecker(replicaNodesByBlock),
+              new ReplyChecker(replicaNodesByBlock, storageLoss),
               new ReplicaWriter(eventLoop, simulators),
+              storageLoss,
               closeTimeout,
               namespace.getModel().getParameters().isAged());
       String workerName = "task%d.%d".formatted(allClients.size(), generators.size());
@@ -211,6 +213,10 @@ public final class SiteLoad implements AutoCloseable {
 
   public LoadSettings getSettings() {
     return settings;
+  }
+
+  public StorageLoss getStorageLoss() {
+    return storageLoss;
   }
 
   public SiteNamespace getNamespace() {

@@ -48,7 +48,8 @@ class ReplyCheckerTest {
 
   private final SiteModel model = new SiteModel(0.0001, 7, SiteAge.AGED);
   private final SiteNamespace namespace = new SiteNamespace(model, true);
-  private final ReplyChecker checker = new ReplyChecker(_ -> Set.of(COPY_NODE));
+  private final StorageLoss storageLoss = new StorageLoss();
+  private final ReplyChecker checker = new ReplyChecker(_ -> Set.of(COPY_NODE), storageLoss);
 
   @Test
   void checksEveryFieldOfAStatus() {
