@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
@@ -174,8 +175,9 @@ public final class ClientGroup implements AutoCloseable {
     return Arrays.stream(measurements).reduce(Measurement::addMeasurement).orElseThrow();
   }
 
-  public void trackSlowestCalls() {
-    runOnWorkers((worker, _) -> worker.trackSlowestCalls());
+  /** The workers call {@code isTrackedDueTime} on their own threads. */
+  public void trackSlowestCalls(LongPredicate isTrackedDueTime) {
+    runOnWorkers((worker, _) -> worker.trackSlowestCalls(isTrackedDueTime));
   }
 
   /** Ends {@link #trackSlowestCalls}, and returns the slowest call of each client since then. */

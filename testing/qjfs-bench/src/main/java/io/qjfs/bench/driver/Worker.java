@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,7 @@ final class Worker {
   private @Nullable Iterator<? extends Operation> closedLoopOperations;
   private CompletableFuture<Void> idleFuture = new CompletableFuture<>();
   private @Nullable Map<Session, CallSpan> slowestCalls;
+  private LongPredicate isTrackedDueTime = _ -> false;
   private int runningCount;
   private int activeServerIndex = -1;
   private int activeVersion;
@@ -90,7 +92,8 @@ final class Worker {
     return previous;
   }
 
-  void trackSlowestCalls() {
+  void trackSlowestCalls(LongPredicate isTrackedDueTime) {
+    this.isTrackedDueTime = isTrackedDueTime;
     slowestCalls = HashMap.newHashMap(2 * sessions.length);
   }
 
@@ -246,7 +249,7 @@ final class Worker {
     public void handleReply(
         ProtoReader reply, long nowNanos, Supplier<CallSpan.@Nullable Steps> steps) {
       measurement.recordCall(operation.getCallType(), dueNanos, nowNanos);
-      if (slowestCalls != null) {
+      if (slowestCalls != null && isTrackedDueTime.test(dueNanos)) {
         CallSpan slowest = slowestCalls.get(session);
         if (slowest == null || nowNanos - dueNanos > slowest.getLatencyNanos()) {
           slowestCalls.put(session, new CallSpan(dueNanos, nowNanos, steps.get()));

@@ -16,13 +16,14 @@ final class FailoverMeter {
   private final ScenarioRun run;
   private final String formerActiveId;
   private final PhaseMeter phases;
-  private long rejoinNanos;
+  private volatile long rejoinNanos;
+  private volatile boolean hasFaultEnded;
 
   FailoverMeter(ScenarioRun run, String formerActiveId) {
     this.run = run;
     this.formerActiveId = formerActiveId;
     run.getResult().putValue("formerActive", formerActiveId);
-    run.getLoad().trackSlowestCalls();
+    run.getLoad().trackSlowestCalls(due -> !hasFaultEnded || due - rejoinNanos < 0);
     phases = new PhaseMeter(run, "before");
   }
 
@@ -65,9 +66,8 @@ final class FailoverMeter {
   /** Call it directly before the former active returns. */
   void endFaultPhase() {
     phases.startPhase("return");
-    ClientRecovery.putFigures(
-        run.getLoad().takeSlowestCalls(), run.getFaultNanos(), run.getResult());
     rejoinNanos = System.nanoTime();
+    hasFaultEnded = true;
   }
 
   /** Waits for a warm standby, stops the load, and returns all calls. */
@@ -78,6 +78,7 @@ final class FailoverMeter {
     ScenarioResult result = run.getResult();
     result.putFigure("rejoinSeconds", ScenarioRun.getSecondsSince(rejoinNanos));
     LoadSample total = phases.getTotal().appendSample(run.finishLoad());
+    ClientRecovery.putFigures(run.getLoad().takeSlowestCalls(), run.getFaultNanos(), result);
     result.putFigure("stallMs", total.site().getMaximumMillis());
     LatencyTimeline timeline = total.site().getTimeline();
     result.putFigure("takeoverStallMs", timeline.getMaximumMillis(due -> due - rejoinNanos < 0));

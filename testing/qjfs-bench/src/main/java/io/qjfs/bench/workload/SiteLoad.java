@@ -29,6 +29,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
@@ -467,9 +468,9 @@ public final class SiteLoad implements AutoCloseable {
   }
 
   /** Starts to record the slowest call of each client that counts toward the stall. */
-  public void trackSlowestCalls() {
+  public void trackSlowestCalls(LongPredicate isTrackedDueTime) {
     Stream.of(fastClients, stockClients, holderClients)
-        .forEach(clients -> clients.group.trackSlowestCalls());
+        .forEach(clients -> clients.group.trackSlowestCalls(isTrackedDueTime));
   }
 
   /** Ends {@link #trackSlowestCalls}, and returns those calls. */

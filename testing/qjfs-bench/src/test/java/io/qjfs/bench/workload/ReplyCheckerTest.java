@@ -13,6 +13,8 @@ import io.qjfs.storagesim.site.NodeTopology;
 import io.qjfs.storagesim.site.SiteAge;
 import io.qjfs.storagesim.site.SiteInode;
 import io.qjfs.storagesim.site.SiteModel;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -109,6 +111,25 @@ class ReplyCheckerTest {
         replaceBlock.apply(block.toBuilder().setB(block.getB().toBuilder().setBlockId(1))),
         replaceBlock.apply(block.toBuilder().setB(block.getB().toBuilder().setNumBytes(1))),
         replaceBlock.apply(block.toBuilder().setB(block.getB().toBuilder().setGenerationStamp(1))));
+  }
+
+  @Test
+  void storageLossExcusesOnlyTheLostLocations() {
+    ModelInode file = findInode(inode -> inode.getBlockCount() == 1 && inode.getReplication() == 3);
+    int[] nodes = new int[SiteModel.MAXIMUM_REPLICATION];
+    file.getReplicaNodes(0, nodes);
+    storageLoss.startLoss(Arrays.stream(nodes, 0, 3).min().orElseThrow() + 1, Duration.ZERO);
+    LocatedBlock block = createBlock(file, 0);
+    LocatedBlocksProto.Builder located =
+        PBHelperClient.convert(
+            new LocatedBlocks(file.getLength(), false, List.of(block), block, true, null, null))
+            .toBuilder();
+    LocatedBlockProto.Builder shortened = located.getBlocks(0).toBuilder();
+
+    assertAcceptsOnlyFirst(
+        reply -> checker.checkBlockLocations(reply, file),
+        located.clone().setBlocks(0, shortened.removeLocs(0).build()),
+        located.clone().setBlocks(0, shortened.removeLocs(0).build()));
   }
 
   @Test

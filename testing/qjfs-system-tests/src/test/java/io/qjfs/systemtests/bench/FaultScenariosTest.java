@@ -51,6 +51,23 @@ class FaultScenariosTest {
   }
 
   @Test
+  void survivesASecondKillAndTheLossOfAThirdOfTheNodes(@TempDir Path directory) {
+    Commands.Result run =
+        runShell(
+            directory,
+            "\"$QJFS\" bench zone-loss storage-loss double-failure --scale=0.00001 --seconds=3"
+                + " --storage-nodes=12 --set=storage.heartbeat-interval=500ms"
+                + " --set=storage.stale-timeout=2s --set=storage.dead-timeout=10s"
+                + " --dir=\"$DIR/cluster\""
+                + SHORT_RUN);
+
+    List<JsonNode> results = parseVerifiedResults(run, 3);
+    assertThat(results.get(1).required("abandonedBlocks").asLong()).isPositive();
+    assertThat(results.get(1).required("missingBlocks").asLong()).isPositive();
+    assertThat(results.get(2).required("failovers").asInt()).isGreaterThanOrEqualTo(2);
+  }
+
+  @Test
   void injectsAndObservesFaultsOnSeparateAddresses(@TempDir Path directory) throws IOException {
     try (PortRange ports = PortRange.reserveFreeRange()) {
       runMachines(
