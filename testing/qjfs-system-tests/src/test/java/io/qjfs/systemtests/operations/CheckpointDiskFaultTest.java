@@ -170,8 +170,11 @@ class CheckpointDiskFaultTest {
     String standbyId = cluster.waitForStandby();
     cluster.killNode(standbyId);
     long txid = fillSegment();
-    CheckpointInfo checkpoint = writeCheckpoint(cluster.waitForActive(), StockClientLoad.TIMEOUT);
+    String activeId = cluster.waitForActive();
+    CheckpointInfo checkpoint = writeCheckpoint(activeId, StockClientLoad.TIMEOUT);
     waitForPurge(txid);
+    // Otherwise the standby would copy the active's memory.
+    cluster.killNode(activeId);
     cluster.startNode(standbyId);
     cluster.getDiskFaults().setWriteError(cluster.getPid(standbyId), DiskFaults.ENOSPC);
     try {
@@ -184,9 +187,28 @@ class CheckpointDiskFaultTest {
                   .contains("Loaded the checkpoint: txid=" + checkpoint.txid()));
     } finally {
       cluster.getDiskFaults().setWriteError(cluster.getPid(standbyId), DiskFaults.NO_ERROR);
+      cluster.startNode(activeId);
     }
     Polling.waitUntil(
         "the copy", StockClientLoad.TIMEOUT, () -> Files.exists(getFile(standbyId, checkpoint)));
+  }
+
+  @Test
+  void standbyWithAFullDiskBecomesReadyFromACopyOfTheActive() throws IOException {
+    String standbyId = cluster.waitForStandby();
+    cluster.killNode(standbyId);
+    long txid = fillSegment();
+    writeCheckpoint(cluster.waitForActive(), StockClientLoad.TIMEOUT);
+    waitForPurge(txid);
+    int logLength = cluster.readLog(standbyId).length();
+    cluster.startNode(standbyId);
+    cluster.getDiskFaults().setWriteError(cluster.getPid(standbyId), DiskFaults.ENOSPC);
+    try {
+      cluster.waitForState(standbyId, "standby");
+      assertThat(cluster.readLog(standbyId).substring(logLength)).contains("Finished the copy");
+    } finally {
+      cluster.getDiskFaults().setWriteError(cluster.getPid(standbyId), DiskFaults.NO_ERROR);
+    }
   }
 
   @Test
