@@ -72,7 +72,7 @@ public final class CorruptFileListing {
               listing,
               (state, workLimit) -> state.scanEntries(context, directory, workLimit));
 
-    } else if (root != null && request.getCookie().isEmpty() && hasMissingBlock(context, root)) {
+    } else if (root != null && request.getCookie().isEmpty() && hasMissingBlock(root)) {
       listing = new Page(".");
       listing.paths.add(lookup.getPath().toString());
     }
@@ -85,7 +85,7 @@ public final class CorruptFileListing {
     writeMessage(reply, ListCorruptFileBlocksResponseProto.newBuilder().setCorrupt(page).build());
   }
 
-  private boolean hasMissingBlock(CallContext context, Inode file) {
+  private boolean hasMissingBlock(Inode file) {
     for (int index = 0; index < file.getBlockCount(); index++) {
       if (blocks.isMissing(file.getBlockId(index))) {
         return true;
@@ -110,7 +110,7 @@ public final class CorruptFileListing {
     private boolean scanEntries(CallContext context, VisitedDirectory root, int workLimit) {
       SubtreeScan.Visitor visitor =
           (parent, name, entry) -> {
-            if (hasMissingBlock(context, entry)) {
+            if (hasMissingBlock(entry)) {
               paths.add(parent.formatPath(name));
             }
           };

@@ -147,7 +147,7 @@ class DifferentialTest {
           new Operation(
               user,
               "create",
-              List.of(List.of("/sticky/a", "default", EnumSet.of(CreateFlag.OVERWRITE))),
+              List.of("/sticky/a", "default", EnumSet.of(CreateFlag.OVERWRITE)),
               (_, client) -> {
                 client.create("/sticky/a", true, (short) 1, 1024).close();
                 return null;

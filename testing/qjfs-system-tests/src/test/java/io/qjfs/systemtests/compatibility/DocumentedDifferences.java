@@ -33,10 +33,9 @@ final class DocumentedDifferences {
               && ResultFormatter.formatResult(operation.runOn(hdfs))
                   .equals("java.io.FileNotFoundException");
       case "create" -> {
-        List<?> request = (List<?>) arguments.getFirst();
         HdfsFileStatus replaced =
-            findProtectedEntry(hdfs, operation.user(), (String) request.getFirst());
-        yield ((Set<?>) request.get(2)).contains(CreateFlag.OVERWRITE)
+            findProtectedEntry(hdfs, operation.user(), (String) arguments.getFirst());
+        yield ((Set<?>) arguments.get(2)).contains(CreateFlag.OVERWRITE)
             && replaced != null
             && !replaced.isDirectory();
       }
