@@ -122,6 +122,7 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 - [Feature level](feature-level.md)
 - [Two designs in the request path](merge-requests.md)
 - [Merging two designs of the server process](merge-server.md)
+- [Merging the journal](merge-journal.md)
 - [Merging the store](merge-store.md)
 
 ## Bugs
