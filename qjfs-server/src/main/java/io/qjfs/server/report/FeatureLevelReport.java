@@ -41,8 +41,9 @@ public record FeatureLevelReport(
         level,
         Collections.min(maxLevelsById.values()),
         latestLevel,
-        maxLevelsById.keySet().stream()
-            .filter(id -> level < latestLevel && maxLevelsById.get(id) <= level)
+        maxLevelsById.entrySet().stream()
+            .filter(entry -> level < latestLevel && entry.getValue() <= level)
+            .map(Map.Entry::getKey)
             .toList());
   }
 

@@ -9,11 +9,11 @@ public final class TestClusters {
    * An overloaded machine stalls the active for longer than the default, and the correct failover
    * that follows would surprise the test. The detection of a killed server does not depend on it.
    */
-  private static final String LEASE_TIMEOUT = "5s";
+  public static final String LEASE_SETTING = "journal.lease-timeout=5s";
 
   private TestClusters() {}
 
   public static LocalCluster.Builder newBuilder(Path directory) {
-    return LocalCluster.newBuilder(directory).setConfig("journal.lease-timeout", LEASE_TIMEOUT);
+    return LocalCluster.newBuilder(directory).addArguments("--set", LEASE_SETTING);
   }
 }

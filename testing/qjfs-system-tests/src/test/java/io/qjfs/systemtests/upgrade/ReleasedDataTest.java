@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.qjfs.checkpoint.CheckpointReader;
 import io.qjfs.common.PrivateFiles;
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.faulttests.faults.ClusterProbe;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
 import io.qjfs.systemtests.TestClusters;
@@ -53,6 +55,9 @@ class ReleasedDataTest {
     archive.editFile(
         "qjfs.yaml",
         yaml -> yaml.replace("storage: {", "storage: {stale-timeout: 1s, dead-timeout: 1s, "));
+    archive.editFile(
+        "qjfs.yaml",
+        yaml -> ClusterConfig.applyOverrides(yaml, List.of(TestClusters.LEASE_SETTING)));
     // The first step of the upgrade of a Kerberos site. New block token keys would change the
     // digest.
     archive.editFile(
@@ -68,7 +73,28 @@ class ReleasedDataTest {
 
   @Test
   void loadsCheckpointAndReplaysJournal() throws IOException {
-    startAndCheckCluster(false);
+    try {
+      assertThat(startWithoutStandby())
+          .isEqualTo(readDigest(directory.resolve(ReleaseFixture.BACKUP_FILE)));
+      startAndCheckCluster();
+    } finally {
+      LocalCluster.runQjfs("cluster", "stop", "--dir=" + directory);
+    }
+  }
+
+  /** Returns the digest. It would include the feature level, which rises once all servers run. */
+  private long startWithoutStandby() throws IOException {
+    for (String id : List.of("jn1", "jn2", "jn3", "ns1")) {
+      LocalCluster.runQjfs("cluster", "start-node", "--dir=" + directory, id).getOutputOrThrow();
+    }
+    var probe = new ClusterProbe(ClusterConfig.load(directory.resolve("qjfs.yaml")));
+    return Polling.waitForValue(
+            "an active",
+            Duration.ofMinutes(2),
+            () -> probe.getStatus("ns1"),
+            status -> status.path("state").asString().equalsIgnoreCase("active"))
+        .requiredAt("/namespace/digest")
+        .asLong();
   }
 
   @Test
@@ -84,7 +110,7 @@ class ReleasedDataTest {
       assertThat(readDigest(restored))
           .isEqualTo(readDigest(directory.resolve(ReleaseFixture.BACKUP_FILE)));
     }
-    startAndCheckCluster(true);
+    startAndCheckCluster();
   }
 
   /** Without a nonce, such a disk looks like one of another format. */
@@ -92,7 +118,7 @@ class ReleasedDataTest {
   void journalDiskFromBeforeTheUpgradeRejoins(@TempDir Path original) throws IOException {
     FileUtil.unZip(
         getClass().getResourceAsStream("/releases/" + release + ".zip"), original.toFile());
-    try (LocalCluster cluster = TestClusters.newBuilder(directory).start()) {
+    try (LocalCluster cluster = LocalCluster.newBuilder(directory).start()) {
       cluster.waitUntilHealthy();
       cluster.killNode("jn1");
       Path data = cluster.getDataDirectory("jn1");
@@ -121,14 +147,9 @@ class ReleasedDataTest {
     }
   }
 
-  private void startAndCheckCluster(boolean hasRaisedCounters) throws IOException {
-    try (LocalCluster cluster = TestClusters.newBuilder(directory).start();
+  private void startAndCheckCluster() throws IOException {
+    try (LocalCluster cluster = LocalCluster.newBuilder(directory).start();
         var fixture = new ReleaseFixture(cluster)) {
-      if (!hasRaisedCounters) {
-        assertThat(
-                fixture.probe.getStatus(fixture.activeId).requiredAt("/namespace/digest").asLong())
-            .isEqualTo(readDigest(directory.resolve(ReleaseFixture.BACKUP_FILE)));
-      }
       assertThat(fixture.listState()).containsExactlyElementsOf(readExpectedListing());
 
       List<String> tokens = Files.readAllLines(directory.resolve(ReleaseFixture.TOKEN_FILE));
