@@ -1,7 +1,6 @@
 package io.qjfs.blocks;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.netty.buffer.ByteBuf;
 import io.qjfs.blocks.config.BlockOptions;
 import io.qjfs.blocks.config.BlockPool;
 import io.qjfs.blocks.config.ServiceClock;
@@ -16,7 +15,6 @@ import io.qjfs.blocks.event.CurrentIndex;
 import io.qjfs.blocks.event.IndexUpdateQueue;
 import io.qjfs.blocks.format.BlockRecord;
 import io.qjfs.blocks.format.GenerationStamps;
-import io.qjfs.blocks.health.BlockHealth;
 import io.qjfs.blocks.health.BlockStatistics;
 import io.qjfs.blocks.health.FailedAppends;
 import io.qjfs.blocks.health.LocationCoverage;
@@ -75,7 +73,6 @@ import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
@@ -98,7 +95,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Give {@link #getBlockListener} to the store, load the checkpoint, and call {@link
  * #finishLoad}. Storage nodes may call at any time.
  */
-public final class BlockManager implements BlockService, AutoCloseable {
+public final class BlockManager extends LocatingBlockService implements AutoCloseable {
   private static final long MAINTENANCE_INTERVAL_MILLIS = 20;
   private static final long EDIT_INTERVAL_MILLIS = 10;
   private static final long VERIFICATION_INTERVAL_MILLIS = 100;
@@ -511,6 +508,11 @@ public final class BlockManager implements BlockService, AutoCloseable {
   }
 
   @Override
+  BlockLocator getLocator() {
+    return locator;
+  }
+
+  @Override
   public String getBlockPoolId() {
     return pool.getId();
   }
@@ -530,33 +532,6 @@ public final class BlockManager implements BlockService, AutoCloseable {
       throws RemoteError {
     return placement.chooseTargets(
         additionalCount, blockSize, clientAddress, excludedKeys, chosenKeys);
-  }
-
-  @Override
-  public boolean writeLocatedBlock(
-      ByteBuf output,
-      int fieldNumber,
-      long blockId,
-      long generationStamp,
-      long length,
-      long offset,
-      InetAddress clientAddress) {
-    return locator.writeLocatedBlock(
-        output, fieldNumber, blockId, generationStamp, length, offset, clientAddress);
-  }
-
-  @Override
-  public boolean writeLocatedBlock(
-      ByteBuf output,
-      int fieldNumber,
-      long blockId,
-      long generationStamp,
-      long length,
-      long offset,
-      long[] nodeKeys,
-      StoredAddresses storedAddresses) {
-    return locator.writeLocatedBlock(
-        output, fieldNumber, blockId, generationStamp, length, offset, nodeKeys, storedAddresses);
   }
 
   @Override
@@ -588,11 +563,6 @@ public final class BlockManager implements BlockService, AutoCloseable {
   }
 
   @Override
-  public boolean hasFinalizedReplica(long blockId, long generationStamp, long length) {
-    return locator.hasFinalizedReplica(blockId, generationStamp, length);
-  }
-
-  @Override
   public void notifyOnReport(long blockId, Runnable callback) {
     reportWaiters.setCallback(blockId, callback);
   }
@@ -603,41 +573,6 @@ public final class BlockManager implements BlockService, AutoCloseable {
       leases.prioritizeNode(node);
       reportScheduler.processBacklog(node);
     }
-  }
-
-  @Override
-  public long[] getReplicaNodeKeys(long blockId) {
-    return locator.getReplicaNodeKeys(blockId);
-  }
-
-  @Override
-  public long[] getSourceNodeKeys(long blockId) {
-    return locator.getSourceNodeKeys(blockId);
-  }
-
-  @Override
-  public boolean hasReportedBytes(long blockId) {
-    return locator.hasReportedBytes(blockId);
-  }
-
-  @Override
-  public boolean hasShorterReplica(long blockId) {
-    return locator.hasShorterReplica(blockId);
-  }
-
-  @Override
-  public boolean hasFailedAppend(long blockId) {
-    return locator.hasFailedAppend(blockId);
-  }
-
-  @Override
-  public boolean hasLostAppend(long blockId) {
-    return locator.hasLostAppend(blockId);
-  }
-
-  @Override
-  public long findMaxReplicaStamp(long blockId) {
-    return locator.findMaxReplicaStamp(blockId);
   }
 
   @Override
@@ -703,21 +638,6 @@ public final class BlockManager implements BlockService, AutoCloseable {
   public @Nullable BlockRecoveries findRecoveries() {
     ActiveEpoch active = activeEpoch;
     return active == null ? null : active.recoveries();
-  }
-
-  @Override
-  public BitSet findHealthyBlocks(long[] blockIds) {
-    return locator.findHealthyBlocks(blockIds);
-  }
-
-  @Override
-  public boolean isMissing(long blockId) {
-    return locator.isMissing(blockId);
-  }
-
-  @Override
-  public @Nullable BlockHealth findBlockHealth(long blockId) {
-    return locator.findBlockHealth(blockId);
   }
 
   @Override

@@ -145,13 +145,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
             state.getStore(), methods, blocks, config.storage(), context.recorders().auditLog());
     EventLoopGroup clientLoops = addLoops(ServerSettings.getClientThreadCount(config));
     EventLoopGroup storageLoops = addLoops(ServerSettings.STORAGE_THREAD_COUNT);
-    context
-        .security()
-        .enableTokens(
-            methods,
-            new StoreTokenVerifier(
-                state.getStore().newReader(), InstantSource.system(), this::confirmActive));
-    context.security().enableBlockTokens(methods, blocks, state.getStore().getLatestView());
+    enableTokens(methods);
 
     journal =
         new JournalSession(
@@ -191,6 +185,16 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
     // A DataNode that is refused for lack of an identity waits 5 s.
     journal.awaitStorageIdentity();
     context.transport().bindPort(storageServer, context.server().storagePort());
+  }
+
+  private void enableTokens(ClientMethods methods) {
+    context
+        .security()
+        .enableTokens(
+            methods,
+            new StoreTokenVerifier(
+                state.getStore().newReader(), InstantSource.system(), this::confirmActive));
+    context.security().enableBlockTokens(methods, blocks, state.getStore().getLatestView());
   }
 
   public void setWatchdog(HeartbeatListener watchdog) {

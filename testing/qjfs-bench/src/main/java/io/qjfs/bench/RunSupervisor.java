@@ -1,5 +1,7 @@
 package io.qjfs.bench;
 
+import static java.util.Objects.requireNonNull;
+
 import io.qjfs.bench.report.ProgressLog;
 import io.qjfs.common.Failures;
 import java.io.IOException;
@@ -47,7 +49,8 @@ final class RunSupervisor {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("Interrupted during the scenarios");
     } catch (ExecutionException e) {
-      throw new IOException(Failures.describeFailure(e.getCause()), e.getCause());
+      Throwable cause = requireNonNull(e.getCause());
+      throw new IOException(Failures.describeFailure(cause), cause);
     }
   }
 }
