@@ -228,6 +228,9 @@ class RpcLimitsTest {
       for (int index = 0; index < 40; index++) {
         server.connect();
       }
+      // The order of accepts can differ from that of connects.
+      server.waitUntil(
+          statistics -> statistics.openConnections() + statistics.limitedConnections() == 41);
 
       assertThat(server.connectAs("alice").sendCalls(1, "echo").readReply().body()).isEmpty();
       assertThat(established.sendCalls(1, "echo").readReply().body()).isEmpty();
