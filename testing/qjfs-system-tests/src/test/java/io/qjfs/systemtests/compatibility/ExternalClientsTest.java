@@ -177,11 +177,12 @@ class ExternalClientsTest {
   @Test
   void goClientPassesEachFrozenServer() {
     for (String id : LocalCluster.createIds("ns", 3)) {
+      long initialCount = countResets(id);
       cluster.freezeJvm(id);
       try {
         // As after a kill, this client does not repeat a call whose connection is reset.
         Polling.waitUntil(
-            "the resets", Duration.ofMinutes(1), () -> cluster.readLog(id).contains("resetCount"));
+            "the resets", Duration.ofMinutes(1), () -> countResets(id) > initialCount);
         runGoClient("mkdir /frozen-" + id);
         assertThat(runGoClient("ls /").lines()).contains("frozen-" + id);
       } finally {
@@ -189,6 +190,10 @@ class ExternalClientsTest {
       }
       cluster.waitUntilHealthy();
     }
+  }
+
+  private static long countResets(String id) {
+    return cluster.readLog(id).lines().filter(line -> line.contains("resetCount")).count();
   }
 
   /** Runs Debian's hdfs-cli, whose executable is named hdfs. */
