@@ -32,6 +32,7 @@ import io.qjfs.blocks.node.StoredProcesses;
 import io.qjfs.blocks.policy.DeletionPolicy;
 import io.qjfs.blocks.policy.ExclusionTable;
 import io.qjfs.blocks.policy.OrphanedReplicas;
+import io.qjfs.blocks.policy.PlacementHints;
 import io.qjfs.blocks.policy.ReplicaExclusion;
 import io.qjfs.blocks.policy.ReplicaPlacement;
 import io.qjfs.blocks.policy.RetainedBlocks;
@@ -160,11 +161,17 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
     index = new BlockIndex(registry);
     allocator = new BlockIdAllocator(index, options.minReusableSlots());
 
-    placement = new ReplicaPlacement(registry, randomSource);
+    placement = new ReplicaPlacement(registry, options.topology(), randomSource);
     retainedBlocks = new RetainedBlocks(registry);
     orphans = new OrphanedReplicas(retainedBlocks, options.maxQueuedDeletions());
     deletionPolicy =
-        new DeletionPolicy(clock, heartbeatMillis, placement, exclusions, retainedBlocks);
+        new DeletionPolicy(
+            clock,
+            heartbeatMillis,
+            placement,
+            exclusions,
+            retainedBlocks,
+            () -> registry.getRoster().isJournaled());
     counts =
         new UnhealthyBlockCounts(
             registry, block -> isActive() && deletionPolicy.dependsOnDeletedReplica(block));
@@ -264,6 +271,7 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
     return new BlockMaintenance(
         clock,
         registry,
+        placement,
         index,
         lifecycle,
         updates,
@@ -528,10 +536,11 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
       long blockSize,
       InetAddress clientAddress,
       long[] excludedKeys,
-      long[] chosenKeys)
+      long[] chosenKeys,
+      PlacementHints hints)
       throws RemoteError {
     return placement.chooseTargets(
-        additionalCount, blockSize, clientAddress, excludedKeys, chosenKeys);
+        additionalCount, blockSize, clientAddress, excludedKeys, chosenKeys, hints);
   }
 
   @Override

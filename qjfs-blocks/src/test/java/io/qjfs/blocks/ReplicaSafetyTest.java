@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.blocks.TestNode.StoredReplica;
 import io.qjfs.blocks.format.BlockIds;
+import io.qjfs.blocks.node.FaultDomain.Spread;
 import io.qjfs.blocks.node.NodeRoster;
 import io.qjfs.blocks.node.NodeRoster.KnownNode;
 import io.qjfs.blocks.node.NodeRoster.Rule;
+import io.qjfs.blocks.node.StorageNode;
+import io.qjfs.blocks.policy.ReplicaExclusion;
 import io.qjfs.blocks.wire.ReplicaState;
 import io.qjfs.protocol.FakeCall;
 import java.io.IOException;
@@ -25,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockCommandProto;
@@ -56,6 +60,27 @@ class ReplicaSafetyTest {
                 seed -> runScenario(seed, minChecksumReplicas, minReplication).liveDeletionCount())
             .sum();
     assertThat(liveDeletionCount).isGreaterThan(10 * getSeeds().count());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void keepsTwoZonesAlthoughServersAreConfiguredDifferently(int minReplication) {
+    long liveDeletionCount = getSeeds().mapToLong(seed -> runWithZones(seed, minReplication)).sum();
+    assertThat(liveDeletionCount).isGreaterThan(10 * getSeeds().count());
+  }
+
+  private static int runWithZones(int seed, int minReplication) {
+    List<TestNode> nodes = TestNode.createZonedNodes(minReplication + 3, 1 + seed % 3, 2);
+    try (Scenario scenario = new Scenario(seed, 0, minReplication, nodes, true)) {
+      scenario.runFaults(20_000);
+      // The record of a repeated deletion lasts for 1,200 heartbeats.
+      scenario.runWithoutFaults(1200, false);
+      scenario.checkConvergence();
+      scenario.checkSpreadIsRestored();
+      return scenario.liveDeletionCount;
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError("Failed with seed=" + seed + ": " + e.getMessage(), e);
+    }
   }
 
   @Test
@@ -177,7 +202,12 @@ class ReplicaSafetyTest {
      * Returns whether every other node may still delete its replica, so that no copy would count.
      */
     boolean lacksTarget(long blockId) {
-      return scenario.journal.records.stream().filter(record -> record.blockId() == blockId).count()
+      return scenario.journal.records.stream()
+              .filter(
+                  record ->
+                      record.blockId() == blockId
+                          && record.reason() == ReplicaExclusion.Reason.DELETION)
+              .count()
           == scenario.nodes.size() - 1;
     }
   }
@@ -210,10 +240,12 @@ class ReplicaSafetyTest {
 
   private static final class Server {
     final long minChecksumReplicas;
+    final Map<String, String> topology;
     TestServer process;
     int appliedEditCount;
 
-    Server(long minChecksumReplicas) {
+    Server(long minChecksumReplicas, Map<String, String> topology) {
+      this.topology = topology;
       this.minChecksumReplicas = minChecksumReplicas;
       process = createProcess();
     }
@@ -227,6 +259,7 @@ class ReplicaSafetyTest {
                       .setDeadTimeout(Duration.ofSeconds(20))
                       .setTransferTimeout(Duration.ofSeconds(5))
                       .setMinChecksumReplicas(minChecksumReplicas)
+                      .setTopology(topology)
                       .setMaxDeferredReplicas(4))
           .finishEmptyLoad();
     }
@@ -364,6 +397,7 @@ class ReplicaSafetyTest {
     final List<Consumer<TestServer>> committedEdits = new ArrayList<>();
     final Map<Long, Integer> replicationByBlock = new TreeMap<>();
     final Map<Long, Integer> lowestReplicationByBlock = new TreeMap<>();
+    final Map<Node, StorageNode> journaledNodes = new HashMap<>();
     Server active;
     long epoch;
     long nextBlockId = BlockIds.FIRST_ID;
@@ -371,17 +405,86 @@ class ReplicaSafetyTest {
     boolean hasCorruption;
 
     Scenario(long seed, long minChecksumReplicas, int minReplication) {
+      this(
+          seed,
+          minChecksumReplicas,
+          minReplication,
+          TestNode.createNodes(
+              minReplication + 3, minReplication == 1 ? 2 : 1 + Math.floorMod(seed, 3)),
+          false);
+    }
+
+    /** With a journaled topology, each server's configuration has a random one. */
+    Scenario(
+        long seed,
+        long minChecksumReplicas,
+        int minReplication,
+        List<TestNode> storages,
+        boolean isTopologyJournaled) {
       this.minReplication = minReplication;
-      int rackCount = minReplication == 1 ? 2 : 1 + Math.floorMod(seed, 3);
-      nodes = TestNode.createNodes(minReplication + 3, rackCount).stream().map(Node::new).toList();
-      servers = Stream.generate(() -> new Server(minChecksumReplicas)).limit(3).toList();
       random = new Random(seed);
+      nodes = storages.stream().map(Node::new).toList();
+      servers =
+          Stream.generate(
+                  () ->
+                      new Server(
+                          minChecksumReplicas, isTopologyJournaled ? drawTopology() : Map.of()))
+              .limit(3)
+              .toList();
+      if (isTopologyJournaled) {
+        journalTopology(storages);
+      }
       diskStallTenths = random.nextInt(11);
       for (Node node : nodes) {
         servers.forEach(server -> node.sessions.add(new Session(node, server)));
         sessions.addAll(node.sessions);
       }
       promoteServer(servers.getFirst());
+    }
+
+    Map<String, String> drawTopology() {
+      Map<String, String> topology = new HashMap<>();
+      for (Node node : nodes) {
+        topology.put(
+            node.storage.getHostName(), "/%d/%d".formatted(random.nextInt(2), random.nextInt(2)));
+      }
+      return topology;
+    }
+
+    void journalTopology(List<TestNode> storages) {
+      try (TestServer source = new TestServer().finishEmptyLoad()) {
+        storages.forEach(source::registerNode);
+        source.journalRoster();
+        nodes.forEach(node -> journaledNodes.put(node, source.registry.findNode(node.storage.key)));
+        NodeRoster roster = source.registry.getRoster();
+        committedEdits.add(server -> server.manager.getNodeAdministration().setRoster(roster));
+      }
+    }
+
+    /** Returns the widest spread in the journaled topology. */
+    Spread computeSpread(Predicate<Node> filter) {
+      List<StorageNode> members = nodes.stream().filter(filter).map(journaledNodes::get).toList();
+      return Stream.of(Spread.ZONES, Spread.RACKS)
+          .filter(spread -> spread.isReachedBy(members))
+          .findFirst()
+          .orElse(Spread.NONE);
+    }
+
+    void checkSpreadRemains(long blockId) {
+      if (!journaledNodes.isEmpty() && replicationByBlock.containsKey(blockId)) {
+        Predicate<Node> isHolder = node -> node.storage.replicas.containsKey(blockId);
+        assertThat(computeSpread(isHolder.and(node -> !node.acceptedDeletions.contains(blockId))))
+            .as("spread of blockId=%d after its accepted deletions", blockId)
+            .isEqualTo(computeSpread(isHolder));
+      }
+    }
+
+    void checkSpreadIsRestored() {
+      for (long blockId : replicationByBlock.keySet()) {
+        assertThat(computeSpread(node -> node.storage.replicas.containsKey(blockId)))
+            .as("spread of blockId=%d", blockId)
+            .isEqualTo(computeSpread(_ -> true));
+      }
     }
 
     <T> T chooseElement(List<T> elements) {
@@ -573,6 +676,7 @@ class ReplicaSafetyTest {
         } else {
           node.acceptedDeletions.add(blockId);
           checkReplicasRemain(blockId);
+          checkSpreadRemains(blockId);
         }
       }
     }

@@ -49,6 +49,7 @@ public final class StorageNode {
   private final RegisterCommandBackoff registerBackoff = new RegisterCommandBackoff();
   private final OverdueCommands overdueCommands = new OverdueCommands();
 
+  private final ScheduledBytes scheduledBytes = new ScheduledBytes();
   private final long key;
 
   private volatile int reportParity;
@@ -56,6 +57,8 @@ public final class StorageNode {
   private volatile Liveness liveness = Liveness.UNREGISTERED;
   private volatile @Nullable NodeLocation location;
   private volatile @Nullable NodeLocation storedLocation;
+  private volatile @Nullable FaultDomain domain;
+  private volatile boolean hasAgreedDomain;
   private volatile NodeUsage usage = NodeUsage.UNKNOWN;
   private volatile long lastContactMillis;
   private volatile AdminState adminState = AdminState.NORMAL;
@@ -201,7 +204,7 @@ public final class StorageNode {
     return Objects.requireNonNull(location, "The storage node has never registered");
   }
 
-  public void setLocation(NodeLocation location) {
+  void setLocation(NodeLocation location) {
     this.location = location;
     publishState();
   }
@@ -223,8 +226,27 @@ public final class StorageNode {
     storedLocation = null;
   }
 
-  public String getRack() {
-    return getLocation().rack();
+  public FaultDomain getDomain() {
+    return Objects.requireNonNull(domain, "The storage node has never registered");
+  }
+
+  /** Returns whether the domain is journaled, or the cluster journals none yet. */
+  public boolean hasAgreedDomain() {
+    return hasAgreedDomain;
+  }
+
+  /** Takes the domain from {@code roster}, and otherwise from {@code configuredRack}. */
+  void resolveDomain(NodeRoster roster, String configuredRack) {
+    NodeRoster.KnownNode known = roster.knownNodes().get(key);
+    FaultDomain resolved =
+        FaultDomain.parseLocation(known == null ? configuredRack : known.info().getLocation());
+    // Without a roster, a server of release 0.3.0 may take over, whose rules know no zone.
+    domain = roster.isJournaled() ? resolved : resolved.removeZone();
+    hasAgreedDomain = known != null || !roster.isJournaled();
+  }
+
+  public ScheduledBytes getScheduledBytes() {
+    return scheduledBytes;
   }
 
   public NodeUsage getUsage() {
@@ -233,6 +255,7 @@ public final class StorageNode {
 
   public void setUsage(NodeUsage usage) {
     this.usage = usage;
+    scheduledBytes.recordHeartbeat();
   }
 
   public long getLastContactMillis() {

@@ -13,6 +13,7 @@ import io.qjfs.blocks.health.LocationCoverage;
 import io.qjfs.blocks.index.BlockIndex;
 import io.qjfs.blocks.index.BlockPrefetcher;
 import io.qjfs.blocks.node.LocationTable;
+import io.qjfs.blocks.node.NearestLocations;
 import io.qjfs.blocks.node.NodeLocation;
 import io.qjfs.blocks.node.NodeRegistry;
 import io.qjfs.blocks.node.StorageNode;
@@ -26,7 +27,6 @@ import io.qjfs.blocks.wire.ReplicaState;
 import java.net.InetAddress;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -36,10 +36,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the locations that a client reads a block from. Thread-safe. */
 public final class BlockLocator {
-  private record Buffers(BlockRecord block, LocatedBlockEncoder encoder) {}
+  private record Buffers(
+      BlockRecord block, LocatedBlockEncoder encoder, NearestLocations nearest) {}
 
   private static final ThreadLocal<Buffers> BUFFERS =
-      ThreadLocal.withInitial(() -> new Buffers(new BlockRecord(), new LocatedBlockEncoder()));
+      ThreadLocal.withInitial(
+          () -> new Buffers(new BlockRecord(), new LocatedBlockEncoder(), new NearestLocations()));
 
   private final Supplier<RandomGenerator> randomSource;
   private final BlockPool pool;
@@ -83,14 +85,15 @@ public final class BlockLocator {
       InetAddress clientAddress) {
     Buffers buffers = BUFFERS.get();
     LocatedBlockEncoder encoder = buffers.encoder();
+    long clientPosition = placement.locateClient(clientAddress);
+    buffers.nearest().beginBlock(clientPosition, encoder.resetLocations());
     boolean isCurrent =
-        tryLocateHealthyBlock(
-            blockId, generationStamp, buffers.block().row, clientAddress, encoder.resetLocations());
+        tryLocateHealthyBlock(blockId, generationStamp, buffers.block().row, buffers.nearest());
     boolean isCorrupt = false;
     if (!isCurrent) {
       BlockRecord block = buffers.block();
       List<byte[]> locations = encoder.resetLocations();
-      if (findLocations(blockId, block, clientAddress, locations)) {
+      if (findLocations(blockId, block, clientPosition, locations)) {
         isCurrent =
             block.generationStamp == generationStamp
                 && !hasUncommittedCorruptState(block)
@@ -298,11 +301,7 @@ public final class BlockLocator {
    * Returns false unless the row has exactly its replication, on responsive nodes. Takes no lock.
    */
   private boolean tryLocateHealthyBlock(
-      long blockId,
-      long generationStamp,
-      Row row,
-      InetAddress clientAddress,
-      List<byte[]> locations) {
+      long blockId, long generationStamp, Row row, NearestLocations locations) {
     if (!index.getPossiblyStaleIndex().readRow(blockId, row)
         || !row.isPlain()
         || row.getBlockStamp() != generationStamp) {
@@ -313,13 +312,11 @@ public final class BlockLocator {
       return false;
     }
     LocationTable table = registry.getLocationTable();
-    int clientHash = clientAddress.hashCode();
-    int position = replication > 1 ? randomSource.get().nextInt(replication) : 0;
+    int order = drawOrder(replication);
     for (int i = 0; i < replication; i++) {
-      position = position + 1 == replication ? 0 : position + 1;
-      int code = row.getCode(position);
+      int code = row.getCode(permuteIndex(order, i, replication));
       if (!table.tryAddLocation(
-          RowFormat.getNodeIndex(code), RowFormat.getReportParity(code), clientHash, locations)) {
+          RowFormat.getNodeIndex(code), RowFormat.getReportParity(code), locations)) {
         return false;
       }
     }
@@ -328,16 +325,16 @@ public final class BlockLocator {
 
   /** Returns false if the block is not in the index. */
   private boolean findLocations(
-      long blockId, BlockRecord block, InetAddress clientAddress, List<byte[]> locations) {
+      long blockId, BlockRecord block, long clientPosition, List<byte[]> locations) {
     if (!index.readBlock(blockId, block)) {
       return false;
     }
-    addReadableLocations(block, clientAddress, locations);
+    addReadableLocations(block, clientPosition, locations);
     // A replica looks omitted if its node's full report ended after the row was read.
     if (locations.size() < block.getReplicaCount() && index.lockBlock(blockId, block)) {
       try {
         locations.clear();
-        addReadableLocations(block, clientAddress, locations);
+        addReadableLocations(block, clientPosition, locations);
       } finally {
         index.unlockBlock(block);
       }
@@ -345,26 +342,35 @@ public final class BlockLocator {
     return true;
   }
 
-  /** Orders the client's host first, then the other preferred replicas randomly. */
+  /** Orders the preferred replicas by distance, and randomly at equal distance. */
   private void addReadableLocations(
-      BlockRecord block, InetAddress clientAddress, List<byte[]> locations) {
+      BlockRecord block, long clientPosition, List<byte[]> locations) {
+    NearestLocations nearest = BUFFERS.get().nearest();
+    nearest.beginBlock(clientPosition, locations);
     int replicaCount = block.getReplicaCount();
-    int position = replicaCount > 1 ? randomSource.get().nextInt(replicaCount) : 0;
-    int responsiveCount = 0;
+    int order = drawOrder(replicaCount);
     for (int i = 0; i < replicaCount; i++) {
-      position = position + 1 == replicaCount ? 0 : position + 1;
-      Replica replica = block.getReplica(position);
+      Replica replica = block.getReplica(permuteIndex(order, i, replicaCount));
       if (block.isReadable(replica)) {
         NodeLocation location = replica.node.getLocation();
-        locations.add(location.encodedInfo());
         if (block.isPreferred(replica)) {
-          Collections.swap(locations, responsiveCount, locations.size() - 1);
-          if (location.hasAddress(clientAddress)) {
-            Collections.swap(locations, 0, responsiveCount);
-          }
-          responsiveCount++;
+          nearest.addPreferredLocation(
+              NearestLocations.encodePosition(location.addressHash(), replica.node.getDomain()),
+              location.encodedInfo());
+        } else {
+          nearest.addFallbackLocation(location.encodedInfo());
         }
       }
     }
+  }
+
+  /** Draws a start and a direction, so that either of two replicas is equally often the earlier. */
+  private int drawOrder(int count) {
+    return count > 1 ? randomSource.get().nextInt(2 * count) : 0;
+  }
+
+  private static int permuteIndex(int order, int index, int count) {
+    int position = (order >> 1) + ((order & 1) == 0 ? index : count - 1 - index);
+    return position < count ? position : position - count;
   }
 }

@@ -5,15 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.qjfs.blocks.TestNode;
 import io.qjfs.blocks.TestServer;
 import io.qjfs.blocks.format.BlockIds;
-import io.qjfs.blocks.node.LocationTable;
-import io.qjfs.blocks.node.NodeLocation;
-import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.wire.ReplicaState;
-import java.net.InetAddress;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
 import org.junit.jupiter.api.Test;
 
 class BlockLocatorTest {
@@ -61,33 +55,6 @@ class BlockLocatorTest {
         .limit(50)
         .distinct()
         .toList();
-  }
-
-  @Test
-  void ordersHostOfClientFirst() {
-    var table = new LocationTable();
-    List<NodeLocation> locations = new ArrayList<>();
-    for (int nodeIndex = 1; nodeIndex <= 3; nodeIndex++) {
-      InetAddress address = InetAddress.ofLiteral("192.0.2." + nodeIndex);
-      var node = new StorageNode(nodeIndex, nodeIndex, StorageNode.createEntryCounts(), table);
-      locations.add(
-          new NodeLocation(
-              address,
-              address.hashCode(),
-              null,
-              "/rack",
-              DatanodeInfoProto.getDefaultInstance(),
-              address.getAddress()));
-      node.setLocation(locations.getLast());
-      node.setLiveness(StorageNode.Liveness.LIVE);
-    }
-    for (NodeLocation client : locations) {
-      List<byte[]> result = new ArrayList<>();
-      for (int nodeIndex = 1; nodeIndex <= 3; nodeIndex++) {
-        assertThat(table.tryAddLocation(nodeIndex, 0, client.addressHash(), result)).isTrue();
-      }
-      assertThat(result).hasSize(3).startsWith(client.encodedInfo());
-    }
   }
 
   @Test

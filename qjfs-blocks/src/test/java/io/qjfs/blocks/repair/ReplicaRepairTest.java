@@ -325,6 +325,34 @@ class ReplicaRepairTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void spreadsReplicasOfOneZoneOverTwo(int replication) {
+    nodes = new ArrayList<>(TestNode.createZonedNodes(replication + 1, 1, 2));
+    nodes.add(new TestNode("remote", "remote.rack-zone1/0"));
+    addBlock(replication, IntStream.range(0, replication).toArray());
+    runNodes(nodes, 20);
+    assertThat(findHolders()).as("before the roster exists").doesNotContain(nodes.getLast());
+
+    server.journalRoster();
+    runNodes(nodes, 60);
+
+    assertThat(findHolders()).hasSize(replication).contains(nodes.getLast());
+    assertThat(deletionCount).isOne();
+  }
+
+  @Test
+  void deletesNoExcessReplicaUntilTheLocationsAreJournaled() {
+    server.journalRoster();
+    addBlock(2, 0, 1, 2);
+    runNodes(nodes, 60);
+    assertThat(deletionCount).isZero();
+
+    server.journalRoster();
+    runNodes(nodes, 60);
+    assertThat(findHolders()).hasSize(2);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"deletion", "omission", "corruption", "replacement"})
   void missingCountIsNeverAStaleZero(String loss) {
     addBlock(1, 0);
