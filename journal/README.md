@@ -120,6 +120,7 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 ## Merging two lines of development
 
 - [Feature level](feature-level.md)
+- [Merging the block layer](merge-blocks.md)
 - [Two designs in the request path](merge-requests.md)
 - [Merging two designs of the server process](merge-server.md)
 - [Merging the journal](merge-journal.md)
