@@ -76,6 +76,7 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 - [Fewer hand-offs on the request path](request-path.md)
 - [Reads from standbys](standby-reads.md)
 - [Overload](overload.md)
+- [Retries through Apache's Router](router-retries.md)
 - [Heavy operations beside client calls](heavy-operations.md)
 - [Queues that were bounded by count only](queue-limits.md), superseded in part by [memory-admission](memory-admission.md)
 - [Memory admission](memory-admission.md)
@@ -120,8 +121,10 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 ## Merging two lines of development
 
 - [Feature level](feature-level.md)
+- [Merging the block layer](merge-blocks.md)
 - [Two designs in the request path](merge-requests.md)
 - [Merging two designs of the server process](merge-server.md)
+- [Merging the journal](merge-journal.md)
 - [Merging the store](merge-store.md)
 
 ## Bugs

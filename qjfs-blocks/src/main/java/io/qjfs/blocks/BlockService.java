@@ -7,6 +7,7 @@ import io.qjfs.blocks.health.BlockStatistics;
 import io.qjfs.blocks.node.StoredAddresses;
 import io.qjfs.blocks.node.StoredProcesses;
 import io.qjfs.blocks.policy.ExclusionTable;
+import io.qjfs.blocks.policy.PlacementHints;
 import io.qjfs.blocks.policy.ReplicaExclusion;
 import io.qjfs.blocks.query.NodeReport;
 import io.qjfs.blocks.query.OpenBlockHolders;
@@ -46,8 +47,20 @@ public interface BlockService {
       long blockSize,
       InetAddress clientAddress,
       long[] excludedKeys,
-      long[] chosenKeys)
+      long[] chosenKeys,
+      PlacementHints hints)
       throws RemoteError;
+
+  default long[] chooseTargets(
+      int additionalCount,
+      long blockSize,
+      InetAddress clientAddress,
+      long[] excludedKeys,
+      long[] chosenKeys)
+      throws RemoteError {
+    return chooseTargets(
+        additionalCount, blockSize, clientAddress, excludedKeys, chosenKeys, PlacementHints.NONE);
+  }
 
   /**
    * Appends a {@code LocatedBlockProto} field with the block's current locations, nearest first.

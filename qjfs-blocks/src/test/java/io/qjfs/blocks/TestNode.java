@@ -9,6 +9,7 @@ import io.qjfs.blocks.wire.ReplicaState;
 import io.qjfs.common.StorageIdentity;
 import io.qjfs.protocol.client.DatanodeRegistrations;
 import io.qjfs.protocol.wire.ProtoWriter;
+import java.net.InetAddress;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -50,6 +51,9 @@ public final class TestNode {
   public int storageCount = 1;
   public StorageTypeProto storageType = StorageTypeProto.DISK;
   public long remainingBytes = 1L << 40;
+  public int streamCount;
+  public int failedVolumeCount;
+  public InetAddress address = InetAddress.getLoopbackAddress();
   private final DatanodeRegistrationProto registration;
   private long lastReportId;
 
@@ -83,6 +87,22 @@ public final class TestNode {
     return IntStream.range(0, nodeCount).mapToObj(i -> new TestNode(i, i % rackCount)).toList();
   }
 
+  /** Node i is in zone {@code i % zoneCount}, which its host name contains. */
+  public static List<TestNode> createZonedNodes(int nodeCount, int zoneCount, int racksPerZone) {
+    return IntStream.range(0, nodeCount)
+        .mapToObj(
+            i ->
+                new TestNode(
+                    "node-" + i,
+                    "node-%d.rack-zone%d/%d"
+                        .formatted(i, i % zoneCount, i / zoneCount % racksPerZone)))
+        .toList();
+  }
+
+  String getHostName() {
+    return registration.getDatanodeID().getHostName();
+  }
+
   public StoredReplica storeReplica(long blockId) {
     return storeReplica(StoredReplica.createFinalized(blockId));
   }
@@ -100,6 +120,8 @@ public final class TestNode {
     var request =
         HeartbeatRequestProto.newBuilder()
             .setRegistration(registration)
+            .setXceiverCount(streamCount)
+            .setFailedVolumes(failedVolumeCount)
             .setRequestFullBlockReportLease(requestsLease);
     for (int i = 0; i < storageCount; i++) {
       request

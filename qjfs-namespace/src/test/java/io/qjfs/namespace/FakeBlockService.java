@@ -11,6 +11,7 @@ import io.qjfs.blocks.health.UnhealthyBlockCounts;
 import io.qjfs.blocks.node.StoredAddresses;
 import io.qjfs.blocks.node.StoredProcesses;
 import io.qjfs.blocks.policy.ExclusionTable;
+import io.qjfs.blocks.policy.PlacementHints;
 import io.qjfs.blocks.policy.ReplicaExclusion;
 import io.qjfs.blocks.query.NodeReport;
 import io.qjfs.blocks.query.OpenBlockHolders;
@@ -85,7 +86,8 @@ public final class FakeBlockService implements BlockService {
       long blockSize,
       InetAddress clientAddress,
       long[] excludedKeys,
-      long[] chosenKeys) {
+      long[] chosenKeys,
+      PlacementHints hints) {
     return NODE_KEYS;
   }
 
@@ -300,7 +302,24 @@ public final class FakeBlockService implements BlockService {
   @Override
   public BlockStatistics getStatistics() {
     return new BlockStatistics(
-        0, 0, getTotals().blockCounts().missingCount(), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+        0,
+        0,
+        getTotals().blockCounts().missingCount(),
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0);
   }
 
   @Override

@@ -16,6 +16,7 @@ package io.qjfs.blocks.health;
  * @param unreportedNodeCount live nodes that have sent no full report since they registered
  * @param fullReportCount full reports applied since the start
  * @param indexBytes off-heap memory of the block table
+ * @param failedVolumeCount as the live nodes report them
  */
 public record BlockStatistics(
     long blockCount,
@@ -34,6 +35,7 @@ public record BlockStatistics(
     long capacityBytes,
     long usedBytes,
     long remainingBytes,
-    long indexBytes) {
+    long indexBytes,
+    long failedVolumeCount) {
   public static final long UNKNOWN_COUNT = -1;
 }

@@ -39,7 +39,7 @@ public record NodeLocation(
               .findFirst()
               .orElse(DEFAULT_RACK);
     }
-    String rack = (name.startsWith("/") ? name : "/" + name).intern();
+    String rack = FaultDomain.parseLocation(name).rack();
     DatanodeInfoProto info = DatanodeInfoProto.newBuilder().setId(id).setLocation(rack).build();
     InetAddress address = caller.remoteAddress();
     return new NodeLocation(

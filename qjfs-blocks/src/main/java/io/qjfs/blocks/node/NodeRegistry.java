@@ -217,6 +217,7 @@ public final class NodeRegistry {
     node.getReports().recordRegistration(clientId);
     node.getHeartbeats().recordArrival(clock.getTimeMillis(), options);
     node.getRegisterBackoff().recordRegistration();
+    node.resolveDomain(roster, location.rack());
     node.setLocation(location);
     node.setLastContactMillis(clock.getTimeMillis());
     node.setLiveness(StorageNode.Liveness.LIVE);
@@ -320,6 +321,7 @@ public final class NodeRegistry {
         node.setForgotten(!isKnown);
       }
       if (node.hasLocation()) {
+        node.resolveDomain(next, node.getLocation().rack());
         changeAdminState(
             node, next.getAdminState(node.getKey(), node.getLocation().info().getId()));
       }

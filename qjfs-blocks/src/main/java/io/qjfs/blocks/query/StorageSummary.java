@@ -98,7 +98,8 @@ public final class StorageSummary {
         totals.capacityBytes(),
         totals.usedBytes(),
         totals.remainingBytes(),
-        getIndexBytes());
+        getIndexBytes(),
+        liveNodes.stream().mapToLong(node -> node.getUsage().failedVolumeCount()).sum());
   }
 
   public List<NodeReport> getNodeReports(boolean isLive) {

@@ -3,6 +3,7 @@ package io.qjfs.blocks.repair;
 import static io.qjfs.store.inode.NamespaceView.INITIAL_GENERATION_STAMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.qjfs.blocks.TestJournal;
 import io.qjfs.blocks.TestNode;
 import io.qjfs.blocks.TestNode.StoredReplica;
 import io.qjfs.blocks.TestServer;
@@ -147,7 +148,9 @@ class DecommissioningTest {
 
   private void restartServer(int replication) {
     server.close();
+    TestJournal journal = server.journal;
     server = createServer();
+    server.journal = journal;
     server.manager.getNodeAdministration().setRoster(roster);
     addBlock(replication);
   }
@@ -178,6 +181,29 @@ class DecommissioningTest {
     runNodes(60);
     assertThat(getState(excluded)).isEqualTo(AdminState.NORMAL);
     assertThat(findHolders()).hasSize(3);
+  }
+
+  @Test
+  void copyThatARepeatedDeletionMayRemoveCompletesNothingAfterARestart() {
+    runningNodes.retainAll(nodes.subList(0, 2));
+    runningNodes.sort(
+        Comparator.comparingLong(node -> DeletionPolicy.computeRank(BLOCK, node.key)));
+    TestNode deleting = runningNodes.getFirst();
+    TestNode retiring = runningNodes.getLast();
+    executesDeletions = false;
+    addBlock(1, 0, 1);
+    runNodes(200);
+    server.sendIncrementalReport(
+        deleting, deleting.replicas.remove(BLOCK).withState(ReplicaState.DELETED));
+    excludeNode(retiring, NodeRoster.NO_END);
+    runNodes(60);
+    assertThat(findHolders()).hasSize(2);
+
+    restartServer(1);
+    runNodes(3000);
+    assertThat(getState(retiring)).isEqualTo(AdminState.DECOMMISSION_INPROGRESS);
+    runNodes(700);
+    assertThat(getState(retiring)).isEqualTo(AdminState.DECOMMISSIONED);
   }
 
   @ParameterizedTest

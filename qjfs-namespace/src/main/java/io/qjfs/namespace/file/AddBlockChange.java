@@ -4,6 +4,7 @@ import static io.qjfs.protocol.wire.ProtoMessages.parseMessage;
 
 import io.netty.buffer.ByteBuf;
 import io.qjfs.blocks.BlockService;
+import io.qjfs.blocks.policy.PlacementHints;
 import io.qjfs.namespace.access.Quotas;
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.request.Limits;
@@ -36,18 +37,24 @@ final class AddBlockChange extends BlockCommitChange {
   private static final long[] NO_NODES = {};
 
   private final long[] excludedKeys;
+  private final PlacementHints hints;
   private long[] targetKeys = NO_NODES;
   private boolean areAddressesCommitted;
   private boolean areProcessesCommitted;
 
   AddBlockChange(BlockService blocks, Caller caller, byte[] bytes) throws RemoteError {
-    var request = new MessageFields(bytes, AddBlockRequestProto.FILEID_FIELD_NUMBER);
+    var request = new MessageFields(bytes, AddBlockRequestProto.FLAGS_FIELD_NUMBER);
     super(blocks, caller, bytes, request, AddBlockRequestProto.FILEID_FIELD_NUMBER, false);
     excludedKeys =
         request.hasField(AddBlockRequestProto.EXCLUDENODES_FIELD_NUMBER)
             ? WritePipelineMethods.computeNodeKeys(
                 parseMessage(AddBlockRequestProto.parser(), bytes).getExcludeNodesList())
             : NO_NODES;
+    hints =
+        request.hasField(AddBlockRequestProto.FAVOREDNODES_FIELD_NUMBER)
+                || request.hasField(AddBlockRequestProto.FLAGS_FIELD_NUMBER)
+            ? PlacementHints.fromRequest(parseMessage(AddBlockRequestProto.parser(), bytes))
+            : PlacementHints.NONE;
   }
 
   @Override
@@ -77,7 +84,8 @@ final class AddBlockChange extends BlockCommitChange {
         attributes.getBlockSize(),
         leasedFile.getCaller().clientAddress(),
         excludedKeys,
-        NO_NODES);
+        NO_NODES,
+        hints);
   }
 
   @Override
