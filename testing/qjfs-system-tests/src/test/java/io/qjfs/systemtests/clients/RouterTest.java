@@ -50,7 +50,7 @@ class RouterTest {
   private static final int ROUND_COUNT = Integer.getInteger("qjfs.router.rounds", 1);
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
 
-  private static final List<RouterProcess> routers = new ArrayList<>();
+  private static List<RouterProcess> routers;
   private static PortRange routerPorts;
   private static LocalCluster cluster;
   private static Configuration serviceConfiguration;
@@ -68,6 +68,7 @@ class RouterTest {
   @BeforeAll
   static void startServers(@TempDir(cleanup = CleanupMode.ON_SUCCESS) java.nio.file.Path directory)
       throws IOException {
+    routers = new ArrayList<>();
     cluster =
         TestClusters.newBuilder(directory.resolve("cluster"))
             .setConfig(
