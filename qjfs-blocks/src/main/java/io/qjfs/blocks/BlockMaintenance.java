@@ -9,6 +9,7 @@ import io.qjfs.blocks.index.BlockIndex;
 import io.qjfs.blocks.index.IndexLifecycle;
 import io.qjfs.blocks.node.NodeRegistry;
 import io.qjfs.blocks.node.StorageNode;
+import io.qjfs.blocks.policy.ReplicaPlacement;
 import io.qjfs.blocks.repair.ActiveEpoch;
 import io.qjfs.blocks.repair.IndexScanner;
 import io.qjfs.blocks.report.ReportScheduler;
@@ -18,9 +19,11 @@ import org.jspecify.annotations.Nullable;
 /** The periodic work of a block manager. One thread at a time. */
 final class BlockMaintenance {
   private static final long NODE_CHECK_INTERVAL_MILLIS = 100;
+  private static final long POOL_REFRESH_INTERVAL_MILLIS = 250;
 
   private final ServiceClock clock;
   private final NodeRegistry registry;
+  private final ReplicaPlacement placement;
   private final BlockIndex index;
   private final IndexLifecycle lifecycle;
   private final IndexUpdateQueue updates;
@@ -31,12 +34,14 @@ final class BlockMaintenance {
   private final IndexScanner scanner;
   private final Supplier<@Nullable ActiveEpoch> activeEpoch;
   private long nextNodeCheckMillis;
+  private long nextPoolRefreshMillis;
   private long membershipVersion;
   private boolean hasOmittedReplicas;
 
   BlockMaintenance(
       ServiceClock clock,
       NodeRegistry registry,
+      ReplicaPlacement placement,
       BlockIndex index,
       IndexLifecycle lifecycle,
       IndexUpdateQueue updates,
@@ -48,6 +53,7 @@ final class BlockMaintenance {
       Supplier<@Nullable ActiveEpoch> activeEpoch) {
     this.clock = clock;
     this.registry = registry;
+    this.placement = placement;
     this.index = index;
     this.lifecycle = lifecycle;
     this.updates = updates;
@@ -86,6 +92,10 @@ final class BlockMaintenance {
 
   private void checkNodes() {
     registry.expireNodes();
+    if (clock.getTimeMillis() >= nextPoolRefreshMillis) {
+      nextPoolRefreshMillis = clock.getTimeMillis() + POOL_REFRESH_INTERVAL_MILLIS;
+      placement.refreshPools();
+    }
     copyVerifier.requestReports(coverage.getMillisSinceLoad());
     long currentVersion = registry.getMembershipVersion();
     if (membershipVersion != currentVersion) {

@@ -1,7 +1,6 @@
 package io.qjfs.blocks;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.netty.buffer.ByteBuf;
 import io.qjfs.blocks.config.BlockOptions;
 import io.qjfs.blocks.config.BlockPool;
 import io.qjfs.blocks.config.ServiceClock;
@@ -19,7 +18,6 @@ import io.qjfs.blocks.event.CurrentIndex;
 import io.qjfs.blocks.event.IndexUpdateQueue;
 import io.qjfs.blocks.format.BlockRecord;
 import io.qjfs.blocks.format.GenerationStamps;
-import io.qjfs.blocks.health.BlockHealth;
 import io.qjfs.blocks.health.BlockStatistics;
 import io.qjfs.blocks.health.FailedAppends;
 import io.qjfs.blocks.health.LocationCoverage;
@@ -37,6 +35,7 @@ import io.qjfs.blocks.node.StoredProcesses;
 import io.qjfs.blocks.policy.DeletionPolicy;
 import io.qjfs.blocks.policy.ExclusionTable;
 import io.qjfs.blocks.policy.OrphanedReplicas;
+import io.qjfs.blocks.policy.PlacementHints;
 import io.qjfs.blocks.policy.ReplicaExclusion;
 import io.qjfs.blocks.policy.ReplicaPlacement;
 import io.qjfs.blocks.policy.RetainedBlocks;
@@ -80,7 +79,6 @@ import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
@@ -103,7 +101,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Give {@link #getBlockListener} to the store, load the checkpoint, and call {@link
  * #finishLoad}. Storage nodes may call at any time.
  */
-public final class BlockManager implements BlockService, AutoCloseable {
+public final class BlockManager extends LocatingBlockService implements AutoCloseable {
   private static final long MAINTENANCE_INTERVAL_MILLIS = 20;
   private static final long EDIT_INTERVAL_MILLIS = 10;
   private static final long VERIFICATION_INTERVAL_MILLIS = 100;
@@ -183,11 +181,17 @@ public final class BlockManager implements BlockService, AutoCloseable {
     index = new BlockIndex(registry, regions);
     allocator = new BlockIdAllocator(index, options.minReusableSlots());
 
-    placement = new ReplicaPlacement(registry, randomSource);
+    placement = new ReplicaPlacement(registry, options.topology(), randomSource);
     retainedBlocks = new RetainedBlocks(registry);
     orphans = new OrphanedReplicas(retainedBlocks, options.maxQueuedDeletions());
     deletionPolicy =
-        new DeletionPolicy(clock, heartbeatMillis, placement, exclusions, retainedBlocks);
+        new DeletionPolicy(
+            clock,
+            heartbeatMillis,
+            placement,
+            exclusions,
+            retainedBlocks,
+            () -> registry.getRoster().isJournaled());
     counts =
         new UnhealthyBlockCounts(
             registry, block -> isActive() && deletionPolicy.dependsOnDeletedReplica(block));
@@ -287,6 +291,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
     return new BlockMaintenance(
         clock,
         registry,
+        placement,
         index,
         lifecycle,
         updates,
@@ -549,6 +554,11 @@ public final class BlockManager implements BlockService, AutoCloseable {
   }
 
   @Override
+  BlockLocator getLocator() {
+    return locator;
+  }
+
+  @Override
   public String getBlockPoolId() {
     return pool.getId();
   }
@@ -564,37 +574,11 @@ public final class BlockManager implements BlockService, AutoCloseable {
       long blockSize,
       InetAddress clientAddress,
       long[] excludedKeys,
-      long[] chosenKeys)
+      long[] chosenKeys,
+      PlacementHints hints)
       throws RemoteError {
     return placement.chooseTargets(
-        additionalCount, blockSize, clientAddress, excludedKeys, chosenKeys);
-  }
-
-  @Override
-  public boolean writeLocatedBlock(
-      ByteBuf output,
-      int fieldNumber,
-      long blockId,
-      long generationStamp,
-      long length,
-      long offset,
-      InetAddress clientAddress) {
-    return locator.writeLocatedBlock(
-        output, fieldNumber, blockId, generationStamp, length, offset, clientAddress);
-  }
-
-  @Override
-  public boolean writeLocatedBlock(
-      ByteBuf output,
-      int fieldNumber,
-      long blockId,
-      long generationStamp,
-      long length,
-      long offset,
-      long[] nodeKeys,
-      StoredAddresses storedAddresses) {
-    return locator.writeLocatedBlock(
-        output, fieldNumber, blockId, generationStamp, length, offset, nodeKeys, storedAddresses);
+        additionalCount, blockSize, clientAddress, excludedKeys, chosenKeys, hints);
   }
 
   @Override
@@ -626,11 +610,6 @@ public final class BlockManager implements BlockService, AutoCloseable {
   }
 
   @Override
-  public boolean hasFinalizedReplica(long blockId, long generationStamp, long length) {
-    return locator.hasFinalizedReplica(blockId, generationStamp, length);
-  }
-
-  @Override
   public void notifyOnReport(long blockId, Runnable callback) {
     reportWaiters.setCallback(blockId, callback);
   }
@@ -641,41 +620,6 @@ public final class BlockManager implements BlockService, AutoCloseable {
       leases.prioritizeNode(node);
       reportScheduler.processBacklog(node);
     }
-  }
-
-  @Override
-  public long[] getReplicaNodeKeys(long blockId) {
-    return locator.getReplicaNodeKeys(blockId);
-  }
-
-  @Override
-  public long[] getSourceNodeKeys(long blockId) {
-    return locator.getSourceNodeKeys(blockId);
-  }
-
-  @Override
-  public boolean hasReportedBytes(long blockId) {
-    return locator.hasReportedBytes(blockId);
-  }
-
-  @Override
-  public boolean hasShorterReplica(long blockId) {
-    return locator.hasShorterReplica(blockId);
-  }
-
-  @Override
-  public boolean hasFailedAppend(long blockId) {
-    return locator.hasFailedAppend(blockId);
-  }
-
-  @Override
-  public boolean hasLostAppend(long blockId) {
-    return locator.hasLostAppend(blockId);
-  }
-
-  @Override
-  public long findMaxReplicaStamp(long blockId) {
-    return locator.findMaxReplicaStamp(blockId);
   }
 
   @Override
@@ -741,21 +685,6 @@ public final class BlockManager implements BlockService, AutoCloseable {
   public @Nullable BlockRecoveries findRecoveries() {
     ActiveEpoch active = activeEpoch;
     return active == null ? null : active.recoveries();
-  }
-
-  @Override
-  public BitSet findHealthyBlocks(long[] blockIds) {
-    return locator.findHealthyBlocks(blockIds);
-  }
-
-  @Override
-  public boolean isMissing(long blockId) {
-    return locator.isMissing(blockId);
-  }
-
-  @Override
-  public @Nullable BlockHealth findBlockHealth(long blockId) {
-    return locator.findBlockHealth(blockId);
   }
 
   @Override

@@ -13,7 +13,9 @@ import io.qjfs.blocks.event.IndexUpdateQueue;
 import io.qjfs.blocks.format.BlockIds;
 import io.qjfs.blocks.health.ScanRequests;
 import io.qjfs.blocks.index.BlockIndex;
+import io.qjfs.blocks.node.NodeAdministration;
 import io.qjfs.blocks.node.NodeRegistry;
+import io.qjfs.blocks.node.NodeRoster;
 import io.qjfs.blocks.node.StoredProcesses;
 import io.qjfs.blocks.query.OpenBlockHolders;
 import io.qjfs.blocks.repair.SuspectedReplicas;
@@ -21,11 +23,16 @@ import io.qjfs.blocks.report.ReportLeases;
 import io.qjfs.common.StorageIdentity;
 import io.qjfs.common.memory.RegionSource;
 import io.qjfs.protocol.FakeCall;
+import io.qjfs.protocol.auth.AuthenticationMethod;
+import io.qjfs.protocol.auth.Caller;
 import io.qjfs.store.inode.BlockConstruction;
 import java.net.InetAddress;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -140,7 +147,17 @@ public final class TestServer implements AutoCloseable {
   }
 
   public FakeCall sendCall(String method, byte[] request) {
-    FakeCall call = new FakeCall(method, request);
+    return sendCall(method, new FakeCall(method, request));
+  }
+
+  private FakeCall sendCall(TestNode node, String method, MessageLite request) {
+    FakeCall call = new FakeCall(method, request.toByteArray());
+    call.caller =
+        new Caller(call.caller.user(), Set.of(), node.address, AuthenticationMethod.SIMPLE, null);
+    return sendCall(method, call);
+  }
+
+  private FakeCall sendCall(String method, FakeCall call) {
     call.clientIdLow = clientIdLow;
     long reportCount = manager.coverage.getFullReportCount();
     manager.handleCall(call, Runnable::run);
@@ -158,12 +175,12 @@ public final class TestServer implements AutoCloseable {
   }
 
   public void registerNode(TestNode node) {
-    sendCall("registerDatanode", node.buildRegistration())
+    sendCall(node, "registerDatanode", node.buildRegistration())
         .parseReply(RegisterDatanodeResponseProto.parser());
   }
 
   public HeartbeatResponseProto sendHeartbeat(TestNode node, boolean requestsLease) {
-    return sendCall("sendHeartbeat", node.buildHeartbeat(requestsLease))
+    return sendCall(node, "sendHeartbeat", node.buildHeartbeat(requestsLease))
         .parseReply(HeartbeatResponseProto.parser());
   }
 
@@ -174,7 +191,16 @@ public final class TestServer implements AutoCloseable {
   public void sendFullReport(TestNode node) {
     long leaseId = requestLease(node);
     assertThat(leaseId).isNotZero();
-    assertThat(sendCall("blockReport", node.buildFullReport(leaseId)).error).isNull();
+    assertThat(sendCall(node, "blockReport", node.buildFullReport(leaseId)).error).isNull();
+  }
+
+  /** Applies the roster update that an active would journal. */
+  public void journalRoster() {
+    NodeAdministration administration = manager.getNodeAdministration();
+    NodeRoster roster = administration.getRoster();
+    Map<Long, NodeRoster.KnownNode> knownNodes = new HashMap<>(roster.knownNodes());
+    knownNodes.putAll(administration.collectUpdate(Integer.MAX_VALUE).storedNodes());
+    administration.setRoster(new NodeRoster(roster.version() + 1, roster.rules(), knownNodes));
   }
 
   public void joinNodes(List<TestNode> nodes) {
@@ -183,7 +209,7 @@ public final class TestServer implements AutoCloseable {
   }
 
   public FakeCall sendIncrementalReport(TestNode node, StoredReplica... entries) {
-    return sendCall("blockReceivedAndDeleted", node.buildIncrementalReport(List.of(entries)));
+    return sendCall(node, "blockReceivedAndDeleted", node.buildIncrementalReport(List.of(entries)));
   }
 
   public LocatedBlockProto locateBlock(long blockId) {
@@ -191,9 +217,14 @@ public final class TestServer implements AutoCloseable {
   }
 
   public LocatedBlockProto locateBlock(long blockId, long generationStamp) {
+    return locateBlock(blockId, generationStamp, LOOPBACK);
+  }
+
+  public LocatedBlockProto locateBlock(
+      long blockId, long generationStamp, InetAddress clientAddress) {
     ByteBuf output = Unpooled.buffer();
     manager.writeLocatedBlock(
-        output, 1, blockId, generationStamp, TestNode.BLOCK_LENGTH, 7, LOOPBACK);
+        output, 1, blockId, generationStamp, TestNode.BLOCK_LENGTH, 7, clientAddress);
     try {
       return ReportBadBlocksRequestProto.parseFrom(ByteBufUtil.getBytes(output)).getBlocks(0);
     } catch (InvalidProtocolBufferException e) {

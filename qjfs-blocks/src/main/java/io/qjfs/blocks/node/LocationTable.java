@@ -1,7 +1,5 @@
 package io.qjfs.blocks.node;
 
-import java.util.Collections;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
@@ -13,8 +11,8 @@ public final class LocationTable {
   private static final int CAPACITY = StorageNode.MAX_INDEX + 1;
 
   /**
-   * The address hash in the high half. Bit m: the node is responsive and in service, and parity m
-   * is not omitted.
+   * A position of {@link NearestLocations}. Bit m: the node is responsive and in service, and
+   * parity m is not omitted.
    */
   private final AtomicLongArray states = new AtomicLongArray(CAPACITY);
 
@@ -28,7 +26,7 @@ public final class LocationTable {
       NodeLocation location = node.getLocation();
       encodedInfos.set(node.getIndex(), location.encodedInfo());
       state =
-          ((long) location.addressHash() << Integer.SIZE)
+          NearestLocations.encodePosition(location.addressHash(), node.getDomain())
               | (node.isOmittedParity(0) ? 0 : 1)
               | (node.isOmittedParity(1) ? 0 : 2);
     }
@@ -36,19 +34,15 @@ public final class LocationTable {
   }
 
   /**
-   * Adds a replica's node, first if it has the client's address. Returns false unless the node is
-   * responsive and in service, and the replica is not omitted.
+   * Adds a replica's node. Returns false unless the node is responsive and in service, and the
+   * replica is not omitted.
    */
-  public boolean tryAddLocation(
-      int nodeIndex, int reportParity, int clientAddressHash, List<byte[]> locations) {
+  public boolean tryAddLocation(int nodeIndex, int reportParity, NearestLocations locations) {
     long state = states.get(nodeIndex);
     if ((state & (1L << reportParity)) == 0) {
       return false;
     }
-    locations.add(encodedInfos.get(nodeIndex));
-    if ((int) (state >> Integer.SIZE) == clientAddressHash) {
-      Collections.swap(locations, 0, locations.size() - 1);
-    }
+    locations.addPreferredLocation(state, encodedInfos.get(nodeIndex));
     return true;
   }
 }

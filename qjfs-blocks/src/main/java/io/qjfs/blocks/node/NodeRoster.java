@@ -43,6 +43,11 @@ public record NodeRoster(long version, Map<String, Rule> rules, Map<Long, KnownN
    */
   public record KnownNode(DatanodeInfoProto info, long completedRuleId) {}
 
+  /** Returns false until the cluster has reached the feature level that includes the roster. */
+  public boolean isJournaled() {
+    return version > 0;
+  }
+
   public static String formatAddress(String host, int port) {
     return host.toLowerCase(Locale.ROOT) + ":" + port;
   }

@@ -1,82 +1,92 @@
 package io.qjfs.blocks.policy;
 
+import io.netty.util.NetUtil;
 import io.qjfs.blocks.format.BlockRecord;
 import io.qjfs.blocks.format.Replica;
+import io.qjfs.blocks.node.FaultDomain;
+import io.qjfs.blocks.node.FaultDomain.Spread;
+import io.qjfs.blocks.node.NearestLocations;
 import io.qjfs.blocks.node.NodeRegistry;
 import io.qjfs.blocks.node.StorageNode;
+import io.qjfs.blocks.policy.PlacementHints.Locality;
+import io.qjfs.blocks.policy.Topology.Host;
+import io.qjfs.blocks.policy.Topology.Rack;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
 import java.net.InetAddress;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageTypeProto;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Chooses targets at random: the first on the writer's host, the second in another rack, the third
- * in the rack of the second. Each preference is dropped if no node satisfies it. Thread-safe.
- */
+/** Chooses the nodes for new blocks and for copies. Thread-safe. See journal/placement.md. */
 public final class ReplicaPlacement {
-  private static final int RANDOM_PROBE_COUNT = 8;
-
-  private record Topology(
-      long version,
-      List<StorageNode> nodes,
-      Map<String, List<StorageNode>> nodesByRack,
-      Map<InetAddress, List<StorageNode>> nodesByAddress) {}
+  /** Hadoop's client gives up after its fourth pipeline. */
+  private static final int LAST_ATTEMPT_EXCLUDED_COUNT = 3;
 
   private final NodeRegistry registry;
   private final Supplier<RandomGenerator> randomSource;
-  private volatile Topology cachedTopology = new Topology(0, List.of(), Map.of(), Map.of());
+  private final Map<InetAddress, FaultDomain> clientDomains = new HashMap<>();
+  private volatile TargetPools cachedPools = new TargetPools(new Topology(0, List.of(), Map.of()));
 
-  public ReplicaPlacement(NodeRegistry registry, Supplier<RandomGenerator> randomSource) {
+  /** The IP addresses among the keys of {@code locations} also locate clients. */
+  public ReplicaPlacement(
+      NodeRegistry registry,
+      Map<String, String> locations,
+      Supplier<RandomGenerator> randomSource) {
     this.registry = registry;
     this.randomSource = randomSource;
+    locations.forEach(
+        (host, location) -> {
+          InetAddress address = NetUtil.createInetAddressFromIpAddressString(host);
+          if (address != null) {
+            clientDomains.put(address, FaultDomain.parseLocation(location));
+          }
+        });
   }
 
-  private int getLiveNodeCount() {
-    return getTopology().nodes().size();
+  private TargetPools getPools() {
+    TargetPools pools = cachedPools;
+    long version = registry.getMembershipVersion();
+    if (pools.topology.version != version) {
+      pools = new TargetPools(new Topology(version, registry.getNodes(), clientDomains));
+      cachedPools = pools;
+    }
+    return pools;
   }
 
-  public boolean hasSeveralRacks() {
-    return getTopology().nodesByRack().size() > 1;
+  /** Takes in the nodes' latest heartbeats. Call it several times per heartbeat interval. */
+  public void refreshPools() {
+    getPools().refreshPools();
   }
 
-  /** Returns whether {@code holders} share one rack although the block could span two. */
+  /** Returns the spread that every block with several replicas should have. */
+  public Spread getRequiredSpread() {
+    return getPools().topology.spread;
+  }
+
+  /** Returns whether {@code holders} share one rack or zone although the block could span two. */
   public boolean needsSecondRack(BlockRecord block, List<StorageNode> holders) {
-    return block.replication > 1 && !spansRacks(holders) && hasSeveralRacks();
+    return block.replication > 1 && !getRequiredSpread().isReachedBy(holders);
   }
 
   /** Returns whether a live node with a usable storage type has no replica of {@code block}. */
   public boolean hasSpareNode(BlockRecord block) {
     List<StorageNode> holders = block.selectNodes(Replica::isPresent);
-    return getTopology().nodes().stream()
+    return getPools().topology.nodes.stream()
         .anyMatch(node -> node.getUsage().hasUsableStorage() && !holders.contains(node));
   }
 
-  private Topology getTopology() {
-    Topology topology = cachedTopology;
-    long version = registry.getMembershipVersion();
-    if (topology.version() != version) {
-      List<StorageNode> nodes =
-          registry.getNodes().stream()
-              .filter(node -> node.isLive() && node.isInService())
-              .collect(Collectors.toCollection(ArrayList::new));
-      topology =
-          new Topology(
-              version,
-              nodes,
-              nodes.stream().collect(Collectors.groupingBy(StorageNode::getRack)),
-              nodes.stream().collect(Collectors.groupingBy(node -> node.getLocation().address())));
-      cachedTopology = topology;
-    }
-    return topology;
+  /** Returns a position for {@link NearestLocations}. It may predate the last membership change. */
+  public long locateClient(InetAddress address) {
+    Topology topology = cachedPools.topology;
+    Host host = topology.spread == Spread.NONE ? null : topology.findHost(address);
+    Rack rack = host == null ? null : host.rack();
+    return NearestLocations.encodePosition(address.hashCode(), rack == null ? null : rack.domain());
   }
 
   /**
@@ -88,119 +98,88 @@ public final class ReplicaPlacement {
       long blockSize,
       InetAddress clientAddress,
       long[] excludedKeys,
-      long[] chosenKeys)
+      long[] chosenKeys,
+      PlacementHints hints)
       throws RemoteError {
+    TargetPools pools = getPools();
     List<StorageNode> targets = registry.findRegisteredNodes(chosenKeys);
-    long[] sortedExcludedKeys = excludedKeys.clone();
-    Arrays.sort(sortedExcludedKeys);
-    addTargets(
-        targets,
-        additionalCount,
-        blockSize,
-        clientAddress,
-        node -> Arrays.binarySearch(sortedExcludedKeys, node.getKey()) >= 0);
+    int totalCount = targets.size() + additionalCount;
+    var selection =
+        new TargetSelection(
+            pools, randomSource.get(), targets, StorageTypeProto.DISK, blockSize, totalCount);
+    Predicate<StorageNode> isExcluded = createFilter(excludedKeys);
+    selection.setExclusions(isExcluded);
+    for (String endpoint : hints.favoredNodes()) {
+      selection.addFavoredTarget(pools.topology.findNodes(endpoint));
+    }
+    Host writer = pools.topology.findHost(clientAddress);
+    selection.setWriter(hints.locality() == Locality.IGNORE ? null : writer);
+    if (hints.locality() == Locality.AVOID_HOST) {
+      selection.setExclusions(isExcluded.or(node -> node.getLocation().hasAddress(clientAddress)));
+      selection.addTargets(totalCount, Suitability.OVERCOMMITTED);
+      selection.setExclusions(isExcluded);
+    }
+    // A doubtful node would fail the whole write, although others can take it.
+    if (isLastAttempt(pools, blockSize, excludedKeys)) {
+      selection.addTargets(totalCount, Suitability.OVERCOMMITTED);
+      totalCount = targets.isEmpty() ? totalCount : targets.size();
+    }
+    selection.addTargets(totalCount, Suitability.LAST_RESORT);
     if (targets.isEmpty()) {
       throw new RemoteError(
           ErrorType.IO,
           ("No storage node can take the block on DISK storage: blockSize=%d,"
                   + " liveNodeCount=%d, excludedNodeCount=%d")
-              .formatted(blockSize, getLiveNodeCount(), excludedKeys.length));
+              .formatted(blockSize, pools.topology.nodes.size(), excludedKeys.length));
     }
     return StorageNode.collectKeys(targets);
   }
 
-  /** Appends up to {@code additionalCount} nodes to {@code chosen}, whose nodes have locations. */
-  void addTargets(
-      List<StorageNode> chosen,
-      int additionalCount,
-      long blockSize,
-      @Nullable InetAddress writerAddress,
-      Predicate<StorageNode> isExcluded) {
-    addTargets(
-        chosen, additionalCount, StorageTypeProto.DISK, blockSize, writerAddress, isExcluded);
+  private static Predicate<StorageNode> createFilter(long[] keys) {
+    if (keys.length == 0) {
+      return _ -> false;
+    }
+    long[] sortedKeys = keys.clone();
+    Arrays.sort(sortedKeys);
+    return node -> Arrays.binarySearch(sortedKeys, node.getKey()) >= 0;
   }
 
-  public void addTargets(
-      List<StorageNode> chosen,
-      int additionalCount,
-      StorageTypeProto storageType,
-      long blockSize,
-      @Nullable InetAddress writerAddress,
-      Predicate<StorageNode> isExcluded) {
-    Topology topology = getTopology();
-    Predicate<StorageNode> isUsable =
-        node ->
-            node.isLive()
-                && node.getUsage().hasSpace(storageType, blockSize)
-                && !chosen.contains(node)
-                && !isExcluded.test(node);
-    Predicate<StorageNode> isPreferred = node -> node.isResponsive() && isUsable.test(node);
-    for (int i = 0; i < additionalCount; i++) {
-      StorageNode target = chooseByRack(topology, chosen, writerAddress, isPreferred);
-      if (target == null) {
-        target = chooseRandomNode(topology.nodes(), isPreferred);
-      }
-      if (target == null && chosen.isEmpty()) {
-        // Every node is stale, which suggests a fault on the server's side of the network.
-        target = chooseRandomNode(topology.nodes(), isUsable);
-        isPreferred = isUsable;
-      }
-      if (target == null) {
-        return;
-      }
-      chosen.add(target);
-    }
+  /** Returns whether the writer has no retry left, and has failed on a stale or full node. */
+  private boolean isLastAttempt(TargetPools pools, long blockSize, long[] excludedKeys) {
+    return excludedKeys.length >= LAST_ATTEMPT_EXCLUDED_COUNT
+        && Arrays.stream(excludedKeys)
+            .mapToObj(registry::findNode)
+            .anyMatch(
+                node ->
+                    node != null
+                        && !pools
+                            .classifyNode(node, StorageTypeProto.DISK, blockSize)
+                            .isWithin(Suitability.OVERCOMMITTED));
   }
 
-  private @Nullable StorageNode chooseByRack(
-      Topology topology,
-      List<StorageNode> chosen,
-      @Nullable InetAddress writerAddress,
-      Predicate<StorageNode> filter) {
-    if (chosen.isEmpty()) {
-      return writerAddress == null
-          ? null
-          : chooseRandomNode(topology.nodesByAddress().get(writerAddress), filter);
-    }
-    if (topology.nodesByRack().size() < 2) {
-      return null;
-    }
-    String lastRack = chosen.getLast().getRack();
-    if (!spansRacks(chosen)) {
-      return chooseRandomNode(
-          topology.nodes(), node -> !node.getRack().equals(lastRack) && filter.test(node));
-    }
-    return chosen.size() == 2
-        ? chooseRandomNode(topology.nodesByRack().get(lastRack), filter)
-        : null;
-  }
-
-  static boolean spansRacks(List<StorageNode> nodes) {
-    for (int i = 1; i < nodes.size(); i++) {
-      if (!nodes.get(i).getRack().equals(nodes.getFirst().getRack())) {
-        return true;
+  /**
+   * Appends targets to {@code holders} until there are {@code totalCount}. As the HOT policy does,
+   * it uses ARCHIVE storage only if no DISK storage takes the copy.
+   *
+   * @param isAvoided selects nodes that are used only if there is no other
+   */
+  public void addCopyTargets(
+      BlockRecord block,
+      List<StorageNode> holders,
+      int totalCount,
+      Predicate<StorageNode> isExcluded,
+      Predicate<StorageNode> isAvoided) {
+    Predicate<StorageNode> isUnusable = isExcluded.or(node -> !node.isResponsive());
+    for (Suitability limit : List.of(Suitability.OVERCOMMITTED, Suitability.LAST_RESORT)) {
+      for (StorageTypeProto type : List.of(StorageTypeProto.DISK, StorageTypeProto.ARCHIVE)) {
+        var selection =
+            new TargetSelection(
+                getPools(), randomSource.get(), holders, type, block.length, block.replication);
+        for (Predicate<StorageNode> filter : List.of(isUnusable.or(isAvoided), isUnusable)) {
+          selection.setExclusions(filter);
+          selection.addTargets(totalCount, limit);
+        }
       }
     }
-    return false;
-  }
-
-  private @Nullable StorageNode chooseRandomNode(
-      @Nullable List<StorageNode> nodes, Predicate<StorageNode> filter) {
-    if (nodes == null || nodes.isEmpty()) {
-      return null;
-    }
-    RandomGenerator random = randomSource.get();
-    int position = 0;
-    // Independent probes are unbiased; the linear search after them finds any remaining match.
-    for (int attempt = 0; attempt < RANDOM_PROBE_COUNT + nodes.size(); attempt++) {
-      position =
-          attempt < RANDOM_PROBE_COUNT
-              ? random.nextInt(nodes.size())
-              : (position + 1) % nodes.size();
-      if (filter.test(nodes.get(position))) {
-        return nodes.get(position);
-      }
-    }
-    return null;
   }
 }

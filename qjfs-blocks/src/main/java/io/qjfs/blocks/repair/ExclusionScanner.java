@@ -27,6 +27,7 @@ public final class ExclusionScanner {
   private final NodeRegistry registry;
   private final DeletionPolicy deletionPolicy;
   private final long epoch;
+  private final long inheritedDeadlineMillis;
   private final BlockRecord block = new BlockRecord();
   private Iterator<ReplicaExclusion> pass = Collections.emptyIterator();
 
@@ -41,6 +42,7 @@ public final class ExclusionScanner {
     this.registry = registry;
     this.deletionPolicy = deletionPolicy;
     this.epoch = epoch;
+    inheritedDeadlineMillis = deletionPolicy.getHistoryDeadlineMillis();
   }
 
   /** Has no effect while a pass is running. */
@@ -66,7 +68,7 @@ public final class ExclusionScanner {
               ? isObsolete(exclusion, state, node, isAbsenceConclusive)
               : exclusions.isHalfFull(exclusion.reason()))) {
         exclusions.requestRemoval(exclusion, state);
-      } else if (block.isComplete()) {
+      } else if (block.isComplete() && exclusion.reason() != Reason.REPEATED_DELETION) {
         repairProposer.accept(block);
       }
     }
@@ -83,6 +85,10 @@ public final class ExclusionScanner {
   /** Asks the node for a full report if the result depends on one. */
   private boolean isObsolete(
       ReplicaExclusion exclusion, State state, StorageNode node, boolean isAbsenceConclusive) {
+    if (exclusion.reason() == Reason.REPEATED_DELETION) {
+      return deletionPolicy.isRepetitionExpired(
+          block, node, state == State.INHERITED ? inheritedDeadlineMillis : Long.MIN_VALUE);
+    }
     Replica replica = block.findReplica(node);
     if (replica != null) {
       return exclusion.reason() == Reason.DELETION

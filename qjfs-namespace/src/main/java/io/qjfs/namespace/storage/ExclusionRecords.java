@@ -82,6 +82,7 @@ public final class ExclusionRecords implements BackgroundTask {
     return switch (reason) {
       case CORRUPT -> CORRUPT_RECORD_TYPE;
       case DELETION -> DELETION_RECORD_TYPE;
+      case REPEATED_DELETION -> RecordType.REPEATED_DELETION;
     };
   }
 

@@ -146,13 +146,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
             state.getStore(), methods, blocks, config.storage(), context.recorders().auditLog());
     EventLoopGroup clientLoops = addLoops(ServerSettings.getClientThreadCount(config));
     EventLoopGroup storageLoops = addLoops(ServerSettings.STORAGE_THREAD_COUNT);
-    context
-        .security()
-        .enableTokens(
-            methods,
-            new StoreTokenVerifier(
-                state.getStore().newReader(), InstantSource.system(), this::confirmActive));
-    context.security().enableBlockTokens(methods, blocks, state.getStore().getLatestView());
+    enableTokens(methods);
 
     journal =
         new JournalSession(
@@ -192,6 +186,16 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
     // A DataNode that is refused for lack of an identity waits 5 s.
     journal.awaitStorageIdentity();
     context.transport().bindPort(storageServer, context.server().storagePort());
+  }
+
+  private void enableTokens(ClientMethods methods) {
+    context
+        .security()
+        .enableTokens(
+            methods,
+            new StoreTokenVerifier(
+                state.getStore().newReader(), InstantSource.system(), this::confirmActive));
+    context.security().enableBlockTokens(methods, blocks, state.getStore().getLatestView());
   }
 
   public void setWatchdog(HeartbeatListener watchdog) {
@@ -368,7 +372,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
     return new ClientPortHandler(
         scheduler,
         core.createHandler(scheduler, context.recorders().createObserver(context.takeovers())),
-        new HaService(core, failoverControl, ServerSettings.getNamespaceOptions(context.config())),
+        createHaService(),
         blocks,
         context.recorders().auditLog(),
         drain);
@@ -377,7 +381,17 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
   private RpcHandler createStorageHandler(EventLoop eventLoop) {
     var scheduler = new NettyScheduler(eventLoop);
     pipeline.watchEventLoop(scheduler);
-    return new StoragePortHandler(scheduler, blocks, context.recorders().auditLog());
+    return new StoragePortHandler(
+        scheduler,
+        blocks,
+        createHaService(),
+        state.getStore().newReader(),
+        context.recorders().auditLog());
+  }
+
+  private HaService createHaService() {
+    return new HaService(
+        core, failoverControl, ServerSettings.getNamespaceOptions(context.config()));
   }
 
   private int countClientConnections() {
@@ -413,6 +427,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
     context.security().refreshBlockKeys(view);
     isInSafeMode = SafeMode.isEnabled(view);
     featureLevelControl.refreshLevel(view);
+    forwarding.setFeatureLevel(featureLevelControl.getLevel());
     importControl.refreshRetention(view);
     storageAdministration.applyRoster(view);
     reader.end();
