@@ -1,6 +1,6 @@
 package io.qjfs.blocks.node;
 
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 
 /**
  * The size of the replicas that a node was chosen for, and that its last heartbeat may not reflect.
@@ -8,18 +8,22 @@ import java.util.concurrent.atomic.AtomicLong;
  * be after the next heartbeat. Thread-safe.
  */
 public final class ScheduledBytes {
-  private final AtomicLong currentBytes = new AtomicLong();
+  /** An AtomicLong would cost each target another cache miss. */
+  private static final AtomicLongFieldUpdater<ScheduledBytes> CURRENT_BYTES =
+      AtomicLongFieldUpdater.newUpdater(ScheduledBytes.class, "currentBytes");
+
+  private volatile long currentBytes;
   private volatile long previousBytes;
 
   public void addBytes(long sizeBytes) {
-    currentBytes.getAndAdd(sizeBytes);
+    CURRENT_BYTES.getAndAdd(this, sizeBytes);
   }
 
   public long getBytes() {
-    return currentBytes.get() + previousBytes;
+    return currentBytes + previousBytes;
   }
 
   void recordHeartbeat() {
-    previousBytes = currentBytes.getAndSet(0);
+    previousBytes = CURRENT_BYTES.getAndSet(this, 0);
   }
 }

@@ -30,6 +30,7 @@ final class TargetSelection implements Predicate<StorageNode> {
   private Predicate<StorageNode> isExcluded = _ -> false;
   private @Nullable Host writer;
   private Suitability limit = Suitability.PREFERRED;
+  private final TargetPool preferredPool;
   private @Nullable TargetPool exactPool;
 
   /** Beyond {@code replication} nodes, only one that widens the spread is added. */
@@ -47,6 +48,7 @@ final class TargetSelection implements Predicate<StorageNode> {
     this.type = type;
     this.sizeBytes = sizeBytes;
     this.replication = replication;
+    preferredPool = pools.getPool(type, sizeBytes, Suitability.PREFERRED);
   }
 
   void setWriter(@Nullable Host writer) {
@@ -111,7 +113,10 @@ final class TargetSelection implements Predicate<StorageNode> {
   }
 
   private TargetPool getPool() {
-    return exactPool != null ? exactPool : pools.getPool(type, sizeBytes, limit);
+    if (exactPool != null) {
+      return exactPool;
+    }
+    return limit == Suitability.PREFERRED ? preferredPool : pools.getPool(type, sizeBytes, limit);
   }
 
   private @Nullable StorageNode drawNearWriter() {
@@ -148,13 +153,14 @@ final class TargetSelection implements Predicate<StorageNode> {
     if (topology.spread == Spread.NONE || lastRack == null) {
       return null;
     }
-    if (topology.spread == Spread.ZONES && !Spread.ZONES.isReachedBy(chosen)) {
+    Spread spread = topology.computeSpread(chosen);
+    if (topology.spread == Spread.ZONES && spread != Spread.ZONES) {
       StorageNode node = drawOutside(lastRack.zoneRange());
       if (node != null) {
         return node;
       }
     }
-    if (!Spread.RACKS.isReachedBy(chosen)) {
+    if (spread == Spread.NONE) {
       return drawOutside(lastRack.rackRange());
     }
     if (chosen.size() >= replication) {

@@ -59,7 +59,7 @@ final class Topology {
       zone.forEach(
           (domain, members) -> racksByName.put(domain.rack(), addRack(domain, zoneRange, members)));
     }
-    spread = computeSpread();
+    spread = computeRequiredSpread();
     clientDomains.forEach(
         (address, domain) ->
             hosts.put(address, new Host(List.of(), racksByName.get(domain.rack()))));
@@ -84,7 +84,7 @@ final class Topology {
   }
 
   /** Nodes without a zone form no second one, or a single such node would receive every block. */
-  private Spread computeSpread() {
+  private Spread computeRequiredSpread() {
     List<FaultDomain> racks =
         nodesByRack.stream()
             .filter(members -> !members.isEmpty())
@@ -100,6 +100,22 @@ final class Topology {
   /** Returns null for a node that has registered after this version. */
   @Nullable Rack findRack(StorageNode node) {
     return node.getIndex() < racksByNodeIndex.length ? racksByNodeIndex[node.getIndex()] : null;
+  }
+
+  /** Compares the shared {@link Rack}s, which is faster than reading each node's domain. */
+  Spread computeSpread(List<StorageNode> members) {
+    Rack first = findRack(members.getFirst());
+    Spread widest = Spread.NONE;
+    for (int i = 1; i < members.size() && first != null; i++) {
+      Rack rack = findRack(members.get(i));
+      if (rack != null && rack.zoneRange().start() != first.zoneRange().start()) {
+        return Spread.ZONES;
+      }
+      if (rack != null && rack.rackRange().start() != first.rackRange().start()) {
+        widest = Spread.RACKS;
+      }
+    }
+    return widest;
   }
 
   @Nullable Host findHost(InetAddress address) {
