@@ -29,7 +29,7 @@ public final class NearestLocations {
     if (domain == null) {
       return position;
     }
-    long zoneHash = 1 + Math.floorMod(domain.zone().hashCode(), HASH_MASK);
+    long zoneHash = 1L + Math.floorMod(domain.zone().hashCode(), HASH_MASK);
     long rackHash = domain.rack().hashCode() & HASH_MASK;
     return position | (zoneHash << ZONE_SHIFT) | (rackHash << RACK_SHIFT);
   }
