@@ -9,6 +9,7 @@ import io.qjfs.blocks.copy.BlockUndoLog;
 import io.qjfs.blocks.copy.CopyVerifier;
 import io.qjfs.blocks.copy.IndexExport;
 import io.qjfs.blocks.copy.IndexImport;
+import io.qjfs.blocks.datanode.ClaimTxids;
 import io.qjfs.blocks.datanode.DatanodeService;
 import io.qjfs.blocks.datanode.HeartbeatHandler;
 import io.qjfs.blocks.event.BlockEventApplier;
@@ -20,6 +21,7 @@ import io.qjfs.blocks.health.BlockHealth;
 import io.qjfs.blocks.health.BlockStatistics;
 import io.qjfs.blocks.health.FailedAppends;
 import io.qjfs.blocks.health.LocationCoverage;
+import io.qjfs.blocks.health.LossCounter;
 import io.qjfs.blocks.health.ScanRequests;
 import io.qjfs.blocks.health.StorageReach;
 import io.qjfs.blocks.health.UnhealthyBlockCounts;
@@ -64,6 +66,7 @@ import io.qjfs.blocks.report.ReportedIds;
 import io.qjfs.blocks.report.SortedReportPool;
 import io.qjfs.blocks.token.BlockTokens;
 import io.qjfs.blocks.transfer.ReplicaReader;
+import io.qjfs.common.FeatureLevel;
 import io.qjfs.common.StorageIdentity;
 import io.qjfs.common.ThreadScheduling;
 import io.qjfs.protocol.RpcCall;
@@ -128,6 +131,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
   private final OrphanedReplicas orphans;
   private final UnhealthyBlockCounts counts;
   private final CurrentIndex currentIndex;
+  private final ClaimTxids claimTxids = new ClaimTxids();
   private final ReportedIds reportedIds = new ReportedIds();
   private final ReportWaiters reportWaiters = new ReportWaiters();
   private final FullReportApplier fullReports;
@@ -249,6 +253,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
             lifecycle,
             orphans,
             leases,
+            claimTxids,
             updater,
             this::findActiveEpoch);
     return new DatanodeService(
@@ -275,6 +280,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
         reportScheduler,
         new CopyVerifier(registry, options.heartbeatIntervalMillis()),
         scanner,
+        new LossCounter(clock, options.heartbeatIntervalMillis(), registry, index, counts),
         this::findActiveEpoch);
   }
 
@@ -440,6 +446,13 @@ public final class BlockManager implements BlockService, AutoCloseable {
   /** Makes storage nodes demand block access tokens. Call it before {@link #handleCall}. */
   public void enableBlockTokens(BlockTokens tokens) {
     pool.setTokens(tokens);
+  }
+
+  /** Call it when the committed feature level may have changed. */
+  public void setFeatureLevel(FeatureLevel level) {
+    if (level.includes(FeatureLevel.NODE_ADMINISTRATION)) {
+      claimTxids.enableWideTxids();
+    }
   }
 
   /** Starts issuing commands. Every edit of earlier epochs must have reached the listener. */

@@ -48,6 +48,7 @@ public final class TestNode {
   public final long key;
   public final TreeMap<Long, StoredReplica> replicas = new TreeMap<>();
   public int storageCount = 1;
+  public int runningTransferCount;
   public StorageTypeProto storageType = StorageTypeProto.DISK;
   public long remainingBytes = 1L << 40;
   private final DatanodeRegistrationProto registration;
@@ -100,6 +101,7 @@ public final class TestNode {
     var request =
         HeartbeatRequestProto.newBuilder()
             .setRegistration(registration)
+            .setXmitsInProgress(runningTransferCount)
             .setRequestFullBlockReportLease(requestsLease);
     for (int i = 0; i < storageCount; i++) {
       request

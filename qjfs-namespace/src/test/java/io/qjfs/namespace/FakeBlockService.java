@@ -300,7 +300,24 @@ public final class FakeBlockService implements BlockService {
   @Override
   public BlockStatistics getStatistics() {
     return new BlockStatistics(
-        0, 0, getTotals().blockCounts().missingCount(), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+        0,
+        0,
+        getTotals().blockCounts().missingCount(),
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0);
   }
 
   @Override

@@ -40,7 +40,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The server side of Hadoop's {@code DatanodeProtocol}. Callable from any event loop. */
+/**
+ * The server side of Hadoop's {@code DatanodeProtocol} and its lifeline protocol. Callable from any
+ * event loop.
+ */
 public final class DatanodeService {
   private static final Logger LOG = LoggerFactory.getLogger(DatanodeService.class);
   private static final String DISALLOWED_NODE_EXCEPTION =
@@ -100,6 +103,8 @@ public final class DatanodeService {
         case "sendHeartbeat" ->
             heartbeats.handleHeartbeat(
                 call, parseRequest(HeartbeatRequestProto.parser(), call), eventLoop);
+        case "sendLifeline" ->
+            heartbeats.handleLifeline(call, parseRequest(HeartbeatRequestProto.parser(), call));
         case "blockReport" -> handleFullReport(call, eventLoop);
         case "versionRequest" -> handleVersionRequest(call);
         case "registerDatanode" -> handleRegistration(call);
@@ -180,7 +185,10 @@ public final class DatanodeService {
       // Throws before the first keys: a node that registers without keys never checks a token.
       accepted.setKeys(tokens.exportKeys());
     }
-    registry.registerNode(id, call.getCaller(), NodeRegistry.getClientId(call));
+    registry
+        .registerNode(id, call.getCaller(), NodeRegistry.getClientId(call))
+        .getConnection()
+        .recordRegistration(call.getConnection());
     corruptReplicas.restoreCorruptStates(NodeKeys.computeKey(id.getDatanodeUuid()));
     call.sendReply(RegisterDatanodeResponseProto.newBuilder().setRegistration(accepted).build());
   }

@@ -17,7 +17,6 @@ import io.qjfs.blocks.repair.NodeCommands;
 import io.qjfs.blocks.report.ReplicaUpdater;
 import io.qjfs.blocks.report.ReportLeases;
 import io.qjfs.blocks.token.BlockTokens;
-import io.qjfs.common.Epochs;
 import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.wire.ProtoMessages;
 import io.qjfs.protocol.wire.RemoteError;
@@ -31,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers heartbeats with the role, a report lease and commands. Callable from any event loop. */
 public final class HeartbeatHandler {
-  /** Nodes obey the active with the highest txid, so the epoch takes its high bits. */
-  private static final int EPOCH_SHIFT = 32;
+  /** The txid of a standby. */
+  private static final long NO_CLAIM = -1;
 
   private final BlockOptions options;
   private final ServiceClock clock;
@@ -42,6 +41,7 @@ public final class HeartbeatHandler {
   private final IndexLifecycle lifecycle;
   private final OrphanedReplicas orphans;
   private final ReportLeases leases;
+  private final ClaimTxids txids;
   private final ReplicaUpdater updater;
   private final Supplier<@Nullable ActiveEpoch> activeEpoch;
 
@@ -54,6 +54,7 @@ public final class HeartbeatHandler {
       IndexLifecycle lifecycle,
       OrphanedReplicas orphans,
       ReportLeases leases,
+      ClaimTxids txids,
       ReplicaUpdater updater,
       Supplier<@Nullable ActiveEpoch> activeEpoch) {
     this.options = options;
@@ -64,6 +65,7 @@ public final class HeartbeatHandler {
     this.lifecycle = lifecycle;
     this.orphans = orphans;
     this.leases = leases;
+    this.txids = txids;
     this.updater = updater;
     this.activeEpoch = activeEpoch;
   }
@@ -75,17 +77,20 @@ public final class HeartbeatHandler {
     String uuid = request.getRegistration().getDatanodeID().getDatanodeUuid();
     StorageNode node = registry.findLiveNode(uuid, call);
     if (node == null) {
-      requestRegistration(call, registry.findOrAddNode(NodeKeys.computeKey(uuid)), epoch);
+      StorageNode unregistered = registry.findOrAddNode(NodeKeys.computeKey(uuid));
+      requestRegistration(call, unregistered, claimNode(unregistered, epoch));
       return;
     }
     recordHeartbeat(node, request);
+    node.getConnection().recordHeartbeat(call.getConnection());
+    long txid = claimNode(node, epoch);
     if (active != null
         && !node.getReports().hasReported()
         && active.recoveries().hasQueuedCommands(node)) {
       leases.prioritizeNode(node);
     }
     if (!request.getRequestFullBlockReportLease() && tryRequestReport(node)) {
-      requestRegistration(call, node, epoch);
+      requestRegistration(call, node, txid);
       return;
     }
 
@@ -102,7 +107,7 @@ public final class HeartbeatHandler {
       active.collectCommands(node, request.getXmitsInProgress(), commands);
     }
     if (active == null || commands.isEmpty()) {
-      sendHeartbeatReply(call, epoch, leaseId, _ -> {});
+      sendHeartbeatReply(call, txid, leaseId, _ -> {});
       return;
     }
     active
@@ -111,20 +116,41 @@ public final class HeartbeatHandler {
         .whenCompleteAsync(
             (_, failure) -> {
               if (failure == null) {
-                sendHeartbeatReply(call, epoch, leaseId, commands::writeCommands);
+                sendHeartbeatReply(call, txid, leaseId, commands::writeCommands);
               } else {
-                sendHeartbeatReply(call, StorageNode.NO_EPOCH, 0, _ -> {});
+                sendHeartbeatReply(call, NO_CLAIM, 0, _ -> {});
               }
             },
             eventLoop);
   }
 
-  private void requestRegistration(RpcCall call, @Nullable StorageNode node, long epoch) {
+  /** Returns the txid of the reply. */
+  private long claimNode(@Nullable StorageNode node, long epoch) {
+    return epoch == StorageNode.NO_EPOCH
+        ? NO_CLAIM
+        : txids.computeTxid(
+            epoch, node == null ? 0 : node.getConnection().advanceClaimIndex(epoch));
+  }
+
+  private void requestRegistration(RpcCall call, @Nullable StorageNode node, long txid) {
     boolean isDue = node == null || node.getRegisterBackoff().trySendCommand();
-    sendHeartbeatReply(call, epoch, 0, isDue ? NodeCommands::writeRegisterCommand : _ -> {});
+    sendHeartbeatReply(call, txid, 0, isDue ? NodeCommands::writeRegisterCommand : _ -> {});
+  }
+
+  /** A node sends lifelines while its thread for heartbeats and reports is blocked. */
+  void handleLifeline(RpcCall call, HeartbeatRequestProto request) {
+    StorageNode node =
+        registry.findLiveNode(request.getRegistration().getDatanodeID().getDatanodeUuid(), call);
+    if (node != null) {
+      node.setLastLifelineMillis(clock.getTimeMillis());
+    }
+    call.sendEmptyReply();
   }
 
   private void recordHeartbeat(StorageNode node, HeartbeatRequestProto request) throws RemoteError {
+    if (request.getXmitsInProgress() <= 0) {
+      node.setTransferIdleMillis(clock.getTimeMillis());
+    }
     NodeUsage usage = NodeUsage.fromHeartbeat(request, registry.getNodes().size());
     if (usage.hasLostStorage(node.getUsage())) {
       node.getReports().recordStorageLoss();
@@ -149,11 +175,8 @@ public final class HeartbeatHandler {
   }
 
   private void sendHeartbeatReply(
-      RpcCall call, long epoch, long leaseId, Consumer<ByteBuf> commandWriter) {
-    boolean isActive = epoch != StorageNode.NO_EPOCH;
-    // Increases with the epoch. The shift would overflow after a rollback.
-    long shiftedPart = Math.min(epoch, Epochs.getFirstEpoch(1));
-    long txid = (shiftedPart << EPOCH_SHIFT) + (epoch - shiftedPart);
+      RpcCall call, long txid, long leaseId, Consumer<ByteBuf> commandWriter) {
+    boolean isActive = txid != NO_CLAIM;
     NNHAStatusHeartbeatProto.Builder status =
         NNHAStatusHeartbeatProto.newBuilder()
             .setState(

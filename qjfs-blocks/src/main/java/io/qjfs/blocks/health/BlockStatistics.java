@@ -7,6 +7,8 @@ package io.qjfs.blocks.health;
  *
  * @param replicaCount replicas on live nodes
  * @param missingBlockCount complete blocks without a valid live replica
+ * @param unreachableBlockCount complete blocks whose live replicas are all on stale nodes, at the
+ *     last count
  * @param underReplicatedBlockCount complete blocks below their replication
  * @param corruptBlockCount complete blocks with an invalid replica
  * @param pendingDeletionCount replicas of deleted blocks that await a deletion command
@@ -21,6 +23,7 @@ public record BlockStatistics(
     long blockCount,
     long replicaCount,
     long missingBlockCount,
+    long unreachableBlockCount,
     long underReplicatedBlockCount,
     long corruptBlockCount,
     long pendingDeletionCount,

@@ -16,7 +16,20 @@ public final class UnhealthyBlockCounts {
       long missingCount, long underReplicatedCount, long corruptCount, boolean isExact) {}
 
   private record Pass(
-      long missingCount, long underReplicatedCount, long corruptCount, long declaredDeadCount) {}
+      long number,
+      long missingCount,
+      long underReplicatedCount,
+      long corruptCount,
+      long declaredDeadCount) {}
+
+  /** The result of a pass of the {@link LossCounter}, and the registry's counters at its start. */
+  record Losses(
+      long passNumber,
+      long missingCount,
+      long underReplicatedCount,
+      long unreachableCount,
+      long declaredDeadCount,
+      long declaredStaleCount) {}
 
   // Each of the first three flags means that some block has been in that condition.
   private static final int MISSING = 1;
@@ -32,7 +45,9 @@ public final class UnhealthyBlockCounts {
   /** The changes since the last finished pass began, and above them since the running one began. */
   private final AtomicInteger changeFlags = new AtomicInteger(ALL_FLAGS);
 
-  private volatile Pass finishedPass = new Pass(0, 0, 0, 0);
+  private volatile Pass finishedPass = new Pass(0, 0, 0, 0, 0);
+  private volatile Losses losses = new Losses(0, 0, 0, 0, 0, 0);
+  private long lastPassNumber;
   private Pass runningPass = finishedPass;
 
   public UnhealthyBlockCounts(
@@ -65,9 +80,34 @@ public final class UnhealthyBlockCounts {
     }
   }
 
+  /** Orders the starts of the passes of both scans. */
+  long allocatePassNumber() {
+    return ++lastPassNumber;
+  }
+
+  /** Returns whether the repair scan is running, and has no result that is newer than a pass. */
+  boolean hasRunningPassSince(long passNumber) {
+    return runningPass.number > finishedPass.number && finishedPass.number < passNumber;
+  }
+
+  void setLosses(Losses losses) {
+    this.losses = losses;
+  }
+
+  /** Returns the count of blocks whose live replicas are all on stale nodes. */
+  public long getUnreachableCount() {
+    Losses last = losses;
+    if (registry.getNodes().stream().allMatch(node -> node.isResponsive() || !node.isLive())) {
+      return 0;
+    }
+    return last.unreachableCount > 0 || last.declaredStaleCount == registry.getDeclaredStaleCount()
+        ? last.unreachableCount
+        : BlockStatistics.UNKNOWN_COUNT;
+  }
+
   public void beginPass() {
     changeFlags.updateAndGet(flags -> flags & ALL_FLAGS);
-    runningPass = new Pass(0, 0, 0, registry.getDeclaredDeadCount());
+    runningPass = new Pass(allocatePassNumber(), 0, 0, 0, registry.getDeclaredDeadCount());
   }
 
   /** Call it before the running pass removes omitted replicas of a block that it will count. */
@@ -88,6 +128,7 @@ public final class UnhealthyBlockCounts {
     setBits(flags & getZeroCountFlags(finishedPass));
     runningPass =
         new Pass(
+            runningPass.number,
             runningPass.missingCount + Integer.bitCount(flags & MISSING),
             runningPass.underReplicatedCount + Integer.bitCount(flags & UNDER_REPLICATED),
             runningPass.corruptCount + Integer.bitCount(flags & CORRUPT),
@@ -114,13 +155,32 @@ public final class UnhealthyBlockCounts {
       flags = ALL_FLAGS;
     }
     int unknownFlags = flags & getZeroCountFlags(pass);
-    return new Snapshot(
-        (unknownFlags & MISSING) == 0 ? pass.missingCount : BlockStatistics.UNKNOWN_COUNT,
+    long missingCount =
+        (unknownFlags & MISSING) == 0 ? pass.missingCount : BlockStatistics.UNKNOWN_COUNT;
+    long underReplicatedCount =
         (unknownFlags & UNDER_REPLICATED) == 0
             ? pass.underReplicatedCount
-            : BlockStatistics.UNKNOWN_COUNT,
+            : BlockStatistics.UNKNOWN_COUNT;
+    Losses last = losses;
+    if (Math.max(pass.declaredDeadCount, last.declaredDeadCount)
+        != registry.getDeclaredDeadCount()) {
+      // Both passes began before the last death, so they may have counted a fraction of the blocks.
+      missingCount = BlockStatistics.UNKNOWN_COUNT;
+      underReplicatedCount = BlockStatistics.UNKNOWN_COUNT;
+    } else if (flags != 0 && hasInitialReports && last.passNumber > pass.number) {
+      missingCount = updateCount(missingCount, last.missingCount);
+      underReplicatedCount = updateCount(underReplicatedCount, last.underReplicatedCount);
+    }
+    return new Snapshot(
+        missingCount,
+        underReplicatedCount,
         (unknownFlags & CORRUPT) == 0 ? pass.corruptCount : BlockStatistics.UNKNOWN_COUNT,
         pass.underReplicatedCount + pass.corruptCount > 0 ? flags == 0 : unknownFlags == 0);
+  }
+
+  /** Only the repair scan can prove a count of 0. */
+  private static long updateCount(long scannedCount, long newerCount) {
+    return newerCount > 0 ? newerCount : scannedCount == 0 ? 0 : BlockStatistics.UNKNOWN_COUNT;
   }
 
   private static int getZeroCountFlags(Pass pass) {

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -28,6 +29,9 @@ public final class NodeRegistry {
   private static final int INITIAL_CAPACITY = 16;
   private static final int HASH_SLOTS_PER_NODE = 8;
 
+  /** Above the three intervals after which a blocked DataNode sends a lifeline. */
+  private static final int MOVE_TIMEOUT_HEARTBEATS = 4;
+
   /** Nodes that only an edit or a heartbeat names leave the other indexes to registrations. */
   private static final int MAX_UNREGISTERED_INDEX = StorageNode.MAX_INDEX / 4 * 3;
 
@@ -37,6 +41,7 @@ public final class NodeRegistry {
   private final Map<String, StorageNode> nodesByEndpoint = new HashMap<>();
   private final AtomicLong membershipVersion = new AtomicLong();
   private final AtomicLong declaredDeadCount = new AtomicLong();
+  private final AtomicLong declaredStaleCount = new AtomicLong();
   private final AtomicLongArray entryCounts = StorageNode.createEntryCounts();
   private final LocationTable locationTable = new LocationTable();
 
@@ -120,6 +125,22 @@ public final class NodeRegistry {
     return node;
   }
 
+  /**
+   * Returns whether a node that {@link #findLiveNode} has not found will send a full report, which
+   * supersedes its incremental ones. False if another caller has the UUID's registration.
+   */
+  public boolean expectFullReport(String uuid) {
+    StorageNode node = nodesByUuid.get(uuid);
+    if (node == null || !node.isLive()) {
+      return true;
+    }
+    boolean isUnconfirmedCopy = !node.getHeartbeats().hasArrival();
+    if (isUnconfirmedCopy) {
+      node.getReports().requireReport();
+    }
+    return isUnconfirmedCopy;
+  }
+
   /** Returns the ID that a DataNode draws at its start, and sends to every server. */
   public static UUID getClientId(RpcCall call) {
     return new UUID(call.getClientIdHigh(), call.getClientIdLow());
@@ -187,7 +208,7 @@ public final class NodeRegistry {
   }
 
   /** Registers a node. Its known replicas stay readable, but are unverified until it reports. */
-  public synchronized void registerNode(DatanodeIDProto id, Caller caller, UUID clientId)
+  public synchronized StorageNode registerNode(DatanodeIDProto id, Caller caller, UUID clientId)
       throws RemoteError {
     NodeLocation location = NodeLocation.resolveLocation(id, caller, options.topology());
     checkNoConflict(id.getDatanodeUuid(), location, caller);
@@ -226,13 +247,17 @@ public final class NodeRegistry {
       membershipVersion.incrementAndGet();
       LOG.debug("Registered storage node: node={}, rack={}", node, location.rack());
     }
+    return node;
   }
 
   /** A refused node repeats its registration, which succeeds once the other node is stale. */
   private void checkNoConflict(String uuid, NodeLocation location, Caller caller)
       throws RemoteError {
     StorageNode node = findNode(NodeKeys.computeKey(uuid));
-    if (node != null && isInContact(node) && !node.getLocation().isRegisteredBy(caller)) {
+    if (node != null
+        && isInContact(node)
+        && !node.getLocation().isRegisteredBy(caller)
+        && !mayHaveMoved(node, location)) {
       throw new RemoteError(
           ErrorType.IO,
           "A live storage node with this UUID has another address or principal: node=" + node);
@@ -247,6 +272,18 @@ public final class NodeRegistry {
           "address=%s already runs node=%s and is not in security.multi-node-networks"
               .formatted(location.address().getHostAddress(), hostNode));
     }
+  }
+
+  /**
+   * Returns whether the node's process has ended, so that it may have restarted at {@code
+   * location}.
+   */
+  private boolean mayHaveMoved(StorageNode node, NodeLocation location) {
+    long silenceMillis =
+        clock.getTimeMillis() - Math.max(node.getLastContactMillis(), node.getLastLifelineMillis());
+    return Objects.equals(node.getLocation().principal(), location.principal())
+        && (node.getConnection().isClosed()
+            || silenceMillis > MOVE_TIMEOUT_HEARTBEATS * options.heartbeatIntervalMillis());
   }
 
   /** A copied address may be one that the node uses only toward the other server. */
@@ -290,7 +327,9 @@ public final class NodeRegistry {
     }
     long silenceMillis = clock.getTimeMillis() - node.getLastContactMillis();
     // A node in maintenance stays stale, so that its blocks are not copied.
+    // So does one that sends only lifelines: it serves its replicas, but its reports are late.
     if (silenceMillis > options.deadTimeoutMillis()
+        && clock.getTimeMillis() - node.getLastLifelineMillis() > options.deadTimeoutMillis()
         && node.getAdminState() != AdminState.IN_MAINTENANCE) {
       LOG.warn(
           "Storage node is dead: node={}, silenceMillis={}, replicaCount={}",
@@ -300,7 +339,11 @@ public final class NodeRegistry {
       declareDead(node);
     } else {
       boolean isStale = silenceMillis > options.staleTimeoutMillis();
+      boolean wasResponsive = node.isResponsive();
       node.setLiveness(isStale ? StorageNode.Liveness.STALE : StorageNode.Liveness.LIVE);
+      if (isStale && wasResponsive) {
+        declaredStaleCount.incrementAndGet();
+      }
     }
   }
 
@@ -334,6 +377,10 @@ public final class NodeRegistry {
       node.getReports().revokeVerification();
     }
     node.setAdminState(state);
+  }
+
+  public long getDeclaredStaleCount() {
+    return declaredStaleCount.get();
   }
 
   public long getDeclaredDeadCount() {

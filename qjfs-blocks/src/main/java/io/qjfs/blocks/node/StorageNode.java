@@ -49,6 +49,9 @@ public final class StorageNode {
   private final RegisterCommandBackoff registerBackoff = new RegisterCommandBackoff();
   private final OverdueCommands overdueCommands = new OverdueCommands();
 
+  private final NodeConnection connection = new NodeConnection();
+  private final DeletionRate deletionRate = new DeletionRate();
+
   private final long key;
 
   private volatile int reportParity;
@@ -58,6 +61,8 @@ public final class StorageNode {
   private volatile @Nullable NodeLocation storedLocation;
   private volatile NodeUsage usage = NodeUsage.UNKNOWN;
   private volatile long lastContactMillis;
+  private volatile long lastLifelineMillis;
+  private volatile long transferIdleMillis;
   private volatile AdminState adminState = AdminState.NORMAL;
   private volatile boolean isForgotten;
 
@@ -103,6 +108,14 @@ public final class StorageNode {
 
   public HeartbeatSchedule getHeartbeats() {
     return heartbeats;
+  }
+
+  public NodeConnection getConnection() {
+    return connection;
+  }
+
+  public DeletionRate getDeletionRate() {
+    return deletionRate;
   }
 
   public DeletionQueue getDeletions() {
@@ -241,6 +254,23 @@ public final class StorageNode {
 
   void setLastContactMillis(long lastContactMillis) {
     this.lastContactMillis = lastContactMillis;
+  }
+
+  long getLastLifelineMillis() {
+    return lastLifelineMillis;
+  }
+
+  public void setLastLifelineMillis(long lastLifelineMillis) {
+    this.lastLifelineMillis = lastLifelineMillis;
+  }
+
+  /** Returns the time of the last heartbeat without a running transfer. */
+  public long getTransferIdleMillis() {
+    return transferIdleMillis;
+  }
+
+  public void setTransferIdleMillis(long transferIdleMillis) {
+    this.transferIdleMillis = transferIdleMillis;
   }
 
   public int getReportParity() {

@@ -1,6 +1,7 @@
 package io.qjfs.blocks.policy;
 
 import io.qjfs.blocks.node.DeletionQueue;
+import io.qjfs.blocks.node.DeletionRate;
 import io.qjfs.blocks.node.StorageNode;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -31,13 +32,17 @@ public final class OrphanedReplicas {
     node.getDeletions().addDeletion(blockId, generationStamp);
   }
 
-  public void drainReplicas(StorageNode node, int count, DeletionQueue.Sink sink) {
-    queuedCount.addAndGet(-node.getDeletions().drainDeletions(count, sink));
+  /** Passes on the deletions for one heartbeat reply. */
+  public void drainReplicas(StorageNode node, DeletionQueue.Sink sink) {
+    DeletionRate rate = node.getDeletionRate();
+    int count = node.getDeletions().drainDeletions(rate.advanceLimit(), sink);
+    rate.recordCommands(count);
+    queuedCount.addAndGet(-count);
   }
 
   /** Forgets the oldest entries. A replica that still exists reappears in the next full report. */
   public void discardReplicas(StorageNode node, int count) {
-    drainReplicas(node, count, (_, _) -> {});
+    queuedCount.addAndGet(-node.getDeletions().drainDeletions(count, (_, _) -> {}));
   }
 
   public void discardAllReplicas(StorageNode node) {

@@ -84,6 +84,7 @@ public final class StorageSummary {
         index.getBlockCount(),
         liveNodes.stream().mapToLong(StorageNode::getReplicaCount).sum(),
         totals.blockCounts().missingCount(),
+        counts.getUnreachableCount(),
         totals.blockCounts().underReplicatedCount(),
         totals.blockCounts().corruptCount(),
         totals.pendingDeletionCount(),

@@ -15,14 +15,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.agrona.collections.LongHashSet;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.CommitBlockSynchronizationRequestProto;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class PendingRecoveries implements BlockRecoveries {
   private static final Logger LOG = LoggerFactory.getLogger(PendingRecoveries.class);
   private static final long LOG_INTERVAL_MILLIS = 60_000;
-  private static final int MAX_RECOVERIES_PER_HEARTBEAT = 1024;
+
   private static final int MAX_EVALUATIONS_PER_CALL = 1000;
   private static final int EVALUATIONS_PER_HEARTBEAT = 4;
 
@@ -50,7 +49,7 @@ public final class PendingRecoveries implements BlockRecoveries {
   /** Ordered by {@code dueMillis}. */
   private final SequencedMap<Long, ScheduledAttempt> attemptsByBlock = new LinkedHashMap<>();
 
-  private final Map<StorageNode, SequencedSet<Long>> blocksByHolder = new HashMap<>();
+  private final Map<StorageNode, RecoveryQueue> queues = new HashMap<>();
 
   /** The blocks whose recovery an earlier epoch has begun, and may have found overdue. */
   private final LongHashSet resumedBlockIds = new LongHashSet();
@@ -61,6 +60,7 @@ public final class PendingRecoveries implements BlockRecoveries {
   private final BlockRecord block = new BlockRecord();
   private final AtomicBoolean hasLostAppends = new AtomicBoolean();
   private volatile Set<Long> unrepairableBlockIds = Set.of();
+  private final Function<StorageNode, RecoveryQueue> queueSource = this::getQueue;
   private long nextLogMillis;
 
   public PendingRecoveries(
@@ -82,7 +82,11 @@ public final class PendingRecoveries implements BlockRecoveries {
         blockId,
         previous == null
             ? new RecoveryAttempt(
-                registry, new RecoveryTimer(clock, heartbeatIntervalMillis), recoveryId, targetKeys)
+                registry,
+                queueSource,
+                new RecoveryTimer(clock, heartbeatIntervalMillis),
+                recoveryId,
+                targetKeys)
             : previous.createSuccessor(recoveryId, targetKeys));
     if (!wasUnderRecovery) {
       resumedBlockIds.remove(blockId);
@@ -97,14 +101,8 @@ public final class PendingRecoveries implements BlockRecoveries {
   private void removeAttempt(long blockId) {
     ScheduledAttempt scheduled = attemptsByBlock.remove(blockId);
     if (scheduled != null) {
-      scheduled.attempt().getHolderNodes().forEach(node -> dequeueBlock(node, blockId));
+      scheduled.attempt().getHolderNodes().forEach(node -> getQueue(node).removeBlock(blockId));
     }
-  }
-
-  /** Drops an empty set, whose table would not shrink. */
-  private void dequeueBlock(StorageNode node, long blockId) {
-    blocksByHolder.computeIfPresent(
-        node, (_, blockIds) -> blockIds.remove(blockId) && blockIds.isEmpty() ? null : blockIds);
   }
 
   private @Nullable RecoveryAttempt findAttempt(long blockId) {
@@ -116,8 +114,8 @@ public final class PendingRecoveries implements BlockRecoveries {
     attemptsByBlock.putFirst(blockId, new ScheduledAttempt(attempt, 0));
   }
 
-  private SequencedSet<Long> getQueuedBlocks(StorageNode node) {
-    return blocksByHolder.computeIfAbsent(node, _ -> new LinkedHashSet<>());
+  private RecoveryQueue getQueue(StorageNode node) {
+    return queues.computeIfAbsent(node, _ -> new RecoveryQueue());
   }
 
   /** Loads {@code block}. Returns false if it was removed or has another recovery ID. */
@@ -127,8 +125,8 @@ public final class PendingRecoveries implements BlockRecoveries {
 
   /** Returns whether a recovery is waiting to send the node a command. */
   public synchronized boolean hasQueuedCommands(StorageNode node) {
-    SequencedSet<Long> blockIds = blocksByHolder.get(node);
-    return blockIds != null && !blockIds.isEmpty();
+    RecoveryQueue queue = queues.get(node);
+    return queue != null && queue.hasDueBlocks();
   }
 
   public synchronized void collectCommands(
@@ -136,15 +134,18 @@ public final class PendingRecoveries implements BlockRecoveries {
     // Only the first report of a process shows what the restart has done to its replicas.
     NodeReportState reports = node.getReports();
     // The entries of a copied process may be outdated.
-    if (!reports.getProcess().hasReported()
+    if (!hasQueuedCommands(node)
+        || !reports.getProcess().hasReported()
         || !reports.hasEverReported()
         || reports.deferredReplicas.getMinBlockId() <= index.getLastBlockId()) {
       return;
     }
-    SequencedSet<Long> blockIds = getQueuedBlocks(node);
-    for (int count = 0; count < MAX_RECOVERIES_PER_HEARTBEAT && !blockIds.isEmpty(); count++) {
-      long blockId = blockIds.getFirst();
-      dequeueBlock(node, blockId);
+    RecoveryQueue queue = getQueue(node);
+    int maxCount =
+        queue.beginBatch(
+            clock.getTimeMillis(), RecoveryTimer.computeWindowMillis(heartbeatIntervalMillis));
+    for (int count = 0; count < maxCount && queue.hasDueBlocks(); count++) {
+      long blockId = queue.removeFirstBlock();
       RecoveryAttempt attempt = findAttempt(blockId);
       if (attempt != null && loadBlock(blockId, attempt) && attempt.tryBeginCommand(block, node)) {
         commandSink.accept(block, node);
@@ -205,7 +206,7 @@ public final class PendingRecoveries implements BlockRecoveries {
           attempt.findDecision(
               block, blockId <= lastInheritedBlockId, storedAddresses, storedProcesses);
       if (decision == null) {
-        attempt.selectRecipients().forEach(node -> getQueuedBlocks(node).add(blockId));
+        attempt.selectRecipients().forEach(node -> getQueue(node).addBlock(blockId));
         attempt.getHolderNodes().forEach(node -> node.getReports().requireReportIfCopied());
         logIfOverdue(blockId, attempt);
       } else {

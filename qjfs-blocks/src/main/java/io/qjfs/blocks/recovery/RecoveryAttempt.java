@@ -14,6 +14,7 @@ import io.qjfs.store.inode.BlockConstruction;
 import io.qjfs.store.inode.NamespaceView;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecoveryAttempt {
   private final NodeRegistry registry;
+  private final Function<StorageNode, RecoveryQueue> queues;
   private final RecoveryTimer timer;
   private final long recoveryId;
   private final long[] targetKeys;
@@ -43,8 +45,14 @@ final class RecoveryAttempt {
   private boolean isForced;
   private boolean awaitsMovedReplica;
 
-  RecoveryAttempt(NodeRegistry registry, RecoveryTimer timer, long recoveryId, long[] targetKeys) {
+  RecoveryAttempt(
+      NodeRegistry registry,
+      Function<StorageNode, RecoveryQueue> queues,
+      RecoveryTimer timer,
+      long recoveryId,
+      long[] targetKeys) {
     this.registry = registry;
+    this.queues = queues;
     this.timer = timer;
     this.recoveryId = recoveryId;
     this.targetKeys = targetKeys;
@@ -56,7 +64,7 @@ final class RecoveryAttempt {
 
   RecoveryAttempt createSuccessor(long newRecoveryId, long[] newTargetKeys) {
     timer.doubleTimeout();
-    var successor = new RecoveryAttempt(registry, timer, newRecoveryId, newTargetKeys);
+    var successor = new RecoveryAttempt(registry, queues, timer, newRecoveryId, newTargetKeys);
     successor.isForced = isForced;
     return successor;
   }
@@ -151,9 +159,12 @@ final class RecoveryAttempt {
             .filter(holder -> holder.getLength() >= block.length)
             .toList();
     if (results.stream().anyMatch(holder -> isTruncation(block) || holder.hasAllSyncedBytes())) {
-      // Further results only save re-replication, so they get one heartbeat.
-      return awaited.stream().anyMatch(holder -> holder.getNode().isAmong(targetKeys))
-              && results.stream().allMatch(holder -> timer.isWithinWindow(holder.getResultMillis()))
+      // Further results only save re-replication, so they get one heartbeat after their turn.
+      boolean isEarly =
+          results.stream().allMatch(holder -> timer.isWithinWindow(holder.getResultMillis()));
+      return awaited.stream()
+              .anyMatch(
+                  holder -> holder.getNode().isAmong(targetKeys) && (isEarly || holder.isQueued()))
           ? null
           : chooseLength(block, results);
     }
@@ -232,7 +243,7 @@ final class RecoveryAttempt {
         return holder;
       }
     }
-    holders.add(new RecoveryHolder(node, timer, targetKeys));
+    holders.add(new RecoveryHolder(node, queues.apply(node), timer, targetKeys));
     return holders.getLast();
   }
 

@@ -6,6 +6,7 @@ import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.node.StoredAddresses;
 import io.qjfs.blocks.wire.ReplicaState;
 import io.qjfs.store.inode.BlockConstruction;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -32,17 +33,17 @@ final class RecoveryHolder {
     RECOVERED
   }
 
-  private static final long NO_COMMAND = -1;
   private static final long NOT_FINALIZED = -1;
 
   private final StorageNode node;
+  private final RecoveryQueue queue;
   private final RecoveryTimer timer;
   private final long[] targetKeys;
   private Condition condition = Condition.INTACT;
   private @Nullable String endpoint;
   private @Nullable UUID openingProcessId;
   private long length;
-  private long commandMillis = NO_COMMAND;
+  private RecoveryQueue.@Nullable Command command;
   private long resultMillis;
 
   // The state of the replica when the command was sent.
@@ -50,8 +51,9 @@ final class RecoveryHolder {
   private boolean hadRunSinceOpening;
   private long finalizedLength;
 
-  RecoveryHolder(StorageNode node, RecoveryTimer timer, long[] targetKeys) {
+  RecoveryHolder(StorageNode node, RecoveryQueue queue, RecoveryTimer timer, long[] targetKeys) {
     this.node = node;
+    this.queue = queue;
     this.timer = timer;
     this.targetKeys = targetKeys;
   }
@@ -85,7 +87,14 @@ final class RecoveryHolder {
   }
 
   boolean hasCommand() {
-    return commandMillis != NO_COMMAND;
+    return command != null;
+  }
+
+  /** Returns whether the node is answering commands that precede this one. */
+  boolean isQueued() {
+    return command == null
+        ? timer.hasRecentResult(queue)
+        : command.followsResult() && timer.isWithinWindow(command.getStartMillis());
   }
 
   boolean isResponsive() {
@@ -93,7 +102,7 @@ final class RecoveryHolder {
   }
 
   boolean isTimedOut() {
-    return hasCommand() && timer.isTimedOut(node, commandMillis);
+    return command != null && timer.isTimedOut(node, command.getStartMillis());
   }
 
   /** A late heartbeat or a few unanswered commands do not make a replica unreachable. */
@@ -165,7 +174,7 @@ final class RecoveryHolder {
 
   void recordCommand(BlockRecord block) {
     Replica replica = block.findReplica(node);
-    commandMillis = timer.getTimeMillis();
+    command = queue.addCommand();
     wasIntact = condition == Condition.INTACT && node.isAmong(targetKeys);
     hadRunSinceOpening =
         node.getReports().getProcess().hasRunSinceOpening(block.blockId, block.generationStamp);
@@ -179,6 +188,7 @@ final class RecoveryHolder {
     condition = recoveredLength == 0 ? Condition.EMPTY : Condition.RECOVERED;
     length = recoveredLength;
     resultMillis = timer.getTimeMillis();
+    Objects.requireNonNull(command).recordResult(resultMillis);
   }
 
   @Override

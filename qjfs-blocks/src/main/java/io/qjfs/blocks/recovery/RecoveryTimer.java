@@ -24,8 +24,16 @@ final class RecoveryTimer {
   RecoveryTimer(ServiceClock clock, long heartbeatIntervalMillis) {
     this.clock = clock;
     startMillis = clock.getTimeMillis();
-    windowMillis = heartbeatIntervalMillis + HEARTBEAT_TOLERANCE_MILLIS;
+    windowMillis = computeWindowMillis(heartbeatIntervalMillis);
     commandTimeoutMillis = getInitialTimeoutMillis();
+  }
+
+  static long computeWindowMillis(long heartbeatIntervalMillis) {
+    return heartbeatIntervalMillis + HEARTBEAT_TOLERANCE_MILLIS;
+  }
+
+  boolean hasRecentResult(RecoveryQueue queue) {
+    return queue.hasResultSince(clock.getTimeMillis() - windowMillis);
   }
 
   private long getInitialTimeoutMillis() {

@@ -19,6 +19,9 @@ import java.util.function.Predicate;
 final class PendingTransfers {
   private static final int CHECKS_PER_STEP = 1024;
 
+  /** The slowest running transfer that is not repeated: about 1 MB/s. */
+  private static final long MIN_BYTES_PER_MILLI = 1024;
+
   /** A node between two registrations. A restart ends its transfers. */
   private record Registration(StorageNode node, int registrationCount) {
     Registration(StorageNode node) {
@@ -89,15 +92,24 @@ final class PendingTransfers {
     boolean isRemoved = !index.snapshotBlock(blockId, checkedBlock);
     removeTransfers(
         blockId,
-        transfer -> isRemoved || hasEnded(transfer, checkedBlock) || tryExpireTransfer(transfer));
+        transfer ->
+            isRemoved
+                || hasEnded(transfer, checkedBlock)
+                || tryExpireTransfer(transfer, checkedBlock.length));
   }
 
   private static boolean hasEnded(Transfer transfer, BlockRecord block) {
     return block.findReplica(transfer.target().node()) != null || !transfer.maySucceed(block);
   }
 
-  private boolean tryExpireTransfer(Transfer transfer) {
-    if (transfer.deadlineMillis() >= clock.getTimeMillis()) {
+  private boolean tryExpireTransfer(Transfer transfer, long blockLength) {
+    // A source that has been busy for the second half of the timeout may still be sending.
+    long idleMillis = transfer.source().node().getTransferIdleMillis();
+    long extensionMillis =
+        idleMillis < transfer.deadlineMillis() - timeoutMillis / 2
+            ? blockLength / MIN_BYTES_PER_MILLI
+            : 0;
+    if (transfer.deadlineMillis() + extensionMillis >= clock.getTimeMillis()) {
       return false;
     }
     // A transfer fails if its source has lost the replica or its target has an unreported one.

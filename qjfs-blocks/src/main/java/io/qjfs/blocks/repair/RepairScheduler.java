@@ -38,7 +38,6 @@ import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageTypeProto;
 public final class RepairScheduler {
   private static final int MAX_TRANSFER_CANDIDATES = 128;
   private static final int MAX_DELETION_CANDIDATES = 1024;
-  private static final int MAX_ORPHANS_PER_HEARTBEAT = 32_768;
 
   private static final class Candidates {
     /** Blocks of which the node has the only readable replica. */
@@ -233,7 +232,7 @@ public final class RepairScheduler {
 
   void collectCommands(StorageNode node, int runningTransferCount, NodeCommands commands) {
     if (isEnabled) {
-      orphans.drainReplicas(node, MAX_ORPHANS_PER_HEARTBEAT, commands::addDeletion);
+      orphans.drainReplicas(node, commands::addDeletion);
       collectRepairs(
           node, options.maxTransfersPerNode() - Math.max(0, runningTransferCount), commands);
     }

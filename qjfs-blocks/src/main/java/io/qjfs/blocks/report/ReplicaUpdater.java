@@ -147,6 +147,7 @@ public final class ReplicaUpdater {
         // The active issues deletions in the order in which this standby has queued them.
         orphans.discardReplicas(node, 1);
       } else {
+        node.getDeletionRate().recordAcknowledgement();
         deletionPolicy.finishDeletion(node, blockId);
       }
     } else if (state == ReplicaState.DELETED) {

@@ -15,6 +15,7 @@ import io.qjfs.protocol.wire.RemoteError;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Schedules block reports. Those of one node run in arrival order, those of different nodes in
@@ -60,6 +61,15 @@ public final class ReportScheduler {
     ByteBuffer request = call.borrowRequest();
     ReportHeader header = ReportHeader.parseHeader(request);
     StorageNode node = findReportingNode(call, header);
+    if (node == null) {
+      if (isFullReport || !registry.expectFullReport(header.nodeUuid())) {
+        // UnregisteredNodeException would make a DataNode abandon this server until it restarts.
+        throw new RemoteError(ErrorType.IO, "The storage node must register before it reports");
+      }
+      // A DataNode that requeues refused entries races with its own register command.
+      call.sendEmptyReply();
+      return;
+    }
     ReportQueue queue = node.getReportQueue();
     if (!isFullReport
         && request.remaining() <= MAX_INLINE_REQUEST_BYTES
@@ -107,16 +117,12 @@ public final class ReportScheduler {
     }
   }
 
-  private StorageNode findReportingNode(RpcCall call, ReportHeader header) throws RemoteError {
+  private @Nullable StorageNode findReportingNode(RpcCall call, ReportHeader header)
+      throws RemoteError {
     if (!header.blockPoolId().equals(pool.getId())) {
       throw new RemoteError(ErrorType.IO, "The report is not for blockPoolId=" + pool.getId());
     }
-    StorageNode node = registry.findLiveNode(header.nodeUuid(), call);
-    if (node == null) {
-      // UnregisteredNodeException would make a DataNode abandon this server until it restarts.
-      throw new RemoteError(ErrorType.IO, "The storage node must register before it reports");
-    }
-    return node;
+    return registry.findLiveNode(header.nodeUuid(), call);
   }
 
   private void startNextTask(ReportQueue queue) {

@@ -145,6 +145,52 @@ class NodeIdentityTest {
   }
 
   @Test
+  void acceptsANewAddressOnceTheOldConnectionHasClosed() {
+    FakeCall registration = registerNode(fromHost(0), node);
+    assertThat(tryJoinNode(fromHost(1), node)).isFalse();
+    registration.close();
+    assertThat(tryJoinNode(fromPrincipal("dn/b@REALM"), node)).isFalse();
+    assertThat(tryJoinNode(fromHost(1), node)).isTrue();
+    assertThat(tryJoinNode(fromHost(0), node)).isFalse();
+  }
+
+  @Test
+  void acceptsANewAddressAfterFourMissedHeartbeatsWithoutALifeline() {
+    assertThat(tryJoinNode(fromHost(0), node)).isTrue();
+    server.advanceSeconds(11);
+    sendCall(fromHost(0), "sendLifeline", node.buildHeartbeat(false));
+    server.advanceSeconds(11);
+    assertThat(tryJoinNode(fromHost(1), node)).isFalse();
+    server.advanceSeconds(2);
+    assertThat(tryJoinNode(fromHost(1), node)).isTrue();
+  }
+
+  @Test
+  void onlyItsOwnLifelinesKeepAStaleNodeFromDying() {
+    assertThat(tryJoinNode(fromHost(0), node)).isTrue();
+    for (int senderIndex = 0; senderIndex < 2; senderIndex++) {
+      for (int i = 0; i < 80; i++) {
+        assertThat(
+                sendCall(fromHost(senderIndex), "sendLifeline", node.buildHeartbeat(false)).error)
+            .isNull();
+        server.advanceSeconds(9);
+      }
+      assertThat(server.manager.getStatistics().deadNodeCount()).isEqualTo(senderIndex);
+      assertThat(server.manager.getStatistics().staleNodeCount()).isEqualTo(1 - senderIndex);
+    }
+  }
+
+  @Test
+  void acknowledgesAndIgnoresTheIncrementalReportOfAnUnregisteredNode() {
+    server.addCompleteBlock(BLOCK, 1);
+    MessageLite report = node.buildIncrementalReport(List.of(node.storeReplica(BLOCK)));
+    assertThat(sendCall(fromHost(0), "blockReceivedAndDeleted", report).error).isNull();
+    assertThat(sendHeartbeat(fromHost(0), node, false).getCmds(0).hasRegisterCmd()).isTrue();
+    registerNode(fromHost(0), node);
+    assertThat(server.getLocations(BLOCK)).isEmpty();
+  }
+
+  @Test
   void acceptsARecoveryResultOnlyFromAHolder() throws Exception {
     tryJoinNode(fromHost(0), node);
     tryJoinNode(fromHost(1), nodes.get(1));

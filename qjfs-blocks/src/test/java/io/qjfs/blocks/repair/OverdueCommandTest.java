@@ -13,6 +13,8 @@ import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeComm
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Like a DataNode, the nodes here do not answer a command that they cannot execute. */
 class OverdueCommandTest {
@@ -26,6 +28,7 @@ class OverdueCommandTest {
   private final TestNode holder = nodes.getFirst();
   private final TestNode otherNode = nodes.getLast();
   private boolean isDiskStalled;
+  private boolean executesTransfers = true;
   private int requestedReportCount;
 
   @BeforeEach
@@ -95,6 +98,24 @@ class OverdueCommandTest {
     assertThat(otherNode.replicas).containsValue(INTACT);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 0"})
+  void extendsTheTimeoutOfALargeTransferWhileItsSourceIsBusy(
+      int runningTransferCount, int expectedEarlyCount) {
+    long length = 128 << 20;
+    server.listener.onBlockChanged(BLOCK, INTACT.generationStamp(), length, 2, null);
+    server.sendIncrementalReport(
+        holder,
+        holder.storeReplica(
+            new StoredReplica(BLOCK, INTACT.generationStamp(), length, ReplicaState.FINALIZED)));
+    executesTransfers = false;
+    holder.runningTransferCount = runningTransferCount;
+    runHeartbeats(70);
+    assertThat(requestedReportCount).isEqualTo(expectedEarlyCount * nodes.size());
+    runHeartbeats(30);
+    assertThat(requestedReportCount).isPositive();
+  }
+
   private void runHeartbeats(int heartbeatCount) {
     for (int i = 0; i < heartbeatCount; i++) {
       server.advanceSeconds(3);
@@ -112,7 +133,9 @@ class OverdueCommandTest {
       reply.getCmdsList().forEach(each -> runCommand(node, each));
       server.sendCall("blockReport", node.buildFullReport(reply.getFullBlockReportLeaseId()));
     } else if (command.getBlkCmd().getAction() == BlockCommandProto.Action.TRANSFER) {
-      if (node.replicas.containsKey(BLOCK) && !otherNode.replicas.containsKey(BLOCK)) {
+      if (executesTransfers
+          && node.replicas.containsKey(BLOCK)
+          && !otherNode.replicas.containsKey(BLOCK)) {
         server.sendIncrementalReport(otherNode, otherNode.storeReplica(INTACT));
       }
     } else if (!isDiskStalled && node.replicas.containsKey(BLOCK)) {

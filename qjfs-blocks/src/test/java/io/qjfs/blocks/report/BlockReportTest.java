@@ -454,7 +454,8 @@ class BlockReportTest {
           .hasMessageContaining("clusterId=test, expected other");
     }
     TestNode unknown = new TestNode(99, 0);
-    assertThat(server.sendIncrementalReport(unknown).error).hasMessageContaining("must register");
+    assertThat(server.sendCall("blockReport", unknown.buildFullReport(0)).error)
+        .hasMessageContaining("must register");
     assertThat(server.sendHeartbeat(unknown, true).getCmds(0).hasRegisterCmd()).isTrue();
   }
 

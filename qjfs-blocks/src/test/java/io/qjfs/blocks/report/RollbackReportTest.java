@@ -8,6 +8,7 @@ import io.qjfs.blocks.TestServer;
 import io.qjfs.blocks.format.BlockIds;
 import io.qjfs.blocks.wire.ReplicaState;
 import io.qjfs.common.Epochs;
+import io.qjfs.common.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -17,6 +18,30 @@ import org.junit.jupiter.api.Test;
 class RollbackReportTest {
   @AutoClose private final TestServer server = new TestServer().finishEmptyLoad();
   private final TestNode node = new TestNode(1, 0);
+
+  /** Each call of the test has its own connection. */
+  @Test
+  void heartbeatTxidIncreasesWithEachConnectionAndStaysBelowThatOfTheNextEpoch() {
+    server.joinNodes(List.of(node));
+    List<Long> txids = new ArrayList<>();
+    long first = Epochs.getFirstEpoch(Epochs.MIN_STRIDE);
+    long last = Epochs.getFirstEpoch(Epochs.MAX_INCARNATION) + Epochs.RESTORED;
+    long lastTxid = 0;
+    for (long epoch : List.of(1L, Epochs.RESTORED, first, first + 1, first + 2, last)) {
+      server.manager.setFeatureLevel(epoch > first ? FeatureLevel.LATEST : FeatureLevel.BASE);
+      server.becomeActive(epoch);
+      txids.clear();
+      for (int i = 0; i < 2000; i++) {
+        txids.add(server.sendHeartbeat(node, false).getHaStatus().getTxid());
+      }
+      assertThat(txids).isSorted();
+      assertThat(txids.getFirst()).isGreaterThan(lastTxid);
+      // A server of release 0.3.0 leaves no room between two epochs after a rollback.
+      assertThat(txids.stream().distinct().count())
+          .isEqualTo(epoch < first ? 2000 : epoch == first ? 1 : 1000);
+      lastTxid = txids.getLast();
+    }
+  }
 
   @Test
   void heartbeatTxidIncreasesWithTheEpochAcrossIncarnations() {

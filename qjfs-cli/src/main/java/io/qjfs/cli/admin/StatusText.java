@@ -125,11 +125,15 @@ final class StatusText {
         "%,d files, %,d directories".formatted(namespace.fileCount(), namespace.directoryCount()));
     table.addRow(
         "Blocks",
-        "%,d; %s missing, %s under-replicated"
+        "%,d; %s missing, %s under-replicated%s"
             .formatted(
                 blocks.blockCount(),
                 formatBlockCount(blocks.missingBlockCount()),
-                formatBlockCount(blocks.underReplicatedBlockCount())));
+                formatBlockCount(blocks.underReplicatedBlockCount()),
+                blocks.unreachableBlockCount() == 0
+                    ? ""
+                    : ", %s only on stale nodes"
+                        .formatted(formatBlockCount(blocks.unreachableBlockCount()))));
     table.addRow(
         "Storage nodes",
         "%,d live, %,d silent, %,d dead"

@@ -138,6 +138,11 @@ public final class HadoopSettings {
         "dfs.namenode.servicerpc-address",
         config,
         NamespaceServerConfig::storagePort);
+    putAddresses(
+        files.hdfs(),
+        "dfs.namenode.lifeline.rpc-address",
+        config,
+        NamespaceServerConfig::storagePort);
     files.hdfs().put("dfs.heartbeat.interval", heartbeatMillis + "ms");
     // Otherwise a power failure can shorten a finalized replica, whose length readers trust.
     files.hdfs().put("dfs.datanode.synconclose", "true");

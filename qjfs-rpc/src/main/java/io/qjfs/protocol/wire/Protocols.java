@@ -4,6 +4,8 @@ package io.qjfs.protocol.wire;
 public final class Protocols {
   public static final String CLIENT = "org.apache.hadoop.hdfs.protocol.ClientProtocol";
   public static final String DATANODE = "org.apache.hadoop.hdfs.server.protocol.DatanodeProtocol";
+  public static final String DATANODE_LIFELINE =
+      "org.apache.hadoop.hdfs.server.protocol.DatanodeLifelineProtocol";
   public static final String NAMENODE = "org.apache.hadoop.hdfs.server.protocol.NamenodeProtocol";
   public static final String HA_SERVICE = "org.apache.hadoop.ha.HAServiceProtocol";
 

@@ -184,6 +184,10 @@ final class ServerMetrics {
     metrics.addGauge("blocks", "Blocks.", blocks.blockCount());
     addBlockCount("missing_blocks", "Blocks without a live replica.", blocks.missingBlockCount());
     addBlockCount(
+        "unreachable_blocks",
+        "Blocks whose replicas are all on stale nodes.",
+        blocks.unreachableBlockCount());
+    addBlockCount(
         "under_replicated_blocks",
         "Blocks with too few replicas.",
         blocks.underReplicatedBlockCount());

@@ -119,6 +119,10 @@ final class ClusterWarnings {
       if (blocks.missingBlockCount() > 0) {
         warnings.add("Blocks without a live replica: " + blocks.missingBlockCount());
       }
+      if (blocks.unreachableBlockCount() > 0) {
+        warnings.add(
+            "Blocks whose replicas are all on stale nodes: " + blocks.unreachableBlockCount());
+      }
       if (namespace.safeMode()) {
         warnings.add("Safe mode is on, so changes are refused");
       }

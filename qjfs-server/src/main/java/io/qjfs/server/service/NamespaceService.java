@@ -408,6 +408,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
     isInSafeMode = SafeMode.isEnabled(view);
     featureLevelControl.refreshLevel(view);
     importControl.refreshRetention(view);
+    blocks.setFeatureLevel(view.getFeatureLevel());
     storageAdministration.applyRoster(view);
     reader.end();
     maintenanceThread.scheduleTask(() -> refreshStatus(reader), FailoverMonitor.PERIOD_NANOS);

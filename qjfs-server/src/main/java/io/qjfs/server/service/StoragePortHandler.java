@@ -14,7 +14,9 @@ import java.util.concurrent.Executor;
 record StoragePortHandler(Executor eventLoop, BlockManager blocks, AuditLog auditLog)
     implements RpcHandler {
   static boolean servesProtocol(String protocol) {
-    return protocol.equals(Protocols.DATANODE) || protocol.equals(Protocols.NAMENODE);
+    return protocol.equals(Protocols.DATANODE)
+        || protocol.equals(Protocols.DATANODE_LIFELINE)
+        || protocol.equals(Protocols.NAMENODE);
   }
 
   static void refuseProtocol(RpcCall call, String portName) {
