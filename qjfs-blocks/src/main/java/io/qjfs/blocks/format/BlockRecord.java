@@ -113,33 +113,33 @@ public final class BlockRecord {
         : nodes;
   }
 
+  public ReplicaClass classifyReplica(Replica replica) {
+    return ReplicaClass.classifyReplica(this, replica);
+  }
+
+  /** Returns the nodes of the present replicas whose class matches {@code filter}. */
+  public List<StorageNode> selectHolders(Predicate<ReplicaClass> filter) {
+    return selectNodes(replica -> replica.isPresent() && filter.test(classifyReplica(replica)));
+  }
+
   /** Returns the readable holders or, without any, the nodes that have the bytes and more. */
   public List<StorageNode> selectCopySources() {
     List<StorageNode> nodes = selectNodes(this::isReadable);
-    return nodes.isEmpty() ? selectNodes(this::hasAllBytes) : nodes;
+    return nodes.isEmpty() ? selectHolders(ReplicaClass.EXTENDED::equals) : nodes;
   }
 
-  /** Like {@link #selectCopySources}, but includes replicas whose lost append was still open. */
+  /** Like {@link #selectCopySources}, but includes replicas that an append has left open. */
   public List<StorageNode> selectTruncationTargets() {
     List<StorageNode> nodes =
-        hasLostAppend() ? selectNodes(this::startsWithBlock) : selectCopySources();
+        hasLostAppend() ? selectHolders(ReplicaClass::isRepairable) : selectCopySources();
     return nodes.isEmpty() ? selectNodes(this::isLeftOpen) : nodes;
   }
 
-  /** Returns whether a responsive node has reported the bytes of a complete block. */
-  public boolean hasRepairSource() {
-    return countReplicas(
-            replica -> replica.node.isResponsive() && (hasAllBytes(replica) || isLeftOpen(replica)))
-        > 0;
-  }
-
-  /** Returns whether a replica has exactly the bytes of a complete block, but is not finalized. */
+  /** Returns whether a replica is {@link ReplicaClass#UNFINALIZED}, and its entry is current. */
   public boolean isLeftOpen(Replica replica) {
     // The node may have finalized the replica after it created its last full report.
-    return startsWithBlock(replica)
-        && replica.state != ReplicaState.FINALIZED
-        && replica.generationStamp == generationStamp
-        && replica.length == length
+    return classifyReplica(replica) == ReplicaClass.UNFINALIZED
+        && replica.isPresent()
         && (replica.state == ReplicaState.AWAITING_RECOVERY
             || replica.node.getReports().hasSentLaterChanges());
   }
@@ -148,13 +148,7 @@ public final class BlockRecord {
   public boolean hasLostAppend() {
     return stamps.predatesRollback(blockId, generationStamp)
         && countReplicas(this::isReadable) == 0
-        && countReplicas(this::startsWithBlock) > 0;
-  }
-
-  /** Returns whether a client that reads the replica to its end may get bytes of lost edits. */
-  public boolean mayHaveLostBytes(Replica replica) {
-    return mayBeRewritten(replica)
-        || (replica.length > length && stamps.predatesRollback(blockId, generationStamp));
+        && !selectHolders(ReplicaClass::isRepairable).isEmpty();
   }
 
   public @Nullable Replica findReplica(StorageNode node) {
@@ -166,58 +160,8 @@ public final class BlockRecord {
     return null;
   }
 
-  /** Returns whether the replica holds, or is expected to hold, the block's current content. */
   public boolean isValid(Replica replica) {
-    return switch (replica.state) {
-      case EXPECTED -> replica.generationStamp == generationStamp;
-      case FINALIZED ->
-          isComplete()
-              ? replica.generationStamp == generationStamp && replica.length == length
-              : replica.generationStamp >= generationStamp;
-      case UNFINALIZED, AWAITING_RECOVERY ->
-          !isComplete() && replica.generationStamp >= generationStamp;
-      case CORRUPT, DELETED -> false;
-    };
-  }
-
-  /** After an append that keeps the stamp, such a replica may only be late with its report. */
-  public boolean isShorterWithSameStamp(Replica replica) {
-    return replica.state == ReplicaState.FINALIZED
-        && replica.generationStamp == generationStamp
-        && replica.length < length;
-  }
-
-  /** Returns whether an edit that a rollback has lost may have replaced bytes of the replica. */
-  public boolean mayBeRewritten(Replica replica) {
-    return stamps.mayBeRewritten(
-            new GenerationStamps.BlockState(blockId, generationStamp, length, recoveryId),
-            replica.generationStamp)
-        && !forcedBlockIds.contains(blockId)
-        && !hasImportedPipelineStamp(replica);
-  }
-
-  /** HDFS journals a pipeline's new stamp after the replicas adopt it, and gives it no tag. */
-  private boolean hasImportedPipelineStamp(Replica replica) {
-    return blockId < BlockIds.FIRST_ID
-        && GenerationStamps.findIncarnation(replica.generationStamp) == 0
-        && !isComplete()
-        && constructionState != BlockConstruction.State.UNDER_TRUNCATION;
-  }
-
-  /** A replica whose append a rollback has lost is invalid, but can be copied. */
-  boolean hasAllBytes(Replica replica) {
-    return replica.state == ReplicaState.FINALIZED && startsWithBlock(replica);
-  }
-
-  /** Returns whether a replica starts with the bytes of a complete block. */
-  private boolean startsWithBlock(Replica replica) {
-    return isComplete()
-        && replica.state != ReplicaState.CORRUPT
-        && replica.state != ReplicaState.EXPECTED
-        && replica.isPresent()
-        && replica.generationStamp >= generationStamp
-        && replica.length >= length
-        && !mayBeRewritten(replica);
+    return classifyReplica(replica).isValid();
   }
 
   /** Returns whether clients are directed to the replica. */

@@ -2,10 +2,12 @@ package io.qjfs.blocks.health;
 
 import io.qjfs.blocks.format.BlockRecord;
 import io.qjfs.blocks.format.Replica;
+import io.qjfs.blocks.format.ReplicaClass;
 import io.qjfs.blocks.index.BlockIndex;
 import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.wire.ReplicaBatch;
 import io.qjfs.blocks.wire.ReplicaState;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -69,11 +71,17 @@ public final class FailedAppends {
     }
   }
 
-  public boolean containsBlock(BlockRecord block) {
+  /** Returns whether an append has failed, and a responsive node has reported the block's bytes. */
+  public boolean canRepairBlock(BlockRecord block) {
     return !isEmpty
         && block.isComplete()
         && block.countReplicas(replica -> isConfirmed(OpenReplica.fromBlock(replica.node, block)))
-            > 0;
+            > 0
+        && (block
+                .selectHolders(EnumSet.of(ReplicaClass.VALID, ReplicaClass.EXTENDED)::contains)
+                .stream()
+                .anyMatch(StorageNode::isResponsive)
+            || block.selectNodes(block::isLeftOpen).stream().anyMatch(StorageNode::isResponsive));
   }
 
   /** Drops outdated replicas. Returns whether a failed append is new to {@code epoch}. */
@@ -86,7 +94,7 @@ public final class FailedAppends {
           || (block.isComplete()
               && !replica.equals(OpenReplica.fromBlock(replica.node(), block)))) {
         removeReplica(replica);
-      } else if (containsBlock(block) && block.hasRepairSource()) {
+      } else if (canRepairBlock(block)) {
         hasNewFailure |= tryChangeEpoch(replica, epoch);
       } else {
         // No repair can start until the append has ended and a holder is present.

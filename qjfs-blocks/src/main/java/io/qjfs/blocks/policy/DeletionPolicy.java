@@ -3,6 +3,7 @@ package io.qjfs.blocks.policy;
 import io.qjfs.blocks.config.ServiceClock;
 import io.qjfs.blocks.format.BlockRecord;
 import io.qjfs.blocks.format.Replica;
+import io.qjfs.blocks.format.ReplicaClass;
 import io.qjfs.blocks.node.NodeReportState;
 import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.policy.ExclusionTable.State;
@@ -187,7 +188,7 @@ public final class DeletionPolicy {
    * reports between two heartbeats, which count from the first call for this length of the block.
    */
   public synchronized boolean trackLateReport(BlockRecord block, Replica replica) {
-    if (!block.isShorterWithSameStamp(replica)) {
+    if (block.classifyReplica(replica) != ReplicaClass.SHORTER) {
       return false;
     }
     if (mismatches.size() > MAX_TRACKED_MISMATCHES) {

@@ -5,6 +5,7 @@ import io.qjfs.blocks.config.BlockPool;
 import io.qjfs.blocks.event.CurrentIndex;
 import io.qjfs.blocks.format.BlockRecord;
 import io.qjfs.blocks.format.Replica;
+import io.qjfs.blocks.format.ReplicaClass;
 import io.qjfs.blocks.format.Row;
 import io.qjfs.blocks.format.RowFormat;
 import io.qjfs.blocks.health.BlockHealth;
@@ -102,7 +103,7 @@ public final class BlockLocator {
                   replica ->
                       replica.isPresent()
                           && replica.generationStamp >= generationStamp
-                          && !block.mayHaveLostBytes(replica))
+                          && !mayHaveLostBytes(block, replica))
               .forEach(node -> locations.add(node.getLocation().encodedInfo()));
           isCorrupt = !locations.isEmpty();
           // Only the active repairs blocks, knows the last rollback and has the latest reports.
@@ -170,7 +171,9 @@ public final class BlockLocator {
   public boolean hasShorterReplica(long blockId) {
     BlockRecord block = BUFFERS.get().block();
     return index.readBlock(blockId, block)
-        && block.selectNodes(block::isShorterWithSameStamp).stream()
+        && block
+            .selectNodes(replica -> block.classifyReplica(replica) == ReplicaClass.SHORTER)
+            .stream()
             .anyMatch(StorageNode::isResponsive);
   }
 
@@ -178,8 +181,7 @@ public final class BlockLocator {
   public boolean hasFailedAppend(long blockId) {
     BlockRecord block = BUFFERS.get().block();
     return index.getPossiblyStaleIndex().readBlock(blockId, block)
-        && failedAppends.containsBlock(block)
-        && block.hasRepairSource();
+        && failedAppends.canRepairBlock(block);
   }
 
   /** Implements {@code BlockService.hasLostAppend}. */
@@ -279,6 +281,13 @@ public final class BlockLocator {
   private static List<StorageNode> omitDrainedNodes(List<StorageNode> holders) {
     List<StorageNode> targets = holders.stream().filter(node -> !node.isDrained()).toList();
     return targets.isEmpty() ? holders : targets;
+  }
+
+  /** Returns whether a client that reads the replica to its end may get bytes of lost edits. */
+  private static boolean mayHaveLostBytes(BlockRecord block, Replica replica) {
+    return block.classifyReplica(replica).mayBeRewritten()
+        || (replica.length > block.length
+            && block.stamps.predatesRollback(block.blockId, block.generationStamp));
   }
 
   /** A failover would lose such a state, so no read may show it. */

@@ -3,6 +3,7 @@ package io.qjfs.blocks.query;
 import io.qjfs.blocks.event.CurrentIndex;
 import io.qjfs.blocks.format.BlockRecord;
 import io.qjfs.blocks.format.Replica;
+import io.qjfs.blocks.format.ReplicaClass;
 import io.qjfs.blocks.health.LocationCoverage;
 import io.qjfs.blocks.node.NodeReportState;
 import io.qjfs.blocks.node.StorageNode;
@@ -72,7 +73,7 @@ public final class OpenBlockLocator {
             .filter(replica -> possibleHolders.contains(replica.node))
             .filter(replica -> isImported || replica.node.isAmong(construction.targetKeys()))
             .toList();
-    if (pipeline.stream().anyMatch(block::mayBeRewritten)) {
+    if (pipeline.stream().map(block::classifyReplica).anyMatch(ReplicaClass::mayBeRewritten)) {
       return new OpenBlockHolders(new long[0], false);
     }
     if (block.constructionState == BlockConstruction.State.UNDER_TRUNCATION

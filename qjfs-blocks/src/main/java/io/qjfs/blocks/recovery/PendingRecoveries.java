@@ -282,7 +282,7 @@ public final class PendingRecoveries implements BlockRecoveries {
                 replica ->
                     replica.isPresent()
                         && replica.length >= block.length
-                        && block.mayBeRewritten(replica))
+                        && block.classifyReplica(replica).mayBeRewritten())
             > 0;
   }
 

@@ -133,7 +133,7 @@ final class RecoveryHolder {
     if (replica == null || !node.getReports().hasEverReported()) {
       // An entry that was copied from another server may be outdated.
       condition = Condition.INTACT;
-    } else if (block.mayBeRewritten(replica)) {
+    } else if (block.classifyReplica(replica).mayBeRewritten()) {
       condition = Condition.REWRITTEN;
     } else if (replica.generationStamp < block.generationStamp) {
       // A DataNode does not answer for such a replica. The report alone may predate the pipeline.
