@@ -311,6 +311,6 @@ public final class StatusWriter {
         file.getBlockGenerationStamp(index),
         file.getBlockLength(index),
         offset,
-        caller.remoteAddress());
+        caller.clientAddress());
   }
 }

@@ -362,7 +362,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
     return new ClientPortHandler(
         scheduler,
         core.createHandler(scheduler, context.recorders().createObserver(context.takeovers())),
-        new HaService(core, failoverControl, ServerSettings.getNamespaceOptions(context.config())),
+        createHaService(),
         blocks,
         context.recorders().auditLog(),
         drain);
@@ -371,7 +371,17 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
   private RpcHandler createStorageHandler(EventLoop eventLoop) {
     var scheduler = new NettyScheduler(eventLoop);
     pipeline.watchEventLoop(scheduler);
-    return new StoragePortHandler(scheduler, blocks, context.recorders().auditLog());
+    return new StoragePortHandler(
+        scheduler,
+        blocks,
+        createHaService(),
+        state.getStore().newReader(),
+        context.recorders().auditLog());
+  }
+
+  private HaService createHaService() {
+    return new HaService(
+        core, failoverControl, ServerSettings.getNamespaceOptions(context.config()));
   }
 
   private int countClientConnections() {
@@ -407,6 +417,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
     context.security().refreshBlockKeys(view);
     isInSafeMode = SafeMode.isEnabled(view);
     featureLevelControl.refreshLevel(view);
+    forwarding.setFeatureLevel(featureLevelControl.getLevel());
     importControl.refreshRetention(view);
     blocks.setFeatureLevel(view.getFeatureLevel());
     storageAdministration.applyRoster(view);
