@@ -331,9 +331,13 @@ class ReplicaSafetyTest {
       }
       unreportedChanges.clear();
       if (leaseId != 0) {
-        assertThat(
-                server.process.sendCall("blockReport", node.storage.buildFullReport(leaseId)).error)
-            .isNull();
+        boolean isRegistered = server.process.manager.isNodeLive(node.storage.key);
+        FakeCall report =
+            server.process.sendCall("blockReport", node.storage.buildFullReport(leaseId));
+        assertThat(report.error == null).as("%s", report.error).isEqualTo(isRegistered);
+        if (!isRegistered) {
+          return;
+        }
         leaseId = 0;
         isReportDue = false;
       }
