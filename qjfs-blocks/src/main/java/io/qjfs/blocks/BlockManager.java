@@ -767,6 +767,7 @@ public final class BlockManager implements BlockService, AutoCloseable {
           updates.close();
         });
     fullReports.close();
+    registry.getNodes().forEach(node -> node.getConnection().releaseConnection());
     ownedExecutors.forEach(ExecutorService::shutdown);
   }
 

@@ -35,6 +35,11 @@ public final class NodeConnection {
     return claimIndex;
   }
 
+  /** The buffers of a thread may keep a node reachable after its server has stopped. */
+  public synchronized void releaseConnection() {
+    connection = null;
+  }
+
   synchronized boolean isClosed() {
     return connection != null && !connection.isOpen();
   }
