@@ -1,6 +1,5 @@
 package io.qjfs.blocks;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.qjfs.blocks.config.BlockOptions;
 import io.qjfs.blocks.config.BlockPool;
 import io.qjfs.blocks.config.ServiceClock;
@@ -66,25 +65,18 @@ import io.qjfs.blocks.token.BlockTokens;
 import io.qjfs.blocks.transfer.ReplicaReader;
 import io.qjfs.common.FeatureLevel;
 import io.qjfs.common.StorageIdentity;
-import io.qjfs.common.ThreadScheduling;
 import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.inode.BlockConstruction;
 import io.qjfs.store.inode.BlockListener;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
@@ -99,10 +91,6 @@ import org.jspecify.annotations.Nullable;
  * #finishLoad}. Storage nodes may call at any time.
  */
 public final class BlockManager extends LocatingBlockService implements AutoCloseable {
-  private static final long MAINTENANCE_INTERVAL_MILLIS = 20;
-  private static final long EDIT_INTERVAL_MILLIS = 10;
-  private static final long VERIFICATION_INTERVAL_MILLIS = 100;
-  private static final long CPU_LOAD_INTERVAL_MILLIS = 200;
 
   final NodeRegistry registry;
   final BlockIndex index;
@@ -142,7 +130,7 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
   private final BlockLocator locator;
   private final OpenBlockLocator openBlockLocator;
   private final StorageSummary summary;
-  private final List<ExecutorService> ownedExecutors = new ArrayList<>();
+  private BlockThreads threads = new BlockThreads();
   private volatile @Nullable ActiveEpoch activeEpoch;
 
   /**
@@ -320,31 +308,20 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
    * Creates a manager with its own threads. Their failures go to the uncaught exception handler.
    */
   public static BlockManager start(BlockOptions options) {
-    // At most one task per storage node is queued.
-    ExecutorService workers =
-        Executors.newFixedThreadPool(
-            options.reportThreadCount(), ThreadScheduling.newBackgroundFactory("block-report"));
+    var threads = new BlockThreads();
     BlockManager manager =
-        new BlockManager(options, System::nanoTime, workers, ThreadLocalRandom::current);
-    manager.ownedExecutors.add(workers);
+        new BlockManager(
+            options,
+            System::nanoTime,
+            threads.startWorkers(options.reportThreadCount()),
+            ThreadLocalRandom::current);
+    manager.threads = threads;
     manager.updates.pretouchQueues();
-    manager.startTimer(
-        "block-maintenance",
-        MAINTENANCE_INTERVAL_MILLIS,
-        () -> manager.lifecycle.runGuarded(manager.maintenance::runStep));
-    manager.startTimer(
-        "block-edits",
-        EDIT_INTERVAL_MILLIS,
-        () -> manager.lifecycle.runGuarded(manager.currentIndex::applyQueuedChanges));
-    manager.startTimer(
-        "replica-verifier", VERIFICATION_INTERVAL_MILLIS, manager::verifyNextReplica);
-    OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    manager.startTimer(
-        "cpu-load",
-        CPU_LOAD_INTERVAL_MILLIS,
-        () ->
-            manager.leases.setIdleCores(
-                system.getAvailableProcessors() * (1 - Math.max(0, system.getCpuLoad()))));
+    threads.startTimers(
+        () -> manager.lifecycle.runGuarded(manager.maintenance::runStep),
+        () -> manager.lifecycle.runGuarded(manager.currentIndex::applyQueuedChanges),
+        manager::verifyNextReplica,
+        manager.leases::setIdleCores);
     return manager;
   }
 
@@ -363,14 +340,6 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
             new ReplicaReader(pool.getId(), pool.findTokens()),
             this::markCorrupt)
         .verifyNextReplica();
-  }
-
-  private void startTimer(String threadName, long intervalMillis, Runnable task) {
-    ScheduledExecutorService timer =
-        Executors.newSingleThreadScheduledExecutor(
-            ThreadScheduling.newAuxiliaryFactory(threadName));
-    ownedExecutors.add(timer);
-    timer.scheduleWithFixedDelay(task, 0, intervalMillis, TimeUnit.MILLISECONDS);
   }
 
   /** Runs one bounded step of background work. Call every 20 to 500 ms, from one thread. */
@@ -688,7 +657,7 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
         });
     fullReports.close();
     registry.getNodes().forEach(node -> node.getConnection().releaseConnection());
-    ownedExecutors.forEach(ExecutorService::shutdown);
+    threads.close();
   }
 
   /**

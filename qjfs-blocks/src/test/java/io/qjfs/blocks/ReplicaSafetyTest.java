@@ -330,14 +330,7 @@ class ReplicaSafetyTest {
         return;
       }
       unreportedChanges.clear();
-      if (leaseId != 0) {
-        boolean isRegistered = server.process.manager.isNodeLive(node.storage.key);
-        FakeCall report =
-            server.process.sendCall("blockReport", node.storage.buildFullReport(leaseId));
-        assertThat(report.error == null).as("%s", report.error).isEqualTo(isRegistered);
-        if (!isRegistered) {
-          return;
-        }
+      if (leaseId != 0 && server.process.trySendFullReport(node.storage, leaseId)) {
         leaseId = 0;
         isReportDue = false;
       }

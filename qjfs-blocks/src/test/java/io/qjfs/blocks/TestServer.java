@@ -171,6 +171,14 @@ public final class TestServer implements AutoCloseable {
     assertThat(sendCall("blockReport", node.buildFullReport(leaseId)).error).isNull();
   }
 
+  /** Returns false if the report is refused, which must happen exactly to an unregistered node. */
+  public boolean trySendFullReport(TestNode node, long leaseId) {
+    boolean isRegistered = manager.isNodeLive(node.key);
+    FakeCall call = sendCall("blockReport", node.buildFullReport(leaseId));
+    assertThat(call.error == null).as("%s", call.error).isEqualTo(isRegistered);
+    return isRegistered;
+  }
+
   public void joinNodes(List<TestNode> nodes) {
     nodes.forEach(this::registerNode);
     nodes.forEach(this::sendFullReport);

@@ -1,0 +1,64 @@
+package io.qjfs.blocks;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.qjfs.common.ThreadScheduling;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleConsumer;
+
+/**
+ * The threads that a {@link BlockManager} owns. Their failures go to the uncaught exception
+ * handler.
+ */
+final class BlockThreads implements AutoCloseable {
+  private static final long MAINTENANCE_INTERVAL_MILLIS = 20;
+  private static final long EDIT_INTERVAL_MILLIS = 10;
+  private static final long VERIFICATION_INTERVAL_MILLIS = 100;
+  private static final long CPU_LOAD_INTERVAL_MILLIS = 200;
+
+  private final List<ExecutorService> ownedExecutors = new ArrayList<>();
+
+  Executor startWorkers(int threadCount) {
+    // At most one task per storage node is queued.
+    ownedExecutors.add(
+        Executors.newFixedThreadPool(
+            threadCount, ThreadScheduling.newBackgroundFactory("block-report")));
+    return ownedExecutors.getLast();
+  }
+
+  void startTimers(
+      Runnable maintenance,
+      Runnable editApplier,
+      Runnable verifier,
+      DoubleConsumer idleCoreListener) {
+    startTimer("block-maintenance", MAINTENANCE_INTERVAL_MILLIS, maintenance);
+    startTimer("block-edits", EDIT_INTERVAL_MILLIS, editApplier);
+    startTimer("replica-verifier", VERIFICATION_INTERVAL_MILLIS, verifier);
+    OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    startTimer(
+        "cpu-load",
+        CPU_LOAD_INTERVAL_MILLIS,
+        () ->
+            idleCoreListener.accept(
+                system.getAvailableProcessors() * (1 - Math.max(0, system.getCpuLoad()))));
+  }
+
+  private void startTimer(String threadName, long intervalMillis, Runnable task) {
+    ScheduledExecutorService timer =
+        Executors.newSingleThreadScheduledExecutor(
+            ThreadScheduling.newAuxiliaryFactory(threadName));
+    ownedExecutors.add(timer);
+    timer.scheduleWithFixedDelay(task, 0, intervalMillis, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void close() {
+    ownedExecutors.forEach(ExecutorService::shutdown);
+  }
+}
