@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeStorageProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageReportProto;
@@ -20,6 +21,7 @@ import org.apache.hadoop.thirdparty.protobuf.InvalidProtocolBufferException;
  * @param encodedStorages a heartbeat with only the storages that have not failed
  * @param maxDiskBytes free space of the emptiest DISK storage, or {@link #NO_STORAGE}
  * @param maxArchiveBytes the same for ARCHIVE
+ * @param diskBytes free space of each DISK storage
  */
 public record NodeUsage(
     ByteString encodedStorages,
@@ -30,7 +32,12 @@ public record NodeUsage(
     long nonDfsUsedBytes,
     long maxDiskBytes,
     long maxArchiveBytes,
-    int streamCount) {
+    long[] diskBytes,
+    int streamCount,
+    int failedVolumeCount) {
+  /** By default, a DataNode uses a volume only if more than this stays free. */
+  public static final long RESERVE_BYTES = 1L << 30;
+
   private static final long NO_STORAGE = -1;
   private static final int MIN_STORAGE_REPORT_BYTES = 128;
   private static final int MAX_STORAGE_REPORTS_BYTES = 32 << 10;
@@ -38,7 +45,8 @@ public record NodeUsage(
   /** Whatever the heap, a node may have 48 storages. */
   private static final int GUARANTEED_REPORTS_BYTES = 48 * MIN_STORAGE_REPORT_BYTES;
 
-  static final NodeUsage UNKNOWN = new NodeUsage(ByteString.EMPTY, 0, 0, 0, 0, 0, 0, 0, 0);
+  static final NodeUsage UNKNOWN =
+      new NodeUsage(ByteString.EMPTY, 0, 0, 0, 0, 0, 0, 0, new long[0], 0, 0);
 
   public static NodeUsage fromHeartbeat(HeartbeatRequestProto heartbeat, int nodeCount)
       throws RemoteError {
@@ -80,9 +88,11 @@ public record NodeUsage(
         remainingBytes,
         blockPoolUsedBytes,
         nonDfsUsedBytes,
-        findMaxRemainingBytes(storages, StorageTypeProto.DISK),
-        findMaxRemainingBytes(storages, StorageTypeProto.ARCHIVE),
-        heartbeat.getXceiverCount());
+        listRemainingBytes(storages, StorageTypeProto.DISK).max().orElse(NO_STORAGE),
+        listRemainingBytes(storages, StorageTypeProto.ARCHIVE).max().orElse(NO_STORAGE),
+        listRemainingBytes(storages, StorageTypeProto.DISK).toArray(),
+        heartbeat.getXceiverCount(),
+        Math.max(0, heartbeat.getFailedVolumes()));
   }
 
   private List<StorageReportProto> decodeStorages() {
@@ -93,22 +103,43 @@ public record NodeUsage(
     }
   }
 
-  private static long findMaxRemainingBytes(
+  private static LongStream listRemainingBytes(
       List<StorageReportProto> storages, StorageTypeProto type) {
     return storages.stream()
         .filter(
             storage ->
                 storage.getStorage().getStorageType() == type
                     && storage.getStorage().getState() == DatanodeStorageProto.StorageState.NORMAL)
-        .mapToLong(StorageReportProto::getRemaining)
-        .max()
-        .orElse(NO_STORAGE);
+        .mapToLong(StorageReportProto::getRemaining);
   }
 
   /** A node writes a replica only to a storage of the requested type: DISK or ARCHIVE. */
   public boolean hasSpace(StorageTypeProto type, long blockSize) {
-    return (type == StorageTypeProto.DISK ? maxDiskBytes : maxArchiveBytes)
-        >= Math.max(blockSize, 1);
+    return getMaxBytes(type) >= Math.max(blockSize, 1);
+  }
+
+  public boolean hasSpaceAboveReserve(StorageTypeProto type, long blockSize) {
+    return hasSpace(type, blockSize) && getMaxBytes(type) - blockSize > RESERVE_BYTES;
+  }
+
+  private long getMaxBytes(StorageTypeProto type) {
+    return type == StorageTypeProto.DISK ? maxDiskBytes : maxArchiveBytes;
+  }
+
+  /** Returns whether a block fits after {@code scheduledBytes} of such blocks have been stored. */
+  public boolean hasSpaceAfter(
+      StorageTypeProto type, long blockSize, long scheduledBytes, long reserveBytes) {
+    long sizeBytes = Math.max(blockSize, 1);
+    if (getMaxBytes(type) - reserveBytes - sizeBytes >= scheduledBytes) {
+      return true;
+    }
+    long blockCount = 0;
+    if (type == StorageTypeProto.DISK) {
+      for (long freeBytes : diskBytes) {
+        blockCount += Math.max(0, freeBytes - reserveBytes) / sizeBytes;
+      }
+    }
+    return blockCount > Math.ceilDiv(scheduledBytes, sizeBytes);
   }
 
   /** Returns whether the node has a storage that the HOT policy uses, full or not. */
@@ -125,8 +156,10 @@ public record NodeUsage(
   }
 
   public StorageTypeProto chooseStorageType(long blockSize) {
-    return hasSpace(StorageTypeProto.DISK, blockSize)
-        ? StorageTypeProto.DISK
-        : StorageTypeProto.ARCHIVE;
+    boolean usesDisk =
+        hasSpaceAboveReserve(StorageTypeProto.ARCHIVE, blockSize)
+            ? hasSpaceAboveReserve(StorageTypeProto.DISK, blockSize)
+            : hasSpace(StorageTypeProto.DISK, blockSize);
+    return usesDisk ? StorageTypeProto.DISK : StorageTypeProto.ARCHIVE;
   }
 }

@@ -10,6 +10,7 @@ import io.qjfs.blocks.health.ScanRequests;
 import io.qjfs.blocks.health.UnhealthyBlockCounts;
 import io.qjfs.blocks.index.BlockIndex;
 import io.qjfs.blocks.index.IndexCursor;
+import io.qjfs.blocks.node.FaultDomain.Spread;
 import io.qjfs.blocks.node.NodeRegistry;
 import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.policy.ExclusionTable;
@@ -114,12 +115,13 @@ public final class IndexScanner {
     }
     isCounting &= hasInitialReports;
     byte[] weights = computeWeights();
-    boolean checksRacks = isCounting && activeEpoch.get() != null && placement.hasSeveralRacks();
-    int[] rackHashes = computeRackHashes();
+    Spread spread = placement.getRequiredSpread();
+    boolean checksSpread = isCounting && activeEpoch.get() != null && spread != Spread.NONE;
+    int[] domainHashes = computeDomainHashes(spread);
     LongPredicate wordFilter =
-        word -> needsVisit(word, weights) || (checksRacks && mayShareRack(word, rackHashes));
+        word -> needsVisit(word, weights) || (checksSpread && mayShareDomain(word, domainHashes));
     Predicate<Row> recordFilter =
-        row -> needsVisit(row, weights) || (checksRacks && mayShareRack(row, rackHashes));
+        row -> needsVisit(row, weights) || (checksSpread && mayShareDomain(row, domainHashes));
     for (int budget = STEP_BUDGET; budget > 0 && cursor.hasNextRows(); ) {
       budget -= cursor.selectBlocks(wordFilter, recordFilter, selectedBlockIds);
       budget -= DECODED_BLOCK_COST * selectedBlockIds.size();
@@ -219,31 +221,32 @@ public final class IndexScanner {
         : maxWeight == PURGEABLE_WEIGHT;
   }
 
-  /** Returns the hash of each node's rack, by node index. */
-  private int[] computeRackHashes() {
-    int[] rackHashes = new int[StorageNode.MAX_INDEX + 1];
+  /** Returns the hash of each node's zone or rack, by node index. */
+  private int[] computeDomainHashes(Spread spread) {
+    int[] domainHashes = new int[StorageNode.MAX_INDEX + 1];
     for (StorageNode node : registry.getNodes()) {
-      rackHashes[node.getIndex()] = node.hasLocation() ? node.getRack().hashCode() : 0;
+      domainHashes[node.getIndex()] =
+          node.hasLocation() ? node.getDomain().getName(spread).hashCode() : 0;
     }
-    return rackHashes;
+    return domainHashes;
   }
 
-  private static boolean mayShareRack(long word, int[] rackHashes) {
+  private static boolean mayShareDomain(long word, int[] domainHashes) {
     int replication = RowFormat.getReplication(word);
     if (replication < 2) {
       return false;
     }
-    int firstHash = rackHashes[RowFormat.getNodeIndex(RowFormat.getCode(word, 0))];
-    int secondHash = rackHashes[RowFormat.getNodeIndex(RowFormat.getCode(word, 1))];
-    int lastHash = rackHashes[RowFormat.getNodeIndex(RowFormat.getCode(word, replication - 1))];
+    int firstHash = domainHashes[RowFormat.getNodeIndex(RowFormat.getCode(word, 0))];
+    int secondHash = domainHashes[RowFormat.getNodeIndex(RowFormat.getCode(word, 1))];
+    int lastHash = domainHashes[RowFormat.getNodeIndex(RowFormat.getCode(word, replication - 1))];
     return ((firstHash ^ secondHash) | (firstHash ^ lastHash)) == 0;
   }
 
-  private static boolean mayShareRack(Row row, int[] rackHashes) {
-    int firstHash = rackHashes[RowFormat.getNodeIndex(row.getCode(0))];
+  private static boolean mayShareDomain(Row row, int[] domainHashes) {
+    int firstHash = domainHashes[RowFormat.getNodeIndex(row.getCode(0))];
     int difference = 0;
     for (int position = 1; position < row.getReplication(); position++) {
-      difference |= firstHash ^ rackHashes[RowFormat.getNodeIndex(row.getCode(position))];
+      difference |= firstHash ^ domainHashes[RowFormat.getNodeIndex(row.getCode(position))];
     }
     return row.getReplication() > 1 && difference == 0;
   }

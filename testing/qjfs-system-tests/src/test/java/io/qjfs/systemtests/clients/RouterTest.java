@@ -50,7 +50,7 @@ class RouterTest {
   private static final int ROUND_COUNT = Integer.getInteger("qjfs.router.rounds", 1);
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
 
-  private static final List<RouterProcess> routers = new ArrayList<>();
+  private static final List<RouterProcess> ROUTERS = new ArrayList<>();
   private static PortRange routerPorts;
   private static LocalCluster cluster;
   private static Configuration serviceConfiguration;
@@ -86,20 +86,20 @@ class RouterTest {
     serviceConfiguration = StockClients.loadConfiguration(siteDirectory);
     routerPorts = PortRange.reserveFreeRange();
     for (int index = 0; index < 2; index++) {
-      routers.add(
+      ROUTERS.add(
           new RouterProcess(
               directory.resolve("router" + index),
               siteDirectory,
               serviceConfiguration.get("dfs.nameservices"),
               routerPorts.getBasePort() + index));
-      routers.getLast().start();
-      waitUntilServing(routers.getLast());
+      ROUTERS.getLast().start();
+      waitUntilServing(ROUTERS.getLast());
     }
   }
 
   @AfterAll
   static void stopServers() throws Exception {
-    routers.forEach(RouterProcess::close);
+    ROUTERS.forEach(RouterProcess::close);
     cluster.close();
     routerPorts.close();
   }
@@ -145,7 +145,7 @@ class RouterTest {
 
   @Test
   void changeWhoseReplyIsLostIsAppliedOnce() throws IOException {
-    Configuration configuration = createConfiguration(routers);
+    Configuration configuration = createConfiguration(ROUTERS);
     configuration.setInt("dfs.client.test.drop.namenode.response.number", 1);
     try (FileSystem fileSystem = openFileSystem(configuration)) {
       runChanges(fileSystem, "/lost-reply");
@@ -165,7 +165,7 @@ class RouterTest {
   void changesAreAppliedOnceThroughKillsOfARouterAndOfTheActive() throws Exception {
     var cycleCount = new AtomicLong();
     var isRunning = new AtomicBoolean(true);
-    try (FileSystem fileSystem = openFileSystem(createConfiguration(routers));
+    try (FileSystem fileSystem = openFileSystem(createConfiguration(ROUTERS));
         ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT)) {
       List<Future<Void>> clients =
           IntStream.range(0, THREAD_COUNT)
@@ -183,7 +183,7 @@ class RouterTest {
       try {
         for (int round = 0; round < ROUND_COUNT; round++) {
           // The clients are on one of the Routers, and move to the other.
-          for (RouterProcess router : routers) {
+          for (RouterProcess router : ROUTERS) {
             waitForProgress(cycleCount, clients);
             router.close();
             waitForProgress(cycleCount, clients);
@@ -216,7 +216,7 @@ class RouterTest {
   @Test
   void auditLogNamesTheClientAndItsContext() throws IOException {
     CallerContext.setCurrent(new CallerContext.Builder("job-17").build());
-    try (FileSystem fileSystem = openFileSystem(createConfiguration(routers))) {
+    try (FileSystem fileSystem = openFileSystem(createConfiguration(ROUTERS))) {
       fileSystem.mkdirs(new Path("/audited"));
     } finally {
       CallerContext.setCurrent(null);
