@@ -50,7 +50,7 @@ class RouterTest {
   private static final int ROUND_COUNT = Integer.getInteger("qjfs.router.rounds", 1);
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
 
-  private static final List<RouterProcess> ROUTERS = new ArrayList<>();
+  private static List<RouterProcess> routers;
   private static PortRange routerPorts;
   private static LocalCluster cluster;
   private static Configuration serviceConfiguration;
@@ -68,6 +68,7 @@ class RouterTest {
   @BeforeAll
   static void startServers(@TempDir(cleanup = CleanupMode.ON_SUCCESS) java.nio.file.Path directory)
       throws IOException {
+    routers = new ArrayList<>();
     cluster =
         TestClusters.newBuilder(directory.resolve("cluster"))
             .setConfig(
@@ -86,20 +87,20 @@ class RouterTest {
     serviceConfiguration = StockClients.loadConfiguration(siteDirectory);
     routerPorts = PortRange.reserveFreeRange();
     for (int index = 0; index < 2; index++) {
-      ROUTERS.add(
+      routers.add(
           new RouterProcess(
               directory.resolve("router" + index),
               siteDirectory,
               serviceConfiguration.get("dfs.nameservices"),
               routerPorts.getBasePort() + index));
-      ROUTERS.getLast().start();
-      waitUntilServing(ROUTERS.getLast());
+      routers.getLast().start();
+      waitUntilServing(routers.getLast());
     }
   }
 
   @AfterAll
   static void stopServers() throws Exception {
-    ROUTERS.forEach(RouterProcess::close);
+    routers.forEach(RouterProcess::close);
     cluster.close();
     routerPorts.close();
   }
@@ -145,7 +146,7 @@ class RouterTest {
 
   @Test
   void changeWhoseReplyIsLostIsAppliedOnce() throws IOException {
-    Configuration configuration = createConfiguration(ROUTERS);
+    Configuration configuration = createConfiguration(routers);
     configuration.setInt("dfs.client.test.drop.namenode.response.number", 1);
     try (FileSystem fileSystem = openFileSystem(configuration)) {
       runChanges(fileSystem, "/lost-reply");
@@ -165,7 +166,7 @@ class RouterTest {
   void changesAreAppliedOnceThroughKillsOfARouterAndOfTheActive() throws Exception {
     var cycleCount = new AtomicLong();
     var isRunning = new AtomicBoolean(true);
-    try (FileSystem fileSystem = openFileSystem(createConfiguration(ROUTERS));
+    try (FileSystem fileSystem = openFileSystem(createConfiguration(routers));
         ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT)) {
       List<Future<Void>> clients =
           IntStream.range(0, THREAD_COUNT)
@@ -183,7 +184,7 @@ class RouterTest {
       try {
         for (int round = 0; round < ROUND_COUNT; round++) {
           // The clients are on one of the Routers, and move to the other.
-          for (RouterProcess router : ROUTERS) {
+          for (RouterProcess router : routers) {
             waitForProgress(cycleCount, clients);
             router.close();
             waitForProgress(cycleCount, clients);
@@ -216,7 +217,7 @@ class RouterTest {
   @Test
   void auditLogNamesTheClientAndItsContext() throws IOException {
     CallerContext.setCurrent(new CallerContext.Builder("job-17").build());
-    try (FileSystem fileSystem = openFileSystem(createConfiguration(ROUTERS))) {
+    try (FileSystem fileSystem = openFileSystem(createConfiguration(routers))) {
       fileSystem.mkdirs(new Path("/audited"));
     } finally {
       CallerContext.setCurrent(null);
