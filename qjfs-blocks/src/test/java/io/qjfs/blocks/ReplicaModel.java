@@ -162,10 +162,7 @@ final class ReplicaModel {
         return;
       }
       unreportedChanges.clear();
-      if (leaseId != 0) {
-        assertThat(
-                server.process.sendCall("blockReport", node.storage.buildFullReport(leaseId)).error)
-            .isNull();
+      if (leaseId != 0 && server.process.trySendFullReport(node.storage, leaseId)) {
         leaseId = 0;
         isReportDue = false;
       }
