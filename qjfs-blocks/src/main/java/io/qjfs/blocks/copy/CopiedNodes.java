@@ -87,19 +87,19 @@ final class CopiedNodes {
         : removeCodes(word);
   }
 
-  /** Clears the parities in the copy of a plain record. Returns false if a node is not current. */
-  boolean tryClearParities(Row row) {
+  /** Like {@link #filterWord}, for the copy of a plain record. */
+  void filterRecord(Row row) {
     int offset = RecordFormat.getCodesOffset(row.word);
+    int keptCount = 0;
     for (int position = 0, code; (code = RecordFormat.getCode(row, position)) != 0; position++) {
-      if (!isCurrentByIndex[RowFormat.getNodeIndex(code)]) {
-        return false;
+      RecordFormat.setChar(row.recordBytes, offset + position * Character.BYTES, 0);
+      if (isCurrentByIndex[RowFormat.getNodeIndex(code)]) {
+        RecordFormat.setChar(
+            row.recordBytes,
+            offset + keptCount++ * Character.BYTES,
+            (int) RowFormat.clearParities(code));
       }
-      RecordFormat.setChar(
-          row.recordBytes,
-          offset + position * Character.BYTES,
-          (int) RowFormat.clearParities(code));
     }
-    return true;
   }
 
   private long removeCodes(long word) {

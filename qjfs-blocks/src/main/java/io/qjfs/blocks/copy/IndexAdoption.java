@@ -2,7 +2,6 @@ package io.qjfs.blocks.copy;
 
 import io.qjfs.blocks.format.RecordFormat;
 import io.qjfs.blocks.format.Row;
-import io.qjfs.blocks.format.RowFormat;
 import io.qjfs.blocks.index.BlockIndex;
 import io.qjfs.blocks.memory.RecordAllocator;
 import io.qjfs.blocks.node.NodeEventLog;
@@ -17,6 +16,7 @@ import io.qjfs.blocks.wire.ReplicaBatch;
 import io.qjfs.common.memory.NativeMemory;
 import io.qjfs.common.memory.RecordLog;
 import io.qjfs.store.encoding.ParallelRanges;
+import io.qjfs.store.inode.NamespaceView;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -139,16 +139,17 @@ public final class IndexAdoption implements AutoCloseable {
       runOnSegments(workers, Worker::markSegment);
       rebuilder.freeUnmarkedRecords();
     }
-    runWorkers(workers, pageCount, (worker, page) -> finishPage(workers, worker, page));
+    var irregularPages = new BitSet();
+    workers.forEach(worker -> irregularPages.or(worker.irregularPages));
+    runWorkers(
+        workers,
+        pageCount,
+        (worker, page) -> {
+          if (irregularPages.get(page)) {
+            worker.adoptIrregularRows(page);
+          }
+        });
     runOnSegments(workers, Worker::adoptSegment);
-  }
-
-  private static void finishPage(List<Worker> workers, Worker worker, int page) {
-    for (Worker owner : workers) {
-      if (owner.unfinishedPages.get(page)) {
-        worker.adoptIrregularRows(page);
-      }
-    }
   }
 
   private void runOnSegments(List<Worker> workers, SegmentTask task) throws IOException {
@@ -217,7 +218,7 @@ public final class IndexAdoption implements AutoCloseable {
     private final LongArrayList blockIds = new LongArrayList();
 
     /** The pages with a row that {@link #adoptPage} has left to {@link #adoptIrregularRows}. */
-    private final BitSet unfinishedPages = new BitSet();
+    private final BitSet irregularPages = new BitSet();
 
     /** Written so that the compiler keeps the prefetching loads. */
     @SuppressWarnings("unused")
@@ -235,14 +236,17 @@ public final class IndexAdoption implements AutoCloseable {
       table.addUsedSlots(firstSlot, count);
       prefetchRecords(firstSlot, count);
       for (int i = 0; i < count; i++) {
-        readRow(firstSlot + rowIndexes[i]);
+        long slot = firstSlot + rowIndexes[i];
+        row.address = table.getRowAddress(slot);
+        row.word = NativeMemory.getLong(row.address);
+        row.blockId = importer.image.getBlockId(firstSlot, rowIndexes[i], row.word);
         if (RecordFormat.hasRecord(row.word)) {
           records.markRecord(rebuilder, row.blockId, row.word);
         }
-        if (tryFilterPlainRecord()) {
-          importer.countPlainRow(row);
+        if (isIrregular(row.word)) {
+          irregularPages.set(page);
         } else {
-          unfinishedPages.set(page);
+          adoptPlainRecord();
         }
       }
     }
@@ -256,31 +260,28 @@ public final class IndexAdoption implements AutoCloseable {
       prefetchedSum = sum;
     }
 
-    private void readRow(long slot) {
-      table.readRow(table.getBlockId(slot, table.getWordOrZero(slot)), row);
-      records.copyRecord(row);
+    /**
+     * Returns whether the block is incomplete or has a detailed record. One bit stands for both.
+     */
+    private static boolean isIrregular(long word) {
+      return RecordFormat.isDetailed(word);
     }
 
-    /**
-     * Returns false, and changes nothing, unless the record is plain and has only current nodes.
-     */
-    private boolean tryFilterPlainRecord() {
-      if (!RecordFormat.hasRecord(row.word) || !row.isPlain() || !nodes.tryClearParities(row)) {
-        return false;
-      }
+    private void adoptPlainRecord() {
+      row.extension = BlockTable.getExtension(row.address);
+      row.generationStamp = NamespaceView.INITIAL_GENERATION_STAMP;
+      records.copyRecord(row);
+      nodes.filterRecord(row);
       NativeMemory.putBytes(records.getAddress(row.word), row.recordBytes, 0, row.recordSize);
-      return true;
+      importer.countPlainRow(row);
     }
 
     void adoptIrregularRows(int page) {
       long firstSlot = (long) page * BlockTable.PAGE_SLOTS;
       for (long slot = firstSlot; slot < firstSlot + BlockTable.PAGE_SLOTS; slot++) {
         long word = table.getWordOrZero(slot);
-        if (word != 0 && !RowFormat.isCompleteRow(word)) {
-          readRow(slot);
-          if (!tryFilterPlainRecord()) {
-            importer.adoptBlock(row.blockId, lastBlockId, nodes);
-          }
+        if (isIrregular(word)) {
+          importer.adoptBlock(table.getBlockId(slot, word), lastBlockId, nodes);
         }
       }
     }

@@ -180,8 +180,8 @@ public final class IndexExport implements AutoCloseable {
       }
       if (RecordFormat.hasRecord(row.word)
           && row.isPlain()
-          && row.generationStamp == INITIAL_GENERATION_STAMP
-          && nodes.tryClearParities(row)) {
+          && row.generationStamp == INITIAL_GENERATION_STAMP) {
+        nodes.filterRecord(row);
         chunk = CopyFormat.writeEntry(row, chunk);
         return;
       }

@@ -111,7 +111,9 @@ final class PageImage {
       for (; address < extensionsAddress; address += Long.BYTES, rowIndex++) {
         long word = NativeMemory.getLong(address);
         if (word == 0 || getBlockId(firstSlot, rowIndex, word) > lastBlockId) {
-          freeRow(firstSlot, rowIndex, address);
+          if (word != 0 || rows.wrapNumbers[rowIndex] >= highIdBits.length - 1) {
+            freeRow(firstSlot, rowIndex, address);
+          }
         } else if (RowFormat.isCompleteRow(word)) {
           NativeMemory.putLong(address, nodes.filterWord(word));
         } else {

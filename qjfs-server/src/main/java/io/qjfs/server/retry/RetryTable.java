@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,14 +86,26 @@ public final class RetryTable {
     // The log can exceed a lowered limit.
     long loadedCount = log.getEndPosition() / RetryLimits.MEAN_OUTCOME_BYTES;
     outcomeIndex = new OutcomeIndex(log, (int) Math.max(limits.maxOutcomeCount(), loadedCount));
+    var keyDigests = new LongArrayList();
+    for (int index = 0; (index = clients.rows.findUsedIndex(index)) >= 0; index++) {
+      while (keyDigests.size() < index) {
+        keyDigests.addLong(0);
+      }
+      keyDigests.addLong(clients.getRecord(index).keyDigest());
+    }
     for (long position = startPosition;
         position < log.getEndPosition();
         position = log.getEntryEnd(position)) {
       position = log.skipPadding(position);
-      indexEntry(position, log.getClientIndex(position), log.getSequence(position));
+      int clientIndex = log.getClientIndex(position);
+      if (!clients.rows.isUsed(clientIndex)) {
+        throw new IndexOutOfBoundsException("No client record: index=" + clientIndex);
+      }
+      long sequence = log.getSequence(position);
+      outcomeIndex.addEntry(position, clientIndex, sequence, startPosition);
       outcomeDigest +=
-          computeEntryDigest(
-              log, position, clients.getRecord(log.getClientIndex(position)), nextOrdinal++);
+          log.hashOutcome(
+              hashCall(keyDigests.getLong(clientIndex), nextOrdinal++, sequence), position);
     }
   }
 
@@ -170,7 +183,8 @@ public final class RetryTable {
     indexEntry(log.append(clientIndex, sequence, source, offset, length), clientIndex, sequence);
     // The copy in the log is still on its way to the cache, so the source is hashed.
     outcomeDigest +=
-        Hashes.combineBytes(hashCall(client, nextOrdinal++, sequence), source, offset, length);
+        Hashes.combineBytes(
+            hashCall(client.keyDigest(), nextOrdinal++, sequence), source, offset, length);
   }
 
   /** Sets the time for which the cluster has had an active. Outages do not count. */
@@ -292,11 +306,12 @@ public final class RetryTable {
   }
 
   static long computeEntryDigest(OutcomeLog log, long position, ClientRecord client, long ordinal) {
-    return log.hashOutcome(hashCall(client, ordinal, log.getSequence(position)), position);
+    return log.hashOutcome(
+        hashCall(client.keyDigest(), ordinal, log.getSequence(position)), position);
   }
 
-  private static long hashCall(ClientRecord client, long ordinal, long sequence) {
-    return Hashes.combine(Hashes.combine(client.keyDigest(), ordinal), sequence);
+  private static long hashCall(long keyDigest, long ordinal, long sequence) {
+    return Hashes.combine(Hashes.combine(keyDigest, ordinal), sequence);
   }
 
   private void indexEntry(long position, int clientIndex, long sequence) {
