@@ -3,13 +3,9 @@ package io.qjfs.blocks;
 import io.qjfs.blocks.config.BlockOptions;
 import io.qjfs.blocks.config.BlockPool;
 import io.qjfs.blocks.config.ServiceClock;
-import io.qjfs.blocks.copy.BlockUndoLog;
 import io.qjfs.blocks.copy.CopyVerifier;
-import io.qjfs.blocks.copy.IndexAdoption;
-import io.qjfs.blocks.copy.IndexExport;
-import io.qjfs.blocks.copy.IndexImport;
+import io.qjfs.blocks.copy.IndexCopies;
 import io.qjfs.blocks.copy.IndexPin;
-import io.qjfs.blocks.copy.IndexRestartPoint;
 import io.qjfs.blocks.datanode.ClaimTxids;
 import io.qjfs.blocks.datanode.DatanodeService;
 import io.qjfs.blocks.datanode.HeartbeatHandler;
@@ -69,15 +65,12 @@ import io.qjfs.blocks.token.BlockTokens;
 import io.qjfs.blocks.transfer.ReplicaReader;
 import io.qjfs.common.FeatureLevel;
 import io.qjfs.common.StorageIdentity;
-import io.qjfs.common.memory.RecordLog;
 import io.qjfs.common.memory.RegionSource;
 import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.inode.BlockConstruction;
 import io.qjfs.store.inode.BlockListener;
-import java.io.IOException;
 import java.net.InetAddress;
-import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
@@ -416,44 +409,14 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
     lifecycle.finishLoad();
   }
 
-  public IndexExport newExport() {
-    return newExport(BlockUndoLog.MAX_SIZE_BYTES);
-  }
-
-  public IndexExport newExport(long maxUndoBytes) {
-    return new IndexExport(getPinSource(), maxUndoBytes);
-  }
-
-  public IndexRestartPoint newRestartPoint(RecordLog undoLog, RecordLog eventLog) {
-    return new IndexRestartPoint(getPinSource(), reportScheduler, undoLog, eventLog);
-  }
-
-  private IndexPin.Source getPinSource() {
-    return new IndexPin.Source(clock, registry, index, lifecycle, updates, coverage, failedAppends);
-  }
-
-  public RegionSource getRegions() {
-    return regions;
-  }
-
-  /** Starts to take over the index of the previous process, instead of filling it. */
-  public IndexAdoption beginAdoption(ByteBuffer header, RecordLog undoLog, RecordLog eventLog)
-      throws IOException {
-    return new IndexAdoption(
-        registry, index, updater, this::beginImport, header, undoLog, eventLog);
-  }
-
-  /** Starts to fill the index from another server, instead of through the listener. */
-  public IndexImport beginImport(ByteBuffer header) throws IOException {
-    return new IndexImport(
+  public IndexCopies getCopies() {
+    return new IndexCopies(
+        new IndexPin.Source(clock, registry, index, lifecycle, updates, coverage, failedAppends),
         options.allowedHosts(),
-        registry,
-        index,
         eventApplier,
-        updates,
-        coverage,
-        failedAppends,
-        header);
+        reportScheduler,
+        updater,
+        regions);
   }
 
   /** Makes storage nodes demand block access tokens. Call it before {@link #handleCall}. */

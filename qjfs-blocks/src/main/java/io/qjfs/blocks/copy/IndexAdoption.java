@@ -54,31 +54,18 @@ public final class IndexAdoption implements AutoCloseable {
   private final long lastBlockId;
   private final int omittedNodeCount;
 
-  /** Starts the import whose header follows that of an {@link IndexRestartPoint}. */
-  @FunctionalInterface
-  public interface ImportFactory {
-    IndexImport beginImport(ByteBuffer header) throws IOException;
-  }
-
-  public IndexAdoption(
-      NodeRegistry registry,
-      BlockIndex index,
-      ReplicaUpdater updater,
-      ImportFactory importFactory,
-      ByteBuffer header,
-      RecordLog undoLog,
-      RecordLog eventLog)
+  IndexAdoption(IndexCopies copies, ByteBuffer header, RecordLog undoLog, RecordLog eventLog)
       throws IOException {
-    this.registry = registry;
-    this.index = index;
-    this.updater = updater;
+    registry = copies.source().registry();
+    index = copies.source().index();
+    updater = copies.updater();
     this.undoLog = undoLog;
     this.eventLog = eventLog;
     table = index.getTable();
     records = index.getRecords();
     lastBlockId = header.order(ByteOrder.LITTLE_ENDIAN).getLong();
     omittedNodeCount = header.getInt();
-    indexImport = importFactory.beginImport(header);
+    indexImport = copies.beginImport(header);
   }
 
   /** Reads which nodes have come and changed. Returns whether most locations are still known. */

@@ -116,7 +116,8 @@ class IndexCopyModelTest {
 
     long logGroupId = process.getMemory().createGroup().getGroupId();
     List<RecordLog> logs = openLogs(logGroupId);
-    IndexRestartPoint point = source.manager.newRestartPoint(logs.getFirst(), logs.getLast());
+    IndexRestartPoint point =
+        source.manager.getCopies().newRestartPoint(logs.getFirst(), logs.getLast());
     point.beginLogging();
     point.pinVersion();
     laterEdits.forEach(edit -> edit.accept(source.listener));
@@ -144,7 +145,10 @@ class IndexCopyModelTest {
     source = openServer();
     List<RecordLog> retainedLogs = openLogs(logGroupId);
     try (IndexAdoption adoption =
-        source.manager.beginAdoption(header, retainedLogs.getFirst(), retainedLogs.getLast())) {
+        source
+            .manager
+            .getCopies()
+            .beginAdoption(header, retainedLogs.getFirst(), retainedLogs.getLast())) {
       boolean _ = adoption.readNodeEvents();
       adoption.adoptRows(2);
       adoption.finishAdoption(pinnedBlocks.size());
@@ -197,7 +201,7 @@ class IndexCopyModelTest {
     List<Block> pinnedBlocks = List.copyOf(blocks);
     long pinnedLastId = lastBlockId;
     try (TestServer receiver = new TestServer();
-        TestCopy copy = new TestCopy(source.manager.newExport())) {
+        TestCopy copy = new TestCopy(source.manager.getCopies().newExport())) {
       runChanges(random.nextInt(100));
       Future<TestCopy> export = threads.submit(copy::writeChunks);
       Future<?> maintenance =

@@ -44,7 +44,7 @@ class IndexCopyTest {
   }
 
   private void copyIndex(int blockCount) throws IOException {
-    try (var copy = new TestCopy(source.manager.newExport())) {
+    try (var copy = new TestCopy(source.manager.getCopies().newExport())) {
       copy.writeChunks().importInto(receiver, blockCount, BLOCK + blockCount - 1);
     }
     receiver.advanceSeconds(1);
@@ -250,7 +250,7 @@ class IndexCopyTest {
 
   @Test
   void findsDiskThatFailsDuringTheCopy() throws IOException {
-    try (var copy = new TestCopy(source.manager.newExport())) {
+    try (var copy = new TestCopy(source.manager.getCopies().newExport())) {
       secondNode.storageCount = 1;
       secondNode.replicas.clear();
       source.sendFullReport(secondNode);
@@ -284,7 +284,7 @@ class IndexCopyTest {
 
   @Test
   void refusesAnotherLayout() throws IOException {
-    try (var copy = new TestCopy(source.manager.newExport())) {
+    try (var copy = new TestCopy(source.manager.getCopies().newExport())) {
       copy.writeChunks().header[3]++;
       assertThatThrownBy(() -> copy.importInto(receiver, 1, BLOCK))
           .hasMessageContaining("Unsupported block index layout");
@@ -294,7 +294,7 @@ class IndexCopyTest {
   @Test
   void countsUndoLogAndFailsExportWhenItIsFull() {
     long indexBytes = source.manager.getIndexBytes();
-    try (var copy = new TestCopy(source.manager.newExport(100))) {
+    try (var copy = new TestCopy(source.manager.getCopies().newExport(100))) {
       for (int i = 0; i < 10; i++) {
         source.completeBlock(BLOCK, 2);
       }

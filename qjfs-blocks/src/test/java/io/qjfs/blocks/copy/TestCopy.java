@@ -41,7 +41,7 @@ final class TestCopy implements AutoCloseable {
   }
 
   void importInto(TestServer receiver, long blockCount, long lastBlockId) throws IOException {
-    try (IndexImport index = receiver.manager.beginImport(ByteBuffer.wrap(header))) {
+    try (IndexImport index = receiver.manager.getCopies().beginImport(ByteBuffer.wrap(header))) {
       for (Chunk chunk : chunks.reversed()) {
         index.acceptChunk(chunk.type(), chunk.bytes());
       }

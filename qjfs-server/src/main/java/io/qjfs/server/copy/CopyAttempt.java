@@ -51,7 +51,7 @@ final class CopyAttempt implements AutoCloseable {
   /** Returns nothing if the local checkpoint was chosen and has then failed. */
   Optional<ReplicatedState> receiveState(ByteBuffer indexHeader)
       throws IOException, InterruptedException {
-    try (IndexImport index = blocks.beginImport(indexHeader)) {
+    try (IndexImport index = blocks.getCopies().beginImport(indexHeader)) {
       receivePart("block index", index);
       Optional<ReplicatedState> state = obtainNamespace();
       if (state.isPresent()) {

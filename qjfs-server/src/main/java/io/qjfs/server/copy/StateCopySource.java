@@ -34,7 +34,7 @@ public record StateCopySource(SnapshotSource snapshots, NamespaceStore store, Bl
   }
 
   private void writeChunks(ChunkSource.Transfer transfer, int threadCount) throws IOException {
-    try (IndexExport export = blocks.newExport()) {
+    try (IndexExport export = blocks.getCopies().newExport()) {
       boolean _ =
           snapshots.readSnapshot(
               export::pinVersion,

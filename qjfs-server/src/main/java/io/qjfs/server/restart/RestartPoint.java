@@ -47,7 +47,8 @@ public final class RestartPoint implements AutoCloseable {
       throws IOException, InterruptedException {
     RestartLogs logs = RestartLogs.open(regions);
     var point =
-        new RestartPoint(logs, source.blocks().newRestartPoint(logs.blocks(), logs.nodeEvents()));
+        new RestartPoint(
+            logs, source.blocks().getCopies().newRestartPoint(logs.blocks(), logs.nodeEvents()));
     try {
       point.writeState(source, unverifiedRestartCount);
       return point;
@@ -73,7 +74,7 @@ public final class RestartPoint implements AutoCloseable {
             pinned.epoch(),
             pinned.journaledVersion(),
             source.store().getRegions().getGroupId(),
-            source.blocks().getRegions().getGroupId(),
+            source.blocks().getCopies().regions().getGroupId(),
             unverifiedRestartCount);
     logs.state()
         .acceptChunk(

@@ -86,7 +86,7 @@ final class RetainedLoad implements AutoCloseable {
       throws IOException {
     ByteBuffer indexHeader = ByteBuffer.wrap(getHeaderChunk(RestartHeader.INDEX_CHUNK_TYPE));
     try (IndexAdoption index =
-        blocks.beginAdoption(indexHeader, logs.blocks(), logs.nodeEvents())) {
+        blocks.getCopies().beginAdoption(indexHeader, logs.blocks(), logs.nodeEvents())) {
       if (!index.readNodeEvents() && hasAlternative.getAsBoolean()) {
         throw new IOException("It lacks many block locations, which another server has");
       }

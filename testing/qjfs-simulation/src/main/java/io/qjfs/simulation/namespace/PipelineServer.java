@@ -235,7 +235,7 @@ final class PipelineServer implements RebuildListener {
 
   /** Calls {@code receiver} later, unless this server exits first. */
   void writeCopy(Consumer<StateCopy> receiver) {
-    IndexExport export = blocks.newExport();
+    IndexExport export = blocks.getCopies().newExport();
     process.addExitHandler(_ -> export.close());
     pipeline
         .pinSnapshot(export::pinVersion)

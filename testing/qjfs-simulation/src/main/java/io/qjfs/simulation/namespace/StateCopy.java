@@ -87,7 +87,7 @@ record StateCopy(
   }
 
   ReplicatedState loadState(BlockManager blocks, NamespaceWorkload workload, NamespaceNode node) {
-    try (IndexImport index = blocks.beginImport(indexHeader)) {
+    try (IndexImport index = blocks.getCopies().beginImport(indexHeader)) {
       for (Checkpoint.Chunk chunk : indexChunks) {
         index.acceptChunk(chunk.type(), chunk.content());
       }
