@@ -172,6 +172,9 @@ public final class BenchCommand implements Callable<Integer> {
           "Let another launcher generate the namespace, as testing/peer/hdfs-cluster can.")
   boolean generateNamespace;
 
+  @Option(names = "--restored", description = "Restore the generated namespace as a backup.")
+  boolean restored;
+
   @Option(names = "--standby-reads", description = "Send the reads to the standbys.")
   boolean standbyReads;
 
@@ -285,6 +288,7 @@ public final class BenchCommand implements Callable<Integer> {
         Objects.requireNonNullElse(
             clusterOptions.directory, Path.of(System.getProperty("java.io.tmpdir")));
     return DiskBudget.estimateBudget(model, clusterOptions.topology, scenarios, editCount)
+        .addCheckpoints(restored ? clusterOptions.topology.namespaceServerCount : 0)
         .selectOverrides(DiskBudget.getUsableBytes(directory), directory);
   }
 
@@ -309,6 +313,10 @@ public final class BenchCommand implements Callable<Integer> {
     secondsByScenario.values().forEach(value -> checkPositive("--scenario-seconds", value));
     scenarios.forEach(clusterOptions::checkSupport);
     clusterOptions.checkActiveCores();
+    if (restored
+        && (writeNamespace || clusterOptions.clientDirectory != null || !clusterOptions.isQjfs())) {
+      throw new IllegalArgumentException("--restored needs a generated local qjfs cluster");
+    }
     if (scenarios.contains(Scenario.JOURNAL_DELAYS) && Set.copyOf(scenarios).size() > 1) {
       throw new IllegalArgumentException(
           "journal-delays routes edits through proxies, so it cannot run with other scenarios");
@@ -381,6 +389,9 @@ public final class BenchCommand implements Callable<Integer> {
           "--generate-scale=" + scale, "--generate-seed=" + seed, "--site=" + siteAge);
       if (clusterOptions.launcher == null) {
         builder.addArguments("--link-checkpoint");
+      }
+      if (restored) {
+        builder.addArguments("--restore-generated");
       }
       if (site.emptyFiles()) {
         builder.addArguments("--generate-empty-files");

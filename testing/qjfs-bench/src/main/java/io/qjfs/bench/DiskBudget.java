@@ -58,6 +58,10 @@ record DiskBudget(long checkpointBytes, int checkpointCount, long logBytes) {
     return Files.getFileStore(path).getUsableSpace();
   }
 
+  DiskBudget addCheckpoints(int count) {
+    return new DiskBudget(checkpointBytes, checkpointCount + count, logBytes);
+  }
+
   /** Includes the room for one more checkpoint, without which the servers force a purge. */
   long getRequiredBytes() {
     return Math.max(2, checkpointCount) * checkpointBytes + logBytes;

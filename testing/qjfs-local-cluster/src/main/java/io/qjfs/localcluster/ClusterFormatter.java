@@ -3,6 +3,7 @@ package io.qjfs.localcluster;
 import io.qjfs.bench.generator.SiteAttributes;
 import io.qjfs.cli.server.FormatCommand;
 import io.qjfs.common.DataDirectory;
+import io.qjfs.common.PrivateFiles;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.ServerConfig;
 import io.qjfs.common.tls.CertificateAuthority;
@@ -42,16 +43,36 @@ final class ClusterFormatter {
       FormatCommand.formatServer(config, server);
     }
     if (nameDirectory != null) {
-      createNamespace(
-          directory, config, "import-hdfs", List.of(nameDirectory.toAbsolutePath().toString()));
+      initializeServers(
+          directory,
+          config.namespaceServers(),
+          "import-hdfs",
+          List.of(nameDirectory.toAbsolutePath().toString()));
       options.importOptions.linkDataNodeDirectories(directory);
     } else if (settings.site() != null) {
-      createNamespace(directory, config, "generate-namespace", settings.getSiteArguments());
+      initializeServers(
+          directory, config.namespaceServers(), "generate-namespace", settings.getSiteArguments());
+      if (options.restoresGenerated) {
+        restoreGenerated(directory, config);
+      }
       if (options.linksCheckpoint) {
         linkCheckpoint(config);
       }
     }
     settings.writeFile(directory.getSettingsFile());
+  }
+
+  private static void restoreGenerated(ClusterDirectory directory, ClusterConfig config)
+      throws IOException, InterruptedException {
+    Path backup = directory.path().resolve("backup");
+    try (DataDirectory source = openDataDirectory(config, config.namespaceServers().getFirst())) {
+      Files.move(ServerResources.openRepository(source, config.clusterId()).getPath(0), backup);
+    }
+    for (ServerConfig server : config.getServers()) {
+      PrivateFiles.deleteTree(server.dataDirectory());
+    }
+    initializeServers(directory, config.getServers(), "restore", List.of(backup.toString()));
+    Files.delete(backup);
   }
 
   private static void linkCheckpoint(ClusterConfig config) throws IOException {
@@ -83,14 +104,17 @@ final class ClusterFormatter {
   }
 
   /** Uses a child process, because this JVM is tuned for start-up time, not for throughput. */
-  private static void createNamespace(
-      ClusterDirectory directory, ClusterConfig config, String command, List<String> arguments)
+  private static void initializeServers(
+      ClusterDirectory directory,
+      List<? extends ServerConfig> servers,
+      String command,
+      List<String> arguments)
       throws IOException, InterruptedException {
     ProcessBuilder builder =
         new ProcessBuilder(
             NodeProcess.getLauncher(), command, "--config=" + directory.getConfigFile());
     builder.command().addAll(arguments);
-    config.namespaceServers().forEach(server -> builder.command().add("--id=" + server.id()));
+    servers.forEach(server -> builder.command().add("--id=" + server.id()));
     int exitCode = builder.inheritIO().start().waitFor();
     if (exitCode != 0) {
       throw new IOException("qjfs %s failed: exitCode=%d".formatted(command, exitCode));

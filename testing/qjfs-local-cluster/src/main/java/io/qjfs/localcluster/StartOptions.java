@@ -60,6 +60,11 @@ final class StartOptions {
           "Give the journal servers hard links to the generated checkpoint, instead of copies.")
   boolean linksCheckpoint;
 
+  @Option(
+      names = "--restore-generated",
+      description = "Restore the cluster from the generated checkpoint, as from a backup.")
+  boolean restoresGenerated;
+
   /** Validates the options and returns those that the configuration file does not hold. */
   LauncherSettings createSettings() {
     int nodeCount =
@@ -69,6 +74,9 @@ final class StartOptions {
     if (dataNodeCount > 0 && (nodeCount > 0 || scale > 0)) {
       throw new ConfigException(
           "--data-nodes cannot be combined with --storage-nodes or --generate-scale");
+    }
+    if ((linksCheckpoint || restoresGenerated) && scale == 0) {
+      throw new ConfigException("--link-checkpoint and --restore-generated need --generate-scale");
     }
     checkRange("--base-port", basePort, 1, 65_436);
     checkRange("--journal-servers", topology.journalServerCount, 1, LocalPorts.MAX_JOURNAL_SERVERS);

@@ -30,10 +30,12 @@ public record Phase(
    * @param kernelCores mostly sending and receiving
    * @param runQueueThreads threads that waited for a CPU, except those that ended in the phase
    * @param diskMegabytesPerSecond read and written
+   * @param threadCores the busy threads, by name without its number
    */
   public record ProcessUse(
       BigDecimal userCores,
       BigDecimal kernelCores,
       BigDecimal runQueueThreads,
-      BigDecimal diskMegabytesPerSecond) {}
+      BigDecimal diskMegabytesPerSecond,
+      Map<String, BigDecimal> threadCores) {}
 }

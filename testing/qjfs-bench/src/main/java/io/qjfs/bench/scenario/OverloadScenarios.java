@@ -10,6 +10,7 @@ import io.qjfs.storagesim.site.SiteModel;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Scenarios in which heavy users offer more than the cluster can serve, beside light users. */
 final class OverloadScenarios {
@@ -39,28 +40,28 @@ final class OverloadScenarios {
   private OverloadScenarios() {}
 
   static LoadSample runPipelined(ScenarioRun run) throws IOException {
-    return ThroughputScenarios.runWithPipelining(run, _ -> runOverload(run, true, false));
+    return ThroughputScenarios.runWithPipelining(run, _ -> runOverload(run, true, null));
   }
 
   static LoadSample runUnpipelined(ScenarioRun run) throws IOException {
     try {
-      return runOverload(run, false, false);
+      return runOverload(run, false, null);
     } finally {
       run.getLoad().setPipelined(false);
     }
   }
 
-  static LoadSample runWithKill(ScenarioRun run) throws IOException {
-    return ThroughputScenarios.runWithPipelining(run, _ -> runOverload(run, true, true));
+  static LoadSample runWithFault(ScenarioRun run, Action fault) throws IOException {
+    return ThroughputScenarios.runWithPipelining(run, _ -> runOverload(run, true, fault));
   }
 
-  /** Returns the calls of the light users, after a kill from one second after it. */
-  private static LoadSample runOverload(ScenarioRun run, boolean pipelined, boolean killsActive)
+  /** Returns the calls of the light users, from one second after {@code fault} if there is one. */
+  private static LoadSample runOverload(ScenarioRun run, boolean pipelined, @Nullable Action fault)
       throws IOException {
     SiteLoad load = run.getLoad();
     ScenarioResult result = run.getResult();
-    String activeId = killsActive ? run.findActive() : "";
-    String standbyId = killsActive ? run.findStandby() : "";
+    String activeId = fault != null ? run.findActive() : "";
+    String standbyId = fault != null ? run.findStandby() : "";
     Connections heavyClients = createHeavyClients(load.getClientCount(), pipelined);
     load.stopLoad();
     load.setClients(
@@ -76,11 +77,13 @@ final class OverloadScenarios {
     startLightUsers(run, saturationRate / heavyClients.count());
     run.markFault("Offering %d times the saturation rate".formatted(LOAD_FACTOR));
     load.startOpenLoop(run.getMix(), LOAD_FACTOR * saturationRate);
-    if (killsActive) {
+    if (fault != null) {
       ScenarioRun.sleepSeconds(run.getSeconds() / 4);
-      run.getCluster().recordFinalFigures(List.of(activeId));
+      if (fault == Action.KILL) {
+        run.getCluster().recordFinalFigures(List.of(activeId));
+      }
       run.resetFaultTime();
-      run.applyAction(Action.KILL, activeId);
+      run.applyAction(fault, activeId);
       run.getCluster().confineSuccessor(standbyId);
       ScenarioRun.sleepSeconds(1);
       result.putFigure("lightStallMs", load.takeTaskMeasurement().getMaximumMillis());
@@ -114,8 +117,8 @@ final class OverloadScenarios {
       result.putFigure("recoveryMs", measureRecovery(run, saturationRate / 2));
       return light;
     } finally {
-      if (killsActive) {
-        run.applyAction(Action.START, activeId);
+      if (fault != null) {
+        run.applyAction(fault == Action.KILL ? Action.START : Action.RESUME, activeId);
       }
     }
   }

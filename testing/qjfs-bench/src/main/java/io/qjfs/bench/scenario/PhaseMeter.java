@@ -10,13 +10,12 @@ import io.qjfs.blocks.health.BlockStatistics;
 import io.qjfs.server.status.NamespaceServerStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToDoubleBiFunction;
+import java.util.TreeMap;
 
 /** Divides a failover into consecutive phases, and adds their figures to the result. */
 final class PhaseMeter {
@@ -139,16 +138,7 @@ final class PhaseMeter {
     double seconds = (end.timeNanos() - start.timeNanos()) / 1e9;
     Map<String, Phase.ProcessUse> processes = new LinkedHashMap<>();
     end.pidsByName()
-        .forEach(
-            (processName, pids) ->
-                processes.put(
-                    processName,
-                    new Phase.ProcessUse(
-                        getRate(pids, end, (from, to) -> to.userSeconds() - from.userSeconds()),
-                        getRate(pids, end, (from, to) -> to.kernelSeconds() - from.kernelSeconds()),
-                        getRate(pids, end, (from, to) -> to.getRunQueueSecondsSince(from)),
-                        getRate(
-                            pids, end, (from, to) -> (to.diskBytes() - from.diskBytes()) / 1e6))));
+        .forEach((processName, pids) -> processes.put(processName, measureUse(pids, end, seconds)));
     MachineCounters first = start.machine();
     MachineCounters last = end.machine();
     return new Phase(
@@ -166,20 +156,27 @@ final class PhaseMeter {
         roundFigure((last.stealSeconds() - first.stealSeconds()) / seconds));
   }
 
-  /** Returns the increase per second for those of {@code pids} that run at the phase's end. */
-  private BigDecimal getRate(
-      List<Long> pids,
-      Counters end,
-      ToDoubleBiFunction<ProcessCounters, ProcessCounters> increase) {
-    double sum = 0;
+  /** Sums the use by those of {@code pids} that run at the phase's end. */
+  private Phase.ProcessUse measureUse(List<Long> pids, Counters end, double seconds) {
+    double userSeconds = 0;
+    double kernelSeconds = 0;
+    long diskBytes = 0;
+    Map<String, ThreadTimes.Seconds> secondsByGroup = new TreeMap<>();
     for (long pid : pids) {
-      ProcessCounters last = end.processesByPid().get(pid);
-      if (last != null) {
-        sum +=
-            increase.applyAsDouble(
-                start.processesByPid().getOrDefault(pid, ProcessCounters.ZERO), last);
-      }
+      ProcessCounters first = start.processesByPid().getOrDefault(pid, ProcessCounters.ZERO);
+      ProcessCounters last = end.processesByPid().getOrDefault(pid, first);
+      userSeconds += last.userSeconds() - first.userSeconds();
+      kernelSeconds += last.kernelSeconds() - first.kernelSeconds();
+      diskBytes += last.diskBytes() - first.diskBytes();
+      last.threads()
+          .getSecondsSince(first.threads())
+          .forEach((group, times) -> secondsByGroup.merge(group, times, ThreadTimes.Seconds::plus));
     }
-    return roundFigure(sum * 1e9 / (end.timeNanos() - start.timeNanos()));
+    return new Phase.ProcessUse(
+        roundFigure(userSeconds / seconds),
+        roundFigure(kernelSeconds / seconds),
+        roundFigure(ThreadTimes.sumSeconds(secondsByGroup).runQueue() / seconds),
+        roundFigure(diskBytes / 1e6 / seconds),
+        ThreadTimes.getBusyCores(secondsByGroup, seconds));
   }
 }

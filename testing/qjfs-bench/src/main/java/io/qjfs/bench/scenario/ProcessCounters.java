@@ -41,10 +41,4 @@ record ProcessCounters(
     String ticks = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[index];
     return Double.parseDouble(ticks) / TICKS_PER_SECOND;
   }
-
-  double getRunQueueSecondsSince(ProcessCounters start) {
-    return threads.getSecondsSince(start.threads).values().stream()
-        .mapToDouble(ThreadTimes.Seconds::runQueue)
-        .sum();
-  }
 }

@@ -4,7 +4,6 @@ import io.qjfs.bench.report.ScenarioResult;
 import io.qjfs.bench.workload.LoadSample;
 import io.qjfs.harness.ClusterStatus;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ResourceMeter {
   private static final String ACTIVE = "active";
-  private static final double MINIMUM_LISTED_CORES = 0.02;
 
   private final ScenarioRun run;
   private final TargetCluster cluster;
@@ -91,17 +89,10 @@ final class ResourceMeter {
 
   private void putThreadCores(ScenarioResult result) {
     double seconds = ScenarioRun.getSecondsSince(startNanos);
-    Map<String, BigDecimal> coresByGroup = new LinkedHashMap<>();
-    ThreadTimes.Seconds total = ThreadTimes.Seconds.ZERO;
-    for (var group :
-        ThreadTimes.readProcess(activePid).getSecondsSince(startThreadTimes).entrySet()) {
-      total = total.plus(group.getValue());
-      double cores = group.getValue().cpu() / seconds;
-      if (cores >= MINIMUM_LISTED_CORES) {
-        coresByGroup.put(group.getKey(), ScenarioResult.roundFigure(cores));
-      }
-    }
-    result.putValue("activeThreadCores", coresByGroup);
+    Map<String, ThreadTimes.Seconds> secondsByGroup =
+        ThreadTimes.readProcess(activePid).getSecondsSince(startThreadTimes);
+    ThreadTimes.Seconds total = ThreadTimes.sumSeconds(secondsByGroup);
+    result.putValue("activeThreadCores", ThreadTimes.getBusyCores(secondsByGroup, seconds));
     result.putFigure("activeKernelCores", total.kernel() / seconds);
     result.putFigure("activeRunQueueCores", total.runQueue() / seconds);
   }

@@ -18,7 +18,8 @@ public enum Scenario {
   THROUGHPUT_UNPIPELINED(RateTrials::runSearch, 60, 0, Requirement.NONE),
   OVERLOAD(OverloadScenarios::runPipelined, 10, 0, Requirement.NONE),
   OVERLOAD_UNPIPELINED(OverloadScenarios::runUnpipelined, 10, 0, Requirement.NONE),
-  OVERLOAD_KILL(OverloadScenarios::runWithKill, 10, 1, Requirement.FAULTS),
+  OVERLOAD_KILL(createOverloadBody(Action.KILL), 10, 1, Requirement.FAULTS),
+  OVERLOAD_FREEZE(createOverloadBody(Action.FREEZE), 10, 1, Requirement.QJFS_FAULTS),
   FLOOD(OverloadScenarios::runFlood, 10, 0, Requirement.NONE),
   METHODS(MethodScenario::runMethods, 0, 0, Requirement.NONE),
   OBSERVE(ObserveScenario::runObservation, 60, 0, Requirement.ADMIN),
@@ -85,6 +86,10 @@ public enum Scenario {
 
   private static Body createRestartBody(Action fault) {
     return run -> FailoverScenarios.runRestart(run, fault, Action.START);
+  }
+
+  private static Body createOverloadBody(Action fault) {
+    return run -> OverloadScenarios.runWithFault(run, fault);
   }
 
   private static Body createGrayFailureBody(Action fault) {
@@ -156,6 +161,7 @@ public enum Scenario {
         || this == OVERLOAD
         || this == OVERLOAD_UNPIPELINED
         || this == OVERLOAD_KILL
+        || this == OVERLOAD_FREEZE
         || this == FLOOD;
   }
 

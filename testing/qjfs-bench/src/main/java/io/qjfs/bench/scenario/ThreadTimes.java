@@ -1,9 +1,12 @@
 package io.qjfs.bench.scenario;
 
+import io.qjfs.bench.report.ScenarioResult;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -11,6 +14,8 @@ import java.util.TreeMap;
 /** The scheduler's statistics of a process's threads at one time; see proc_pid_stat(5). */
 final class ThreadTimes {
   static final ThreadTimes NONE = new ThreadTimes();
+
+  private static final double MINIMUM_BUSY_CORES = 0.02;
 
   /** Times in seconds. {@code cpu} includes {@code kernel}. */
   record Seconds(double cpu, double kernel, double runQueue) {
@@ -56,6 +61,23 @@ final class ThreadTimes {
             Double.parseDouble(nanos[0]) / 1e9,
             ProcessCounters.parseSeconds(stat, ProcessCounters.KERNEL_TICKS_INDEX),
             Double.parseDouble(nanos[1]) / 1e9));
+  }
+
+  static Seconds sumSeconds(Map<String, Seconds> secondsByGroup) {
+    return secondsByGroup.values().stream().reduce(Seconds.ZERO, Seconds::plus);
+  }
+
+  /** Returns the mean cores of each group that was busy in a period of {@code periodSeconds}. */
+  static Map<String, BigDecimal> getBusyCores(
+      Map<String, Seconds> secondsByGroup, double periodSeconds) {
+    Map<String, BigDecimal> coresByGroup = new LinkedHashMap<>();
+    secondsByGroup.forEach(
+        (group, seconds) -> {
+          if (seconds.cpu() / periodSeconds >= MINIMUM_BUSY_CORES) {
+            coresByGroup.put(group, ScenarioResult.roundFigure(seconds.cpu() / periodSeconds));
+          }
+        });
+    return coresByGroup;
   }
 
   /** Returns the times since {@code start}, by thread name without its number. */

@@ -56,7 +56,7 @@ class FaultScenariosTest {
         runShell(
             directory,
             "\"$QJFS\" bench zone-loss storage-loss double-failure --scale=0.00001 --seconds=3"
-                + " --storage-nodes=12 --set=storage.heartbeat-interval=500ms"
+                + " --restored --storage-nodes=12 --set=storage.heartbeat-interval=500ms"
                 + " --set=storage.stale-timeout=2s --set=storage.dead-timeout=10s"
                 + " --dir=\"$DIR/cluster\""
                 + SHORT_RUN);
