@@ -141,7 +141,7 @@ public final class RequestHandler implements RpcHandler, CallScheduler.Runner {
     try {
       if (call.method() instanceof ChangeMethod method) {
         prepareChange(call, method, nowNanos);
-      } else if (connection.isWritable()) {
+      } else if (connection.isWritable() || call.isLeaseRenewal()) {
         executor.executeRead(runsOnStandby(call) ? standbyReads.adaptCall(call) : call, nowNanos);
       } else {
         connection.runWhenWritable(() -> scheduler.addCall(call));
@@ -193,8 +193,8 @@ public final class RequestHandler implements RpcHandler, CallScheduler.Runner {
     eventLoop.execute(() -> redispatchCalls(List.of(call)));
   }
 
-  public void submitDisconnect(ClientCall call) {
-    eventLoop.execute(call.rpc()::closeConnection);
+  public void submitDisconnect(PendingChange.FromClient request) {
+    eventLoop.execute(() -> executor.abandonChange(request));
   }
 
   /** Only a call that arrives at a standby can show that its client cannot use the active. */
