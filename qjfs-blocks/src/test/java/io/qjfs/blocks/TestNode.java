@@ -49,6 +49,7 @@ public final class TestNode {
   public final long key;
   public final TreeMap<Long, StoredReplica> replicas = new TreeMap<>();
   public int storageCount = 1;
+  public int runningTransferCount;
   public StorageTypeProto storageType = StorageTypeProto.DISK;
   public long remainingBytes = 1L << 40;
   public int streamCount;
@@ -120,6 +121,7 @@ public final class TestNode {
     var request =
         HeartbeatRequestProto.newBuilder()
             .setRegistration(registration)
+            .setXmitsInProgress(runningTransferCount)
             .setXceiverCount(streamCount)
             .setFailedVolumes(failedVolumeCount)
             .setRequestFullBlockReportLease(requestsLease);

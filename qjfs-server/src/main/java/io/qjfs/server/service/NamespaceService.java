@@ -423,6 +423,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
     featureLevelControl.refreshLevel(view);
     forwarding.setFeatureLevel(featureLevelControl.getLevel());
     importControl.refreshRetention(view);
+    blocks.setFeatureLevel(view.getFeatureLevel());
     storageAdministration.applyRoster(view);
     reader.end();
     maintenanceThread.scheduleTask(() -> refreshStatus(reader), FailoverMonitor.PERIOD_NANOS);
