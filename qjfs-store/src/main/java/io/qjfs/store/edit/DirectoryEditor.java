@@ -2,7 +2,7 @@ package io.qjfs.store.edit;
 
 import static io.qjfs.store.inode.NamespaceView.NO_DIRECTORY;
 import static io.qjfs.store.table.DirectoryRow.IDENTITY;
-import static io.qjfs.store.table.DirectoryRow.MODIFICATION_TIME;
+import static io.qjfs.store.table.DirectoryRow.ID_AND_TIME;
 
 import io.qjfs.store.encoding.Name;
 import io.qjfs.store.encoding.StoreFormatException;
@@ -95,7 +95,7 @@ final class DirectoryEditor {
     summaries.addDelta(directory, 0, 0, 0, inode.attributes.computeOwnerChecksum());
     table.beginUpdate(directory);
     table.setField(directory, IDENTITY, identity | descendantFlags);
-    table.setField(directory, MODIFICATION_TIME, inode.modificationTime);
+    table.setField(directory, ID_AND_TIME, DirectoryRow.packIdAndTime(identity, inode.id, inode.modificationTime));
     if (DirectoryRow.hasMetadataEntry(identity)) {
       inode.convertToMetadataEntry();
       entries.addEntry(inode);
@@ -104,13 +104,16 @@ final class DirectoryEditor {
   }
 
   void raiseModificationTime(int directory, long time) {
-    long oldTime = table.getField(directory, MODIFICATION_TIME);
+    long identity = table.getField(directory, IDENTITY);
+    long idAndTime = table.getField(directory, ID_AND_TIME);
+    long oldTime = DirectoryRow.getModificationTime(identity, idAndTime);
     if (time > oldTime) {
       counters.recordDigest +=
           Digests.hashDirectoryTime(directory, time)
               - Digests.hashDirectoryTime(directory, oldTime);
       table.beginUpdate(directory);
-      table.setField(directory, MODIFICATION_TIME, time);
+      long inodeId = DirectoryRow.getInodeId(identity, idAndTime);
+      table.setField(directory, ID_AND_TIME, DirectoryRow.packIdAndTime(identity, inodeId, time));
     }
   }
 

@@ -193,8 +193,8 @@ public final class PinnedSnapshot implements NamespaceSnapshot {
       long links = rows.getField(directory, DirectoryRow.LINKS);
       long identity = rows.getField(directory, DirectoryRow.IDENTITY);
       if (identity != 0) {
-        long modificationTime = rows.getField(directory, DirectoryRow.MODIFICATION_TIME);
-        directoryReader.readDirectory(directory, links, identity, modificationTime, inode);
+        long idAndTime = rows.getField(directory, DirectoryRow.ID_AND_TIME);
+        directoryReader.readDirectory(directory, links, identity, idAndTime, inode);
         writer.writeDirectory(inode);
       } else if (directory == DirectoryRow.RECORDS_DIRECTORY) {
         writer.continueDirectory(directory);

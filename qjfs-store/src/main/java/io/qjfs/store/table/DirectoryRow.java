@@ -1,5 +1,6 @@
 package io.qjfs.store.table;
 
+import io.qjfs.store.encoding.StoreFormatException;
 import io.qjfs.store.encoding.Dictionary;
 import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.NamespaceView;
@@ -7,8 +8,8 @@ import io.qjfs.store.inode.NamespaceView;
 /**
  * Layout of a directory's row: eight words in one cache line.
  *
- * <p>A directory with an extension, an access time or attributes outside the dictionary keeps its
- * fields in a <em>metadata entry</em> instead: a file entry with an empty name in its own tree.
+ * <p>A directory with an extension, an access time, attributes outside the dictionary or an ID or
+ * time that does not fit keeps its fields in a <em>metadata entry</em> instead: a file entry with an empty name in its own tree.
  */
 public final class DirectoryRow {
   /**
@@ -21,10 +22,14 @@ public final class DirectoryRow {
   /** Parent directory (high half) and root node of the tree of children (low half). */
   public static final int LINKS = 1;
 
-  /** Inode ID, three flags and attributes index. Zero in an unused row. */
+  /** The low 42 bits of the inode ID, three flags and attributes index. Zero in an unused row. */
   public static final int IDENTITY = 2;
 
-  public static final int MODIFICATION_TIME = 3;
+  /**
+   * The rest of the inode ID (12 bits), which a rollback raises up to 2^53, and the modification
+   * time (52 bits). With a metadata entry, the time has all bits.
+   */
+  public static final int ID_AND_TIME = 3;
 
   // The summary of the subtree. COUNTS holds directories (high half) and files (low half).
   public static final int COUNTS = 4;
@@ -54,6 +59,10 @@ public final class DirectoryRow {
 
   /** Only with an extension, where the row has no ID: some descendant has another group. */
   public static final long MIXED_GROUP_FLAG = 2L << ID_SHIFT;
+
+  private static final int LOW_ID_BITS = Long.SIZE - ID_SHIFT;
+  private static final int TIME_BITS = 52;
+  private static final int ID_BITS = LOW_ID_BITS + Long.SIZE - TIME_BITS;
 
   private static final int EXECUTE_PERMISSIONS = 0111;
   private static final int DISTANCE_BITS = 16;
@@ -89,7 +98,8 @@ public final class DirectoryRow {
     if (directory.attributesIndex == Dictionary.ABSENT
         || directory.hasExtension()
         || directory.accessTime != 0
-        || directory.id >>> (Long.SIZE - ID_SHIFT) != 0) {
+        || directory.id >>> ID_BITS != 0
+        || directory.modificationTime >>> TIME_BITS != 0) {
       return (1L << ID_SHIFT) | (directory.hasExtension() ? EXTENSION_FLAG : 0);
     }
     boolean isUnrestricted =
@@ -126,7 +136,22 @@ public final class DirectoryRow {
     return (int) identity & Tables.MAX_ATTRIBUTES_INDEX;
   }
 
-  public static long getInodeId(long identity) {
-    return identity >>> ID_SHIFT;
+  /** Only for a row without a metadata entry. */
+  public static long getInodeId(long identity, long idAndTime) {
+    return (idAndTime >>> TIME_BITS << LOW_ID_BITS) | (identity >>> ID_SHIFT);
+  }
+
+  public static long packIdAndTime(long identity, long inodeId, long modificationTime) {
+    if (hasMetadataEntry(identity)) {
+      return modificationTime;
+    }
+    if (modificationTime >>> TIME_BITS != 0) {
+      throw new StoreFormatException("Invalid time of an edit: timeMillis=" + modificationTime);
+    }
+    return (inodeId >>> LOW_ID_BITS << TIME_BITS) | modificationTime;
+  }
+
+  public static long getModificationTime(long identity, long idAndTime) {
+    return hasMetadataEntry(identity) ? idAndTime : idAndTime & ((1L << TIME_BITS) - 1);
   }
 }

@@ -30,7 +30,7 @@ public final class DirectoryReader {
 
   /** Sets every field of {@code result} but its name, given the fields of the directory's row. */
   public void readDirectory(
-      int directory, long links, long identity, long modificationTime, Inode result) {
+      int directory, long links, long identity, long idAndTime, Inode result) {
     if (identity == 0) {
       throw new StoreFormatException("Directory does not exist: directory=" + directory);
     }
@@ -41,9 +41,8 @@ public final class DirectoryReader {
         throw new IllegalStateException("Metadata entry is missing: directory=" + directory);
       }
       cursor.readValue(result);
-
     } else {
-      result.id = DirectoryRow.getInodeId(identity);
+      result.id = DirectoryRow.getInodeId(identity, idAndTime);
       result.attributesIndex = DirectoryRow.getAttributesIndex(identity);
       result.attributes = attributes.apply(result.attributesIndex);
       result.accessTime = 0;
@@ -53,7 +52,7 @@ public final class DirectoryReader {
     result.type = EntryType.DIRECTORY;
     result.directory = directory;
     result.parent = DirectoryRow.getParent(links);
-    result.modificationTime = modificationTime;
+    result.modificationTime = DirectoryRow.getModificationTime(identity, idAndTime);
   }
 
   public int countChildren(long links, long identity) {

@@ -277,7 +277,7 @@ public abstract class AbstractView implements NamespaceView {
         directory,
         getField(directory, LINKS),
         getField(directory, IDENTITY),
-        getField(directory, DirectoryRow.MODIFICATION_TIME),
+        getField(directory, DirectoryRow.ID_AND_TIME),
         result);
   }
 
