@@ -10,7 +10,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * needs them. Files with nearby inode IDs were created together, so these are close delta bases for
  * a file that is much older or newer than the others in its leaf (journal/store-layout.md).
  *
- * <p>Likewise, each range of imported block IDs has the difference between a stamp and its ID.
+ * <p>Likewise, each range of imported block IDs has the difference between a stamp and its ID. And
+ * two small tables hold the high bits of the inode and block IDs, which each rollback changes.
  *
  * <p>A field never changes once it is set, and readers see it through the version that depends on
  * it. Any value is correct, so ranges may share a slot and a rollback leaves it set. Thread-safe.
@@ -18,6 +19,10 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class IdRangeBases implements AutoCloseable {
   public static final int TIME_FIELD = 0;
   public static final int BLOCK_ID_FIELD = 1;
+
+  public static final int INODE_PREFIX_TABLE = 0;
+  public static final int BLOCK_PREFIX_TABLE = 1;
+  public static final int PREFIX_INDEX_BITS = 3;
 
   private static final int RANGE_SHIFT = 22;
 
@@ -27,7 +32,9 @@ public final class IdRangeBases implements AutoCloseable {
   private static final int SLOT_BYTES = 2 * Long.BYTES;
 
   private static final int BLOCK_RANGE_SHIFT = 24;
-  private static final long STAMPS_OFFSET = SLOT_COUNT * SLOT_BYTES;
+  private static final long PREFIXES_OFFSET = SLOT_COUNT * SLOT_BYTES;
+  private static final int PREFIX_TABLE_SIZE = 1 << PREFIX_INDEX_BITS;
+  private static final long STAMPS_OFFSET = PREFIXES_OFFSET + 2 * PREFIX_TABLE_SIZE * Long.BYTES;
 
   private final AtomicLong usedBytes = new AtomicLong();
   private final NativeRegion region =
@@ -43,6 +50,20 @@ public final class IdRangeBases implements AutoCloseable {
   public long getOrInitializeField(long inodeId, int field, long value) {
     initializeWord(getOffset(inodeId, field), value);
     return getField(inodeId, field);
+  }
+
+  /** Returns a positive index for an even {@code prefix}. In a full table, it is another's. */
+  public int findOrAddPrefix(int table, long prefix) {
+    int index = 0;
+    do {
+      initializeWord(getPrefixOffset(table, ++index), prefix);
+    } while (getPrefix(table, index) != prefix && index < PREFIX_TABLE_SIZE - 1);
+    return index;
+  }
+
+  /** Returns 0 for index 0. */
+  public long getPrefix(int table, int index) {
+    return NativeMemory.getLong(baseAddress + getPrefixOffset(table, index)) & ~1L;
   }
 
   public static boolean coversBlockId(long blockId) {
@@ -71,7 +92,7 @@ public final class IdRangeBases implements AutoCloseable {
     long previousOffset = -Long.BYTES;
     for (long offset = 0;
         offset < usedBytes.get();
-        offset = offset + Long.BYTES == endOffset ? STAMPS_OFFSET : offset + Long.BYTES) {
+        offset = offset + Long.BYTES == endOffset ? PREFIXES_OFFSET : offset + Long.BYTES) {
       long value = NativeMemory.getLong(baseAddress + offset);
       if (value != 0) {
         output.writeVarint(offset - previousOffset);
@@ -88,6 +109,10 @@ public final class IdRangeBases implements AutoCloseable {
       usedBytes.accumulateAndGet(offset + Long.BYTES, Math::max);
       region.getSegment().set(ValueLayout.JAVA_LONG, offset, input.readVarint());
     }
+  }
+
+  private static long getPrefixOffset(int table, int index) {
+    return PREFIXES_OFFSET + ((long) table * PREFIX_TABLE_SIZE + index) * Long.BYTES;
   }
 
   private static long getStampOffset(long blockId) {

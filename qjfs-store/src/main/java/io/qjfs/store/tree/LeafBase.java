@@ -1,5 +1,9 @@
 package io.qjfs.store.tree;
 
+import static io.qjfs.store.encoding.IdRangeBases.PREFIX_INDEX_BITS;
+import static io.qjfs.store.encoding.IdRangeBases.BLOCK_PREFIX_TABLE;
+import static io.qjfs.store.encoding.IdRangeBases.INODE_PREFIX_TABLE;
+import io.qjfs.store.encoding.IdRangeBases;
 import io.qjfs.common.memory.NativeMemory;
 import io.qjfs.store.heap.LeafNode;
 import io.qjfs.store.inode.EntryType;
@@ -13,13 +17,22 @@ import io.qjfs.store.table.Tables;
  * until an entry depends on it, and never changes afterwards. Not thread-safe.
  */
 final class LeafBase {
-  private static final int ID_ROUNDING_BITS = 7;
+  private static final int ID_ROUNDING_BITS = 10;
   private static final int TIME_ROUNDING_BITS = 12;
   private static final int TIME_BITS = 30;
   private static final long TIME_MASK = (1L << TIME_BITS) - 1;
 
+  // A packed ID is its middle bits, followed by the index of its high bits.
+  private static final int INODE_ID_BITS = Long.SIZE - TIME_BITS;
+  private static final int BLOCK_ID_BITS = Long.SIZE - Tables.ATTRIBUTES_INDEX_BITS;
+
+  private final IdRangeBases rangeBases;
   private long inodeIdAndTime;
   private long blockIdAndAttributes;
+
+  LeafBase(IdRangeBases rangeBases) {
+    this.rangeBases = rangeBases;
+  }
 
   void clear() {
     inodeIdAndTime = 0;
@@ -43,19 +56,32 @@ final class LeafBase {
     }
     if (inodeIdAndTime == 0) {
       long time = (entry.modificationTime >>> TIME_ROUNDING_BITS) & TIME_MASK;
-      inodeIdAndTime = (entry.id >>> ID_ROUNDING_BITS << TIME_BITS) | time | 1;
+      inodeIdAndTime = (packId(INODE_PREFIX_TABLE, entry.id, INODE_ID_BITS) << TIME_BITS) | time;
       blockIdAndAttributes = entry.attributesIndex;
     }
     if (blockIdAndAttributes >>> Tables.ATTRIBUTES_INDEX_BITS == 0 && entry.getBlockCount() > 0) {
-      long blockId = (entry.getBlockId(0) >>> ID_ROUNDING_BITS) | 1;
+      long blockId = packId(BLOCK_PREFIX_TABLE, entry.getBlockId(0), BLOCK_ID_BITS);
       blockIdAndAttributes |= blockId << Tables.ATTRIBUTES_INDEX_BITS;
     }
   }
 
   void configureCodec(ValueCodec codec) {
-    codec.baseInodeId = inodeIdAndTime >>> TIME_BITS << ID_ROUNDING_BITS;
+    codec.baseInodeId = unpackId(INODE_PREFIX_TABLE, inodeIdAndTime >>> TIME_BITS);
     codec.baseTime = (inodeIdAndTime & TIME_MASK) << TIME_ROUNDING_BITS;
-    codec.baseBlockId = blockIdAndAttributes >>> Tables.ATTRIBUTES_INDEX_BITS << ID_ROUNDING_BITS;
+    codec.baseBlockId = unpackId(BLOCK_PREFIX_TABLE, blockIdAndAttributes >>> Tables.ATTRIBUTES_INDEX_BITS);
     codec.baseAttributesIndex = (int) blockIdAndAttributes & Tables.MAX_ATTRIBUTES_INDEX;
+  }
+
+  /** Returns a positive value of {@code bitCount} bits. */
+  private long packId(int prefixTable, long id, int bitCount) {
+    long prefix = id & (-1L << (bitCount - PREFIX_INDEX_BITS + ID_ROUNDING_BITS));
+    return ((id - prefix) >>> ID_ROUNDING_BITS << PREFIX_INDEX_BITS)
+        | rangeBases.findOrAddPrefix(prefixTable, prefix);
+  }
+
+  private long unpackId(int prefixTable, long packedId) {
+    int prefixIndex = (int) packedId & ((1 << PREFIX_INDEX_BITS) - 1);
+    return rangeBases.getPrefix(prefixTable, prefixIndex)
+        | (packedId >>> PREFIX_INDEX_BITS << ID_ROUNDING_BITS);
   }
 }

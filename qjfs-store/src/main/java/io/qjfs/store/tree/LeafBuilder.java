@@ -23,7 +23,7 @@ public final class LeafBuilder {
   private final NodeHeap heap;
   private final NodeAllocator allocator;
   private final EntryEncoder encoder;
-  private final LeafBase base = new LeafBase();
+  private final LeafBase base;
   private final ByteWriter lengths = new ByteWriter();
   private final ByteWriter entries = new ByteWriter();
   private final Name lastNameOfPreviousLeaf = new Name();
@@ -32,6 +32,7 @@ public final class LeafBuilder {
   private int entriesPerLeaf = TARGET_ENTRY_COUNT;
 
   public LeafBuilder(Tables tables, NodeAllocator allocator) {
+    base = new LeafBase(tables.rangeBases);
     heap = tables.heap;
     this.allocator = allocator;
     encoder = new EntryEncoder(tables, allocator);

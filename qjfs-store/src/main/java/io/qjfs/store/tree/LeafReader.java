@@ -16,12 +16,13 @@ public final class LeafReader {
   private final NodeHeap.Addresses heap;
   private final NameCodec names;
   private final ValueCodec.Dictionaries dictionaries;
-  private final LeafBase base = new LeafBase();
+  private final LeafBase base;
   private final ValueCodec codec;
   private final ByteReader input = new ByteReader();
   private byte[] valueBytes = new byte[LeafNode.MAX_ENTRY_BYTES + Long.BYTES];
 
   public LeafReader(Tables tables) {
+    base = new LeafBase(tables.rangeBases);
     heap = tables.heap.newAddresses();
     codec = new ValueCodec(tables.rangeBases);
     names = new NameCodec(tables.nameTemplates, tables.admissionFilter);

@@ -27,10 +27,11 @@ public final class TreeWriter {
   private final TreeCursor cursor;
   private final EntryEncoder encoder;
   private final LeafBuilder builder;
-  private final LeafBase base = new LeafBase();
+  private final LeafBase base;
   private final Inode movedEntry = new Inode();
 
   public TreeWriter(Tables tables, TreeAllocator allocator, TreeCursor cursor) {
+    base = new LeafBase(tables.rangeBases);
     heap = tables.heap;
     this.allocator = allocator;
     this.cursor = cursor;
