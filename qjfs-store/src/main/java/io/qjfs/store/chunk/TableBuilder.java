@@ -86,7 +86,10 @@ public final class TableBuilder {
     counters.extendedDirectoryCount += inode.hasExtension() ? 1 : 0;
     long identity = DirectoryRow.packIdentity(inode);
     directories.setField(directory, DirectoryRow.IDENTITY, identity);
-    directories.setField(directory, DirectoryRow.ID_AND_TIME, DirectoryRow.packIdAndTime(identity, inode.id, inode.modificationTime));
+    directories.setField(
+        directory,
+        DirectoryRow.ID_AND_TIME,
+        DirectoryRow.packIdAndTime(identity, inode.id, inode.modificationTime));
     directories.setField(
         directory, DirectoryRow.OWNER_CHECKSUM, inode.attributes.computeOwnerChecksum());
     if (DirectoryRow.hasMetadataEntry(identity)) {

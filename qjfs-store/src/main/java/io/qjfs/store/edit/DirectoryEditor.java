@@ -95,7 +95,10 @@ final class DirectoryEditor {
     summaries.addDelta(directory, 0, 0, 0, inode.attributes.computeOwnerChecksum());
     table.beginUpdate(directory);
     table.setField(directory, IDENTITY, identity | descendantFlags);
-    table.setField(directory, ID_AND_TIME, DirectoryRow.packIdAndTime(identity, inode.id, inode.modificationTime));
+    table.setField(
+        directory,
+        ID_AND_TIME,
+        DirectoryRow.packIdAndTime(identity, inode.id, inode.modificationTime));
     if (DirectoryRow.hasMetadataEntry(identity)) {
       inode.convertToMetadataEntry();
       entries.addEntry(inode);

@@ -23,7 +23,11 @@ final class BlockListCodec {
   enum Form {
     /** Every block has the initial stamp. */
     REGULAR,
-    /** Each block has a stamp code: 0 for the initial stamp, else {@link #toStampCode}. */
+    /**
+     * Each block has a stamp code: 0 for the initial stamp, else {@link #toStampCode}. In a leaf, a
+     * 0 before the last block is followed by the number of further blocks with the initial stamp,
+     * which have no code.
+     */
     STAMPED,
     /** Each block has a stamp and a length. */
     EXPLICIT
@@ -38,6 +42,7 @@ final class BlockListCodec {
   private long baseBlockId;
   private long blockSize;
   private long fileLength;
+  private boolean isLeaf;
   private boolean usesBases;
   private long firstBlockId;
 
@@ -86,14 +91,19 @@ final class BlockListCodec {
     output.writeVarint(form == Form.EXPLICIT ? blocks.getBlockCount() : blocks.getTotalLength());
     long previousId = baseBlockId;
     long previousStamp = INITIAL_GENERATION_STAMP;
+    int runEnd = 0;
     for (int i = 0; i < blocks.getBlockCount(); i++) {
       long idDelta = blocks.getBlockId(i) - previousId;
       long stamp = blocks.getGenerationStamp(i);
       output.writeSignedVarint(idDelta);
-      if (form == Form.STAMPED) {
+      if (form == Form.STAMPED && i >= runEnd) {
         long predicted =
             i == 0 ? firstStamp : predictStamp(previousId, previousStamp, idDelta, usesBases);
         output.writeVarint(toStampCode(stamp, predicted));
+        if (bases != null && stamp == INITIAL_GENERATION_STAMP && i < blocks.getBlockCount() - 1) {
+          runEnd = findNextRaisedStamp(blocks, i);
+          output.writeVarint(runEnd - i - 1);
+        }
       } else if (form == Form.EXPLICIT) {
         output.writeVarint(stamp - INITIAL_GENERATION_STAMP);
         output.writeVarint(blocks.getLength(i));
@@ -101,6 +111,16 @@ final class BlockListCodec {
       previousId += idDelta;
       previousStamp = stamp;
     }
+  }
+
+  /** Returns the first index from {@code start} without the initial stamp, or the block count. */
+  private static int findNextRaisedStamp(BlockList blocks, int start) {
+    int index = start;
+    while (index < blocks.getBlockCount()
+        && blocks.getGenerationStamp(index) == INITIAL_GENERATION_STAMP) {
+      index++;
+    }
+    return index;
   }
 
   /** Only a leaf has {@code bases}. Its list is the rest of the input, which may be left unread. */
@@ -114,6 +134,7 @@ final class BlockListCodec {
     blocks.clear();
     this.baseBlockId = baseBlockId;
     this.blockSize = blockSize;
+    isLeaf = bases != null;
     // With such a block size, an empty list is regular.
     hasStamps =
         !isRegular
@@ -155,11 +176,17 @@ final class BlockListCodec {
     long blockId = firstBlockId;
     long stamp = firstStamp;
     boolean isFirst = true;
+    long runLength = 0;
     // Every later iteration consumes input, so a corrupt length or block size ends in an exception.
     for (long remaining = fileLength; remaining > 0; remaining -= blockSize) {
       long idDelta = isFirst ? 0 : input.readSignedVarint();
-      if (hasStamps) {
+      if (runLength > 0) {
+        runLength--;
+      } else if (hasStamps) {
         stamp = toStamp(input.readVarint(), predictStamp(blockId, stamp, idDelta, usesBases));
+        if (isLeaf && stamp == INITIAL_GENERATION_STAMP && remaining > blockSize) {
+          runLength = input.readVarint();
+        }
       }
       blockId += idDelta;
       isFirst = false;

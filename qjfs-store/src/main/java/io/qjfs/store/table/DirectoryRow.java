@@ -1,7 +1,7 @@
 package io.qjfs.store.table;
 
-import io.qjfs.store.encoding.StoreFormatException;
 import io.qjfs.store.encoding.Dictionary;
+import io.qjfs.store.encoding.StoreFormatException;
 import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.NamespaceView;
 
@@ -9,7 +9,8 @@ import io.qjfs.store.inode.NamespaceView;
  * Layout of a directory's row: eight words in one cache line.
  *
  * <p>A directory with an extension, an access time, attributes outside the dictionary or an ID or
- * time that does not fit keeps its fields in a <em>metadata entry</em> instead: a file entry with an empty name in its own tree.
+ * time that does not fit keeps its fields in a <em>metadata entry</em> instead: a file entry with
+ * an empty name in its own tree.
  */
 public final class DirectoryRow {
   /**

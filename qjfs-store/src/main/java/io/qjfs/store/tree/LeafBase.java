@@ -1,10 +1,11 @@
 package io.qjfs.store.tree;
 
-import static io.qjfs.store.encoding.IdRangeBases.PREFIX_INDEX_BITS;
 import static io.qjfs.store.encoding.IdRangeBases.BLOCK_PREFIX_TABLE;
 import static io.qjfs.store.encoding.IdRangeBases.INODE_PREFIX_TABLE;
-import io.qjfs.store.encoding.IdRangeBases;
+import static io.qjfs.store.encoding.IdRangeBases.PREFIX_INDEX_BITS;
+
 import io.qjfs.common.memory.NativeMemory;
+import io.qjfs.store.encoding.IdRangeBases;
 import io.qjfs.store.heap.LeafNode;
 import io.qjfs.store.inode.EntryType;
 import io.qjfs.store.inode.Inode;
@@ -68,7 +69,8 @@ final class LeafBase {
   void configureCodec(ValueCodec codec) {
     codec.baseInodeId = unpackId(INODE_PREFIX_TABLE, inodeIdAndTime >>> TIME_BITS);
     codec.baseTime = (inodeIdAndTime & TIME_MASK) << TIME_ROUNDING_BITS;
-    codec.baseBlockId = unpackId(BLOCK_PREFIX_TABLE, blockIdAndAttributes >>> Tables.ATTRIBUTES_INDEX_BITS);
+    codec.baseBlockId =
+        unpackId(BLOCK_PREFIX_TABLE, blockIdAndAttributes >>> Tables.ATTRIBUTES_INDEX_BITS);
     codec.baseAttributesIndex = (int) blockIdAndAttributes & Tables.MAX_ATTRIBUTES_INDEX;
   }
 

@@ -66,7 +66,7 @@ class BlockListCodecTest {
           BLOCK_SIZE);
     }
 
-    assertThat(assertRoundTrip(BLOCK_SIZE, true)).isBetween(2000, 2030);
+    assertThat(assertRoundTrip(BLOCK_SIZE, true)).isBetween(1000, 1040);
     assertThat(assertRoundTrip(BLOCK_SIZE, false)).isBetween(2000, 2030);
   }
 

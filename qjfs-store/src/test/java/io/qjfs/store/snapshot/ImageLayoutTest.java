@@ -63,7 +63,7 @@ class ImageLayoutTest {
     }
 
     assertThat("version=%d hash=%016x".formatted(ImageFormat.VERSION, hash))
-        .isEqualTo("version=3 hash=767713141cf6f294");
+        .isEqualTo("version=4 hash=da6cca9f86973712");
   }
 
   @Test
