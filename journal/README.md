@@ -19,6 +19,7 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 - [Uncommitted changes: overlay, undo log or versions](multi-version-state.md)
 - [Memory layout of the namespace](store-layout.md)
 - [Memory of an aged namespace](aged-memory.md)
+- [Memory after a rollback or an import](raised-ids.md)
 - [Speed of apply, replay and path lookup](store-speed.md), superseded in part by [replay-speed](replay-speed.md)
 - [Moving a change's work off the sequencer](change-preparation.md)
 - [The retry table](retry-table.md)
