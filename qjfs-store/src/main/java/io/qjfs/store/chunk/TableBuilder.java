@@ -87,7 +87,10 @@ public final class TableBuilder {
     long identity = DirectoryRow.packIdentity(inode);
     directories.prepareRow(directory);
     directories.setField(directory, DirectoryRow.IDENTITY, identity);
-    directories.setField(directory, DirectoryRow.MODIFICATION_TIME, inode.modificationTime);
+    directories.setField(
+        directory,
+        DirectoryRow.ID_AND_TIME,
+        DirectoryRow.packIdAndTime(identity, inode.id, inode.modificationTime));
     directories.setField(
         directory, DirectoryRow.OWNER_CHECKSUM, inode.attributes.computeOwnerChecksum());
     if (DirectoryRow.hasMetadataEntry(identity)) {
