@@ -147,10 +147,7 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
     this(options, RegionSource.PRIVATE, nanoClock, workers, randomSource);
   }
 
-  /**
-   * The same, with the index in {@code regions}. If they are not empty, call {@link
-   * #beginAdoption}.
-   */
+  /** The same, with the index in {@code regions}. Retained ones need an {@code IndexAdoption}. */
   public BlockManager(
       BlockOptions options,
       RegionSource regions,

@@ -5,6 +5,7 @@ import io.qjfs.journal.protocol.Rollback;
 import io.qjfs.server.pipeline.RebuildListener;
 import io.qjfs.server.state.StateVersion;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,10 +60,11 @@ public final class RebuildRequests implements RebuildListener {
     return requirement;
   }
 
-  /** Returns whether {@link #awaitRequest} would return at once, as soon as it would. */
+  /** Waits up to {@code timeout} for a request, and returns whether there is one. */
   public synchronized boolean pollRequest(Duration timeout) throws InterruptedException {
-    if (!isRebuildRequested) {
-      wait(timeout.toMillis());
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!isRebuildRequested && deadlineNanos - System.nanoTime() > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
     }
     return isRebuildRequested;
   }

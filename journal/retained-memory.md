@@ -1,0 +1,45 @@
+# Tables that outlive the process
+
+**Problem.** With the [peer copy](state-copy.md), a killed server of the aged site was warm after 26 to 31 s, and the copy raised the clients' read
+p99 to 30 ms. It moved 36 GB that the machine had held a second earlier. The target is 8 s, and [the limit](where-the-time-goes.md) about 3.
+
+## The design
+
+A kill can interrupt any instruction. But a lock-free reader already copes with a writer that stalls for ever at any instruction, and the copy's
+source is such a reader. So a restart is a copy whose bytes are already in place: the same pinned version, undo logs and node
+registrations, and the same code that derives free lists, counts and checksums from the rows.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Keeping the memory | A second full process: twice the memory. `fork` snapshots: random writes would copy most huge pages. `process_vm_readv` from the watchdog's holders: 4 to 10 s per 16 GiB. | A shared mapping |
+| Which file | `/dev/shm`: half of the memory by default, 64 MB in a container, and SIGBUS when full. System V segments, and any named file: they leak when a server is removed. | A memfd. A keeper with a timeout holds it, under systemd too, so there is one mechanism. |
+| Derived state | Keeping it crash-consistent: every counter, free list and checksum would need an undo record on the hot paths. | One pass rebuilds it, and thereby verifies the index. This pass is what the design costs. |
+| Directory rows | The snapshots' `PinnedRows`: its index is sparse, so each point would cost the sequencer up to one page fault per changed directory. | An append-only log |
+| Reports since the point | Keeping the rows of newer blocks: the replay adds those blocks again. Dropping them: their targets would stay unreported, and be removed after 10 minutes. | A log of incremental reports. It stands for the queues that nodes keep for a copy's receiver. |
+| The first point after a restart | Only after the store's digest is recomputed: a second restart within about a minute would be a slow one. | At once, but at most three unverified restarts in a row |
+
+An unverified server may be the source of a copy, as after a copy: the receiver recomputes the digest itself, and the alternative is a load of minutes.
+
+## Huge pages
+
+`shmem_enabled` is `never` by default. Filling with small pages and collapsing afterwards took 9 to 13 s per 16 GiB. Touching one small page per huge
+page and collapsing *before* the first write costs no more than zeroing. 2 GiB on four threads of an overloaded machine, two runs:
+
+| Memory | Wall, s | CPU, s | Mapping it again, s | Freeing it, s |
+|---|---|---|---|---|
+| Private huge pages | 4.7; 1.7 | 5.2; 1.2 | | |
+| Shared small pages | 3.3; 3.1 | 3.3; 3.3 | 0.24 | 1.0 |
+| Collapsed 2 MiB at a time | 11.7; 11.9 | 3.8; 4.7 | 0.1 to 0.3 | 0.03 |
+| **16 MiB at a time** | 2.4; 2.1 | 1.9; 0.8 | 0.04 to 0.11 | 0.06 to 0.09 |
+| 64 MiB at a time | 2.7; 1.8 | 2.3; 1.5 | 0.015 | 0.015 |
+
+Each call drains the page lists of every CPU, which explains the third row. After a load at scale 0.05, 1.72 GB of about 1.8 were in huge pages.
+
+## Failures and wrong guesses
+
+- The keeper ran `sleep 1 3<&-`. dash applies that redirection in the parent, so the descriptor was missing whenever a server looked for it.
+- The first point after a restart has no locations, because no node has called yet. It claimed to have most of them. A point now counts the
+  live nodes that it omits, and is renewed after 1 s if they are many.
+- **Wrong guess:** the passes took 10 core-seconds at scale 0.05 because they ran in profiled code while the warm-up occupied the compilers.
+  Blocking compilation changed nothing, and the log showed them compiled within 0.6 s. A profile showed a second pass over every page that held one
+  record of an invalidated node, and a write to every free slot.
