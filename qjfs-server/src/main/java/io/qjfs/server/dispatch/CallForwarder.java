@@ -8,6 +8,12 @@ public interface CallForwarder {
   boolean admitCall(RpcCall call);
 
   /**
+   * Returns whether a client has just failed at the active. Its later calls are forwarded for
+   * minutes without another attempt, so they show nothing about the active.
+   */
+  boolean hasRecentReturn();
+
+  /**
    * Sends a call to the active, unless no active is known or it accepts no channel.
    *
    * @param localDispatch returns the call to the caller, which may reject it; runs only if the call

@@ -207,7 +207,9 @@ public final class RequestHandler implements RpcHandler, CallScheduler.Runner {
     } else if (role instanceof ServerRole.Standby
         && methods.findOnStandby(rpc.getProtocol(), rpc.getMethod(), rpc.getRequest()) == null
         && forwarder.admitCall(rpc)) {
-      activity.recordReturnedCall();
+      if (forwarder.hasRecentReturn()) {
+        activity.recordReturnedCall();
+      }
       if (tryForwardCall(call)) {
         return;
       }

@@ -29,6 +29,9 @@ final class ForwardingPolicy {
   private static final long MAX_PERIOD_NANOS = MINUTES.toNanos(10);
   private static final int MAX_CLIENT_COUNT = 1 << 16;
 
+  /** Exceeds the time after which an active that no client reaches hands over. */
+  private static final long RECENT_RETURN_NANOS = SECONDS.toNanos(5);
+
   // An overloaded active makes thousands of calls return, and refuses them when they are forwarded.
   // Meanwhile few periods start, which still lets clients that cannot reach it through in time.
   private static final long THROTTLE_DURATION_NANOS = SECONDS.toNanos(1);
@@ -93,6 +96,11 @@ final class ForwardingPolicy {
       periods.pollFirstEntry();
     }
     return true;
+  }
+
+  /** Valid once {@link #admitCall} has returned true. */
+  synchronized boolean hasRecentReturn(long nowNanos) {
+    return nowNanos - periodStartNanos < RECENT_RETURN_NANOS;
   }
 
   synchronized void recordRefusal(long nowNanos) {

@@ -60,6 +60,11 @@ final class LoopForwarder implements CallForwarder {
   }
 
   @Override
+  public boolean hasRecentReturn() {
+    return policy.hasRecentReturn(eventLoop.getTimeNanos());
+  }
+
+  @Override
   public boolean tryForwardCall(RpcCall call, boolean isRead, Runnable localDispatch) {
     long nowNanos = eventLoop.getTimeNanos();
     if (holder == null

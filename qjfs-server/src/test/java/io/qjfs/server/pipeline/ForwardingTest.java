@@ -449,6 +449,20 @@ class ForwardingTest {
   }
 
   @Test
+  void clientThatResumesLateInItsForwardingPeriodIsNoEvidenceAgainstTheActive() {
+    startForwarding();
+    advanceStandby(100);
+    advanceStandby(12_000);
+    int reportCount = standby.retriedCallReportCount;
+
+    sendThroughStandby(createRead(++lastCallId));
+    advanceStandby(100);
+
+    assertThat(active.forwarding.getReceivedCallCount()).isEqualTo(2);
+    assertThat(standby.retriedCallReportCount).isEqualTo(reportCount);
+  }
+
+  @Test
   void activeSkipsAForwardedAttemptOnceALaterOneArrives() {
     FakeCall first = startForwarding();
     FakeCall second = sendThroughStandby(createReadAttempt(1));
