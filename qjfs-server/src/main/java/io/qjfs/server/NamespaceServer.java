@@ -264,7 +264,10 @@ public final class NamespaceServer implements AutoCloseable {
   private void addAdminHandlers(AdminServer admin) {
     admin.addHandler(AdminApi.STATUS_PATH, this::getStatus);
     StateCopySource.addHandler(
-        admin, context.config(), () -> supervisor.getService().getCopySource());
+        admin,
+        context.config(),
+        () -> supervisor.getService().getCopySource(),
+        context.recorders()::getP99Micros);
     AdminPortAcceptor.addHandlers(admin, () -> supervisor.getService().getForwarding());
     admin.addHandler(
         AdminApi.HANDOVER_NOTICE_PATH,

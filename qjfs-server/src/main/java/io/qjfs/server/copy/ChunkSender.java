@@ -17,6 +17,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,9 +57,17 @@ final class ChunkSender {
   private final Set<String> receiverIds;
   private final int maxThreadCount;
   private final Duration timeout;
+  private final LongSupplier p99Micros;
   private final Map<String, Session> sessionsByReceiver = new ConcurrentHashMap<>();
 
-  ChunkSender(ChunkSource source, Set<String> receiverIds, int maxThreadCount, Duration timeout) {
+  /** {@code p99Micros} is the latency for the {@link CopyPacer}. */
+  ChunkSender(
+      ChunkSource source,
+      Set<String> receiverIds,
+      int maxThreadCount,
+      Duration timeout,
+      LongSupplier p99Micros) {
+    this.p99Micros = p99Micros;
     this.timeout = timeout;
     this.source = source;
     this.receiverIds = receiverIds;
@@ -126,6 +135,7 @@ final class ChunkSender {
     final long transferId;
     volatile boolean isLinkSlow;
     private final Deque<PendingReply> pendingReplies = new ArrayDeque<>();
+    private final CopyPacer pacer = new CopyPacer(p99Micros, System::nanoTime);
     private final AtomicLong chunkCount = new AtomicLong();
     private long deadlineNanos = System.nanoTime() + timeout.toNanos();
     private State state = State.SENDING;
@@ -153,7 +163,7 @@ final class ChunkSender {
       PendingReply pending = takeReply();
       boolean isSent = false;
       try {
-        frame.writeTo(pending.reply);
+        frame.writeTo(lengthBytes -> pacer.paceStream(pending.reply.openBody(lengthBytes)));
         isSent = true;
       } finally {
         finishReply(pending, isSent);

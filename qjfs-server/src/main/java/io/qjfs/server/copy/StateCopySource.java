@@ -13,6 +13,7 @@ import io.qjfs.store.NamespaceStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
 /** Sends one committed version of the namespace and the block index, while the server goes on. */
@@ -24,12 +25,15 @@ public record StateCopySource(SnapshotSource snapshots, NamespaceStore store, Bl
     StateCopySource getSource() throws AdminException;
   }
 
-  public static void addHandler(AdminServer server, ClusterConfig config, Provider provider) {
+  /** {@code p99Micros} returns the latency of this server's client calls in the last second. */
+  public static void addHandler(
+      AdminServer server, ClusterConfig config, Provider provider, LongSupplier p99Micros) {
     new ChunkSender(
             (transfer, threadCount) -> provider.getSource().writeChunks(transfer, threadCount),
             config.namespaceServers().stream().map(ServerConfig::id).collect(Collectors.toSet()),
             StateCopier.SENDING_THREAD_COUNT,
-            ChunkSender.TIMEOUT)
+            ChunkSender.TIMEOUT,
+            p99Micros)
         .addHandler(server, CopyHeader.PATH);
   }
 

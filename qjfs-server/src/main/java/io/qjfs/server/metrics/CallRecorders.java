@@ -3,6 +3,7 @@ package io.qjfs.server.metrics;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.server.audit.AuditLog;
 import io.qjfs.server.dispatch.CallObserver;
+import io.qjfs.server.status.NamespaceServerStatus.Calls;
 import java.io.IOException;
 
 /** The metrics and the audit log, which receive every executed call. */
@@ -33,6 +34,13 @@ public record CallRecorders(
 
   public long getCallsPerSecond() {
     return reads.getCalls().perSecond() + changes.getCalls().perSecond();
+  }
+
+  /** Returns the last second's latency of the more frequent kind of call. */
+  public long getP99Micros() {
+    Calls readCalls = reads.getCalls();
+    Calls changeCalls = changes.getCalls();
+    return (readCalls.perSecond() >= changeCalls.perSecond() ? readCalls : changeCalls).p99Micros();
   }
 
   /** Ends the latency interval. One thread calls it every second. */

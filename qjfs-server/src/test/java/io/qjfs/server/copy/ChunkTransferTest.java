@@ -60,7 +60,7 @@ class ChunkTransferTest {
   }
 
   private ChunkReceiver createReceiver(String memberName, ChunkSource source) throws IOException {
-    new ChunkSender(source, Set.of("ns1"), 2, timeout).addHandler(server, PATH);
+    new ChunkSender(source, Set.of("ns1"), 2, timeout, () -> 0).addHandler(server, PATH);
     return new ChunkReceiver(
         TlsIdentity.load(config, memberName), server.getAddress(), PATH, "ns1", 2);
   }
