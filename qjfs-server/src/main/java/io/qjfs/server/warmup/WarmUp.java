@@ -26,8 +26,14 @@ public final class WarmUp implements AutoCloseable {
   /** Links every call site, and brings the request path to the first compiler's threshold. */
   static final int MIN_CALL_COUNT = 3000;
 
-  /** Brings the request path to the optimizing compiler's threshold. */
-  public static final int FULL_CALL_COUNT = 180_000;
+  /**
+   * Brings the request path to the optimizing compiler's threshold, which bin/qjfs lowers. It
+   * counts as reached only without a {@link CompilerBacklog}.
+   */
+  public static final int FULL_CALL_COUNT = 40_000;
+
+  /** Ends the warm-up even if the compilers stay busy with other code. */
+  private static final int MAX_CALL_COUNT = 180_000;
 
   /** Not a duration, which on a busy machine could leave no time for calls. */
   private static final int CALLS_PER_HANDOVER = 1000;
@@ -43,6 +49,7 @@ public final class WarmUp implements AutoCloseable {
   private volatile IntSupplier targetCallCount = () -> MIN_CALL_COUNT;
   private final Thread thread = Thread.ofPlatform().name("warm-up").daemon().unstarted(this::run);
   private volatile int callCount;
+  private volatile int reachedCallCount;
   private volatile boolean hasRunSucceeded;
 
   private WarmUp(Runnable finalTask) {
@@ -67,7 +74,7 @@ public final class WarmUp implements AutoCloseable {
 
   /** Also true after a failure or a timeout. */
   public boolean hasReached(int expectedCallCount) {
-    return callCount >= expectedCallCount || !thread.isAlive();
+    return reachedCallCount >= expectedCallCount || !thread.isAlive();
   }
 
   @Override
@@ -77,7 +84,7 @@ public final class WarmUp implements AutoCloseable {
 
   private void run() {
     try {
-      while (callCount < FULL_CALL_COUNT) {
+      while (reachedCallCount < FULL_CALL_COUNT) {
         if (!needsMoreCalls()) {
           Thread.sleep(TARGET_CHECK_INTERVAL_MILLIS);
         } else if (!tryReachTarget()) {
@@ -116,6 +123,7 @@ public final class WarmUp implements AutoCloseable {
   private boolean runCalls(ScratchCluster cluster) throws IOException, InterruptedException {
     cluster.start();
     preloadClasses();
+    var backlog = CompilerBacklog.createForThisJvm();
     int earlierCallCount = callCount;
     int handoverCallCount = callCount;
     for (int count = 0; needsMoreCalls(); count++) {
@@ -124,6 +132,8 @@ public final class WarmUp implements AutoCloseable {
       }
       Thread.sleep(POLL_INTERVAL_MILLIS);
       callCount = earlierCallCount + cluster.getCallCount();
+      boolean isCompiling = backlog.pollBacklog() && callCount < MAX_CALL_COUNT;
+      reachedCallCount = isCompiling ? Math.min(callCount, FULL_CALL_COUNT - 1) : callCount;
       if (callCount - handoverCallCount >= CALLS_PER_HANDOVER) {
         handoverCallCount = callCount;
         cluster.handOver();
@@ -133,7 +143,7 @@ public final class WarmUp implements AutoCloseable {
   }
 
   private boolean needsMoreCalls() {
-    return callCount < targetCallCount.getAsInt();
+    return reachedCallCount < targetCallCount.getAsInt();
   }
 
   private static void preloadClasses() throws IOException {
