@@ -3,6 +3,8 @@ package io.qjfs.blocks.policy;
 import io.qjfs.blocks.config.ServiceClock;
 import io.qjfs.blocks.format.BlockRecord;
 import io.qjfs.blocks.format.Replica;
+import io.qjfs.blocks.node.FaultDomain;
+import io.qjfs.blocks.node.FaultDomain.Spread;
 import io.qjfs.blocks.node.NodeReportState;
 import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.policy.ExclusionTable.State;
@@ -13,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 
 /**
  * Decides whether a replica of a live block may be deleted. Thread-safe.
@@ -21,7 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * then. Safety therefore cannot depend on knowing which commands are pending. Instead, every server
  * ranks a block's holders in the same order, and deletes an intact replica only if those with a
  * higher rank make it redundant. No server ever sends a deletion for the {@code replication}
- * highest-ranked intact replicas that span two racks.
+ * highest-ranked intact replicas that span two zones, or else two racks.
  *
  * <p>A replication can rise after a deletion was sent, so each deletion is first journaled as a
  * {@link ReplicaExclusion}, and no active counts that replica again.
@@ -45,6 +48,7 @@ public final class DeletionPolicy {
   private final ReplicaPlacement placement;
   private final ExclusionTable exclusions;
   private final RetainedBlocks retainedBlocks;
+  private final BooleanSupplier canJournalRepetitions;
 
   /** The node's heartbeat count when each mismatch was first seen, oldest first. */
   private final LinkedHashMap<LengthMismatch, Long> mismatches = new LinkedHashMap<>();
@@ -68,12 +72,14 @@ public final class DeletionPolicy {
       long heartbeatIntervalMillis,
       ReplicaPlacement placement,
       ExclusionTable exclusions,
-      RetainedBlocks retainedBlocks) {
+      RetainedBlocks retainedBlocks,
+      BooleanSupplier canJournalRepetitions) {
     this.clock = clock;
     this.heartbeatIntervalMillis = heartbeatIntervalMillis;
     this.placement = placement;
     this.exclusions = exclusions;
     this.retainedBlocks = retainedBlocks;
+    this.canJournalRepetitions = canJournalRepetitions;
   }
 
   /**
@@ -89,7 +95,25 @@ public final class DeletionPolicy {
   }
 
   public synchronized boolean hasRecentDeletion(BlockRecord block, StorageNode node) {
-    return history.containsKey(new ReplicaId(node, block.blockId));
+    return history.containsKey(new ReplicaId(node, block.blockId))
+        || exclusions.isExcluded(Reason.REPEATED_DELETION, block, node);
+  }
+
+  /** Returns until when a command that is sent now counts as recent. */
+  public long getHistoryDeadlineMillis() {
+    return getDeadlineMillis(HISTORY_HEARTBEATS);
+  }
+
+  /**
+   * Returns whether the record of a repeated deletion may be removed.
+   *
+   * @param inheritedDeadlineMillis until when the commands of earlier epochs count as recent
+   */
+  public synchronized boolean isRepetitionExpired(
+      BlockRecord block, StorageNode node, long inheritedDeadlineMillis) {
+    return clock.getTimeMillis() > inheritedDeadlineMillis
+        && !history.containsKey(new ReplicaId(node, block.blockId))
+        && !exclusions.isExcluded(Reason.DELETION, block, node);
   }
 
   public synchronized boolean isDeletable(BlockRecord block, Replica candidate, long epoch) {
@@ -146,20 +170,31 @@ public final class DeletionPolicy {
   }
 
   private boolean isExcessReplicaDeletable(
-      BlockRecord block, StorageNode holder, List<StorageNode> survivors) {
+      BlockRecord block, StorageNode holder, List<StorageNode> allSurvivors) {
+    // Another server may locate a node differently until its location is journaled.
+    List<StorageNode> survivors =
+        allSurvivors.stream().filter(StorageNode::hasAgreedDomain).toList();
     List<StorageNode> higherRanked =
         survivors.stream().filter(node -> hasHigherRank(block, node, holder)).toList();
-    if (survivors.size() < block.replication
+    if (!holder.hasAgreedDomain()
+        || survivors.size() < block.replication
         || higherRanked.stream().allMatch(node -> hasRecentDeletion(block, node))) {
       return false;
     }
-    long sameRackCount =
-        higherRanked.stream().filter(node -> node.getRack().equals(holder.getRack())).count();
-    // Unless all holders are in one rack, each rack keeps at most replication - 1 replicas.
-    int maxCountPerRack = block.replication - (ReplicaPlacement.spansRacks(survivors) ? 1 : 0);
+    FaultDomain domain = holder.getDomain();
+    boolean spansZones =
+        survivors.stream()
+            .anyMatch(node -> domain.computeSpreadTo(node.getDomain()) == Spread.ZONES);
+    Spread spread = spansZones ? Spread.ZONES : Spread.RACKS;
+    long sameDomainCount =
+        higherRanked.stream()
+            .filter(node -> node.getDomain().getName(spread).equals(domain.getName(spread)))
+            .count();
+    // Unless all holders are in one, each zone or rack keeps at most replication - 1 replicas.
+    int maxCountPerDomain = block.replication - (spread.isReachedBy(survivors) ? 1 : 0);
     return block.replication == 1
-        || sameRackCount >= maxCountPerRack
-        || (higherRanked.size() >= block.replication && ReplicaPlacement.spansRacks(higherRanked));
+        || sameDomainCount >= maxCountPerDomain
+        || (higherRanked.size() >= block.replication && spread.isReachedBy(higherRanked));
   }
 
   private static boolean hasHigherRank(BlockRecord block, StorageNode node, StorageNode other) {
@@ -228,8 +263,17 @@ public final class DeletionPolicy {
   /** Requests the journal record that {@link #tryBeginDeletion} requires. */
   public void prepareDeletion(BlockRecord block, Replica replica) {
     if (replica.generationStamp >= block.generationStamp) {
-      exclusions.requestAddition(createExclusion(block, replica));
+      listRequiredRecords(block, replica).forEach(exclusions::requestAddition);
     }
+  }
+
+  /** The next active lacks the history, and would rely on a copy that a repetition can delete. */
+  private List<ReplicaExclusion> listRequiredRecords(BlockRecord block, Replica replica) {
+    ReplicaExclusion deletion = createExclusion(block, replica);
+    return mayHavePendingDeletion(block, replica.node) && canJournalRepetitions.getAsBoolean()
+        ? List.of(
+            ReplicaExclusion.forReplica(Reason.REPEATED_DELETION, block, replica.node), deletion)
+        : List.of(deletion);
   }
 
   private static ReplicaExclusion createExclusion(BlockRecord block, Replica replica) {
@@ -248,13 +292,14 @@ public final class DeletionPolicy {
       return false;
     }
     boolean hasOldStamp = replica.generationStamp < block.generationStamp;
-    if (!hasOldStamp && !exclusions.tryIssueCommand(createExclusion(block, replica))) {
+    if (!hasOldStamp
+        && !listRequiredRecords(block, replica).stream().allMatch(exclusions::tryIssueCommand)) {
       return false;
     }
     var replicaId = new ReplicaId(replica.node, block.blockId);
     outstanding.put(replicaId, getDeadlineMillis(COMMAND_TIMEOUT_HEARTBEATS));
     if (!hasOldStamp) {
-      history.putLast(replicaId, getDeadlineMillis(HISTORY_HEARTBEATS));
+      history.putLast(replicaId, getHistoryDeadlineMillis());
     }
     if (history.size() > MAX_TRACKED_DELETIONS) {
       history.pollFirstEntry();

@@ -13,7 +13,10 @@ public record ReplicaExclusion(Reason reason, long blockId, long generationStamp
     /** The replica has failed its checksum. */
     CORRUPT,
     /** The node may have accepted a command to delete the replica. */
-    DELETION
+    DELETION,
+
+    /** The node was sent several such commands, so one may be left for its next copy. */
+    REPEATED_DELETION
   }
 
   /** Returns the exclusion for the current generation stamp of {@code block}. */

@@ -26,7 +26,6 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.LongHashSet;
-import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageTypeProto;
 
 /**
  * The replica commands of one epoch. Thread-safe.
@@ -272,25 +271,18 @@ public final class RepairScheduler {
     }
   }
 
-  /** Follows the HOT policy: copies go to ARCHIVE storage only if no DISK storage takes them. */
   private List<StorageNode> chooseCopyTargets(BlockRecord block) {
     List<StorageNode> nodes = selectFutureHolders(block);
     int holderCount = nodes.size();
     int requiredCount = holderCount + countRequiredCopies(block, nodes);
     Predicate<StorageNode> isExcluded =
         node ->
-            (holderCount >= block.replication && node.getRack().equals(nodes.getFirst().getRack()))
-                || block.findReplica(node) != null
+            block.findReplica(node) != null
                 || exclusions.isExcluded(Reason.DELETION, block, node)
                 || exclusions.isExcluded(Reason.CORRUPT, block, node);
     // If a recent deletion was sent twice, the second command would delete the new replica.
-    Predicate<StorageNode> isAvoided =
-        isExcluded.or(node -> deletionPolicy.hasRecentDeletion(block, node));
-    for (StorageTypeProto type : List.of(StorageTypeProto.DISK, StorageTypeProto.ARCHIVE)) {
-      for (Predicate<StorageNode> filter : List.of(isAvoided, isExcluded)) {
-        placement.addTargets(nodes, requiredCount - nodes.size(), type, block.length, null, filter);
-      }
-    }
+    Predicate<StorageNode> isAvoided = node -> deletionPolicy.hasRecentDeletion(block, node);
+    placement.addCopyTargets(block, nodes, requiredCount, isExcluded, isAvoided);
     return List.copyOf(nodes.subList(holderCount, nodes.size()));
   }
 

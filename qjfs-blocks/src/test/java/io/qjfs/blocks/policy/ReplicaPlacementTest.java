@@ -36,7 +36,7 @@ class ReplicaPlacementTest {
   }
 
   @Test
-  void skipsExcludedFullAndStaleNodes() throws RemoteError {
+  void skipsExcludedAndFullNodesAndUsesStaleOnesLast() throws RemoteError {
     try (TestServer server = new TestServer().finishEmptyLoad()) {
       List<TestNode> nodes = TestNode.createNodes(4, 2);
       nodes.get(1).remainingBytes = 99;
@@ -45,8 +45,12 @@ class ReplicaPlacementTest {
       nodes.subList(0, 3).forEach(node -> server.sendHeartbeat(node, false));
       assertThat(
               server.manager.chooseTargets(
-                  3, 100, TestServer.LOOPBACK, new long[] {nodes.get(0).key}, NO_KEYS))
+                  1, 100, TestServer.LOOPBACK, new long[] {nodes.get(0).key}, NO_KEYS))
           .containsExactly(nodes.get(2).key);
+      assertThat(
+              server.manager.chooseTargets(
+                  3, 100, TestServer.LOOPBACK, new long[] {nodes.get(0).key}, NO_KEYS))
+          .containsExactly(nodes.get(2).key, nodes.get(3).key);
       assertThatThrownBy(
               () ->
                   server.manager.chooseTargets(

@@ -192,6 +192,10 @@ final class ServerMetrics {
         "storage_capacity_bytes", "Capacity of the live storage nodes.", blocks.capacityBytes());
     metrics.addGauge(
         "storage_used_bytes", "Used space on the live storage nodes.", blocks.usedBytes());
+    metrics.addGauge(
+        "storage_failed_volumes",
+        "Failed volumes of the live storage nodes.",
+        blocks.failedVolumeCount());
     Map.of(
             "live",
             blocks.liveNodeCount(),

@@ -125,6 +125,9 @@ final class ClusterWarnings {
       if (blocks.staleNodeCount() > 0) {
         warnings.add("Storage nodes without a recent heartbeat: " + blocks.staleNodeCount());
       }
+      if (blocks.failedVolumeCount() > 0) {
+        warnings.add("Failed volumes on storage nodes: " + blocks.failedVolumeCount());
+      }
       if (namespace.importPending()) {
         warnings.add("No imported replica is deleted until 'qjfs admin finalize-import'");
       }

@@ -57,6 +57,24 @@ class CounterexampleTest extends ScenarioTestBase {
     assertThat(ns2.node.getStatus().role()).isEqualTo(JournalStatus.Role.CANDIDATE);
   }
 
+  /** Without a new admission, no other server's promise shows that the disk was replaced. */
+  @Test
+  void claimAdoptsNoLogUntilEveryMemberHasConfirmed() {
+    disconnect(ns1, jn2, jn3);
+    disconnect(ns2, jn1);
+    interceptMessage(jn3, Message.NewEpoch.class::isInstance, _ -> disconnect(ns2, jn3));
+    runMillis(600);
+    assertThat(jn2.getStatus().promisedEpoch()).isEqualTo(2);
+
+    disconnect(ns2, jn2);
+    rebootWithEmptyDisk(jn2);
+    reconnect(ns2, jn3);
+    runMillis(600);
+
+    assertThat(jn3.getStatus().promisedEpoch()).isEqualTo(2);
+    assertThat(ns2.node.getStatus().role()).isEqualTo(JournalStatus.Role.CANDIDATE);
+  }
+
   @Test
   void deposedWriterCannotAdmitAServerThatForgotItsPromise() {
     disconnect(ns1, jn2, jn3);

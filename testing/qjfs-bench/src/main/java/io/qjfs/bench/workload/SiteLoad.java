@@ -29,6 +29,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
@@ -76,6 +77,7 @@ public final class SiteLoad implements AutoCloseable {
   private final String runDirectory;
   private final List<String> outputDirectories;
   private final List<Clients> allClients = new ArrayList<>();
+  private final StorageLoss storageLoss = new StorageLoss();
   private final Clients fastClients;
   private final Clients stockClients;
   private final Clients providerClients;
@@ -190,8 +192,9 @@ public final class SiteLoad implements AutoCloseable {
     for (EventLoop eventLoop : group.getEventLoops()) {
       var context =
           new FileWrite.Context(
-              new ReplyChecker(replicaNodesByBlock),
+              new ReplyChecker(replicaNodesByBlock, storageLoss),
               new ReplicaWriter(eventLoop, simulators),
+              storageLoss,
               closeTimeout,
               namespace.getModel().getParameters().isAged());
       String workerName = "task%d.%d".formatted(allClients.size(), generators.size());
@@ -211,6 +214,10 @@ public final class SiteLoad implements AutoCloseable {
 
   public LoadSettings getSettings() {
     return settings;
+  }
+
+  public StorageLoss getStorageLoss() {
+    return storageLoss;
   }
 
   public SiteNamespace getNamespace() {
@@ -461,9 +468,9 @@ public final class SiteLoad implements AutoCloseable {
   }
 
   /** Starts to record the slowest call of each client that counts toward the stall. */
-  public void trackSlowestCalls() {
+  public void trackSlowestCalls(LongPredicate isTrackedDueTime) {
     Stream.of(fastClients, stockClients, holderClients)
-        .forEach(clients -> clients.group.trackSlowestCalls());
+        .forEach(clients -> clients.group.trackSlowestCalls(isTrackedDueTime));
   }
 
   /** Ends {@link #trackSlowestCalls}, and returns those calls. */

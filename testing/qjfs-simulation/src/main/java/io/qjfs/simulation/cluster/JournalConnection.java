@@ -15,7 +15,10 @@ public final class JournalConnection implements Connection {
   private final NamespaceNode client;
   private final JournalNode server;
   private final boolean clientEnd;
-  private final ConnectionHandler handler;
+
+  /** Null once the process has exited. Connections would otherwise keep every dead server alive. */
+  private @Nullable ConnectionHandler handler;
+
   private final Executor incomingPipe;
   private final SimulatedThread thread;
   private @Nullable JournalConnection peer;
@@ -60,6 +63,7 @@ public final class JournalConnection implements Connection {
         .getProcess()
         .addExitHandler(
             closeSockets -> {
+              handler = null;
               if (closeSockets) {
                 close();
               }
@@ -114,7 +118,7 @@ public final class JournalConnection implements Connection {
   }
 
   private void receiveMessage(Message message) {
-    if (!closed) {
+    if (!closed && handler != null) {
       handler.handleMessage(this, message);
     }
   }
@@ -130,7 +134,7 @@ public final class JournalConnection implements Connection {
   private void receiveClose() {
     incomingPipe.execute(
         () -> {
-          if (!closed) {
+          if (!closed && handler != null) {
             closed = true;
             handler.handleClose(this);
           }

@@ -18,6 +18,7 @@ public final class SimulatedThread implements Scheduler {
     this.world = world;
     this.process = process;
     this.latencyNanos = latencyNanos;
+    process.addExitHandler(_ -> tasks.clear());
   }
 
   public SimulatedProcess getProcess() {
