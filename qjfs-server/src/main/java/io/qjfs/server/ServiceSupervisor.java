@@ -3,13 +3,11 @@ package io.qjfs.server;
 import io.qjfs.blocks.BlockManager;
 import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.common.Failures;
-import io.qjfs.common.JournalId;
 import io.qjfs.common.admin.AdminClient;
 import io.qjfs.common.admin.AdminException;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.common.memory.HeapCommitter;
-import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.server.checkpoint.CheckpointLoader;
 import io.qjfs.server.checkpoint.CheckpointRequirement;
 import io.qjfs.server.checkpoint.Checkpointer;
@@ -31,7 +29,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -77,7 +74,9 @@ final class ServiceSupervisor {
     this.watchdog = watchdog;
     loader =
         new CheckpointLoader(
-            resources.checkpoints(), this::requestJournalIds, ServerSettings.LOAD_THREAD_COUNT);
+            resources.checkpoints(),
+            this::requestJournalStatuses,
+            ServerSettings.LOAD_THREAD_COUNT);
     compactionPolicy =
         new CompactionFallback(resources.dataDirectory().getPath(), context.rebuildRequests());
     copier =
@@ -210,13 +209,9 @@ final class ServiceSupervisor {
     }
   }
 
-  private List<JournalId> requestJournalIds() {
-    var reporter = new ClusterReporter(context.config(), adminClient);
-    return ServerReport.getStatuses(reporter.collectReport().journalServers()).stream()
-        .map(JournalProcessStatus::identity)
-        .filter(Objects::nonNull)
-        .map(JournalIdentity::journalId)
-        .toList();
+  private List<JournalProcessStatus> requestJournalStatuses() {
+    return ServerReport.getStatuses(
+        new ClusterReporter(context.config(), adminClient).collectJournalServers());
   }
 
   private CompletableFuture<CheckpointInfo> startCheckpoint(NamespaceService current) {

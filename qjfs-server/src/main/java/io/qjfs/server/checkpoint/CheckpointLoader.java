@@ -11,12 +11,16 @@ import io.qjfs.common.ClusterIdentity;
 import io.qjfs.common.Epochs;
 import io.qjfs.common.Failures;
 import io.qjfs.common.JournalId;
+import io.qjfs.common.Majority;
 import io.qjfs.common.config.ServerConfig;
+import io.qjfs.journal.protocol.JournalIdentity;
+import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Rollback;
 import io.qjfs.server.retry.RetryLimits;
 import io.qjfs.server.state.ReplicatedState;
 import io.qjfs.server.state.StateLoader;
+import io.qjfs.server.status.JournalProcessStatus;
 import io.qjfs.server.status.NamespaceServerStatus.LoadProgress;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -45,7 +49,7 @@ public final class CheckpointLoader {
   private record Source(ServerConfig server, CheckpointInfo checkpoint) {}
 
   private final CheckpointPeers peers;
-  private final Supplier<List<JournalId>> journalIdSource;
+  private final Supplier<List<JournalProcessStatus>> journalStatusSource;
   private final int threadCount;
   private volatile @Nullable LoadProgress progress;
   private long lastLogNanos = System.nanoTime();
@@ -55,10 +59,12 @@ public final class CheckpointLoader {
 
   private volatile JournalId knownJournalId = JournalId.UNKNOWN;
 
-  /** {@code journalIdSource} returns the ID of each reachable journal server. */
+  /** {@code journalStatusSource} returns the status of each reachable journal server. */
   public CheckpointLoader(
-      CheckpointPeers peers, Supplier<List<JournalId>> journalIdSource, int threadCount) {
-    this.journalIdSource = journalIdSource;
+      CheckpointPeers peers,
+      Supplier<List<JournalProcessStatus>> journalStatusSource,
+      int threadCount) {
+    this.journalStatusSource = journalStatusSource;
     this.peers = peers;
     this.threadCount = threadCount;
   }
@@ -167,19 +173,61 @@ public final class CheckpointLoader {
     }
     Optional<CheckpointInfo> local = peers.repository().findLatest();
     if (local.isPresent() && requirement.isMetBy(getPosition(local.get()))) {
-      return new Source(peers.localServer(), local.get());
+      return findReplacement(local.get(), requirement)
+          .orElse(new Source(peers.localServer(), local.get()));
     }
     JournalId journalId = findJournalId(local);
     List<String> unreachableIds = new ArrayList<>();
-    return listSources(journalId, unreachableIds)
-        .filter(source -> requirement.isMetBy(getPosition(source.checkpoint())))
-        .sorted(Comparator.comparingInt(source -> failureCounts.getOrDefault(source.server(), 0)))
-        .findFirst()
+    return selectSource(listSources(journalId, unreachableIds), requirement)
         .orElseThrow(
             () ->
                 new IOException(
                     "No server has a checkpoint at or above txid=%d of journalId=%s; unreachable servers: %s"
                         .formatted(requirement.minimumTxid(), journalId, unreachableIds)));
+  }
+
+  /**
+   * Returns another server's checkpoint if a majority has purged the edits after {@code local}.
+   * Otherwise the journal client would report that only after the load.
+   */
+  private Optional<Source> findReplacement(
+      CheckpointInfo local, CheckpointRequirement requirement) {
+    JournalId journalId = local.identity().journalId();
+    if (!journalId.hasNonce()) {
+      return Optional.empty();
+    }
+    long incarnation = Epochs.getIncarnation(local.epoch());
+    return journalStatusSource.get().stream()
+        .filter(
+            status -> status.identity() != null && status.identity().journalId().equals(journalId))
+        .flatMap(status -> Stream.ofNullable(status.journal()))
+        .filter(log -> log.getLogEnd().getIncarnation() == incarnation)
+        .map(JournalServerStatus::purgedTxid)
+        .filter(purgedTxid -> purgedTxid > local.txid())
+        .sorted(Comparator.reverseOrder())
+        .skip(Majority.computeSize(peers.config().journalServers().size()) - 1)
+        .findFirst()
+        .map(purgedTxid -> new JournalCoverage(journalId, incarnation, purgedTxid))
+        .flatMap(
+            coverage ->
+                selectSource(
+                    listSources(journalId, new ArrayList<>())
+                        .filter(source -> coverage.isMetBy(source.checkpoint())),
+                    requirement));
+  }
+
+  private Optional<Source> selectSource(Stream<Source> sources, CheckpointRequirement requirement) {
+    return sources
+        .filter(source -> requirement.isMetBy(getPosition(source.checkpoint())))
+        .sorted(Comparator.comparingInt(source -> failureCounts.getOrDefault(source.server(), 0)))
+        .findFirst();
+  }
+
+  private List<JournalId> requestJournalIds() {
+    return journalStatusSource.get().stream()
+        .flatMap(status -> Stream.ofNullable(status.identity()))
+        .map(JournalIdentity::journalId)
+        .toList();
   }
 
   /** Returns all servers' checkpoints of {@code journalId}, newest first. */
@@ -237,7 +285,7 @@ public final class CheckpointLoader {
     if (knownJournalId.hasNonce()) {
       return knownJournalId;
     }
-    List<JournalId> answers = journalIdSource.get();
+    List<JournalId> answers = requestJournalIds();
     int serverCount = peers.config().journalServers().size();
     if (answers.size() > serverCount / 2 && answers.stream().allMatch(JournalId.UNKNOWN::equals)) {
       // The journal is lost, and a forced claim continues from any surviving checkpoint.
@@ -245,7 +293,7 @@ public final class CheckpointLoader {
     }
     return JournalId.findAgreedId(answers, serverCount)
         // A server that had no ID may have got one before another server answered.
-        .filter(_ -> journalIdSource.get().equals(answers))
+        .filter(_ -> requestJournalIds().equals(answers))
         .filter(localId::isCompatibleWith)
         .orElseThrow(
             () ->
