@@ -49,7 +49,11 @@ public record FailoverReadiness(
             .toList();
     List<String> notVotingReasons =
         journalServers.stream().flatMap(server -> findNotVotingReason(server).stream()).toList();
-    int voterCount = journalServers.size() - notVotingReasons.size();
+    // A server that reaches no other one assumes that it misses the edits of an active.
+    long voterCount =
+        ServerReport.getStatuses(journalServers).stream()
+            .filter(activeId == null ? ServerStates::canVote : ServerStates::isVoter)
+            .count();
     int majority = Majority.computeSize(journalServers.size());
 
     List<String> obstacles = new ArrayList<>();

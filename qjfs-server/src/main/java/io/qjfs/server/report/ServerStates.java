@@ -21,10 +21,12 @@ public final class ServerStates {
   }
 
   public static boolean isVoter(JournalProcessStatus status) {
-    return status.diskError() == null
-        && status.journal() != null
-        && status.journal().voter()
-        && status.obstacle() == null;
+    return canVote(status) && status.obstacle() == null;
+  }
+
+  /** Unlike {@link #isVoter}, this includes a server that does not keep up with an active. */
+  static boolean canVote(JournalProcessStatus status) {
+    return status.diskError() == null && status.journal() != null && status.journal().voter();
   }
 
   public static boolean isReady(String stateName) {

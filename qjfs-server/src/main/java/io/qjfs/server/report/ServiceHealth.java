@@ -34,7 +34,7 @@ public record ServiceHealth(Level level, String summary) {
     }
     List<JournalServerStatus> voters =
         ServerReport.getStatuses(journalServers).stream()
-            .filter(ServerStates::isVoter)
+            .filter(ServerStates::canVote)
             .flatMap(status -> Stream.ofNullable(status.journal()))
             .toList();
     int majority = Majority.computeSize(journalServers.size());

@@ -100,7 +100,7 @@ function getJournalCells(status) {
   if (status.diskError) return [createState("disk-error")];
   if (!status.journal) return [createState("recovering")];
   return [
-    createState(status.journal.voter ? "up" : "recovering"),
+    createState(status.journal.voter && !status.obstacle ? "up" : "recovering"),
     status.journal.promisedEpoch,
     formatCount(status.journal.syncedTxid),
     formatCount(status.journal.purgedTxid),
@@ -109,16 +109,19 @@ function getJournalCells(status) {
   ];
 }
 
+// The state precedes the host, so that a long name does not push it off a narrow screen.
+const createServerRow = (name, host, [state, ...figures]) => [name, state, host, ...figures];
+
 function renderTables(report) {
   renderTable(
     "namespace-servers",
-    ["Server", "Host", "State", "Epoch", "Applied txid", "Lag, edits", "Memory", "Checkpoint"],
+    ["Server", "State", "Host", "Epoch", "Applied txid", "Lag, edits", "Memory", "Checkpoint"],
     report.namespaceServers.map((server) =>
-      [createLink(server), server.host, ...getNamespaceCells(server.status, report.timeMillis)]));
+      createServerRow(createLink(server), server.host, getNamespaceCells(server.status, report.timeMillis))));
   renderTable(
     "journal-servers",
-    ["Server", "Host", "State", "Epoch", "Synced txid", "Purged txid", "Sync latency", "Free disk"],
-    report.journalServers.map(({ id, host, status }) => [id, host, ...getJournalCells(status)]));
+    ["Server", "State", "Host", "Epoch", "Synced txid", "Purged txid", "Sync latency", "Free disk"],
+    report.journalServers.map(({ id, host, status }) => createServerRow(id, host, getJournalCells(status))));
   renderTable(
     "failovers",
     ["Time", "New active", "Cause", "No service", "Epoch", "Detection", "Claim", "Recovery", "Replay"],
@@ -216,18 +219,26 @@ function renderReport(report, serverId) {
 const fetchText = async (path, timeoutMillis) =>
   (await fetch(path, { signal: AbortSignal.timeout(timeoutMillis) })).text();
 
-function renderSilence(error) {
+function renderSilence(reason) {
   document.querySelector("main").classList.add("stale");
   renderService({ level: "BLOCKED", summary: "This server does not answer" });
   renderReadiness({
     canFailOver: false,
     summary: "The figures below are old. Follow the link to another namespace server.",
-    obstacles: [error.message],
+    obstacles: [reason],
   });
 }
 
-// A report takes seconds while any server is silent, so a separate request shows this one's silence.
-setInterval(() => fetchText("health", LIVENESS_TIMEOUT_MILLIS).catch(renderSilence), POLL_INTERVAL_MILLIS / 2);
+// A report takes seconds while any server is silent, so separate requests show this one's silence.
+// They overlap, so on a slow network their answers still arrive at this interval.
+let silenceTimer = null;
+setInterval(() => {
+  silenceTimer ??= setTimeout(renderSilence, LIVENESS_TIMEOUT_MILLIS, `No answer for ${LIVENESS_TIMEOUT_MILLIS} ms`);
+  fetchText(`health?time=${Date.now()}`, REQUEST_TIMEOUT_MILLIS).then(() => {
+    clearTimeout(silenceTimer);
+    silenceTimer = null;
+  }, (error) => renderSilence(error.message));
+}, POLL_INTERVAL_MILLIS / 2);
 
 async function pollStatus() {
   try {
@@ -236,7 +247,7 @@ async function pollStatus() {
     renderReport(JSON.parse(report), serverId.trim());
     document.querySelector("main").classList.remove("stale");
   } catch (error) {
-    renderSilence(error);
+    renderSilence(error.message);
   }
   setTimeout(pollStatus, POLL_INTERVAL_MILLIS);
 }

@@ -137,6 +137,22 @@ class JournalHealthTest {
   }
 
   @Test
+  void lastVoterIsCountedWhileNoServerIsActive() {
+    JournalProcessStatus survivor = createStatus("jn3", 10, null, "has no connection");
+    report =
+        ClusterReport.create(
+            "cluster",
+            Instant.EPOCH,
+            List.of(),
+            List.of(
+                new ServerReport<>("jn1", "host", 0, null, "timeout"),
+                new ServerReport<>("jn2", "host", 0, null, "timeout"),
+                new ServerReport<>("jn3", "host", 0, survivor, null)));
+    assertThat(report.readiness().obstacles())
+        .contains("1 of 3 journal servers vote, but 2 are needed");
+  }
+
+  @Test
   void serverWithoutTheUpgradeNonceOfAPeerHidesItsCheckpoints() {
     assertThat(progress.hasUpgradeNonceOfPeers()).isFalse();
     updateState(10, 10, "ns1");
