@@ -363,10 +363,7 @@ class ReplicaSafetyTest {
         return;
       }
       unreportedChanges.clear();
-      if (leaseId != 0) {
-        assertThat(
-                server.process.sendCall("blockReport", node.storage.buildFullReport(leaseId)).error)
-            .isNull();
+      if (leaseId != 0 && server.process.trySendFullReport(node.storage, leaseId)) {
         leaseId = 0;
         isReportDue = false;
       }

@@ -197,6 +197,14 @@ public final class TestServer implements AutoCloseable {
     administration.setRoster(new NodeRoster(roster.version() + 1, roster.rules(), knownNodes));
   }
 
+  /** Returns false if the report is refused, which must happen exactly to an unregistered node. */
+  public boolean trySendFullReport(TestNode node, long leaseId) {
+    boolean isRegistered = manager.isNodeLive(node.key);
+    FakeCall call = sendCall("blockReport", node.buildFullReport(leaseId));
+    assertThat(call.error == null).as("%s", call.error).isEqualTo(isRegistered);
+    return isRegistered;
+  }
+
   public void joinNodes(List<TestNode> nodes) {
     nodes.forEach(this::registerNode);
     nodes.forEach(this::sendFullReport);

@@ -319,6 +319,7 @@ public final class FakeBlockService implements BlockService {
         0,
         0,
         0,
+        0,
         0);
   }
 
