@@ -66,6 +66,7 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 
 - [Cold start and rebuild](restart-time.md), superseded in part by [state-copy](state-copy.md)
 - [Copying a peer instead of loading a checkpoint](state-copy.md)
+- [Pacing the peer copy](copy-pacing.md)
 - [The start of a process, and false failovers on 2 cores](process-start.md)
 
 ## Request path and limits

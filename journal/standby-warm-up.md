@@ -121,3 +121,34 @@ What went wrong:
 - Requiring 3,000 calls on every server made the standby of an empty cluster unready for up to 20 s on 2 cores. Below 100,000 inodes the
   warm-up stops with the load, and runs when the namespace has grown.
 - The scratch load had no ACL, so a takeover on the aged site deoptimized the permission check.
+
+## Fourth version
+
+At scale 1 the warm-up ended 17 s after the start, on 32 cores. **Wrong guess:** that the compiler is the limit there. [A probe](../experiments/warm-up/README.md#probe)
+that runs only the warm-up shows 16 CPU-seconds in the optimizing compiler, which has ten threads on that machine, but 11 to 12 on the
+warm-up's one thread. Even compiled, a call takes 40 µs, because a quarter of them open a connection. So many calls were needed only because
+each kind of call is about a twelfth of them, and a method is optimized after 5,000 invocations.
+
+All figures are from 4 cores of a busy shared machine. With `-Xbatch` the caller waits for each compilation, so its CPU time approximates
+a machine with unlimited compilers. One run each:
+
+| Thresholds | Calls until 25 to 26 µs of user time per call | The caller's CPU-seconds until then | The optimizing compiler's |
+|---|---|---|---|
+| Default | 135,000 | 12.5 | 17 |
+| A fifth | 40,000 | 6.0 | 22 |
+
+A count alone would call a cold server warm where the compilers lag, because the JVM raises the thresholds with its queue and drops
+queued methods that are no longer called. So after 40,000 calls the warm-up continues until the compilers are two thirds idle. The last
+column is the compiler's CPU time during 40,000 further calls, as a measure of what was left cold.
+
+| Variant, alternately | End of the warm-up, s | Calls, thousands | Left to compile, s |
+|---|---|---|---|
+| 180,000 calls | 17.9; 13.5; 13.9 | 180 | 1.0; 0.8; 0.6 |
+| The backlog rule alone | 12.2 | 139 | 1.8 |
+| **With a fifth of the thresholds** | 12.1; 9.2; 9.6 | 107 to 137 | 0.8; 0.7; 0.7 |
+
+Later runs of the chosen variant took 10.4 to 11.1 s. Two compiler threads are now the limit. On 32 cores we extrapolate 6 to 7 s; that, the
+takeover's stall and the throughput with the lower thresholds were not measured.
+
+Scaling the thresholds of only our and Netty's classes, with `CompileCommand`, also lowers those of loops and of the first compiler. In one run it
+needed more compiler time (21.6 s for 180,000 calls) and ended no sooner, so it was not pursued.
