@@ -26,6 +26,7 @@ import org.apache.hadoop.fs.permission.AclEntry;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
+import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -249,14 +250,16 @@ class HdfsImportTest {
         children.forEach(child -> details.add(child.getPath().getName()));
         pending.addAll(children);
       } else {
-        fileSystem
-            .getClient()
-            .getLocatedBlocks(path.toString(), 0)
-            .getLocatedBlocks()
+        // A restarted DataNode serves an open replica only after its recovery, so a range that
+        // includes the open file's second block is refused. Every reply names the last block.
+        boolean isClosed = fileSystem.isFileClosed(path);
+        long rangeBytes = isClosed ? status.getLen() : ApacheHdfs.BLOCK_BYTES;
+        LocatedBlocks blocks =
+            fileSystem.getClient().getLocatedBlocks(path.toString(), 0, rangeBytes);
+        Stream.concat(
+                blocks.getLocatedBlocks().stream(), Stream.ofNullable(blocks.getLastLocatedBlock()))
             .forEach(block -> details.add(block.getBlock()));
-        // A restarted DataNode serves an open replica only after its recovery.
-        details.add(
-            fileSystem.isFileClosed(path) ? Arrays.hashCode(readFile(fileSystem, path)) : "open");
+        details.add(isClosed ? Arrays.hashCode(readFile(fileSystem, path)) : "open");
       }
       tree.put(path.toString(), details.toString());
     }
