@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,9 +42,6 @@ public final class StateCopier {
 
   private static final Logger LOG = LoggerFactory.getLogger(StateCopier.class);
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
-
-  /** How long a standby may answer after the active, and still be preferred. */
-  private static final long STANDBY_DELAY_MILLIS = 200;
 
   private final ClusterConfig config;
   private final String localId;
@@ -85,23 +83,25 @@ public final class StateCopier {
    */
   public Optional<NamespaceServerConfig> findSource(LongConsumer callRateListener) {
     var choice = new CompletableFuture<Optional<NamespaceServerConfig>>();
+    var active = new AtomicReference<Optional<NamespaceServerConfig>>(Optional.empty());
     CompletableFuture<?>[] requests =
         config.namespaceServers().stream()
             .filter(server -> !server.id().equals(localId) && !excludedIds.contains(server.id()))
             .map(
                 server ->
                     CompletableFuture.runAsync(
-                        () -> proposeSource(server, choice, callRateListener),
+                        () -> proposeSource(server, choice, active, callRateListener),
                         Thread.ofPlatform().name("copy-status").daemon()::start))
             .toArray(CompletableFuture<?>[]::new);
-    var _ =
-        CompletableFuture.allOf(requests).whenComplete((_, _) -> choice.complete(Optional.empty()));
+    // A copy slows the source's clients, so the active is chosen only if no standby answers.
+    var _ = CompletableFuture.allOf(requests).whenComplete((_, _) -> choice.complete(active.get()));
     return choice.join();
   }
 
   private void proposeSource(
       NamespaceServerConfig server,
       CompletableFuture<Optional<NamespaceServerConfig>> choice,
+      AtomicReference<Optional<NamespaceServerConfig>> active,
       LongConsumer callRateListener) {
     try {
       NamespaceServerStatus status =
@@ -113,14 +113,11 @@ public final class StateCopier {
       State state = status.state();
       if (state == State.ACTIVE) {
         callRateListener.accept(status.reads().perSecond() + status.changes().perSecond());
-      }
-      if (state == State.ACTIVE && config.namespaceServers().size() > 2) {
-        Thread.sleep(STANDBY_DELAY_MILLIS);
-      }
-      if (state == State.ACTIVE || state == State.STANDBY) {
+        active.set(Optional.of(server));
+      } else if (state == State.STANDBY) {
         choice.complete(Optional.of(server));
       }
-    } catch (IOException | InterruptedException e) {
+    } catch (IOException e) {
       LOG.debug("No status from {}: {}", server.id(), Failures.describeFailure(e));
     }
   }
