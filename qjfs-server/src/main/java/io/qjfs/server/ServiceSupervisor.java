@@ -4,7 +4,6 @@ import io.qjfs.blocks.BlockManager;
 import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.common.ClusterIdentity;
 import io.qjfs.common.Failures;
-import io.qjfs.common.JournalId;
 import io.qjfs.common.admin.AdminClient;
 import io.qjfs.common.admin.AdminException;
 import io.qjfs.common.config.ClusterConfig;
@@ -35,7 +34,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -84,7 +82,9 @@ final class ServiceSupervisor {
     this.watchdog = watchdog;
     loader =
         new CheckpointLoader(
-            resources.checkpoints(), this::requestJournalIds, ServerSettings.LOAD_THREAD_COUNT);
+            resources.checkpoints(),
+            this::requestJournalStatuses,
+            ServerSettings.LOAD_THREAD_COUNT);
     compactionPolicy =
         new CompactionFallback(resources.dataDirectory().getPath(), context.rebuildRequests());
     retention =
@@ -285,13 +285,9 @@ final class ServiceSupervisor {
     }
   }
 
-  private List<JournalId> requestJournalIds() {
-    var reporter = new ClusterReporter(context.config(), adminClient);
-    return ServerReport.getStatuses(reporter.collectReport().journalServers()).stream()
-        .map(JournalProcessStatus::identity)
-        .filter(Objects::nonNull)
-        .map(JournalIdentity::journalId)
-        .toList();
+  private List<JournalProcessStatus> requestJournalStatuses() {
+    return ServerReport.getStatuses(
+        new ClusterReporter(context.config(), adminClient).collectJournalServers());
   }
 
   private CompletableFuture<CheckpointInfo> startCheckpoint(NamespaceService current) {
