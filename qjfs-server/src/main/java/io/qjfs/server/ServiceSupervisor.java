@@ -10,7 +10,6 @@ import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.common.memory.HeapCommitter;
 import io.qjfs.common.memory.RegionSource;
-import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.server.checkpoint.CheckpointLoader;
 import io.qjfs.server.checkpoint.CheckpointRequirement;
 import io.qjfs.server.checkpoint.Checkpointer;
