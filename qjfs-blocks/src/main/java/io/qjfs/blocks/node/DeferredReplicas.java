@@ -85,12 +85,13 @@ public final class DeferredReplicas {
       }
       offset = endOffset;
     }
+    // Before minBlockId rises, because a restart point skips a node that has no entry.
+    batch.flushTo(sink);
     wordCount = keptWordCount;
     minBlockId = minKeptId;
     if (wordCount == 0) {
       clear();
     }
-    batch.flushTo(sink);
   }
 
   /** Passes every entry to {@code sink}, and keeps it. */

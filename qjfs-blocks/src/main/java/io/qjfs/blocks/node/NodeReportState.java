@@ -67,9 +67,16 @@ public final class NodeReportState {
     return hasEverReported ? process.predatesInitialReport(blockId) : !isRegistrationCopied;
   }
 
-  /** Returns null until the registered process has sent a full report. */
+  /**
+   * Returns null until the registered process has sent a full report, and from the request of
+   * another until its last RPC has been applied.
+   */
   public synchronized @Nullable ReportedProcess findReportedProcess() {
-    return registeredClientId != null && processId != null && process.hasReported()
+    boolean isReportPending = isReportRequired || partialReport != null;
+    return registeredClientId != null
+            && processId != null
+            && process.hasReported()
+            && !isReportPending
         ? new ReportedProcess(registeredClientId, processId, process)
         : null;
   }
@@ -137,7 +144,7 @@ public final class NodeReportState {
   }
 
   /** Asks for a full report ahead of the node's own schedule. */
-  public void requireReport() {
+  public synchronized void requireReport() {
     if (!isReportRequired) {
       invalidationListener.run();
     }

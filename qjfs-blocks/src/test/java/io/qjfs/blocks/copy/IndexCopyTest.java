@@ -240,6 +240,28 @@ class IndexCopyTest {
   }
 
   @Test
+  void doesNotCopyNodeWhoseFullReportIsIncomplete() throws IOException {
+    // A report that is compared by checksums changes no entry before its last RPC.
+    try (TestServer comparing =
+        new TestServer(options -> options.setMinChecksumReplicas(0)).finishEmptyLoad()) {
+      comparing.addCompleteBlock(BLOCK, 2);
+      comparing.joinNodes(nodes);
+      secondNode.storageCount = 1;
+      secondNode.replicas.clear();
+      long leaseId = comparing.requestLease(secondNode);
+      var emptyStorage = TestNode.encodeStorage(List.of(), 1);
+      comparing.sendCall(
+          "blockReport", secondNode.buildFullReport(leaseId, leaseId, 0, 2, emptyStorage));
+      try (var copy = new TestCopy(comparing.manager.getCopies().newExport())) {
+        copy.writeChunks().importInto(receiver, 1, BLOCK);
+      }
+    }
+    receiver.advanceSeconds(1);
+    assertThat(receiver.getLocations(BLOCK)).containsExactly("node-0");
+    assertReportRequested(secondNode);
+  }
+
+  @Test
   void doesNotCopyNodeThatTheSourceNoLongerHears() throws IOException {
     source.advanceSeconds(5);
     source.sendHeartbeat(firstNode, false);
