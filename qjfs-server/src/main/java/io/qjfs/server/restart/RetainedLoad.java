@@ -12,7 +12,6 @@ import io.qjfs.store.NamespaceStore;
 import io.qjfs.store.inode.NamespaceView;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -52,7 +51,9 @@ final class RetainedLoad implements AutoCloseable {
         .readRecords(
             (chunkType, chunk) -> {
               if (chunkType >= RestartHeader.CHUNK_TYPE) {
-                headerChunks.put(chunkType, Arrays.copyOf(chunk.array(), chunk.remaining()));
+                byte[] bytes = new byte[chunk.remaining()];
+                chunk.get(bytes);
+                headerChunks.put(chunkType, bytes);
               }
             });
     RestartHeader header =
