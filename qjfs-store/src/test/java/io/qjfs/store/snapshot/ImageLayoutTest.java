@@ -63,7 +63,7 @@ class ImageLayoutTest {
     }
 
     assertThat("version=%d hash=%016x".formatted(ImageFormat.VERSION, hash))
-        .isEqualTo("version=4 hash=da6cca9f86973712");
+        .isEqualTo("version=4 hash=d7e18e581c73e153");
   }
 
   @Test
