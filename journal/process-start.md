@@ -63,7 +63,7 @@ drops the queued connections that their peer has closed.
 |---|---|---|---|
 | None | 4.2 | 15.3 | Kept |
 | Ahead-of-time cache with method profiles | 4.0 | 16.3 | [Rejected](../experiments/warm-up/README.md). We did not find out why it gains so little. |
-| Class data sharing | 3.3 | 14.6 | Rejected: it needs a training run after each build and each update of the JDK. |
+| Class data sharing | 3.3 | 14.6 | Rejected then: it needs a training run after each build and each update of the JDK. [Adopted later](#the-class-data-archive). |
 
 ## Results
 
@@ -82,3 +82,29 @@ Commit 988b1ed and the new code alternately, on an idle cluster with `--generate
 
 `cluster start` became slower. We attribute that to the two warm-ups and to touching 3 GiB of heaps, which both came later before; we
 did not isolate it. Under the demo's load, on the same 8 cores, the return takes 10 s instead of 35, including `start-node`.
+
+## The class data archive
+
+Once the load is short, the start and the warm-up are the whole return. The objection to an archive was its training run, so the first real
+start is now that run: the launcher has the JVM list its classes, and dumps them 20 s later at low priority, which takes 7 CPU-seconds.
+
+- The file's name holds a checksum of the sizes and times of the jars and the JDK. Comparing modification times would miss a JDK whose
+  package is older than the archive.
+- `-XX:+AutoCreateSharedArchive` writes only at a normal exit, so the first kill after an upgrade would find no archive.
+- The JVM verifies the archive's checksums, and starts without a damaged one. That file stays until it is deleted or the build changes.
+
+Alternately, on 4 cores of a busy shared machine. The first two rows are a server with an empty namespace; the others are the
+[probe](../experiments/warm-up/README.md#probe).
+
+| Figure | No archive | Class data | Ahead-of-time cache with profiles |
+|---|---|---|---|
+| Until the admin port is open, s | 3.1; 3.4; 3.5; 3.1 | 2.8; 2.3; 2.5; 2.7 | |
+| CPU-seconds until then | 10.7; 11.1; 11.1; 10.2 | 8.9; 7.0; 7.9; 8.3 | |
+| First warm-up call, s | 1.9; 1.8; 1.9 | 0.9; 0.7; 0.8 | 1.0; 1.1; 1.2 |
+| End of the warm-up, s | 11.1; 10.4; 10.6 | 8.6; 8.9; 10.0 | 9.7; 9.8; 10.9 |
+
+An earlier series on an overloaded machine spread from 3.6 to 9.0 s without the archive, and up to 5.4 s with it. The profiles gain nothing,
+probably because they save no compilation.
+
+What remains is the optimizing compiler's 15 CPU-seconds, and about 4 s in which the warm-up's thread makes its first 20,000 calls in
+unoptimized code. Only a spare JVM that is already warm would avoid both; it was not built.
