@@ -5,7 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.concurrent.atomic.AtomicInteger;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +56,7 @@ public final class RetryTable {
 
   private final OutcomeIndex outcomeIndex;
   private final ArrayDeque<Savepoint> savepoints = new ArrayDeque<>();
-  private final AtomicInteger openSnapshotCount = new AtomicInteger();
+  private final SnapshotPins pins = new SnapshotPins();
   private long startPosition;
   private long firstOrdinal;
   private long nextOrdinal;
@@ -64,7 +64,7 @@ public final class RetryTable {
   private long serviceMillis;
 
   public RetryTable(RetryLimits limits) {
-    this(limits, new ClientTable(), new OutcomeLog(), 0, 0);
+    this(limits, new ClientTable(), new OutcomeLog(PageSource.PRIVATE), 0, 0, 0);
   }
 
   /** Indexes the loaded log and recomputes its digest. */
@@ -72,11 +72,13 @@ public final class RetryTable {
       RetryLimits limits,
       ClientTable clients,
       OutcomeLog log,
+      long startPosition,
       long firstOrdinal,
       long serviceMillis) {
     this.limits = limits;
     this.clients = clients;
     this.log = log;
+    this.startPosition = startPosition;
     this.firstOrdinal = firstOrdinal;
     this.nextOrdinal = firstOrdinal;
     this.serviceMillis = serviceMillis;
@@ -84,12 +86,26 @@ public final class RetryTable {
     // The log can exceed a lowered limit.
     long loadedCount = log.getEndPosition() / RetryLimits.MEAN_OUTCOME_BYTES;
     outcomeIndex = new OutcomeIndex(log, (int) Math.max(limits.maxOutcomeCount(), loadedCount));
-    for (long position = 0; position < log.getEndPosition(); position = log.getEntryEnd(position)) {
+    var keyDigests = new LongArrayList();
+    for (int index = 0; (index = clients.rows.findUsedIndex(index)) >= 0; index++) {
+      while (keyDigests.size() < index) {
+        keyDigests.addLong(0);
+      }
+      keyDigests.addLong(clients.getRecord(index).keyDigest());
+    }
+    for (long position = startPosition;
+        position < log.getEndPosition();
+        position = log.getEntryEnd(position)) {
       position = log.skipPadding(position);
-      indexEntry(position, log.getClientIndex(position), log.getSequence(position));
+      int clientIndex = log.getClientIndex(position);
+      if (!clients.rows.isUsed(clientIndex)) {
+        throw new IndexOutOfBoundsException("No client record: index=" + clientIndex);
+      }
+      long sequence = log.getSequence(position);
+      outcomeIndex.addEntry(position, clientIndex, sequence, startPosition);
       outcomeDigest +=
-          computeEntryDigest(
-              log, position, clients.getRecord(log.getClientIndex(position)), nextOrdinal++);
+          log.hashOutcome(
+              hashCall(keyDigests.getLong(clientIndex), nextOrdinal++, sequence), position);
     }
   }
 
@@ -167,7 +183,8 @@ public final class RetryTable {
     indexEntry(log.append(clientIndex, sequence, source, offset, length), clientIndex, sequence);
     // The copy in the log is still on its way to the cache, so the source is hashed.
     outcomeDigest +=
-        Hashes.combineBytes(hashCall(client, nextOrdinal++, sequence), source, offset, length);
+        Hashes.combineBytes(
+            hashCall(client.keyDigest(), nextOrdinal++, sequence), source, offset, length);
   }
 
   /** Sets the time for which the cluster has had an active. Outages do not count. */
@@ -254,9 +271,9 @@ public final class RetryTable {
   public RetrySnapshot pinSnapshot() {
     ClientRows records = clients.rows.shareRows();
     getClientUndos().forEach(undo -> undo.restoreRow(records));
-    openSnapshotCount.incrementAndGet();
+    Counters counters = getCommittedCounters();
     return new RetrySnapshot(
-        getCommittedCounters(), records, log.createReadView(), openSnapshotCount::decrementAndGet);
+        counters, records, log.createReadView(), pins.addPin(counters.startPosition()));
   }
 
   public long getOutcomeCount() {
@@ -289,19 +306,20 @@ public final class RetryTable {
   }
 
   static long computeEntryDigest(OutcomeLog log, long position, ClientRecord client, long ordinal) {
-    return log.hashOutcome(hashCall(client, ordinal, log.getSequence(position)), position);
+    return log.hashOutcome(
+        hashCall(client.keyDigest(), ordinal, log.getSequence(position)), position);
   }
 
-  private static long hashCall(ClientRecord client, long ordinal, long sequence) {
-    return Hashes.combine(Hashes.combine(client.keyDigest(), ordinal), sequence);
+  private static long hashCall(long keyDigest, long ordinal, long sequence) {
+    return Hashes.combine(Hashes.combine(keyDigest, ordinal), sequence);
   }
 
   private void indexEntry(long position, int clientIndex, long sequence) {
     long committedStartPosition =
         savepoints.isEmpty() ? startPosition : savepoints.element().counters().startPosition();
     outcomeIndex.addEntry(position, clientIndex, sequence, committedStartPosition);
-    if (openSnapshotCount.get() == 0) {
-      log.unpinPages();
+    log.unpinPagesBefore(pins.getMinPosition());
+    if (!pins.areClientsShared()) {
       clients.rows.endSharing();
     }
     log.releaseBefore(committedStartPosition);

@@ -5,13 +5,15 @@ import static io.qjfs.server.retry.RetryLookup.Absent.NEW_CLIENT;
 import static io.qjfs.server.retry.RetryLookup.Absent.POSSIBLY_EVICTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.qjfs.common.memory.NativeRegion;
+import io.qjfs.common.memory.RegionSource;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class RetryTableTest {
@@ -95,15 +97,17 @@ class RetryTableTest {
 
   @Test
   void snapshotReleasesItsPagesOnceWhenWritten() throws IOException {
-    var releaseCount = new AtomicInteger();
+    var pins = new SnapshotPins();
+    pins.addPin(7);
     var counters = new RetryTable.Counters(0, 0, 0, 0, 0, 0);
     try (var snapshot =
         new RetrySnapshot(
-            counters, new ClientRows(), new OutcomeLog(), releaseCount::incrementAndGet)) {
+            counters, new ClientRows(), new OutcomeLog(PageSource.PRIVATE), pins.addPin(0))) {
+      assertThat(pins.getMinPosition()).isZero();
       snapshot.writeChunks((_, _) -> {});
-      assertThat(releaseCount).hasValue(1);
+      assertThat(pins.getMinPosition()).isEqualTo(7);
     }
-    assertThat(releaseCount).hasValue(1);
+    assertThat(pins.getMinPosition()).isEqualTo(7);
   }
 
   @Test
@@ -172,8 +176,8 @@ class RetryTableTest {
   @Test
   void unfinishedSnapshotDoesNotRetainLaterOutcomes() throws IOException {
     ClientTable clients = new ClientTable();
-    OutcomeLog log = new OutcomeLog();
-    RetryTable table = new RetryTable(new RetryLimits(10, 8, 100), clients, log, 0, 0);
+    OutcomeLog log = new OutcomeLog(PageSource.PRIVATE);
+    RetryTable table = new RetryTable(new RetryLimits(10, 8, 100), clients, log, 0, 0, 0);
     recordCall(table, new Call(ALICE, 0, OUTCOME));
     long expectedDigest = table.getDigest();
     try (RetrySnapshot snapshot = table.pinSnapshot()) {
@@ -183,6 +187,52 @@ class RetryTableTest {
       assertThat(log.getRetainedPageCount()).isLessThan(10);
       assertThat(snapshot.writeChunks((_, _) -> {})).isEqualTo(expectedDigest);
     }
+  }
+
+  @Test
+  void overlappingRestartPointsRetainFewPagesAndRestoreTheirVersion() throws IOException {
+    RetryLimits limits = new RetryLimits(20, 1000, 100);
+    // Both tables use one region, as two processes do.
+    NativeRegion region = NativeRegion.reserve(1 << 26);
+    RegionSource regions =
+        new RegionSource() {
+          @Override
+          public NativeRegion openRegion(String name, long sizeBytes) {
+            return region;
+          }
+
+          @Override
+          public long getGroupId() {
+            return 1;
+          }
+        };
+    var log = new OutcomeLog(new PageSource(regions));
+    var table = new RetryTable(limits, new ClientTable(), log, 0, 0, 0);
+    var loader = new RetryTableLoader(regions);
+    RetrySnapshot point = table.pinSnapshot();
+    long expectedDigest = 0;
+    for (int callId = 0; callId < 30_000; callId++) {
+      if (callId % 3000 == 0) {
+        RetrySnapshot next = table.pinSnapshot();
+        point.close();
+        point = next;
+        expectedDigest = table.getDigest();
+      }
+      byte[] outcome = new byte[60];
+      Arrays.fill(outcome, (byte) callId);
+      recordCall(table, new Call(ALICE, callId, outcome));
+      assertThat(log.getRetainedPageCount()).isLessThan(6);
+    }
+
+    point.writeRestartChunks(loader);
+    RetryTable restarted = loader.buildTable(limits);
+    assertThat(restarted.getDigest()).isEqualTo(expectedDigest);
+    for (int callId = 27_000; callId < 30_000; callId++) {
+      byte[] outcome = new byte[60];
+      Arrays.fill(outcome, (byte) callId);
+      recordCall(restarted, new Call(ALICE, callId, outcome));
+    }
+    assertThat(restarted.pinSnapshot().writeChunks((_, _) -> {})).isEqualTo(table.getDigest());
   }
 
   @Test
@@ -246,7 +296,7 @@ class RetryTableTest {
   }
 
   private static RetryTable loadTable(List<Chunk> chunks, RetryLimits limits) throws IOException {
-    RetryTableLoader loader = new RetryTableLoader();
+    RetryTableLoader loader = new RetryTableLoader(RegionSource.PRIVATE);
     for (Chunk chunk : chunks) {
       loader.acceptChunk(chunk.type(), ByteBuffer.wrap(chunk.bytes()));
     }
