@@ -4,7 +4,7 @@
 A ready standby is already preferred as the source, but a cluster of two has none.
 
 **Design.** `CopyPacer` reads the p99 that the source measures every second anyway. It includes the round trip to the journal, and so the
-queue of a shared link. Above 10 ms and twice the value before the copy, the rate drops to two thirds of the highest one, and then rises by
+queue of a shared link. Above twice the value before the copy, clamped to between 10 and 50 ms, the rate drops to two thirds of the highest one, and then rises by
 3% per second. Frames are written in slices of 64 KiB, because a whole chunk occupies a link of 200 Mbit/s for 40 ms or more.
 
 | Not built | Reason |

@@ -17,6 +17,9 @@ final class CopyPacer {
   /** A lower p99 never slows a transfer. */
   private static final long MIN_LATENCY_LIMIT_MICROS = 10_000;
 
+  /** A higher p99 always does, because the value before it may include a takeover. */
+  private static final long MAX_LATENCY_LIMIT_MICROS = 50_000;
+
   private static final int LATENCY_LIMIT_FACTOR = 2;
 
   /** The latency may have another cause, and the cluster lacks a standby until the copy ends. */
@@ -46,7 +49,10 @@ final class CopyPacer {
     this.p99Micros = p99Micros;
     this.nanoClock = nanoClock;
     latencyLimitMicros =
-        Math.max(MIN_LATENCY_LIMIT_MICROS, LATENCY_LIMIT_FACTOR * p99Micros.getAsLong());
+        Math.clamp(
+            LATENCY_LIMIT_FACTOR * p99Micros.getAsLong(),
+            MIN_LATENCY_LIMIT_MICROS,
+            MAX_LATENCY_LIMIT_MICROS);
     link = new LinkMeter(nanoClock);
     adjustmentNanos = nanoClock.getAsLong();
     nextSendNanos = adjustmentNanos;

@@ -19,7 +19,13 @@ class CopyPacerTest {
   private long timeNanos;
 
   @ParameterizedTest
-  @CsvSource({"1000, 10000, 60e6", "1000, 10001, 40e6", "30000, 60000, 60e6", "30000, 60001, 40e6"})
+  @CsvSource({
+    "1000, 10000, 60e6",
+    "1000, 10001, 40e6",
+    "20000, 40000, 60e6",
+    "20000, 40001, 40e6",
+    "200000, 50001, 40e6"
+  })
   void rateFallsByAThirdWhileTheLatencyExceedsItsLimit(
       long initialMicros, long laterMicros, double expectedRate) {
     CopyPacer pacer = createPacer(initialMicros);
