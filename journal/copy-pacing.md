@@ -9,7 +9,7 @@ queue of a shared link. Above twice the value before the copy, clamped to betwee
 
 | Not built | Reason |
 |---|---|
-| Halving the rate without a floor | The latency can have another cause, such as the preceding takeover, and the cluster has no standby meanwhile. The floor bounds the cost at half as long again. |
+| Halving the rate without a floor | The latency can have another cause, such as the preceding takeover, and the cluster has no standby meanwhile. The floor bounds that cost. |
 | Limiting the concurrent requests | [Tried before](state-copy.md#concurrent-requests): one request fills a slow link's queue. |
 
 ## Measurement
@@ -20,9 +20,15 @@ network namespace limited by `tc qdisc add dev lo root tbf rate 200mbit burst 12
 | Variant | Copy, s | Calls during the copy: median / p99 / slowest, ms |
 |---|---|---|
 | Paced | 33 | 1.7 / 36 / 119 |
+| Unpaced | 19 | 170 / 5,734 / 7,296 |
+
+Before the copy the p99 was 25 to 34 ms. The paced copy took 1.7 times as long, probably because the highest rate is measured while the clients
+use a fifth of the link, whereas the unpaced copy displaced them.
 
 ## Open
 
-- The server-side latency misses the time before a call is read, so pacing may not react when only processors are short. Scale 1 was not measured.
+- The server-side latency misses the time before a call is read, so pacing may not react when only processors are short. Scale 1 was not measured with pacing.
+- Without pacing, one run at scale 1 had a single stall of 2 s, 1 to 3 s before the end of the copy. Its cause is unknown. The release of the
+  snapshot is incremental, and the source's code is nearly that of runs without the stall. Log ZGC's stalls and the kernel's compaction next.
 - Checkpoint transfers are not paced. Right after the copy, the active sends its checkpoint to the empty disk while that server writes its
   own, and the p99 was 0.7 to 1.6 s for 6 s.
