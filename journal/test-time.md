@@ -50,3 +50,38 @@ failures. On a host where unchanged unit tests took about twice as long, about h
 `mvn verify` omitted the rolling upgrade, the comparison with HDFS and the external clients, although the README said "all tests".
 All run now, and `.ci/run` fails if a missing program skips a test. The rolling upgrades run in the second checkout, which ended first.
 The earlier releases are built from an archive of their sources (0.7 MB), because a checkout may have no Git history.
+
+## 32 cores
+
+At release 0.3.0, `.ci/run` failed on 32 cores after 886 s, at a load average of 160. Both the number of forks and every thread pool of
+every JVM grew with the cores, and two heaps were exhausted.
+
+- **Checkpoint threads.** Each of 32 loading threads held a chunk of 5 MB in a heap of 256 MiB. `HeapBudget` now gives the readers and
+  the writers of chunks an eighth of the heap. `ClientLimitsTest` tells its servers that they have 64 processors, so it fails without the
+  budget on any machine; it did on 4 cores.
+- **The simulation** runs one seed per 256 MiB of heap.
+- **Pools.** Test JVMs and clusters get `-XX:ActiveProcessorCount=4`.
+
+| Attempt, on a shared virtual machine | Result |
+|---|---|
+| Both checkouts on all cores, the second with 2 or 4 Maven threads | The second had reached module 13 of 18 after 17 minutes, and 12 of 21 after 8. Its one session competes with about 60 servers. |
+| A quarter of the CPUs for the second checkout, nine forks on the rest | **693 s**, in one run. Both halves ended within 40 s of each other. |
+| One session for all servers | Not tried again: their low-priority threads would starve. |
+
+That run used 11,500 CPU-seconds: namespace servers 4,280, journal servers 2,830 and test JVMs 2,250. The load average was still 60 to 90,
+because a starting JVM runs many threads at once. Half of that CPU time is 96 minutes, so the aim of 90 minutes on 2 cores is doubtful; it was
+not timed. `ReleasedDataTest` is the longest class, with 527 s of the system tests' 4,480.
+
+The system tests' own JVMs use ZGC, which committed their default initial heap of 2 GiB each. Several concurrent runs exhausted 125 GiB that way.
+
+Runs at load averages of 100 to 200 found these dependencies on the machine:
+
+| Failure | Cause | Change |
+|---|---|---|
+| `ReleasedDataTest`: "is a standby" | A stall exceeded the lease of 400 ms, and the test was pinned to one server. | `TestClusters` sets 5 s where the lease is not the subject. |
+| `RunbookTest`: "Cannot wipe a running node" | PIDs wrap at 32,768, and a thread of another process had the node's. | The harness compares the start time. |
+| `RpcLimitsTest`: a reset | A port has several accept queues, so a flood arrived after the user's connection. | The test waits until the flood is accepted. |
+| `SecondKillTest`: a copy from the active | The standby answered over 200 ms after the active. | The server waits for every status request. |
+
+One assertion on duration remains. `LongFailureTest` shows that changes do not wait for a journal server whose syncs take 200 ms, and
+can do that only by their latency. It failed once, while the machine had no free memory. `LoadCostTest` compares two CPU times of one thread.
