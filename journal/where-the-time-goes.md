@@ -84,3 +84,32 @@ Main, on the fresh site at scale 0.01 with empty files and load 0.035; three alt
 | Saturation, thousand operations/s | 742; 793; 608 | 26; 27; 29 | 27 |
 | Median read; median change, ms | 0.35 to 0.41; 0.88 to 1.08 | 0.35 to 0.38; 1.7 to 1.9 | 1.0; 2.0 |
 | CPU per operation at that low load, µs | 539; 572; 549 | 308; 303; 293 | **0.55** |
+
+## After the merge
+
+One run of 538103e on a quiet 32-core machine, with `testing/qjfs-bench/run-suite 'steady failover-kill failover-freeze --scale 1'`.
+It took 472 s and 25 GB of disk, with no wrong answer, failed call or false failover. The cluster's start took 240 s: 40 to generate,
+80 to load, 97 for the full reports. [Benchmarks](../docs/testing/benchmarks.md#where-the-time-goes) defines the columns.
+
+| | Kill | Freeze | Limit, as above |
+|---|---|---|---|
+| Slowest call at the takeover; during the return, ms | 281; **1,978** | 269; 474 | About 50 |
+| Of that, detection, claim, recovery and replay, ms | 15 | 75 | |
+| Half, 90% and the last of the waiting clients served, ms | 208; 334; 400 of 8,384 | 185; 272; 345 of 8,082 | |
+| Storage nodes known, all at once; warm, s | 34.9; 36.5 | | 3 to 12 |
+
+Without a fault, the p99 of reads and changes was 4.7 and 6.5 ms, at 113 µs per operation. Resident memory peaked at 36.3 GiB.
+
+| Phase of the kill | s | Latency, ms | Successor | Killed server | Driver | Simulator | Loopback MB/s | Idle cores |
+|---|---|---|---|---|---|---|---|---|
+| Before | 1.1 | 1.9/4/11 | 1.8/1/0.9 | 3.7/3.7/0.7 | 2.6/3.1/1.6 | 0.9/1.6/0.5 | 170 | 11 |
+| Takeover | 0.6 | 14/160/281 | 8.7/3.1/7.4 | | 3.1/4.2/4.9 | 1.2/1.3/2 | 148 | 6.2 |
+| One server | 4.6 | 1.8/4.2/36 | 4.5/3.6/0.6 | | 2.5/2.9/1.4 | 0.9/1.2/0.4 | 144 | 14 |
+| Process start | 4.2 | 2.1/9.6/35 | 4.7/3.5/1.2 | 2.8/0.7/0.9 | 2.4/2.9/2.1 | 1/1.2/0.6 | 150 | 9.6 |
+| Copy | 31 | 9/299/1,978 | 8.3/4/7 | 4.3/2.7/0.5 | 2.1/2.4/5.1 | 0.8/0.9/1.8 | 1,333 | 5 |
+| Replay | 1.8 | 3.3/89/303 | 4.4/3.2/2.9 | 5.4/1.7/3.6 | 2.6/2.6/3.4 | 1.1/1.2/1.3 | 245 | 7.7 |
+
+- **The takeover has no long tail:** the last client follows the 90% by 66 ms. The successor is busy, and in user code: 4.2 cores
+  more than afterwards, with no more kernel time. So the accepts themselves are not the cost.
+- **The copy, not the takeover, has the slowest call.** The patch alone had 198 to 228 ms there. The cause is not known.
+- Two seconds of the return are the launcher's, before the server's process exists.

@@ -70,10 +70,9 @@ record ClusterDirectory(Path path) {
   /** Deletes the removed keys from the configuration file. The caller holds the lock. */
   void upgradeConfig() throws IOException {
     String yaml = Files.readString(getConfigFile());
-    String upgraded = ClusterConfig.removeKeys(yaml, REMOVED_KEYS);
-    // Otherwise the user's comments are kept.
-    if (!upgraded.equals(ClusterConfig.removeKeys(yaml, List.of()))) {
-      PrivateFiles.writeFile(getConfigFile(), upgraded);
+    // Parsing would delay every restart, and rewriting would drop the user's comments.
+    if (REMOVED_KEYS.stream().anyMatch(key -> yaml.contains(key.replaceFirst(".*\\.", "")))) {
+      PrivateFiles.writeFile(getConfigFile(), ClusterConfig.removeKeys(yaml, REMOVED_KEYS));
     }
   }
 
