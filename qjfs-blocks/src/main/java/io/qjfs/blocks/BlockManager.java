@@ -3,10 +3,9 @@ package io.qjfs.blocks;
 import io.qjfs.blocks.config.BlockOptions;
 import io.qjfs.blocks.config.BlockPool;
 import io.qjfs.blocks.config.ServiceClock;
-import io.qjfs.blocks.copy.BlockUndoLog;
 import io.qjfs.blocks.copy.CopyVerifier;
-import io.qjfs.blocks.copy.IndexExport;
-import io.qjfs.blocks.copy.IndexImport;
+import io.qjfs.blocks.copy.IndexCopies;
+import io.qjfs.blocks.copy.IndexPin;
 import io.qjfs.blocks.datanode.ClaimTxids;
 import io.qjfs.blocks.datanode.DatanodeService;
 import io.qjfs.blocks.datanode.HeartbeatHandler;
@@ -66,13 +65,12 @@ import io.qjfs.blocks.token.BlockTokens;
 import io.qjfs.blocks.transfer.ReplicaReader;
 import io.qjfs.common.FeatureLevel;
 import io.qjfs.common.StorageIdentity;
+import io.qjfs.common.memory.RegionSource;
 import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.inode.BlockConstruction;
 import io.qjfs.store.inode.BlockListener;
-import java.io.IOException;
 import java.net.InetAddress;
-import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
@@ -105,6 +103,7 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
   public final ReplicaUpdater updater;
 
   private final BlockOptions options;
+  private final RegionSource regions;
   private final Supplier<RandomGenerator> randomSource;
   private final ServiceClock clock;
   private final BlockPool pool = new BlockPool();
@@ -145,12 +144,23 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
       LongSupplier nanoClock,
       Executor workers,
       Supplier<RandomGenerator> randomSource) {
+    this(options, RegionSource.PRIVATE, nanoClock, workers, randomSource);
+  }
+
+  /** The same, with the index in {@code regions}. Retained ones need an {@code IndexAdoption}. */
+  public BlockManager(
+      BlockOptions options,
+      RegionSource regions,
+      LongSupplier nanoClock,
+      Executor workers,
+      Supplier<RandomGenerator> randomSource) {
+    this.regions = regions;
     this.options = options;
     this.randomSource = randomSource;
     long heartbeatMillis = options.heartbeatIntervalMillis();
     clock = new ServiceClock(nanoClock);
     registry = new NodeRegistry(options, clock);
-    index = new BlockIndex(registry);
+    index = new BlockIndex(registry, regions);
     allocator = new BlockIdAllocator(index, options.minReusableSlots());
 
     placement = new ReplicaPlacement(registry, options.topology(), randomSource);
@@ -315,11 +325,12 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
   /**
    * Creates a manager with its own threads. Their failures go to the uncaught exception handler.
    */
-  public static BlockManager start(BlockOptions options) {
+  public static BlockManager start(BlockOptions options, RegionSource regions) {
     var threads = new BlockThreads();
     BlockManager manager =
         new BlockManager(
             options,
+            regions,
             System::nanoTime,
             threads.startWorkers(options.reportThreadCount()),
             ThreadLocalRandom::current);
@@ -395,26 +406,14 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
     lifecycle.finishLoad();
   }
 
-  public IndexExport newExport() {
-    return newExport(BlockUndoLog.MAX_SIZE_BYTES);
-  }
-
-  public IndexExport newExport(long maxUndoBytes) {
-    return new IndexExport(
-        clock, registry, index, lifecycle, updates, coverage, failedAppends, maxUndoBytes);
-  }
-
-  /** Starts to fill the index from another server, instead of through the listener. */
-  public IndexImport beginImport(ByteBuffer header) throws IOException {
-    return new IndexImport(
+  public IndexCopies getCopies() {
+    return new IndexCopies(
+        new IndexPin.Source(clock, registry, index, lifecycle, updates, coverage, failedAppends),
         options.allowedHosts(),
-        registry,
-        index,
         eventApplier,
-        updates,
-        coverage,
-        failedAppends,
-        header);
+        reportScheduler,
+        updater,
+        regions);
   }
 
   /** Makes storage nodes demand block access tokens. Call it before {@link #handleCall}. */
