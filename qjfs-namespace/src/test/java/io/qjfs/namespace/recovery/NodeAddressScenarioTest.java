@@ -3,8 +3,9 @@ package io.qjfs.namespace.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.blocks.BlockManager;
-import io.qjfs.common.ExpectedFailure;
+import io.qjfs.blocks.node.NodeRoster;
 import io.qjfs.namespace.recovery.ModelDataNode.Status;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -90,10 +91,18 @@ class NodeAddressScenarioTest extends ModelScenario {
     assertDeadNodeCount(1);
   }
 
-  @ExpectedFailure("dead nodes")
+  @Test
   void restartedServersListDeadNode() {
+    // The model's servers do not journal the roster.
+    var update =
+        cluster.getActive().blocks.getNodeAdministration().collectUpdate(cluster.nodes.size());
     cluster.nodes.getFirst().stopProcess();
     restartServers();
+    cluster
+        .getActive()
+        .blocks
+        .getNodeAdministration()
+        .setRoster(new NodeRoster(1, Map.of(), update.storedNodes()));
     cluster.advanceSeconds(OUTAGE_SECONDS);
 
     assertDeadNodeCount(1);
