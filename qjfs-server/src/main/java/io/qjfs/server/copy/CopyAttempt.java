@@ -51,7 +51,7 @@ final class CopyAttempt implements AutoCloseable {
   /** Returns nothing if the local checkpoint was chosen and has then failed. */
   Optional<ReplicatedState> receiveState(ByteBuffer indexHeader)
       throws IOException, InterruptedException {
-    try (IndexImport index = blocks.beginImport(indexHeader)) {
+    try (IndexImport index = blocks.getCopies().beginImport(indexHeader)) {
       receivePart("block index", index);
       Optional<ReplicatedState> state = obtainNamespace();
       if (state.isPresent()) {
@@ -97,7 +97,9 @@ final class CopyAttempt implements AutoCloseable {
     try (var loader =
         new StateLoader(
             NamespaceStore.newImageLoader(
-                environment.memoryLimitBytes(), blocks.getBlockListener()))) {
+                environment.memoryLimitBytes(),
+                environment.regionFactory().get(),
+                blocks.getBlockListener()))) {
       receiver.requestNextPart();
       receivePart("namespace", new ImageSink(loader, environment.retryLimits()));
       return loader.finishLoad(
