@@ -10,6 +10,9 @@ import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AddBlo
  * @param favoredNodes the first targets, each as {@code HOST:PORT}
  */
 public record PlacementHints(List<String> favoredNodes, Locality locality) {
+  /** Later ones are ignored, which bounds the heap of a queued change. HBase names three. */
+  private static final int MAX_FAVORED_NODE_COUNT = 64;
+
   public static final PlacementHints NONE = new PlacementHints(List.of(), Locality.PREFER_HOST);
 
   /** What the writer's own location means for the targets. */
@@ -27,6 +30,7 @@ public record PlacementHints(List<String> favoredNodes, Locality locality) {
     } else if (flags.contains(AddBlockFlagProto.NO_LOCAL_WRITE)) {
       locality = Locality.AVOID_HOST;
     }
-    return new PlacementHints(request.getFavoredNodesList(), locality);
+    return new PlacementHints(
+        request.getFavoredNodesList().stream().limit(MAX_FAVORED_NODE_COUNT).toList(), locality);
   }
 }
