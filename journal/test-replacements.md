@@ -41,3 +41,25 @@ The limit of direct buffers is still tested only through the JVM's effective opt
 
 The cause of its single failure stays unknown, and [its mechanism is gone](replica-deletion.md). Seeds 4220 to 4235 pass. We looked
 for a source of nondeterminism in today's code: three maps are keyed by a node's identity hash, but no result depends on their order.
+
+## Changed tests of 0.4.0
+
+A model that wrote none of the changes compared the tests with those of 0.3.0. Of 1,101 test methods, 51 have no successor of the same name, and one
+has fewer assertions. All 219 mutation patches still exist. The changes that a line below names were read as diffs; the others, which alter only
+a setup or a wording, were judged by their descriptions.
+
+| Change | Verdict |
+|---|---|
+| `BlockLocatorTest.ordersHostOfClientFirst` was dropped with the old read order | **Weaker:** no test covered the new order. `ordersLocationsByHostRackAndZoneOfTheClient` now covers host, rack and zone, for rows and records. |
+| `HeapCommitTest` | **A weaker claim**, but the old test was an expected failure that checked only two flags. The README keeps the known issue. |
+| `MonitorServerTest.clientThatNeverReadsIsDisconnected` | The timeout is gone: such a client now stays until the port is full. The test still shows that it excludes nobody. |
+| `FailoverScenarioTest` waits 600 ms instead of 200 for a handover | Accepted. The product now waits one lease timeout on purpose, and a new test requires that wait. |
+| CPU placement (28 tests), client redirection (4), the private RPC server (2), handover preconnecting, protocol version 2, upgrades from 0.2.0 | The mechanisms are gone. |
+| `DifferentialTest` | Stricter. Its assertions moved to a helper, and HDFS's state alone decides the expected denial. |
+| `FailoverTest`, `ReleasedDataTest`, `FatalErrorsTest`, `FaultScenariosTest`, `RpcLimitsTest`, `PathHintTest` | As strict: the same assertions, or more. |
+| `RestrictedHostTest` | As strict. It counts all open sockets, within the same time. |
+| `ReplicaPlacementTest` expects a stale node as the last target | The intended change. A stale node is still not chosen while a responsive one suffices. |
+| The simulation accepts a log end in a formerly purged range, and waits once per 2,000 copied edits | Accepted. The first needs a durable promise and epoch, and applies only after a rollback. The second still fails without progress. |
+| Seven system tests use a lease of 5 s | Accepted, because none examines failure detection. They no longer notice a pause between 0.4 and 5 s. |
+| `RetryTableTest.snapshotReleasesItsPagesOnceWhenWritten` | As strict. A second pin shows that writing releases exactly the snapshot's own, and that closing releases no other. |
+| `killNode` and `terminateNode` discard the retained memory | As strict, because the older tests still reach the copy and the checkpoint. But the default restart is then covered only by `RetainedMemoryTest`, `failover-kill` and every other kill of `qjfs fault-test`. |

@@ -51,11 +51,15 @@ class BlockLocatorTest {
         holderLists.get(i).forEach(node -> node.storeReplica(blockId));
       }
       server.joinNodes(nodes);
+      server.journalRoster();
+      server.advanceSeconds(1);
 
       for (int attempt = 0; attempt < 30; attempt++) {
         LocatedBlockProto block =
             server.locateBlock(
-                BlockIds.FIRST_ID + attempt % 2, INITIAL_GENERATION_STAMP, nodes.getFirst().address);
+                BlockIds.FIRST_ID + attempt % 2,
+                INITIAL_GENERATION_STAMP,
+                nodes.getFirst().address);
         assertThat(block.getLocsList())
             .map(info -> info.getId().getDatanodeUuid())
             .isEqualTo(holderLists.get(attempt % 2).stream().map(node -> node.uuid).toList());
