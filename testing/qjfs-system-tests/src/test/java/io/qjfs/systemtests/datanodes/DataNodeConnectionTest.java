@@ -2,30 +2,23 @@ package io.qjfs.systemtests.datanodes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.qjfs.cli.config.HadoopSettings;
-import io.qjfs.cli.config.HadoopSiteFiles;
-import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
 import io.qjfs.harness.TcpProxy;
 import io.qjfs.systemtests.TestClusters;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.apache.hadoop.conf.Configurable;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
-import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
 import org.apache.hadoop.hdfs.server.datanode.DataNodeFaultInjector;
 import org.apache.hadoop.net.NetUtils;
-import org.apache.hadoop.net.StandardSocketFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -38,7 +31,6 @@ import org.junit.jupiter.api.io.TempDir;
 class DataNodeConnectionTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final Path FILE = new Path("/file");
-  private static final String SOURCE_ADDRESS_KEY = "test.source-address";
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   private java.nio.file.Path directory;
@@ -46,43 +38,6 @@ class DataNodeConnectionTest {
   @AutoClose private LocalCluster cluster;
   @AutoClose private DistributedFileSystem fileSystem;
   private DataNode dataNode;
-
-  /** Binds each socket to the configured source address. */
-  public static final class BoundSocketFactory extends StandardSocketFactory
-      implements Configurable {
-    private Configuration configuration;
-
-    @Override
-    public Socket createSocket() throws IOException {
-      Socket socket = super.createSocket();
-      socket.bind(new InetSocketAddress(configuration.get(SOURCE_ADDRESS_KEY), 0));
-      return socket;
-    }
-
-    @Override
-    public void setConf(Configuration newConfiguration) {
-      configuration = newConfiguration;
-    }
-
-    @Override
-    public Configuration getConf() {
-      return configuration;
-    }
-
-    /** Hadoop shares an RPC client among equal factories. */
-    @Override
-    public boolean equals(Object other) {
-      return other instanceof BoundSocketFactory factory
-          && configuration
-              .get(SOURCE_ADDRESS_KEY)
-              .equals(factory.configuration.get(SOURCE_ADDRESS_KEY));
-    }
-
-    @Override
-    public int hashCode() {
-      return configuration.get(SOURCE_ADDRESS_KEY).hashCode();
-    }
-  }
 
   @AfterEach
   void stopDataNode() {
@@ -200,21 +155,7 @@ class DataNodeConnectionTest {
   }
 
   private Configuration createConfiguration(String host) throws IOException {
-    HadoopSiteFiles files =
-        HadoopSettings.createDataNodeFiles(
-            ClusterConfig.load(cluster.getDirectory().resolve("qjfs.yaml")));
-    var configuration = new HdfsConfiguration();
-    files.core().forEach(configuration::set);
-    files.hdfs().forEach(configuration::set);
-    configuration.set("dfs.datanode.data.dir", directory.resolve("replicas").toString());
-    configuration.set("dfs.datanode.hostname", host);
-    for (String key : new String[] {"address", "ipc.address", "http.address"}) {
-      configuration.set("dfs.datanode." + key, host + ":0");
-    }
-    configuration.set(SOURCE_ADDRESS_KEY, host);
-    configuration.set(
-        "hadoop.rpc.socket.factory.class.default", BoundSocketFactory.class.getName());
-    return configuration;
+    return DataNodeConfigurations.createConfiguration(cluster, host, directory.resolve("replicas"));
   }
 
   private void startDataNode(Configuration configuration) throws IOException {
