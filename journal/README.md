@@ -34,6 +34,8 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 ## Blocks and storage nodes
 
 - [Block IDs](block-ids.md)
+- [Replica placement](placement.md)
+- [A resumed server was ready too early](bug-ready-after-pause.md)
 - [Claims, addresses and pacing of DataNodes](datanode-commands.md)
 - [Block index and full reports](block-index.md), superseded in part by [block-index-overflow](block-index-overflow.md)
 - [Irregular and imported blocks in the index](block-index-overflow.md)

@@ -9,6 +9,12 @@ Both lines of development had changed the journal. The result starts from the fi
 | A catch-up that never ended because each read scanned the segment again | The cursor of `SegmentReader`. Sharing one fetch between streams is dropped. |
 | Three new `JournalEvent`s | Dropped. Their names are JSON keys, and 0.3.0 rejects a status with an unknown one. |
 
+Three mutations were not caught. Two patches without context had drifted to another line with the same text. For the third, stored
+admissions already rejected the scenario's claim, also in 0.3.0, so the confirm round of a claim has its own scenario now.
+
+Seed 10133 of 0.3.0 needed more than 900 MiB. It restarts all servers 386 times, and each dead server stayed reachable through
+the peers of its simulated connections. With those references cleared it keeps 90 MiB.
+
 ## Negotiating version 5
 
 A server of version 4 closes a connection whose first message names a higher version, and a client fails on an unknown message type.

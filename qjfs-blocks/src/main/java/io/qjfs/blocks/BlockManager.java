@@ -385,6 +385,11 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
     return coverage.getReach();
   }
 
+  /** Returns whether {@link #getStorageReach} may predate a pause of this server. */
+  public boolean isAwaitingHeartbeats() {
+    return coverage.isAwaitingHeartbeats();
+  }
+
   /** Ends the checkpoint load. {@code lastBlockId} is the store's counter, or 0 if it is new. */
   public void finishLoad(long lastBlockId) {
     if (lifecycle.isLoaded()) {

@@ -38,6 +38,7 @@ public final class LocationCoverage {
   private volatile boolean hasMostLocations;
   private volatile boolean hasInitialReports;
   private volatile StorageReach reach = new StorageReach(0, 0, 0, 0);
+  private volatile long confirmedResumeMillis;
 
   /** The last epoch of this server in which the nodes have had time to send delayed reports. */
   private volatile long caughtUpEpoch = StorageNode.NO_EPOCH;
@@ -102,6 +103,24 @@ public final class LocationCoverage {
     return reach;
   }
 
+  /**
+   * Returns whether nodes count as reachable only because a pause of this server expires nothing.
+   */
+  public boolean isAwaitingHeartbeats() {
+    return clock.getResumeMillis() > confirmedResumeMillis;
+  }
+
+  private void confirmResume() {
+    long resumeMillis = clock.getResumeMillis();
+    if (resumeMillis > confirmedResumeMillis
+        && resumeMillis != Long.MAX_VALUE
+        && registry.getNodes().stream()
+            .filter(node -> node.isLive() && !node.getHeartbeats().isOverdue(clock.getTimeMillis()))
+            .allMatch(node -> node.getLastContactMillis() >= resumeMillis)) {
+      confirmedResumeMillis = resumeMillis;
+    }
+  }
+
   public long getFullReportCount() {
     return fullReportCount.get();
   }
@@ -131,6 +150,7 @@ public final class LocationCoverage {
   public void updateState() {
     long requiredCount = requiredReplicaCount.getAsLong();
     reach = StorageReach.measure(registry.getNodes(), requiredCount, clock.getTimeMillis());
+    confirmResume();
     long replicaCount = 0;
     boolean hasUnreportedNode = false;
     for (StorageNode node : registry.getNodes()) {

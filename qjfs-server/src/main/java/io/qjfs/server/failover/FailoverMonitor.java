@@ -154,6 +154,9 @@ public final class FailoverMonitor {
     if (!isCaughtUp) {
       return new Readiness.Lagging(status.commitTxid() - status.appliedTxid());
     }
+    if (status.role() != JournalStatus.Role.ACTIVE && blocks.isAwaitingHeartbeats()) {
+      return new Readiness.AwaitingReports("not every node has called since its pause");
+    }
     Optional<StorageReach> activeReach = findExpectedReach(status, peers);
     long expectedNodeCount = activeReach.map(StorageReach::reportedNodeCount).orElse(0L);
     long requiredNodeCount = expectedNodeCount - expectedNodeCount / TOLERANCE_DIVISOR;

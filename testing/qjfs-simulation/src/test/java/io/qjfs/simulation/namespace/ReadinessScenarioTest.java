@@ -113,6 +113,19 @@ class ReadinessScenarioTest {
     assertNeverReady(standby, SECOND);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void resumedServerIsNotReadyBeforeTheStorageNodesHaveReachedIt(boolean wasActive) {
+    NamespaceNode resumed = wasActive ? active : standby;
+    workload.stopLoad();
+    resumed.getProcess().pauseUntil(world.getTimeNanos() + 10 * SECOND);
+    disconnect(resumed, STORAGE_HOSTS, 13 * SECOND);
+    world.runFor(10 * SECOND);
+
+    assertNeverReady(resumed, 3 * SECOND);
+    runUntil(() -> isReady(resumed));
+  }
+
   @Test
   void readyStandbyClaimsFirst() {
     disconnect(standby, STORAGE_HOSTS, 30 * SECOND);

@@ -1,6 +1,5 @@
 package io.qjfs.systemtests.datanodes;
 
-
 import io.qjfs.cli.config.HadoopSettings;
 import io.qjfs.cli.config.HadoopSiteFiles;
 import io.qjfs.common.config.ClusterConfig;

@@ -1,0 +1,67 @@
+# Replica placement
+
+## Problem
+
+Trials with Apache DataNodes showed five defects. With four of five nodes stale, files of replication 3 got one replica. Among 1,000
+full and 20 new nodes, one node was in 998 of 1,000 pipelines. Writers failed on nodes with room for one block, and on nodes within
+the DataNode's reserve of 1 GiB. Reads ignored racks.
+
+## Selection
+
+| Option | Result |
+|---|---|
+| Eight probes, then the next usable node (before) | The node after a run of full ones gets that run's share. 39 to 45 µs with 9,000 of 10,000 nodes full. |
+| Eight probes, then reservoir sampling | Uniform, but it examines every node whenever most are unusable. Kept as the fallback within a pool. |
+| Update a set of usable nodes at each heartbeat | Needs a lock or a copy for 3,300 heartbeats per second, for each block size. Not built. |
+| Immutable pools in rack order, rebuilt every 250 ms | Chosen. A rack, a zone and the rest are ranges of one array. |
+
+A pool exists for each size class and worst suitability that is in use. Each drawn node is checked against its current state, and
+a pipeline that stays short causes one exact pass. So an old pool costs only uniformity, and that pass occurs only when fewer nodes than the
+replication can take the block.
+
+`PlacementBenchmark`, old and new alternately, in thread CPU time on four cores of a machine with a load average of 40 to 80. The noise
+exceeds the difference without full nodes.
+
+| Nodes, full nodes | Call | Before, ns | After, ns |
+|---|---|---|---|
+| 4,000, 0 | `chooseTargets`, first version | 273; 201; 253 | 478; 248; 554 |
+| 4,000, 0 | `chooseTargets` | 827; 478; 253; 295 | 647; 340; 289; 189 |
+| 10,000, 9,000 | `chooseTargets`, first version | 39,044; 44,510; 45,214 | 287; 425; 285 |
+| 4,000, 0 | `writeLocatedBlock` | 116; 108; 137; 266; 228; 185; 172 | 176; 133; 148; 174; 158; 129; 137 |
+
+The first version read each target's domain several times, and kept its scheduled bytes in an `AtomicLong`. Not measured: `addBlock` at full size,
+and several threads.
+
+## Space
+
+Both scheduled space and the reserve are preferences, because each is an estimate.
+
+- A small file is scheduled as a whole block until two heartbeats have passed. As a hard limit, that would refuse writes on nodes with
+  50 GB free from about 65 blocks per second. Such nodes therefore rank above stale ones.
+- A DataNode may be configured without a reserve, and does not report it. A setting would have to match every node. Instead, nodes within the
+  default reserve only complete a pipeline, and a writer's last attempt uses none of them.
+
+## Zones
+
+The roster already journaled each node's location, so the topology needed no new record. Until the roster exists, zones are ignored,
+because a server of 0.3.0 may take over. A replica whose location is not yet journaled is neither deleted as excess nor a survivor of that.
+
+The protected replicas of [replica-deletion.md](replica-deletion.md) become the r - 1 highest ranks, and the next one that gives a
+second zone, or else a second rack. A server that sees holders of only one zone applies the rack rule. It cannot delete a protected
+replica: that replica is either the highest in its zone, or has fewer than r - 1 higher ones there, or all holders share the zone.
+
+Nodes without a zone count as one among a block's holders, but not toward the cluster's zones. Otherwise one unlisted node would receive a replica of every block.
+
+## A loss that the new random sequence exposed
+
+Seed 47 of `operatorMayStopEveryDrainedNode` lost a block. Two actives sent the same deletion, the block was copied back to that node,
+a third active had no history, and a decommissioning completed on that copy while the second command was queued. The cause was
+independent of placement, although seeds 0 to 999 had passed before.
+
+| Option | Assessment |
+|---|---|
+| Never copy to such a node for an hour | A cluster of three nodes would stay under-replicated, and a failover forgets the hour. |
+| Distrust every replica for an hour after a takeover | Each failover would delay every decommissioning. |
+| Journal a repeated command before it is sent | Chosen. The record lasts for an hour, which a takeover restarts. |
+
+The copy can still be deleted and made again, but nothing relies on it.
