@@ -4,6 +4,8 @@ import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Rollback;
 import io.qjfs.server.pipeline.RebuildListener;
 import io.qjfs.server.state.StateVersion;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +58,15 @@ public final class RebuildRequests implements RebuildListener {
     }
     isRebuildRequested = false;
     return requirement;
+  }
+
+  /** Waits up to {@code timeout} for a request, and returns whether there is one. */
+  public synchronized boolean pollRequest(Duration timeout) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!isRebuildRequested && deadlineNanos - System.nanoTime() > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+    }
+    return isRebuildRequested;
   }
 
   public synchronized int getDigestMismatchCount() {

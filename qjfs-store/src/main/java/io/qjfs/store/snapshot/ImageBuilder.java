@@ -3,6 +3,7 @@ package io.qjfs.store.snapshot;
 import static io.qjfs.store.chunk.TableBuilder.PENDING_COUNT;
 import static io.qjfs.store.inode.NamespaceView.NO_DIRECTORY;
 
+import io.qjfs.common.ParallelTask;
 import io.qjfs.store.encoding.ByteReader;
 import io.qjfs.store.encoding.ByteWriter;
 import io.qjfs.store.encoding.ParallelRanges;
@@ -24,6 +25,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 
 /** Copies the chunks of a {@link ImageFormat memory image} into the tables. It decodes no inode. */
 public final class ImageBuilder implements VersionBuilder {
@@ -43,8 +45,8 @@ public final class ImageBuilder implements VersionBuilder {
     directories = tables.directories;
   }
 
-  @Override
-  public void addChunk(int chunkType, ByteBuffer chunk) {
+  /** Checks the version, and returns a reader for the bytes that follow it. */
+  static ByteReader openChunk(ByteBuffer chunk) {
     ByteReader input = new ByteReader();
     input.wrapArray(
         chunk.array(), chunk.arrayOffset() + chunk.position(), chunk.arrayOffset() + chunk.limit());
@@ -54,6 +56,12 @@ public final class ImageBuilder implements VersionBuilder {
           "Unsupported memory image: version=%d, supportedVersion=%d"
               .formatted(version, ImageFormat.VERSION));
     }
+    return input;
+  }
+
+  @Override
+  public void addChunk(int chunkType, ByteBuffer chunk) {
+    ByteReader input = openChunk(chunk);
     switch (chunkType) {
       case ImageFormat.NODES_CHUNK -> addNodes(input);
       case ImageFormat.ROWS_CHUNK -> addRows(input);
@@ -81,25 +89,36 @@ public final class ImageBuilder implements VersionBuilder {
           Math.max(
               endGranule, tables.heap.importNodes((int) run, input.getArray(), offset, sizeBytes));
     }
-    topGranule.accumulateAndGet(endGranule, Math::max);
+    raiseLimits(0, endGranule);
   }
 
   private void addRows(ByteReader input) {
     int limit = 0;
     while (input.getRemainingBytes() > 0) {
       int directory = input.readBoundedInt("directory", directories.getMaxDirectory());
+      directories.prepareRow(directory);
       for (int field = DirectoryRow.LINKS; field < DirectoryRow.FIELD_COUNT; field++) {
         directories.setField(directory, field, input.readLong());
       }
-      if (directories.isInUse(directory)) {
-        directories.addToFieldAtomically(directory, PENDING_COUNT, 1);
-        if (directories.getParent(directory) != NO_DIRECTORY) {
-          directories.addToFieldAtomically(directories.getParent(directory), PENDING_COUNT, 1);
-        }
-      }
+      countRow(directory);
       limit = Math.max(limit, directory + 1);
     }
-    directoryLimit.accumulateAndGet(limit, Math::max);
+    raiseLimits(limit, 0);
+  }
+
+  /** Registers a stored row with its parent, for the computation of the heights. */
+  void countRow(int directory) {
+    if (directories.isInUse(directory)) {
+      directories.addToFieldAtomically(directory, PENDING_COUNT, 1);
+      if (directories.getParent(directory) != NO_DIRECTORY) {
+        directories.addToFieldAtomically(directories.getParent(directory), PENDING_COUNT, 1);
+      }
+    }
+  }
+
+  void raiseLimits(int endDirectory, long endGranule) {
+    directoryLimit.accumulateAndGet(endDirectory, Math::max);
+    topGranule.accumulateAndGet(endGranule, Math::max);
   }
 
   @Override
@@ -109,23 +128,39 @@ public final class ImageBuilder implements VersionBuilder {
           "The memory image is incomplete: chunkCount=%s, expectedChunkCount=%d"
               .formatted(chunkCount, expectedChunkCount));
     }
-    tables.heap.finishImport(topGranule.get());
+    // Two passes of one thread each, which need none of the other steps.
+    DirectoryNumbers numbers = new DirectoryNumbers(directories);
+    Counters counters = new Counters();
+    MemoryAccounts accounts = new MemoryAccounts(listener);
+    var serialPasses =
+        new ParallelTask<>(
+            () -> {
+              ParallelTask.runBoth(
+                  () -> tables.heap.finishImport(topGranule.get()),
+                  () ->
+                      IntStream.range(0, directoryLimit.get()).forEach(numbers::refreshDirectory));
+              return true;
+            });
+    serialPasses.submitToPool();
+    try {
+      decodeState(counters, accounts);
+      ParallelRanges.Worker heightWorker = this::propagateHeight;
+      ParallelRanges.runWorkers(
+          Collections.nCopies(threadCount, heightWorker), directoryLimit.get());
+    } finally {
+      boolean _ = serialPasses.getResult();
+    }
+    return new LatestVersion(tables, counters, accounts, numbers, listener);
+  }
+
+  private void decodeState(Counters counters, MemoryAccounts accounts) throws IOException {
     ByteWriter state = new ByteWriter();
     stateParts.values().forEach(part -> state.writeBytes(part, 0, part.length));
     stateParts.clear();
     ByteReader input = new ByteReader();
     input.wrapArray(state.getArray(), 0, state.getSize());
-    Counters counters = new Counters();
-    MemoryAccounts accounts = new MemoryAccounts(listener);
     new ImageState(tables).decodeState(input, counters, accounts);
     addOpenFiles(counters.openFileCount);
-    ParallelRanges.Worker heightWorker = this::propagateHeight;
-    ParallelRanges.runWorkers(Collections.nCopies(threadCount, heightWorker), directoryLimit.get());
-    DirectoryNumbers numbers = new DirectoryNumbers(directories);
-    for (int directory = 0, limit = directoryLimit.get(); directory < limit; directory++) {
-      numbers.refreshDirectory(directory);
-    }
-    return new LatestVersion(tables, counters, accounts, numbers, listener);
   }
 
   private void addOpenFiles(int fileCount) throws IOException {

@@ -24,7 +24,9 @@ import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
 import org.apache.hadoop.hdfs.server.datanode.fsdataset.impl.FsVolumeImpl;
+import org.apache.hadoop.metrics2.lib.DefaultMetricsSystem;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -51,6 +53,12 @@ class PlacementTest {
   private LocalCluster cluster;
   private DistributedFileSystem fileSystem;
   private final List<DataNode> dataNodes = new ArrayList<>();
+
+  /** Otherwise the second DataNode of a JVM fails to register its metrics. */
+  @BeforeAll
+  static void allowSeveralDataNodes() {
+    DefaultMetricsSystem.setMiniClusterMode(true);
+  }
 
   private void startCluster(String staleTimeout) throws IOException {
     String topology =
