@@ -29,6 +29,7 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 - [When replay compacts](replay-fallback.md)
 - [Bounds checks of native memory](bounds-checks.md)
 - [When to write, copy and purge](checkpoint-policy.md)
+- [Secrets in backups](backup-secrets.md)
 - [Checkpoint I/O beside journal syncs](checkpoint-io.md)
 
 ## Blocks and storage nodes

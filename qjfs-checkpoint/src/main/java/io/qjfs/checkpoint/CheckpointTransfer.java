@@ -36,6 +36,13 @@ public final class CheckpointTransfer {
   /** Calls of one kind beyond this are refused, so a hung disk cannot take every admin thread. */
   static final int MAX_CONCURRENT_CALLS = 16;
 
+  /** Derives one checkpoint from another. */
+  @FunctionalInterface
+  public interface Rewriter {
+    /** Returns the digest of the chunks that it has passed to {@code target}. */
+    long rewriteChunks(CheckpointReader source, ChunkSink target) throws IOException;
+  }
+
   private interface DiskCall<T> {
     T run() throws IOException;
   }
@@ -146,6 +153,18 @@ public final class CheckpointTransfer {
       InetSocketAddress peer, long txid, ProgressListener progress) throws IOException {
     try (CheckpointReader reader = openReader(peer, txid, DiskPriority.BACKGROUND)) {
       return storeInBackground(reader, progress);
+    }
+  }
+
+  /** Like {@link #downloadCheckpoint}, but stores only the chunks that {@code rewriter} writes. */
+  public CheckpointInfo downloadRewritten(InetSocketAddress peer, long txid, Rewriter rewriter)
+      throws IOException {
+    try (CheckpointReader reader = openReader(peer, txid, DiskPriority.BACKGROUND);
+        CheckpointWriter writer =
+            repository.createCopyWriter(reader.getInfo(), DiskPriority.BACKGROUND)) {
+      writer.setEpoch(reader.getInfo().epoch());
+      return writer.commit(
+          rewriter.rewriteChunks(reader, writer), reader.getInfo().createdMillis());
     }
   }
 

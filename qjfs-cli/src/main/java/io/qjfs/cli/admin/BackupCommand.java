@@ -1,15 +1,20 @@
 package io.qjfs.cli.admin;
 
 import io.qjfs.checkpoint.CheckpointInfo;
+import io.qjfs.checkpoint.CheckpointReader;
 import io.qjfs.checkpoint.CheckpointRepository;
 import io.qjfs.checkpoint.CheckpointTransfer;
+import io.qjfs.checkpoint.ProgressListener;
 import io.qjfs.cli.support.ConfigOptions;
 import io.qjfs.cli.support.ExitCodes;
 import io.qjfs.cli.support.OutputOptions;
 import io.qjfs.cli.support.ProgressReporter;
 import io.qjfs.cli.support.Units;
+import io.qjfs.common.ChunkSink;
 import io.qjfs.common.PrivateFiles;
 import io.qjfs.journal.protocol.LogPosition;
+import io.qjfs.server.retry.RetryTableLoader;
+import io.qjfs.store.chunk.SecretFilter;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
@@ -28,6 +33,7 @@ import picocli.CommandLine.Option;
     footer = "%nExample:%n  qjfs backup --output /backup")
 public final class BackupCommand implements Callable<Integer> {
   private static final String LOCK_FILE = ".lock";
+  private static final int THREAD_COUNT = 4;
 
   private record Result(String file, CheckpointInfo checkpoint) {}
 
@@ -90,24 +96,55 @@ public final class BackupCommand implements Callable<Integer> {
     return checkpoint;
   }
 
+  /** Also omits the retry table, whose outcomes contain the passwords of issued tokens. */
+  private static long copyWithoutSecrets(
+      CheckpointReader source, ChunkSink target, ProgressListener progress) throws IOException {
+    var filter = new SecretFilter(target);
+    source.readChunks(
+        (chunkType, chunk) -> {
+          if (!RetryTableLoader.isRetryChunk(chunkType)) {
+            filter.acceptChunk(chunkType, chunk);
+          }
+        },
+        THREAD_COUNT,
+        progress);
+    return filter.finishChunks();
+  }
+
+  /** A copy without secrets has its own digest. */
+  private static boolean isSameState(
+      CheckpointInfo copy, CheckpointInfo original, boolean omitsSecrets) {
+    return copy.digest() == original.digest()
+        || (omitsSecrets
+            && copy.epoch() == original.epoch()
+            && copy.identity().equals(original.identity()));
+  }
+
   private void saveCheckpoint(AdminSession session, CheckpointRepository repository)
       throws IOException {
     String id = session.selectCheckpointServer(requestedId);
     InetSocketAddress source = session.config().getNamespaceServer(id).getAdminAddress();
     CheckpointInfo checkpoint = writeCheckpoint(session, id);
     long txid = checkpoint.txid();
+    boolean omitsSecrets = session.config().security().kerberos().isPresent();
     // After a forced claim, one txid can denote two states.
     if (repository
         .findCheckpoint(txid)
-        .filter(existing -> existing.digest() != checkpoint.digest())
+        .filter(existing -> !isSameState(existing, checkpoint, omitsSecrets))
         .isPresent()) {
       throw new IOException(
           "%s has other content, from before a forced claim, format or restore, and is kept. Use another --output."
               .formatted(repository.getPath(txid)));
     }
     try (ProgressReporter progress = new ProgressReporter("Downloading")) {
-      new CheckpointTransfer(repository, session.client())
-          .downloadCheckpoint(source, txid, progress.createListener("Downloading"));
+      var transfer = new CheckpointTransfer(repository, session.client());
+      ProgressListener listener = progress.createListener("Downloading");
+      if (omitsSecrets) {
+        transfer.downloadRewritten(
+            source, txid, (reader, target) -> copyWithoutSecrets(reader, target, listener));
+      } else {
+        transfer.downloadCheckpoint(source, txid, listener);
+      }
       progress.setMessage("Verifying the copy");
       Result result =
           new Result(repository.getPath(txid).toString(), repository.verifyCheckpoint(txid));

@@ -44,6 +44,12 @@ final class ChunkNameWriter {
     }
   }
 
+  /** Writes {@code name} so that it depends on no template and no previous name. */
+  static void writeWholeName(Name name, ByteWriter output) {
+    output.writeVarint(Dictionary.ABSENT);
+    writeDifference(name, new Name(), output);
+  }
+
   void clearDefinitions() {
     indexes.clear();
   }

@@ -31,6 +31,11 @@ public enum RecordType {
     this.minLevel = minLevel;
   }
 
+  /** Returns whether the records with this code let their reader sign or present a token. */
+  public static boolean isSecret(byte code) {
+    return code == DELEGATION_TOKEN.code || code == BLOCK_KEYS.code;
+  }
+
   /** Returns the first byte of a record's name. */
   public byte getCode() {
     return code;
