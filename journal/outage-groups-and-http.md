@@ -7,11 +7,11 @@ A server that started while SSSD was down took a local account's local groups fo
 | Option | Assessment |
 |---|---|
 | Resolve the group of each denying entry | Not built. A permission check cannot wait for a lookup, and a group that exists only in the configuration would deny everyone. |
-| Store the last memberships | Not built. It misses an empty disk and a user who is first seen during the outage. |
+| Store the last memberships | Added later (`StoredGroups`). Alone, it misses an empty disk and a user who is first seen during the outage. |
 | Require evidence that the remote service answers (`OutageAwareGroups`) | Chosen. The evidence is any remote group that resolves. |
 
 Where `nsswitch.conf` names SSSD but nobody has a remote group, a local account is therefore always denied by a denying group outside
-`/etc/group`. With two remote services, one that answers hides the outage of the other. Only unit tests cover this.
+`/etc/group`. With two remote services, one that answers hides the outage of the other, except from the stored memberships. Only unit tests cover this.
 
 ## Idle connections to the HTTP port
 

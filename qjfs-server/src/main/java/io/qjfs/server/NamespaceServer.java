@@ -10,6 +10,7 @@ import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.common.memory.HeapShare;
 import io.qjfs.journal.JournalStatus;
+import io.qjfs.protocol.auth.GroupResolver;
 import io.qjfs.server.checkpoint.CheckpointReplicator;
 import io.qjfs.server.checkpoint.Checkpointer;
 import io.qjfs.server.checkpoint.JournalCoverage;
@@ -35,6 +36,7 @@ import io.qjfs.store.NamespaceStore;
 import io.qjfs.store.inode.BlockListener;
 import io.qjfs.store.snapshot.NamespaceSnapshot;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -73,10 +75,7 @@ public final class NamespaceServer implements AutoCloseable {
         new Checkpointer(resources.checkpoints(), ServerSettings.CHECKPOINT_THREAD_COUNT);
     var journalIdFile = new JournalIdFile(resources.dataDirectory().getPath());
     var preparation =
-        new TakeoverPreparation(
-            context.security().getClientAuthentication().getGroupResolver(),
-            context.recorders()::getCallsPerSecond,
-            warmUp);
+        new TakeoverPreparation(loadGroups(), context.recorders()::getCallsPerSecond, warmUp);
     supervisor =
         new ServiceSupervisor(
             context,
@@ -123,6 +122,16 @@ public final class NamespaceServer implements AutoCloseable {
                 .raiseIfReadable(() -> reporter.collectReport().getFeatureLevel()),
         Duration.ofSeconds(1));
     supervisorThread = Thread.ofPlatform().name("supervisor").start(supervisor::superviseService);
+  }
+
+  /** Returns the resolver, whose last known memberships outlive this process. */
+  private GroupResolver loadGroups() {
+    GroupResolver groups = context.security().getClientAuthentication().getGroupResolver();
+    Path file = resources.dataDirectory().getPath().resolve("groups.json");
+    groups.loadGroups(file);
+    backgroundThreads.scheduleWithFixedDelay(
+        () -> FatalErrors.runOrTerminate(() -> groups.saveGroups(file)), 10, 10, TimeUnit.SECONDS);
+    return groups;
   }
 
   /** Creates the data directory with an empty namespace at txid 0. Refuses to overwrite data. */

@@ -2,10 +2,13 @@ package io.qjfs.protocol.auth;
 
 import io.qjfs.common.memory.HeapShare;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -50,7 +53,10 @@ public final class GroupResolver {
   /** A source of group memberships, which may block. */
   @FunctionalInterface
   interface GroupSource {
-    /** Includes {@link Caller#UNKNOWN_GROUPS} if the user or a group ID does not resolve. */
+    /**
+     * The primary group is first. Includes {@link Caller#UNKNOWN_GROUPS} if the user or a group ID
+     * does not resolve.
+     */
     Set<String> lookUpGroups(String user) throws IOException;
 
     default boolean isGroupKnown(String group) throws IOException {
@@ -62,11 +68,13 @@ public final class GroupResolver {
    * The outcome of a lookup.
    *
    * @param groups a completed future
+   * @param primaryGroup the first name that the source returned
    * @param sourceNanos when the source returned the groups, which was in an earlier lookup if this
    *     one has failed
    */
   private record LookupResult(
       CompletableFuture<Set<String>> groups,
+      @Nullable String primaryGroup,
       long sourceNanos,
       long expiryNanos,
       long refreshNanos) {}
@@ -80,6 +88,7 @@ public final class GroupResolver {
   }
 
   private final Map<String, CompletableFuture<Set<String>>> staticGroups = new HashMap<>();
+  private final Map<String, ? extends Collection<String>> staticGroupLists;
   private final Map<String, CacheEntry> cache = new ConcurrentHashMap<>();
 
   /** At most one per cache entry. */
@@ -91,6 +100,7 @@ public final class GroupResolver {
   private final WorkerPool refreshWorkers =
       new WorkerPool(
           "group-refresh", REFRESH_THREAD_COUNT, HeapShare.GROUP_LOOKUPS.getLimitBytes());
+  private final StoredGroups storedGroups = new StoredGroups(MAX_CACHED_USERS / 2);
   private final GroupSource source;
   private final long cacheNanos;
   private final LongSupplier nanoClock;
@@ -118,9 +128,41 @@ public final class GroupResolver {
     staticGroups.forEach(
         (user, groups) ->
             this.staticGroups.put(user, CompletableFuture.completedFuture(Set.copyOf(groups))));
+    staticGroupLists = staticGroups;
     this.source = source;
     this.nanoClock = nanoClock;
     cacheNanos = cacheTime.toNanos();
+  }
+
+  /** Reads the memberships that {@link #saveGroups} wrote. Call it before the first client. */
+  public void loadGroups(Path file) {
+    storedGroups.loadFile(file);
+    cache.clear();
+  }
+
+  /** Writes the last known memberships if they have changed. Blocks. */
+  public void saveGroups(Path file) {
+    storedGroups.saveChanges(file);
+  }
+
+  /** Returns the groups that grant access: as configured, or else with the primary one first. */
+  public CompletableFuture<List<String>> listGroups(String user) {
+    Collection<String> configured = staticGroupLists.get(user);
+    if (configured != null) {
+      return CompletableFuture.completedFuture(List.copyOf(configured));
+    }
+    return resolveGroups(user)
+        .thenApply(
+            groups -> {
+              CacheEntry entry = cache.get(user);
+              LookupResult result = entry == null ? null : entry.result;
+              String primaryGroup = result == null ? null : result.primaryGroup();
+              return groups.stream()
+                  .filter(group -> !group.startsWith(Caller.UNCONFIRMED_PREFIX))
+                  .sorted()
+                  .sorted(Comparator.comparing(group -> !group.equals(primaryGroup)))
+                  .toList();
+            });
   }
 
   /** Caches the groups of users who may connect later, with one lookup at a time. Blocks. */
@@ -235,20 +277,20 @@ public final class GroupResolver {
    */
   private Set<String> lookUpGroups(String user, @Nullable LookupResult previous)
       throws IOException {
-    Set<String> groups = new HashSet<>(source.lookUpGroups(user));
-    for (String element : previous == null ? Set.<String>of() : previous.groups().resultNow()) {
-      String group =
-          element.startsWith(Caller.UNCONFIRMED_PREFIX)
-              ? element.substring(Caller.UNCONFIRMED_PREFIX.length())
-              : element;
-      if (!element.startsWith(Caller.UNKNOWN_GROUPS)
-          && !element.equals(NAMELESS_GROUP)
-          && !groups.contains(group)
-          && !source.isGroupKnown(group)) {
+    Set<String> groups = new LinkedHashSet<>(source.lookUpGroups(user));
+    Set<String> previousGroups = new HashSet<>(storedGroups.getGroups(user));
+    if (previous != null) {
+      previousGroups.addAll(StoredGroups.extractNames(previous.groups().resultNow()));
+    }
+    for (String group : previousGroups) {
+      if (!groups.contains(group) && !source.isGroupKnown(group)) {
         groups.add(Caller.UNCONFIRMED_PREFIX + group);
       }
     }
-    return Set.copyOf(groups);
+    if (!isUserUnresolved(groups)) {
+      storedGroups.recordLookup(user, groups);
+    }
+    return groups;
   }
 
   /** Keeps the previous groups if they are recent and {@code groups} has a new uncertainty. */
@@ -270,13 +312,15 @@ public final class GroupResolver {
       if (remainingNanos > 0) {
         return new LookupResult(
             previous.groups(),
+            previous.primaryGroup(),
             previous.sourceNanos(),
             nowNanos + Math.min(cacheNanos, remainingNanos),
             nowNanos + Math.min(refreshDelayNanos, remainingNanos));
       }
     }
     return new LookupResult(
-        CompletableFuture.completedFuture(groups),
+        CompletableFuture.completedFuture(Set.copyOf(groups)),
+        groups.stream().findFirst().orElse(null),
         nowNanos,
         nowNanos + cacheNanos,
         nowNanos + refreshDelayNanos);

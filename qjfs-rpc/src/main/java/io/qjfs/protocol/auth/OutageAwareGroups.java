@@ -1,7 +1,7 @@
 package io.qjfs.protocol.auth;
 
 import java.io.IOException;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,7 @@ final class OutageAwareGroups implements GroupResolver.GroupSource {
     LocalAccounts local = accountReader.readAccounts();
     boolean needsProbe = local.hasRemoteGroups() && local.users().contains(user);
     boolean wasAvailable = needsProbe && probeRemoteService();
-    Set<String> groups = new HashSet<>(source.lookUpGroups(user));
+    Set<String> groups = new LinkedHashSet<>(source.lookUpGroups(user));
     for (String group : groups) {
       if (!group.startsWith(Caller.UNCONFIRMED_PREFIX) && !local.groups().contains(group)) {
         lastRemoteGroup = group;

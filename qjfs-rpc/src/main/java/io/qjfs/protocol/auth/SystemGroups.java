@@ -11,7 +11,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +66,7 @@ final class SystemGroups implements GroupResolver.GroupSource {
         // The module of SSSD also answers "not found" while its daemon is down.
         return Set.of(Caller.UNKNOWN_GROUPS);
       }
-      Set<String> groups = new HashSet<>();
+      Set<String> groups = new LinkedHashSet<>();
       for (int groupId : listGroupIds(arena, name, passwd.get(JAVA_INT, PASSWD_GID_OFFSET))) {
         MemorySegment group =
             findEntry(

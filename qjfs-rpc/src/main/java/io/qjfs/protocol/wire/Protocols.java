@@ -8,6 +8,7 @@ public final class Protocols {
       "org.apache.hadoop.hdfs.server.protocol.DatanodeLifelineProtocol";
   public static final String NAMENODE = "org.apache.hadoop.hdfs.server.protocol.NamenodeProtocol";
   public static final String HA_SERVICE = "org.apache.hadoop.ha.HAServiceProtocol";
+  public static final String USER_MAPPINGS = "org.apache.hadoop.tools.GetUserMappingsProtocol";
 
   private Protocols() {}
 }

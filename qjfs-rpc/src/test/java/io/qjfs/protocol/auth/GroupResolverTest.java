@@ -7,7 +7,10 @@ import io.qjfs.protocol.TestClient;
 import io.qjfs.protocol.TestServer;
 import io.qjfs.protocol.server.RpcLimits;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,6 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -45,6 +49,61 @@ class GroupResolverTest {
         .containsExactly(Caller.UNKNOWN_GROUPS);
     assertThat(new SystemGroups().isGroupKnown("root")).isTrue();
     assertThat(new SystemGroups().isGroupKnown("qjfs-missing-group")).isFalse();
+  }
+
+  /** The source omits the group without an error, like the C library. */
+  private GroupResolver startWithStoredGroups(Path file, boolean isMember, boolean isServiceUp) {
+    GroupResolver resolver =
+        createResolver(
+            new GroupResolver.GroupSource() {
+              @Override
+              public Set<String> lookUpGroups(String user) {
+                return isMember && isServiceUp ? Set.of("staff", "denied") : Set.of("staff");
+              }
+
+              @Override
+              public boolean isGroupKnown(String group) {
+                return isServiceUp || group.equals("staff");
+              }
+            });
+    resolver.loadGroups(file);
+    return resolver;
+  }
+
+  private Caller connectAfterRestart(Path file, boolean isMember, boolean isServiceUp) {
+    GroupResolver resolver = startWithStoredGroups(file, isMember, isServiceUp);
+    Set<String> groups = resolver.resolveGroups("bob").join();
+    resolver.saveGroups(file);
+    return Caller.createLocal("bob").withGroups(groups);
+  }
+
+  @Test
+  void storedGroupDeniesAfterRestartsUntilItsServiceRevokesIt(@TempDir Path directory) {
+    Path file = directory.resolve("groups.json");
+    assertThat(connectAfterRestart(file, true, true).groups()).contains("denied");
+
+    for (int count = 0; count < 2; count++) {
+      Caller caller = connectAfterRestart(file, true, false);
+      assertThat(caller.groups()).doesNotContain("denied");
+      assertThat(caller.isMembershipUnknown("denied")).isTrue();
+    }
+
+    assertThat(connectAfterRestart(file, false, true).groups()).containsExactly("staff");
+    assertThat(connectAfterRestart(file, false, false).groups()).containsExactly("staff");
+  }
+
+  @Test
+  void damagedFileOfStoredGroupsIsReplaced(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("groups.json"), "{\"bob\": [");
+    connectAfterRestart(file, true, true);
+    assertThat(connectAfterRestart(file, true, false).isMembershipUnknown("denied")).isTrue();
+  }
+
+  @Test
+  void listsThePrimaryGroupFirstAndNoUnknownOnes() {
+    var groups = new LinkedHashSet<>(List.of("staff", "users", "admin", Caller.UNKNOWN_GROUPS));
+    assertThat(createResolver(_ -> groups).listGroups("bob").join())
+        .containsExactly("staff", "admin", "users");
   }
 
   @Test

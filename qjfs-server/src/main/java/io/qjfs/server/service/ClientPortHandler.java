@@ -16,6 +16,7 @@ record ClientPortHandler(
     Executor eventLoop,
     RpcHandler pipeline,
     HaService haService,
+    UserMappingService userMappings,
     BlockManager blocks,
     AuditLog auditLog,
     ShutdownDrain drain)
@@ -31,6 +32,8 @@ record ClientPortHandler(
         StoragePortHandler.refuseProtocol(call, "client");
       } else if (call.getProtocol().equals(Protocols.HA_SERVICE)) {
         haService.handleCall(call, eventLoop);
+      } else if (call.getProtocol().equals(Protocols.USER_MAPPINGS)) {
+        userMappings.handleCall(call, eventLoop);
       } else {
         if (call.getRetryCount() < 0) {
           drain.recordUncountedCall();

@@ -373,6 +373,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
         scheduler,
         core.createHandler(scheduler, context.recorders().createObserver(context.takeovers())),
         createHaService(),
+        new UserMappingService(context.security().getClientAuthentication().getGroupResolver()),
         blocks,
         context.recorders().auditLog(),
         drain);
