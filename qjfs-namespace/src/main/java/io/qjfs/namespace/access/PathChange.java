@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public abstract class PathChange extends GuardedChange {
   public final PathLookup lookup;
 
+  /** A copy, so that the sequencer does not load the path. */
+  private boolean hasRawPath;
+
   /** The {@link #planEdit} of a change that needs no time and no other preparation. */
   @FunctionalInterface
   public interface Planner {
@@ -25,6 +28,20 @@ public abstract class PathChange extends GuardedChange {
 
   public PathChange(Caller caller, PathName path) {
     lookup = new PathLookup(caller, path);
+    hasRawPath = path.isRaw();
+  }
+
+  /** Subjects a further path of the request to {@link #checkCaller}. */
+  protected final void addPath(PathName path) {
+    hasRawPath |= path.isRaw();
+  }
+
+  /** Only a superuser may change anything through /.reserved/raw. */
+  @Override
+  protected final void checkCaller(CallContext context) throws RemoteError {
+    if (hasRawPath) {
+      context.checkSuperuser(lookup.getCaller());
+    }
   }
 
   public static Change fromPlanner(

@@ -44,6 +44,7 @@ abstract class RenameChange extends PathChange {
     this.subtreeChecker = subtreeChecker;
     destination = new PathLookup(caller, request.getPath(RenameRequestProto.DST_FIELD_NUMBER));
     destination.getPath().checkLength();
+    addPath(destination.getPath());
     isDestinationInSource = destination.getPath().startsWith(lookup.getPath());
   }
 

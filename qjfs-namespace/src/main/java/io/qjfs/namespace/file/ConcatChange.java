@@ -41,10 +41,17 @@ final class ConcatChange extends PathChange {
     }
     Limits.checkRange("sourceCount", request.getSrcsCount(), 1, Limits.MAX_BLOCKS_PER_FILE);
     for (ByteString source : request.getSrcsList().asByteStringList()) {
-      PathName.parse(source);
+      checkNotRaw(PathName.parse(source));
     }
+    checkNotRaw(lookup.getPath());
     this.encodedRequest = encodedRequest;
     this.rollbackRepair = rollbackRepair;
+  }
+
+  private static void checkNotRaw(PathName path) throws RemoteError {
+    if (path.isRaw()) {
+      throw new RemoteError(ErrorType.IO, "concat does not support /.reserved/raw: path=" + path);
+    }
   }
 
   private List<ByteString> decodeSources() {

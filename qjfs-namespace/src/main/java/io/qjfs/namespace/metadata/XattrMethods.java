@@ -132,10 +132,10 @@ public final class XattrMethods {
     var request = parseMessage(GetXAttrsRequestProto.parser(), bytes);
     // Repeating one name would otherwise multiply the size of the reply without bound.
     Limits.checkRange("xattrCount", request.getXAttrsCount(), 0, 2L * MAX_XATTRS_PER_INODE);
-    for (XAttrProto requested : request.getXAttrsList()) {
-      checkNamespace(context, caller, requested);
-    }
     PathLookup lookup = new PathLookup(caller, request.getSrcBytes());
+    for (XAttrProto requested : request.getXAttrsList()) {
+      checkNamespace(context, lookup, requested);
+    }
     List<XAttrProto> visible = getVisibleXattrs(context, lookup);
     var response = GetXAttrsResponseProto.newBuilder();
     if (request.getXAttrsCount() == 0) {
@@ -162,13 +162,13 @@ public final class XattrMethods {
       throws RemoteError {
     Inode inode = lookup.getInode(context, Permissions.READ);
     return InodeExtension.fromBytes(inode.getExtension()).xattrs().stream()
-        .filter(xattr -> isAccessible(context, lookup.getCaller(), xattr))
+        .filter(xattr -> isAccessible(context, lookup, xattr))
         .toList();
   }
 
   private static Inode getModifiableInode(CallContext context, PathLookup lookup, XAttrProto xattr)
       throws RemoteError {
-    checkNamespace(context, lookup.getCaller(), xattr);
+    checkNamespace(context, lookup, xattr);
     Inode inode = lookup.getInode(context, 0);
     if (xattr.getNamespace() != XAttrNamespaceProto.USER) {
       return inode;
@@ -182,19 +182,21 @@ public final class XattrMethods {
     return inode;
   }
 
-  private static void checkNamespace(CallContext context, Caller caller, XAttrProto xattr)
+  private static void checkNamespace(CallContext context, PathLookup lookup, XAttrProto xattr)
       throws RemoteError {
-    if (!isAccessible(context, caller, xattr)) {
-      throw Permissions.createError(caller, "has no access to xattr=" + formatName(xattr));
+    if (!isAccessible(context, lookup, xattr)) {
+      throw Permissions.createError(
+          lookup.getCaller(), "has no access to xattr=" + formatName(xattr));
     }
   }
 
-  private static boolean isAccessible(CallContext context, Caller caller, XAttrProto xattr) {
+  private static boolean isAccessible(CallContext context, PathLookup lookup, XAttrProto xattr) {
     return switch (xattr.getNamespace()) {
       case USER -> true;
-      case TRUSTED -> context.isSuperuser(caller);
+      case TRUSTED -> context.isSuperuser(lookup.getCaller());
       case SECURITY -> xattr.equals(UNREADABLE_BY_SUPERUSER);
-      case SYSTEM, RAW -> false;
+      case RAW -> lookup.getPath().isRaw();
+      case SYSTEM -> false;
     };
   }
 

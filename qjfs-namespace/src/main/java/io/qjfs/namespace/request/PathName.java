@@ -28,6 +28,7 @@ public final class PathName {
   private static final int END_INTERVAL = 16;
   private static final byte SEPARATOR = '/';
   private static final byte[] RESERVED_NAME = ".reserved".getBytes(UTF_8);
+  private static final byte[] RAW_NAME = "raw".getBytes(UTF_8);
   private static final byte[] SNAPSHOT_NAME = ".snapshot".getBytes(UTF_8);
   private static final long LOW_BITS = 0x0101_0101_0101_0101L;
   private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
@@ -44,6 +45,8 @@ public final class PathName {
   /** Whether the client's string has neither a colon nor an empty interior component. */
   private final boolean hasValidSyntax;
 
+  private final boolean isRaw;
+
   private PathName(byte[] bytes, int[] ends, int depth, boolean hasValidSyntax) {
     this.bytes = bytes;
     this.ends =
@@ -54,6 +57,16 @@ public final class PathName {
                 .toArray();
     this.depth = depth;
     this.hasValidSyntax = hasValidSyntax;
+    isRaw = false;
+  }
+
+  /** Creates the raw form of {@code target}. */
+  private PathName(PathName target) {
+    bytes = target.bytes;
+    ends = target.ends;
+    depth = target.depth;
+    hasValidSyntax = target.hasValidSyntax;
+    isRaw = true;
   }
 
   public static PathName parse(ByteString path) throws RemoteError {
@@ -70,11 +83,29 @@ public final class PathName {
           ErrorType.INVALID_PATH, "Path is not absolute: " + new String(bytes, UTF_8));
     }
     PathName path = splitNames(bytes, true);
-    if (path.depth > 0 && path.hasName(1, RESERVED_NAME)) {
-      throw new RemoteError(
-          ErrorType.INVALID_PATH, "qjfs does not support paths under /.reserved: " + path);
+    return path.isReserved() ? path.resolveRawPath() : path;
+  }
+
+  private boolean isReserved() {
+    return depth > 0 && hasName(1, RESERVED_NAME);
+  }
+
+  private PathName resolveRawPath() throws RemoteError {
+    if (depth > 1 && hasName(2, RAW_NAME)) {
+      byte[] suffix =
+          depth == 2 ? new byte[] {SEPARATOR} : Arrays.copyOfRange(bytes, getEnd(2), bytes.length);
+      PathName target = splitNames(suffix, hasValidSyntax);
+      if (!target.isReserved()) {
+        return new PathName(target);
+      }
     }
-    return path;
+    throw new RemoteError(
+        ErrorType.INVALID_PATH, "Under /.reserved, qjfs supports only /.reserved/raw: " + this);
+  }
+
+  /** Returns whether the client's string had the prefix /.reserved/raw, which this path omits. */
+  public boolean isRaw() {
+    return isRaw;
   }
 
   /** Finds separators, colons and non-ASCII bytes in one pass, eight bytes at a time. */

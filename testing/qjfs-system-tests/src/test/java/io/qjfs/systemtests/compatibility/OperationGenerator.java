@@ -363,7 +363,7 @@ final class OperationGenerator {
     // Reading .snapshot is a snapshot query in HDFS, so only creations use that name.
     return random.nextInt(6) == 0
         ? generateNewPath().replace("/.snapshot", "")
-        : choosePath(_ -> true);
+        : (random.nextInt(20) == 0 ? "/.reserved/raw" : "") + choosePath(_ -> true);
   }
 
   private String generateFilePath() {

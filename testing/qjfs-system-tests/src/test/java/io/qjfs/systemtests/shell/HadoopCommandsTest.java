@@ -14,9 +14,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FsShell;
 import org.apache.hadoop.hdfs.tools.DFSAdmin;
 import org.apache.hadoop.hdfs.tools.DFSHAAdmin;
+import org.apache.hadoop.hdfs.tools.GetGroups;
 import org.apache.hadoop.util.Tool;
 import org.apache.hadoop.util.ToolRunner;
 import org.junit.jupiter.api.AutoClose;
@@ -44,6 +46,7 @@ class HadoopCommandsTest {
             .setConfig("namespace.trash-interval", "60m")
             // The other tests with Apache DataNodes use the default.
             .setConfig("namespace.close-waits-for-report", "false")
+            .setConfig("security.user-groups.alice", "[staff, analysts]")
             .start();
     cluster.waitUntilHealthy();
     configuration = loadToolConfiguration();
@@ -168,6 +171,39 @@ class HadoopCommandsTest {
     assertThat(runAdmin("-report"))
         .contains("Live datanodes (1)", "Missing blocks: 0")
         .containsPattern("Configured Capacity: [1-9]");
+  }
+
+  @Test
+  void printsGroups() throws Exception {
+    var output = new ByteArrayOutputStream();
+    var tool = new GetGroups(configuration, new PrintStream(output, true, UTF_8));
+    runTool(tool, "alice qjfs-missing-user root", 0);
+    assertThat(output.toString(UTF_8))
+        .startsWith("alice : staff analysts\nqjfs-missing-user :\nroot : root");
+  }
+
+  @Test
+  void listsOpenFiles() throws Exception {
+    try (FileSystem fileSystem = FileSystem.get(configuration);
+        var _ = fileSystem.create(new org.apache.hadoop.fs.Path("/open/file"))) {
+      assertThat(runAdmin("-listOpenFiles -path /open"))
+          .containsPattern("127.0.0.1\\s+DFSClient_\\S+\\s+/open/file");
+    }
+    assertThat(runAdmin("-listOpenFiles")).doesNotContain("/open/file");
+  }
+
+  @Test
+  void copiesRawAttributesBetweenRawPaths() throws Exception {
+    runShell("-mkdir /raw");
+    runShell("-put " + localFile + " /raw/a");
+    runShell("-setfattr -n raw.key -v value /.reserved/raw/raw/a");
+
+    runShell("-cp /.reserved/raw/raw/a /.reserved/raw/raw/b");
+
+    assertThat(runShell("-cat /raw/b")).isEqualTo(CONTENT);
+    assertThat(runShell("-getfattr -d /.reserved/raw/raw/b")).contains("raw.key");
+    assertThat(runShell("-getfattr -d /raw/b")).doesNotContain("raw.key");
+    assertThat(runShell("-ls -C /.reserved/raw/raw/*")).hasLineCount(2);
   }
 
   @Test
