@@ -10,3 +10,11 @@
 - **Not attempted:** a repeated ID could be made harmless. The journal would have to record each DataNode's first report of an
   incarnation before that node gets a block, and exclude every replica with a new ID in that report.
 - **Test:** `EpochsTest.restoresOfOneBackupGetDistinctIncarnations`, expected to fail.
+
+## Two remedies, examined on paper for 0.4.0
+
+| Option | Why it was not built |
+|---|---|
+| Derive the 22 bits from the clock's seconds | Restores within 48 days of each other would never overlap. But two machines that resume from one image would overlap far more often than with random bits. |
+| Journal each node's first report of an incarnation; refuse a node that has this incarnation's IDs before that | A forced claim can lose that record and keep an earlier block that the node has since received as a copy. The node would be refused with valid replicas, which is likelier than the overlap. |
+| The same record, but ignore only those replicas | Correct, as far as we can see. It changes the validity of a replica on every server, including the lock-free path for healthy rows. Placement must wait for the record, and a disk that returns later needs its own. |
