@@ -19,11 +19,11 @@ network namespace limited by `tc qdisc add dev lo root tbf rate 200mbit burst 12
 
 | Variant | Copy, s | Calls during the copy: median / p99 / slowest, ms |
 |---|---|---|
-| Paced | 33 | 1.7 / 36 / 119 |
-| Unpaced | 19 | 170 / 5,734 / 7,296 |
+| Paced | 33; 22 | 1.7 / 36 / 119; 5.1 / 191 / 847 |
+| Unpaced | 19; 19 | 170 / 5,734 / 7,296; 170 / 5,636 / 7,453 |
 
-Before the copy the p99 was 25 to 34 ms. The paced copy took 1.7 times as long, probably because the highest rate is measured while the clients
-use a fifth of the link, whereas the unpaced copy displaced them.
+The variants ran alternately, twice each. Before the copy the p99 was 10 to 34 ms, so the second paced run missed the target of at most
+twice that. We did not find out why the two paced runs differ.
 
 ## Open
 
