@@ -29,6 +29,7 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 - [When replay compacts](replay-fallback.md)
 - [Bounds checks of native memory](bounds-checks.md)
 - [When to write, copy and purge](checkpoint-policy.md)
+- [Secrets in backups](backup-secrets.md)
 - [Checkpoint I/O beside journal syncs](checkpoint-io.md)
 
 ## Blocks and storage nodes
@@ -57,6 +58,7 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 - [Resetting a paused server's connections](pause-detection.md)
 - [How clients leave a frozen server](client-failover.md), superseded in part by [pause-detection](pause-detection.md)
 - [Moving 10,000 connections after a kill](reconnection.md), superseded in part by [planned-handover](planned-handover.md)
+- [The parts of a takeover's stall](stall-parts.md)
 - [TcpSocket against Netty's channel](custom-sockets.md)
 - [Moving clients in a planned handover](planned-handover.md)
 - [Readiness, and handover to a server that can serve](readiness.md)
@@ -82,6 +84,7 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 - [Fewer hand-offs on the request path](request-path.md)
 - [Reads from standbys](standby-reads.md)
 - [Overload](overload.md)
+- [Feedback loops of an overload](overload-feedback.md)
 - [Retries through Apache's Router](router-retries.md)
 - [Heavy operations beside client calls](heavy-operations.md)
 - [Queues that were bounded by count only](queue-limits.md), superseded in part by [memory-admission](memory-admission.md)

@@ -4,12 +4,12 @@
 A ready standby is already preferred as the source, but a cluster of two has none.
 
 **Design.** `CopyPacer` reads the p99 that the source measures every second anyway. It includes the round trip to the journal, and so the
-queue of a shared link. Above 10 ms and twice the value before the copy, the rate drops to two thirds of the highest one, and then rises by
+queue of a shared link. Above twice the value before the copy, clamped to between 10 and 50 ms, the rate drops to two thirds of the highest one, and then rises by
 3% per second. Frames are written in slices of 64 KiB, because a whole chunk occupies a link of 200 Mbit/s for 40 ms or more.
 
 | Not built | Reason |
 |---|---|
-| Halving the rate without a floor | The latency can have another cause, such as the preceding takeover, and the cluster has no standby meanwhile. The floor bounds the cost at half as long again. |
+| Halving the rate without a floor | The latency can have another cause, such as the preceding takeover, and the cluster has no standby meanwhile. The floor bounds that cost. |
 | Limiting the concurrent requests | [Tried before](state-copy.md#concurrent-requests): one request fills a slow link's queue. |
 
 ## Measurement
@@ -19,10 +19,16 @@ network namespace limited by `tc qdisc add dev lo root tbf rate 200mbit burst 12
 
 | Variant | Copy, s | Calls during the copy: median / p99 / slowest, ms |
 |---|---|---|
-| Paced | 33 | 1.7 / 36 / 119 |
+| Paced | 33; 22 | 1.7 / 36 / 119; 5.1 / 191 / 847 |
+| Unpaced | 19; 19 | 170 / 5,734 / 7,296; 170 / 5,636 / 7,453 |
+
+The variants ran alternately, twice each. Before the copy the p99 was 10 to 34 ms, so the second paced run missed the target of at most
+twice that. We did not find out why the two paced runs differ.
 
 ## Open
 
-- The server-side latency misses the time before a call is read, so pacing may not react when only processors are short. Scale 1 was not measured.
+- The server-side latency misses the time before a call is read, so pacing may not react when only processors are short. Scale 1 was not measured with pacing.
+- Without pacing, one run at scale 1 had a single stall of 2 s, 1 to 3 s before the end of the copy. Its cause is unknown. The release of the
+  snapshot is incremental, and the source's code is nearly that of runs without the stall. Log ZGC's stalls and the kernel's compaction next.
 - Checkpoint transfers are not paced. Right after the copy, the active sends its checkpoint to the empty disk while that server writes its
   own, and the p99 was 0.7 to 1.6 s for 6 s.
