@@ -54,7 +54,7 @@ a setup or a wording, were judged by their descriptions.
 | `HeapCommitTest` | **A weaker claim**, but the old test was an expected failure that checked only two flags. The README keeps the known issue. |
 | `MonitorServerTest.clientThatNeverReadsIsDisconnected` | The timeout is gone: such a client now stays until the port is full. The test still shows that it excludes nobody. |
 | `FailoverScenarioTest` waits 600 ms instead of 200 for a handover | Accepted. The product now waits one lease timeout on purpose, and a new test requires that wait. |
-| CPU placement (28 tests), client redirection (4), the private RPC server (2), handover preconnecting, protocol version 2, upgrades from 0.2.0 | The mechanisms are gone. |
+| CPU placement (27 tests), client redirection (4), the private RPC server (2), handover preconnecting, protocol version 2, upgrades from 0.2.0 | The mechanisms are gone. |
 | `DifferentialTest` | Stricter. Its assertions moved to a helper, and HDFS's state alone decides the expected denial. |
 | `FailoverTest`, `ReleasedDataTest`, `FatalErrorsTest`, `FaultScenariosTest`, `RpcLimitsTest`, `PathHintTest` | As strict: the same assertions, or more. |
 | `RestrictedHostTest` | As strict. It counts all open sockets, within the same time. |
