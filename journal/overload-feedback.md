@@ -50,11 +50,12 @@ One cluster under the same overload, switched every 11 s; two samples of 7 s eac
 | Tasks get as much time as the preceding poll | 12,475; 12,498 | 203; 241 |
 | An overloaded active refuses every forwarded call | 15,400; 13,261 | 248; 239 |
 
-None of the last three differs from the first by more than the spread, so they were not kept. Each is a change of one line.
+None of the last three differs from the first by more than the spread, so they were not kept.
 
 ## Wrong guesses
 
-- **A renewal first among its user's calls is enough.** With about 1,000 busy users, a share is some 15 calls per second, and the holders sent 35.
+- **A renewal first among its user's calls is enough.** Not measured: it would still limit the holders' user to its share, in which
+  2 of its 35 renewals per second were answered.
 - **Long polls starve the loop's tasks.** See the variants above.
 
 ## Not solved

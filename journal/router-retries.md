@@ -17,6 +17,8 @@ caller context.
 | A recorded `RetriableException` | The next attempt is executed. | Repeating it, as for the Go client: a Java client resends the same call ID, and would fail. |
 | Forwarded contexts | A new message type, from feature level 1 | A new version of the channel, with which an upgrade has no forwarding |
 
+With these, `RouterTest` had no wrong result and no failed call with 32 threads, through four kills of a Router and four of the active.
+
 ## Surprises
 
 - Without Kerberos, a Router connects as the client's user unless **its own** configuration has `dfs.namenode.ip-proxy-users`. The
