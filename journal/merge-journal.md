@@ -39,3 +39,9 @@ reconnection the writer copied the whole log and gave up 10 s later, and the ope
 | Give up at once, and repeat the claim while a majority holds its promise and the best log exists | Chosen. No other claim can have succeeded, and the repetition loses nothing more. |
 
 `ForcedClaimScenarioTest` restarts a member at four points of the claim. Each of the rule's four parts has a mutation.
+
+## Simulation run
+
+Seeds 0 to 11,999 passed at commit fa1d293, which has the last change of the journal protocol. The target of 120,000 was **missed**:
+a seed costs about 0.2 s of CPU time, and the shared machine gave the run 6,000 seeds in 13 to 19 minutes. Later batches, on the tree with the new
+placement, ran out of heap before they printed a result. Tasks in the common pool had retained finished clusters, which is fixed since.

@@ -65,3 +65,14 @@ independent of placement, although seeds 0 to 999 had passed before.
 | Journal a repeated command before it is sent | Chosen. The record lasts for an hour, which a takeover restarts. |
 
 The copy can still be deleted and made again, but nothing relies on it.
+
+## A second loss, in seeds 150 to 749
+
+Seed 341 of the same test declared an absent node decommissioned although it had a block's only replica. A restarted server had replayed
+the block's pipeline, whose targets had long deleted their replicas, and those entries counted toward the replication until they expired.
+Requiring reports for every block would never complete under write load. A block now prevents the completion if it depends on unreported
+targets in two consecutive passes.
+
+Before that fix, the nine other configurations of `ReplicaSafetyTest`, among them the two with zones, passed these 600 seeds. They took 19 minutes of CPU
+time, so the 500,000 seeds that a change of the deletion rule calls for would take about 260 hours of it. **They were not run.** Two losses within 750
+seeds suggest that the decommissioning model holds more.

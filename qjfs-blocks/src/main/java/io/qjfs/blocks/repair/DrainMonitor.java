@@ -8,7 +8,9 @@ import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.policy.DeletionPolicy;
 import io.qjfs.blocks.wire.ReplicaState;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * that they may be stopped. Maintenance thread only, except {@link #getCompletedRuleIds}.
  */
 public final class DrainMonitor {
+  private static final int MAX_UNCONFIRMED_BLOCKS = 1 << 16;
+
   private static final class Progress {
     final NodeRoster.Rule rule;
     final boolean wasCompleted;
@@ -41,6 +45,11 @@ public final class DrainMonitor {
   private long epoch = StorageNode.NO_EPOCH;
   private long membershipVersion;
   private boolean hasUnderReplicatedBlock;
+
+  /** The blocks that reach their replication only with targets that have not reported them. */
+  private Set<Long> unconfirmedBlockIds = new HashSet<>();
+
+  private Set<Long> previousUnconfirmedBlockIds = Set.of();
   private volatile Result result = new Result(StorageNode.NO_EPOCH, Map.of());
 
   public DrainMonitor(NodeRegistry registry, DeletionPolicy deletionPolicy) {
@@ -62,6 +71,8 @@ public final class DrainMonitor {
     epoch = passEpoch;
     membershipVersion = registry.getMembershipVersion();
     hasUnderReplicatedBlock = false;
+    previousUnconfirmedBlockIds = unconfirmedBlockIds;
+    unconfirmedBlockIds = new HashSet<>();
     progressByKey.clear();
     NodeRoster roster = registry.getRoster();
     if (epoch == StorageNode.NO_EPOCH || roster.rules().isEmpty()) {
@@ -111,13 +122,34 @@ public final class DrainMonitor {
     }
     int liveCount =
         block.countReplicas(replica -> deletionPolicy.isCountedInService(block, replica));
-    hasUnderReplicatedBlock |= block.isComplete() && liveCount < block.replication;
+    hasUnderReplicatedBlock |=
+        block.isComplete() && (liveCount < block.replication || staysUnconfirmed(block));
     for (Replica replica : block.getReplicas()) {
       Progress progress = progressByKey.get(replica.node.getKey());
       if (progress != null && !isRedundant(block, replica, progress, liveCount)) {
         progress.isBlocked = true;
       }
     }
+  }
+
+  /**
+   * A replayed target may have deleted its replica long ago. A new block also waits for reports,
+   * but not for both of the passes that a completion needs.
+   */
+  private boolean staysUnconfirmed(BlockRecord block) {
+    int reportedCount =
+        block.countReplicas(
+            replica ->
+                replica.state != ReplicaState.EXPECTED
+                    && deletionPolicy.isCountedInService(block, replica));
+    if (reportedCount >= block.replication) {
+      return false;
+    }
+    if (unconfirmedBlockIds.size() >= MAX_UNCONFIRMED_BLOCKS) {
+      return true;
+    }
+    unconfirmedBlockIds.add(block.blockId);
+    return previousUnconfirmedBlockIds.contains(block.blockId);
   }
 
   private boolean isRedundant(

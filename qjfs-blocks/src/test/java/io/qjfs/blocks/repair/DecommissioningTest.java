@@ -184,6 +184,27 @@ class DecommissioningTest {
   }
 
   @Test
+  void absentNodeIsNotReplacedByAReplayedTargetThatLacksTheReplica() {
+    addBlock(1, 0);
+    runNodes(2);
+    runningNodes.remove(excluded);
+    server.close();
+    server = createServer();
+    server.manager.getNodeAdministration().setRoster(roster);
+    server.becomeActive(1);
+    server.joinNodes(runningNodes);
+    server.addOpenBlock(BLOCK, nodes.subList(1, 2));
+    server.completeBlock(BLOCK, 1);
+
+    excludeNode(excluded, NodeRoster.NO_END);
+    for (int second = 0; second < 120; second++) {
+      runNodes(1);
+      assertThat(roster.knownNodes().get(excluded.key).completedRuleId())
+          .isEqualTo(NodeRoster.NO_RULE_ID);
+    }
+  }
+
+  @Test
   void copyThatARepeatedDeletionMayRemoveCompletesNothingAfterARestart() {
     runningNodes.retainAll(nodes.subList(0, 2));
     runningNodes.sort(
