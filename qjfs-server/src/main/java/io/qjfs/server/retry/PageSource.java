@@ -16,40 +16,48 @@ final class PageSource {
   /** The log has at most 4 GiB, but a snapshot keeps evicted pages. */
   private static final long REGION_BYTES = 1L << 38;
 
-  private final @Nullable NativeRegion region;
-  private final MemorySegment segment;
-  private final AtomicLong usedBytes = new AtomicLong();
+  private record Mapping(NativeRegion region, MemorySegment segment) {}
 
-  /** Like a direct buffer, a retained region is closed once no page is reachable. */
-  @SuppressWarnings("restricted")
+  private final RegionSource regions;
+  private final AtomicLong usedBytes = new AtomicLong();
+  private @Nullable Mapping mapping;
+
   PageSource(RegionSource regions) {
-    NativeRegion opened =
-        regions.getGroupId() == 0 ? null : regions.openRegion("outcomes", REGION_BYTES);
-    region = opened;
-    segment =
-        opened == null
-            ? MemorySegment.NULL
-            : opened.getSegment().reinterpret(Arena.ofAuto(), _ -> opened.close());
+    this.regions = regions;
+  }
+
+  /**
+   * Like a direct buffer, the region is closed once no page is reachable. So it is opened only for
+   * the first page: a load that waits for its checkpoint is repeated without a garbage collection.
+   */
+  @SuppressWarnings("restricted")
+  private synchronized Mapping getMapping() {
+    if (mapping == null) {
+      NativeRegion region = regions.openRegion("outcomes", REGION_BYTES);
+      mapping =
+          new Mapping(region, region.getSegment().reinterpret(Arena.ofAuto(), _ -> region.close()));
+    }
+    return mapping;
   }
 
   ByteBuffer allocateSlab(int sizeBytes) {
-    if (region == null) {
+    if (regions.getGroupId() == 0) {
       return ByteBuffer.allocateDirect(sizeBytes);
     }
     long offset = usedBytes.getAndAdd(sizeBytes);
-    region.preparePages(offset, sizeBytes);
+    getMapping().region().preparePages(offset, sizeBytes);
     // Takes the page faults here.
-    return segment.asSlice(offset, sizeBytes).fill((byte) 0).asByteBuffer();
+    return getMapping().segment().asSlice(offset, sizeBytes).fill((byte) 0).asByteBuffer();
   }
 
   /** Returns the argument of {@link #adoptPage} for a retained page. */
   long getOffset(ByteBuffer page) {
-    return MemorySegment.ofBuffer(page).address() - segment.address();
+    return MemorySegment.ofBuffer(page).address() - getMapping().segment().address();
   }
 
   /** Returns a page that the previous process has left. Precedes every allocation. */
   ByteBuffer adoptPage(long offset, int sizeBytes) {
     usedBytes.accumulateAndGet(offset + sizeBytes, Math::max);
-    return segment.asSlice(offset, sizeBytes).asByteBuffer();
+    return getMapping().segment().asSlice(offset, sizeBytes).asByteBuffer();
   }
 }

@@ -235,6 +235,28 @@ class RetryTableTest {
     assertThat(restarted.pinSnapshot().writeChunks((_, _) -> {})).isEqualTo(table.getDigest());
   }
 
+  /**
+   * Only a garbage collection would close the region, and a failed load is repeated each second.
+   */
+  @Test
+  void loaderOpensNoRegionBeforeItsFirstOutcome() throws IOException {
+    RegionSource regions =
+        new RegionSource() {
+          @Override
+          public NativeRegion openRegion(String name, long sizeBytes) {
+            throw new AssertionError("Opened a region: name=" + name);
+          }
+
+          @Override
+          public long getGroupId() {
+            return 1;
+          }
+        };
+    RetryLimits limits = new RetryLimits(20, 1000, 100);
+    assertThat(new RetryTableLoader(regions).buildTable(limits).getDigest())
+        .isEqualTo(new RetryTable(limits).getDigest());
+  }
+
   @Test
   void corruptChunkIsRejectedOrChangesTheDigest() throws IOException {
     RetryLimits limits = new RetryLimits(100, 1000, 100);
