@@ -25,8 +25,14 @@ network namespace limited by `tc qdisc add dev lo root tbf rate 200mbit burst 12
 The variants ran alternately, twice each. Before the copy the p99 was 10 to 34 ms, so the second paced run missed the target of at most
 twice that. We did not find out why the two paced runs differ.
 
+## A slow first second
+
+On starved processors, with a p99 above 50 ms throughout, a copy of 41 MB ran at 30 to 280 KB/s and took 71 s. The first second had set the
+highest rate, and a paced transfer cannot measure a higher one. The rate now has a floor of 16 MB/s, two thirds of the link above.
+
 ## Open
 
+- Above that floor, a slow first second still limits the rate for as long as the p99 stays high. Unpaced probes would correct it, at the cost of latency.
 - The server-side latency misses the time before a call is read, so pacing may not react when only processors are short. Scale 1 was not measured with pacing.
 - Without pacing, one run at scale 1 had a single stall of 2 s, 1 to 3 s before the end of the copy. Its cause is unknown. The release of the
   snapshot is incremental, and the source's code is nearly that of runs without the stall. Log ZGC's stalls and the kernel's compaction next.

@@ -25,6 +25,11 @@ final class CopyPacer {
   /** The latency may have another cause, and the cluster lacks a standby until the copy ends. */
   private static final double MIN_RATE_FRACTION = 2.0 / 3;
 
+  /**
+   * A paced transfer cannot correct a measurement that cold code or busy processors have lowered.
+   */
+  private static final double MIN_BYTES_PER_SECOND = 16e6;
+
   private static final double RATE_INCREASE_FACTOR = 1.03;
 
   /** The interval at which the latency is measured. */
@@ -84,7 +89,7 @@ final class CopyPacer {
       adjustmentNanos = nowNanos;
       bytesPerSecond =
           p99Micros.getAsLong() > latencyLimitMicros
-              ? MIN_RATE_FRACTION * link.getBytesPerSecond()
+              ? Math.max(MIN_BYTES_PER_SECOND, MIN_RATE_FRACTION * link.getBytesPerSecond())
               : RATE_INCREASE_FACTOR * bytesPerSecond;
     }
     long delayNanos = Math.max(-MAX_CREDIT_NANOS, nextSendNanos - nowNanos);

@@ -46,6 +46,14 @@ class CopyPacerTest {
   }
 
   @Test
+  void slowFirstSecondDoesNotLimitTheRate() {
+    CopyPacer pacer = createPacer(200_000);
+    timeNanos += 1_000_000_000L;
+    measureRate(pacer, 2);
+    assertThat(measureRate(pacer, 5)).isGreaterThan(15e6);
+  }
+
+  @Test
   void streamWritesEverySliceInOrder() throws IOException {
     byte[] bytes = new byte[200_000];
     new Random(1).nextBytes(bytes);
