@@ -276,6 +276,10 @@ public final class LocalCluster implements AutoCloseable {
   private void signalChildren(String id, Signal signal) {
     for (ProcessHandle child :
         ProcessHandle.of(getRunningPid(id)).orElseThrow().children().toList()) {
+      // It outlives a killed server, so nothing would resume it.
+      if (child.info().commandLine().orElse("").contains("qjfs-memory-keeper")) {
+        continue;
+      }
       try {
         signal.sendTo(child.pid());
       } catch (IllegalStateException e) {
