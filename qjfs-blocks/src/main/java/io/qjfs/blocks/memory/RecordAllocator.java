@@ -207,11 +207,8 @@ public final class RecordAllocator implements AutoCloseable {
         setField(page, NEXT_PAGE, shard + 1);
         lastUsedPage.accumulateAndGet(page, Math::max);
       }
-      long address = getWordAddress(handle);
-      long word;
-      do {
-        word = NativeMemory.getLong(address);
-      } while (!NativeMemory.compareAndSetLong(address, word, word | (1L << handle)));
+      // One row refers to each record, so the bit is clear.
+      NativeMemory.addToLong(getWordAddress(handle), 1L << handle);
     }
 
     /** Requires that no other thread uses the allocator. */

@@ -73,6 +73,11 @@ public final class NativeMemory {
     return UnsafeApi.compareAndSetLong(null, checkAddress(address, Long.BYTES), expected, value);
   }
 
+  /** Atomic, with volatile ordering. {@code address} must be a multiple of 8. */
+  public static void addToLong(long address, long delta) {
+    UnsafeApi.getAndAddLong(null, checkAddress(address, Long.BYTES), delta);
+  }
+
   public static void getBytes(long address, byte[] target, int offset, int length) {
     UnsafeApi.copyMemory(
         null,

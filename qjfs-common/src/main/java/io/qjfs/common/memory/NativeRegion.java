@@ -119,6 +119,14 @@ public final class NativeRegion implements AutoCloseable {
     }
   }
 
+  /**
+   * Faults in the first {@code sizeBytes} now. A page that is read before it is written takes a
+   * second fault, which interrupts every CPU that runs the process.
+   */
+  public void populatePrefix(long sizeBytes) {
+    populatePages(0, Math.min(sizeBytes, this.sizeBytes) & -HUGE_PAGE_BYTES);
+  }
+
   private synchronized void populatePages(long start, long end) {
     if (!isClosed) {
       preparePages(start, end - start);

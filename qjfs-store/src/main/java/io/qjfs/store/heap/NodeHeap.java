@@ -154,6 +154,11 @@ public final class NodeHeap implements AutoCloseable {
     region.preparePages(getAddress(firstNode) - region.getAddress(), sizeBytes);
   }
 
+  /** Speeds up {@link #markNodes} for the nodes below {@code endGranule}. */
+  public void prepareMarks(long endGranule) {
+    boundaryBitmap.populatePrefix(endGranule / Byte.SIZE);
+  }
+
   /** Like {@link #importNodes}, for nodes whose bytes are already in place. */
   public long markNodes(int firstNode, int sizeBytes) {
     long start = Integer.toUnsignedLong(firstNode);

@@ -144,6 +144,7 @@ public final class ImageBuilder implements VersionBuilder {
     serialPasses.submitToPool();
     try {
       decodeState(counters, accounts);
+      tables.heights.preparePages(directoryLimit.get());
       ParallelRanges.Worker heightWorker = this::propagateHeight;
       ParallelRanges.runWorkers(
           Collections.nCopies(threadCount, heightWorker), directoryLimit.get());

@@ -58,6 +58,7 @@ public final class RetainedBuilder implements VersionBuilder {
     LoggedRows.restoreRows(rowLog, directoryLimit, directories);
     // A pass of its own, because the next one uses these words to count subdirectories.
     ParallelRanges.runWorkers(Collections.nCopies(threadCount, this::clearHistory), directoryLimit);
+    tables.heap.prepareMarks(topGranule);
     List<NodeMarker> markers = Stream.generate(NodeMarker::new).limit(threadCount).toList();
     ParallelRanges.runWorkers(markers, directoryLimit);
     for (NodeMarker marker : markers) {

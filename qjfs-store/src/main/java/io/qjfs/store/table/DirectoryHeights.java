@@ -20,6 +20,11 @@ public final class DirectoryHeights implements AutoCloseable {
     region = NativeRegion.reserveSparse((table.getMaxDirectory() + 1L) * Integer.BYTES);
   }
 
+  /** Precedes the computation of the heights below {@code directoryLimit} on many threads. */
+  public void preparePages(int directoryLimit) {
+    region.populatePrefix(getOffset(directoryLimit));
+  }
+
   public int getHeight(int directory) {
     return (int) INT.getAcquire(region.getSegment(), getOffset(directory));
   }
