@@ -43,3 +43,37 @@ Each call drains the page lists of every CPU, which explains the third row. Afte
 - **Wrong guess:** the passes took 10 core-seconds at scale 0.05 because they ran in profiled code while the warm-up occupied the compilers.
   Blocking compilation changed nothing, and the log showed them compiled within 0.6 s. A profile showed a second pass over every page that held one
   record of an invalidated node, and a write to every free slot.
+- On a host that took 8 of 32 cores, the store's pass needed 32 s, with 8.5 cores in the kernel. Its scratch tables were read before they were
+  written, so each page took a second fault that interrupts every CPU. They are now faulted in first. The next run had 4.1 s and 0.5 cores, but on a
+  quiet host, so this change's own gain is not known.
+
+## Results
+
+`failover-kill` on one 32-core machine that ran everything, one run each. The two commits differ in more than this design: the later one also has a
+shorter warm-up, a class data archive and the new placement.
+
+| Scale, commit | Stolen cores | Warm, s | Copy or takeover of the tables, s | Slowest call of the return, ms |
+|---|---|---|---|---|
+| 1, 538103e (copy) | 0.1 | 36.5 | 30.2 | 1,978 |
+| 1, c64aa5b (first version) | 4.4 on average | 41 | 11.0 | 10,577 |
+| 1, 8799561 | 8; the load had collapsed before the fault | 63 | 33 | Calls were unanswered at the end. |
+| **1, 0d316c7** | 0.1 | **14.3** | 4.8 | 2,991 |
+| 0.25, a012283 (copy) | 2.4 | 24.9 | 12 | 1,300 |
+| 0.25, f8dd992 | 4.7 | 15.2 | 3.4 | 769 |
+
+Where the time of 0d316c7 goes, against a limit of about 3 s. Cores are user, kernel, and threads that wait for a CPU.
+
+| Phase | s | Latency p50/p99/max, ms | Restarting server | Active | Idle cores |
+|---|---|---|---|---|---|
+| Takeover: half, 90% and the last of 6,495 clients served after 225, 349 and 477 ms | 0.6 | 22/133/223 | | 9.3/2.7/9.6 | 5.6 |
+| Start command and process | 3.3 | 2.3/10/36 | 3.8/1/1.7 | 4.5/3.4/1.6 | 9 |
+| Tables: retry table 2.2 s, index 3.9 s and store 4.1 s in parallel; undo log 0.4 s; reports 0.3 s | 5.8 | 66/1,245/2,991 | 14/0.5/5 | 5.2/2.4/12 | 2.4 |
+| Replay; every node is known after 9.1 s, all at once | 2.5 | 24/159/648 | 7.8/1.3/13 | 5.5/3/11 | 4.8 |
+| Rest of the warm-up | 2.9 | 7.2/45/337 | 5.6/1.3/4.7 | 4.8/3.2/5.2 | 5.9 |
+
+- **The warm-up is the limit:** it ends 11.8 s after the process has started, and the tables are ready after 6.
+- **The machine is busy, and there is no tail.** The passes ran on 64 low-priority threads, and the active's threads queued behind them. Each pass
+  now has a sixth of the cores; the figures above precede that.
+- Of a client's stall at the takeover, the backlog on the successor is the largest part: 50 of 66 ms for the median client, and 162 of 195 for the last.
+- Without a fault, the read p99 was 11.3 ms instead of 4.7, and an operation took 126 µs instead of 113. Restart points, the lower compiler
+  thresholds and the new placement are all candidates; `resources.retain-memory: false` separates the first.

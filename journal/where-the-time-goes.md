@@ -113,3 +113,5 @@ Without a fault, the p99 of reads and changes was 4.7 and 6.5 ms, at 113 µs per
   more than afterwards, with no more kernel time. So the accepts themselves are not the cost.
 - **The copy, not the takeover, has the slowest call.** The patch alone had 198 to 228 ms there. The cause is not known.
 - Two seconds of the return are the launcher's, before the server's process exists.
+
+The table for a restart from retained memory is in [retained-memory](retained-memory.md#results).

@@ -31,6 +31,12 @@ final class RetainedLoad implements AutoCloseable {
   /** Memory that makes a process hang until it is killed must not be used for ever. */
   private static final int MAX_UNVERIFIED_RESTARTS = 3;
 
+  /**
+   * Each of the two parallel passes gets this share of the load's threads. The warm-up beside them
+   * takes longer anyway, and needs cores for the compilers (journal/retained-memory.md).
+   */
+  private static final int THREAD_DIVISOR = 6;
+
   private final RetainedMemory memory;
   private final RestartLogs logs;
   private final Map<Integer, byte[]> headerChunks = new HashMap<>();
@@ -116,6 +122,7 @@ final class RetainedLoad implements AutoCloseable {
       RestartHeader header, IndexAdoption index, BlockManager blocks, LoadEnvironment environment)
       throws IOException {
     var state = new AtomicReference<@Nullable ReplicatedState>();
+    int threadCount = Math.ceilDiv(environment.threadCount(), THREAD_DIVISOR);
     try (var loader =
         new StateLoader(
             NamespaceStore.newRetainedLoader(
@@ -132,7 +139,7 @@ final class RetainedLoad implements AutoCloseable {
               });
       CopyThreads.runTasks(
           "retained-load",
-          () -> runStep("block index", () -> index.adoptRows(environment.threadCount())),
+          () -> runStep("block index", () -> index.adoptRows(threadCount)),
           () -> runStep("retry table", () -> loader.buildRetryTable(environment.retryLimits())),
           () ->
               runStep(
@@ -140,9 +147,7 @@ final class RetainedLoad implements AutoCloseable {
                   () ->
                       state.set(
                           loader.finishLoad(
-                              header.version().txid(),
-                              environment.retryLimits(),
-                              environment.threadCount()))));
+                              header.version().txid(), environment.retryLimits(), threadCount))));
     } catch (IOException e) {
       Optional.ofNullable(state.get()).ifPresent(ReplicatedState::close);
       throw e;
