@@ -111,6 +111,7 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 - [Design review](design-review.md)
 - [Review of the documented caveats](caveat-review.md)
 - [Independent checks of the fixes since 0.2.0](independent-checks.md)
+- [Independent check of 0.4.0](check-of-0.4.0.md)
 
 ## Benchmarks and runs
 
