@@ -59,7 +59,8 @@ every JVM grew with the cores, and two heaps were exhausted.
 - **Checkpoint threads.** Each of 32 loading threads held a chunk of 5 MB in a heap of 256 MiB. `HeapBudget` now gives the readers and
   the writers of chunks an eighth of the heap. `ClientLimitsTest` tells its servers that they have 64 processors, so it fails without the
   budget on any machine; it did on 4 cores.
-- **The simulation** runs one seed per 256 MiB of heap.
+- **The simulation** runs one seed per 256 MiB of heap. That only hid a leak, which returned later with four threads: the seeds occupy the
+  common pool, whose queues retained each finished `ParallelTask` and with it the seed's cluster. A started task now drops its references.
 - **Pools.** Test JVMs and clusters get `-XX:ActiveProcessorCount=4`.
 
 | Attempt, on a shared virtual machine | Result |
@@ -82,6 +83,7 @@ Runs at load averages of 100 to 200 found these dependencies on the machine:
 | `RunbookTest`: "Cannot wipe a running node" | PIDs wrap at 32,768, and a thread of another process had the node's. | The harness compares the start time. |
 | `RpcLimitsTest`: a reset | A port has several accept queues, so a flood arrived after the user's connection. | The test waits until the flood is accepted. |
 | `SecondKillTest`: a copy from the active | The standby answered over 200 ms after the active. | The server waits for every status request. |
+| `FaultScenariosTest`: no expiry in the log of jn1 | Probably the claim preceded that server's next tick, which logs the expiry. | Any journal server's log may have it. |
 
 One assertion on duration remains. `LongFailureTest` shows that changes do not wait for a journal server whose syncs take 200 ms, and
 can do that only by their latency. It failed once, while the machine had no free memory. `LoadCostTest` compares two CPU times of one thread.

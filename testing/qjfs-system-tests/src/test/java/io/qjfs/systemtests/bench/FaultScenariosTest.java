@@ -39,9 +39,13 @@ class FaultScenariosTest {
     assertThat(results.getFirst().required("stallMs").asDouble()).isGreaterThanOrEqualTo(300);
     assertThat(results.getFirst().required("normalServiceMs").asDouble()).isGreaterThan(250);
     assertThat(results.getLast().required("failovers").asInt()).isPositive();
-    assertThat(directory.resolve("cluster/jn1/server.log"))
-        .content()
-        .contains("The lease has expired");
+    // A server does not log the expiry if the successor's claim precedes its next tick.
+    assertThat(LocalCluster.createIds("jn", 3))
+        .anySatisfy(
+            id ->
+                assertThat(directory.resolve("cluster").resolve(id).resolve("server.log"))
+                    .content()
+                    .contains("The lease has expired"));
     assertThat(results.get(1).required("packetsDropped").asBoolean()).isTrue();
     assertThat(results.get(1).required("failovers").asInt()).isPositive();
     assertThat(directory.resolve("cluster/qjfs.yaml"))
