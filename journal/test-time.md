@@ -84,6 +84,7 @@ Runs at load averages of 100 to 200 found these dependencies on the machine:
 | `RpcLimitsTest`: a reset | A port has several accept queues, so a flood arrived after the user's connection. | The test waits until the flood is accepted. |
 | `SecondKillTest`: a copy from the active | The standby answered over 200 ms after the active. | The server waits for every status request. |
 | `FaultScenariosTest`: no expiry in the log of jn1 | Probably the claim preceded that server's next tick, which logs the expiry. | Any journal server's log may have it. |
+| `PlacementTest`: the nearer replica was listed last | A file closes after the first report, and unreported replicas come last. | The test waits until 30 consecutive reads have the order. |
 
 One assertion on duration remains. `LongFailureTest` shows that changes do not wait for a journal server whose syncs take 200 ms, and
 can do that only by their latency. It failed once, while the machine had no free memory. `LoadCostTest` compares two CPU times of one thread.

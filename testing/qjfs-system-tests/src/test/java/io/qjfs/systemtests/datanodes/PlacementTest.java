@@ -122,6 +122,23 @@ class PlacementTest {
         .toList();
   }
 
+  /**
+   * A file closes after one report, and an unreported replica is listed last. A random order would
+   * not pass 30 consecutive reads.
+   */
+  private void waitForFirstHolder(int fileIndex, List<Integer> expectedIndexes) {
+    Polling.waitUntil(
+        "reads that start at one of " + expectedIndexes,
+        TIMEOUT,
+        () -> {
+          int readCount = 0;
+          while (readCount < 30 && expectedIndexes.contains(getHolders(fileIndex).getFirst())) {
+            readCount++;
+          }
+          return readCount == 30;
+        });
+  }
+
   @Test
   void staleNodesThatServeDataCompleteThePipelines() throws IOException {
     startCluster("3s");
@@ -189,7 +206,7 @@ class PlacementTest {
     }
     for (int index = 0; index < 20; index++) {
       createFile(index, 3).close();
-      assertThat(getHolders(index).getFirst()).isIn(0, 4);
+      waitForFirstHolder(index, List.of(0, 4));
     }
   }
 
@@ -214,7 +231,8 @@ class PlacementTest {
               .build()) {
         output.write(index);
       }
-      assertThat(getHolders(index)).containsExactly(2, 3);
+      assertThat(getHolders(index)).containsExactlyInAnyOrder(2, 3);
+      waitForFirstHolder(index, List.of(2));
     }
   }
 }
