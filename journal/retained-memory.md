@@ -57,7 +57,8 @@ shorter warm-up, a class data archive and the new placement.
 | 1, 538103e (copy) | 0.1 | 36.5 | 30.2 | 1,978 |
 | 1, c64aa5b (first version) | 4.4 on average | 41 | 11.0 | 10,577 |
 | 1, 8799561 | 8; the load had collapsed before the fault | 63 | 33 | Calls were unanswered at the end. |
-| **1, 0d316c7** | 0.1 | **14.3** | 4.8 | 2,991 |
+| 1, 0d316c7 (64 threads) | 0.1 | 14.3 | 4.8 | 2,991 |
+| **1, 88fdd6a** (12 threads; a faster host) | 0 | **11.9** | 6.7 | **186** |
 | 0.25, a012283 (copy) | 2.4 | 24.9 | 12 | 1,300 |
 | 0.25, f8dd992 | 4.7 | 15.2 | 3.4 | 769 |
 
@@ -75,5 +76,23 @@ Where the time of 0d316c7 goes, against a limit of about 3 s. Cores are user, ke
 - **The machine is busy, and there is no tail.** The passes ran on 64 low-priority threads, and the active's threads queued behind them. Each pass
   now has a sixth of the cores; the figures above precede that.
 - Of a client's stall at the takeover, the backlog on the successor is the largest part: 50 of 66 ms for the median client, and 162 of 195 for the last.
-- Without a fault, the read p99 was 11.3 ms instead of 4.7, and an operation took 126 µs instead of 113. Restart points, the lower compiler
-  thresholds and the new placement are all candidates; `resources.retain-memory: false` separates the first.
+- Without a fault, that run had a read p99 of 11.3 ms and 126 µs per operation, which the runs below did not repeat.
+
+With 12 threads (88fdd6a), the takeover's slowest call was 152 ms. The warm-up ended 7.2 s after the process had started, so the block index is now the limit.
+
+| Phase | s | Latency p50/p99/max, ms | Restarting server | Active | Idle cores |
+|---|---|---|---|---|---|
+| Start command and process | 3.3 | 2.7/13/38 | 3.7/0.9/2 | 4.1/2.9/2 | 7.9 |
+| Tables: retry table 1.3 s, store 2.7 s and index 6.3 s in parallel; undo log and reports 0.4 s | 7.3 | 3.5/17/55 | 10/0.5/2.2 | 4.1/3/3.3 | 5.8 |
+| Replay | 1.4 | 6.1/43/186 | 8.3/1.5/7.7 | 4.5/3.1/5.5 | 5.7 |
+
+The next steps toward 8 s: give the store's threads to the index when they have finished, and shorten the 3.3 s before the first pass.
+
+Restart points cost the tail. `steady` at scale 1, one run each on the same machine:
+
+| `resources.retain-memory` | Read p99; p99.9, ms | Change p99; p99.9, ms | µs per operation |
+|---|---|---|---|
+| `false` | 4.7; 7.5 | 6.5; 11.2 | 113 |
+| `true` | 4.6; 15 | 6.1; 15.5 | 109 |
+
+The probable cause, which was not isolated: the sequencer lists 50,000 open files for each point.

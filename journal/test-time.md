@@ -66,7 +66,7 @@ every JVM grew with the cores, and two heaps were exhausted.
 | Attempt, on a shared virtual machine | Result |
 |---|---|
 | Both checkouts on all cores, the second with 2 or 4 Maven threads | The second had reached module 13 of 18 after 17 minutes, and 12 of 21 after 8. Its one session competes with about 60 servers. |
-| A quarter of the CPUs for the second checkout, nine forks on the rest | **693 s**, in one run. Both halves ended within 40 s of each other. |
+| A quarter of the CPUs for the second checkout, nine forks on the rest | **693 s** and **634 s** in the two passing runs; 786 s in a failing one beside other work. |
 | One session for all servers | Not tried again: their low-priority threads would starve. |
 
 That run used 11,500 CPU-seconds: namespace servers 4,280, journal servers 2,830 and test JVMs 2,250. The load average was still 60 to 90,
@@ -84,7 +84,7 @@ Runs at load averages of 100 to 200 found these dependencies on the machine:
 | `RpcLimitsTest`: a reset | A port has several accept queues, so a flood arrived after the user's connection. | The test waits until the flood is accepted. |
 | `SecondKillTest`: a copy from the active | The standby answered over 200 ms after the active. | The server waits for every status request. |
 | `FaultScenariosTest`: no expiry in the log of jn1 | Probably the claim preceded that server's next tick, which logs the expiry. | Any journal server's log may have it. |
-| `PlacementTest`: the nearer replica was listed last | A file closes after the first report, and unreported replicas come last. | The test waits until 30 consecutive reads have the order. |
+| `PlacementTest`: the nearer replica was listed last | Not proven: probably the zones did not apply yet, so soon after the start. Our first guess, that unreported replicas come last, is wrong. | The test waits until 30 consecutive reads have the order. |
 
 One assertion on duration remains. `LongFailureTest` shows that changes do not wait for a journal server whose syncs take 200 ms, and
 can do that only by their latency. It failed once, while the machine had no free memory. `LoadCostTest` compares two CPU times of one thread.

@@ -123,8 +123,7 @@ class PlacementTest {
   }
 
   /**
-   * A file closes after one report, and an unreported replica is listed last. A random order would
-   * not pass 30 consecutive reads.
+   * Zones apply only some time after a start. A random order would not pass 30 consecutive reads.
    */
   private void waitForFirstHolder(int fileIndex, List<Integer> expectedIndexes) {
     Polling.waitUntil(
