@@ -161,7 +161,7 @@ class AllCommandsTest {
           repository.createWriter(7, ClusterIdentity.LEGACY, DiskPriority.FOREGROUND)) {
         writer.commit(1);
       }
-      var process = new ProcessStatus(1, Long.MAX_VALUE, Long.MAX_VALUE, 0, false, 0);
+      var process = new ProcessStatus(1, Long.MAX_VALUE, Long.MAX_VALUE, 0, false, 0, null);
       var status =
           new NamespaceServerStatus(
               "ns1",

@@ -163,7 +163,7 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
     index = new BlockIndex(registry, regions);
     allocator = new BlockIdAllocator(index, options.minReusableSlots());
 
-    placement = new ReplicaPlacement(registry, options.topology(), randomSource);
+    placement = new ReplicaPlacement(registry, randomSource);
     retainedBlocks = new RetainedBlocks(registry);
     orphans = new OrphanedReplicas(retainedBlocks, options.maxQueuedDeletions());
     deletionPolicy =

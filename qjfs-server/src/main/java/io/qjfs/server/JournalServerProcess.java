@@ -4,6 +4,8 @@ import io.qjfs.common.DataDirectory;
 import io.qjfs.common.JournalId;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.JournalServerConfig;
+import io.qjfs.common.config.LiveConfig;
+import io.qjfs.common.tls.TlsIdentity;
 import io.qjfs.journal.JournalMember;
 import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.protocol.JournalIdentity;
@@ -45,11 +47,12 @@ public final class JournalServerProcess implements AutoCloseable {
   private final ServerResources resources;
   private final JournalServerRuntime runtime;
 
-  private JournalServerProcess(ClusterConfig config, JournalServerConfig server)
+  private JournalServerProcess(LiveConfig liveConfig, JournalServerConfig server)
       throws IOException {
+    ClusterConfig config = liveConfig.get();
     id = server.id();
     segmentBytes = config.journal().segmentBytes();
-    resources = ServerResources.open(config, server);
+    resources = ServerResources.open(liveConfig, server);
     try {
       runtime =
           JournalServerRuntime.start(
@@ -60,7 +63,7 @@ public final class JournalServerProcess implements AutoCloseable {
               server.getBindAddress(server.journalPort()),
               server.dataDirectory().resolve(JOURNAL_DIRECTORY),
               config.journal().markDirectory(),
-              resources.identity().newNettyServerContext(),
+              resources.identity().trackContext(TlsIdentity::newNettyServerContext),
               JournalOptions.fromConfig(config.journal()),
               resources.checkpoints().repository()::archiveAllCheckpoints,
               FatalErrors::handleFailure);
@@ -71,8 +74,9 @@ public final class JournalServerProcess implements AutoCloseable {
     resources.checkpoints().transfer().setJournalFilter(this::belongsToJournal);
     resources.checkpoints().transfer().setLegacyListingCondition(progress::hasUpgradeNonceOfPeers);
     resources.adminServer().addHandler(AdminApi.STATUS_PATH, this::getStatus);
+    resources.adminServer().addHandler(AdminApi.RELOAD_PATH, liveConfig::reloadFiles);
     resources.checkpoints().transfer().setSpareBytesSource(this::getSpareBytes);
-    var reporter = new ClusterReporter(config, resources.adminClient());
+    var reporter = new ClusterReporter(liveConfig, resources.adminClient());
     progressThread =
         Thread.ofPlatform()
             .name("journal-progress")
@@ -99,8 +103,8 @@ public final class JournalServerProcess implements AutoCloseable {
     }
   }
 
-  public static JournalServerProcess start(ClusterConfig config, String id) throws IOException {
-    return new JournalServerProcess(config, config.getJournalServer(id));
+  public static JournalServerProcess start(LiveConfig config, String id) throws IOException {
+    return new JournalServerProcess(config, config.get().getJournalServer(id));
   }
 
   /** A log that cannot be opened has no known identity, and its server still stores checkpoints. */

@@ -3,10 +3,12 @@ package io.qjfs.server;
 import io.qjfs.checkpoint.CheckpointWriter;
 import io.qjfs.common.DataDirectory;
 import io.qjfs.common.Failures;
+import io.qjfs.common.FeatureLevel;
 import io.qjfs.common.JournalId;
 import io.qjfs.common.admin.AdminException;
 import io.qjfs.common.admin.AdminServer;
 import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.LiveConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.common.memory.HeapShare;
 import io.qjfs.journal.JournalStatus;
@@ -59,6 +61,7 @@ public final class NamespaceServer implements AutoCloseable {
   private final ServiceSupervisor supervisor;
   private final Checkpointer checkpointer;
   private final WarmUp warmUp;
+  private final ClusterReporter reporter;
   private final FailoverHistory failoverHistory;
   private final ScheduledExecutorService backgroundThreads =
       Executors.newScheduledThreadPool(
@@ -66,11 +69,15 @@ public final class NamespaceServer implements AutoCloseable {
   private final Thread supervisorThread;
 
   private NamespaceServer(
-      ClusterConfig config, NamespaceServerConfig server, WarmUp warmUp, HeartbeatListener watchdog)
+      LiveConfig liveConfig,
+      NamespaceServerConfig server,
+      WarmUp warmUp,
+      HeartbeatListener watchdog)
       throws IOException {
+    ClusterConfig config = liveConfig.get();
     this.warmUp = warmUp;
-    resources = ServerResources.open(config, server);
-    context = ServerContext.open(config, server, resources.identity());
+    resources = ServerResources.open(liveConfig, server);
+    context = ServerContext.open(liveConfig, server, resources.identity());
     checkpointer =
         new Checkpointer(resources.checkpoints(), ServerSettings.CHECKPOINT_THREAD_COUNT);
     var journalIdFile = new JournalIdFile(resources.dataDirectory().getPath());
@@ -93,7 +100,7 @@ public final class NamespaceServer implements AutoCloseable {
             new CheckpointReplicator(
                 resources.checkpoints(), config.checkpoint().retainedEdits(), System::nanoTime));
     warmUp.setTarget(() -> preparation.getWarmUpTarget(supervisor.findService()));
-    var reporter = new ClusterReporter(config, resources.adminClient());
+    reporter = new ClusterReporter(liveConfig, resources.adminClient());
     failoverHistory =
         new FailoverHistory(
             server.id(), resources.dataDirectory().getPath(), reporter::collectReport);
@@ -149,14 +156,13 @@ public final class NamespaceServer implements AutoCloseable {
 
   /** Returns once the admin port is open. The namespace loads in the background. */
   public static NamespaceServer start(
-      ClusterConfig config, String id, WarmUp warmUp, HeartbeatListener watchdog)
-      throws IOException {
+      LiveConfig config, String id, WarmUp warmUp, HeartbeatListener watchdog) throws IOException {
     if (HeapShare.MAX_HEAP_BYTES < HeapShare.MIN_HEAP_BYTES) {
       throw new IOException(
           "A namespace server needs at least -Xmx%dm: maxHeapBytes=%d"
               .formatted(HeapShare.MIN_HEAP_BYTES >> 20, HeapShare.MAX_HEAP_BYTES));
     }
-    return new NamespaceServer(config, config.getNamespaceServer(id), warmUp, watchdog);
+    return new NamespaceServer(config, config.get().getNamespaceServer(id), warmUp, watchdog);
   }
 
   /** Does not block. */
@@ -216,6 +222,22 @@ public final class NamespaceServer implements AutoCloseable {
     return localId.isCompatibleWith(journalId) && (localId.hasNonce() || !journalId.hasNonce());
   }
 
+  public ClusterReporter getReporter() {
+    return reporter;
+  }
+
+  /** Reads the configuration, the certificates and, on the active, the exclude file. Blocks. */
+  public LiveConfig.Reload reloadFiles() throws IOException {
+    LiveConfig.Reload reload = context.liveConfig().reloadFiles();
+    NamespaceService current = supervisor.findService();
+    if (current != null
+        && current.isActive()
+        && current.getFeatureLevelControl().getLevel().includes(FeatureLevel.NODE_ADMINISTRATION)) {
+      current.getStorageAdministration().reloadExcludeFile();
+    }
+    return reload;
+  }
+
   public FsckHandler createFsckHandler() {
     return new FsckHandler(
         context.security().getHttpAuthenticator(),
@@ -272,6 +294,7 @@ public final class NamespaceServer implements AutoCloseable {
 
   private void addAdminHandlers(AdminServer admin) {
     admin.addHandler(AdminApi.STATUS_PATH, this::getStatus);
+    admin.addHandler(AdminApi.RELOAD_PATH, this::reloadFiles);
     StateCopySource.addHandler(
         admin,
         context.config(),

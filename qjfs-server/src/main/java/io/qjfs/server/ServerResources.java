@@ -10,6 +10,7 @@ import io.qjfs.common.admin.AdminClient;
 import io.qjfs.common.admin.AdminServer;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.JournalServerConfig;
+import io.qjfs.common.config.LiveConfig;
 import io.qjfs.common.config.ServerConfig;
 import io.qjfs.common.tls.MemberRole;
 import io.qjfs.common.tls.TlsIdentity;
@@ -27,6 +28,7 @@ import org.slf4j.LoggerFactory;
 
 /** What both kinds of server have: a locked data directory, a key, an admin port, checkpoints. */
 public record ServerResources(
+    LiveConfig config,
     DataDirectory dataDirectory,
     TlsIdentity identity,
     AdminServer adminServer,
@@ -38,7 +40,7 @@ public record ServerResources(
   private static final Duration DISK_RETRY_INTERVAL = Duration.ofSeconds(2);
 
   /** Waits while the disk is full or failing, as a running server does. */
-  static ServerResources open(ClusterConfig config, ServerConfig server) throws IOException {
+  static ServerResources open(LiveConfig config, ServerConfig server) throws IOException {
     while (true) {
       try {
         return tryOpen(config, server);
@@ -50,14 +52,15 @@ public record ServerResources(
     }
   }
 
-  private static ServerResources tryOpen(ClusterConfig config, ServerConfig server)
+  private static ServerResources tryOpen(LiveConfig liveConfig, ServerConfig server)
       throws IOException {
+    ClusterConfig config = liveConfig.get();
     TlsIdentity identity = TlsIdentity.load(config, server.id());
     DataDirectory directory =
         DataDirectory.open(server.dataDirectory(), config.clusterId(), server.id());
     try {
       CheckpointRepository repository = openRepository(directory, config.clusterId());
-      AdminClient client = new AdminClient(config, identity);
+      AdminClient client = new AdminClient(liveConfig, identity);
       CheckpointTransfer transfer = new CheckpointTransfer(repository, client);
       AdminServer adminServer =
           AdminServer.start(server.getBindAddress(server.adminPort()), identity);
@@ -65,18 +68,26 @@ public record ServerResources(
           AdminApi.STATUS_PATH, MemberRole.NAMESPACE_SERVER, MemberRole.JOURNAL_SERVER);
       adminServer.grantAccess(AdminApi.FAILOVER_PATH, MemberRole.NAMESPACE_SERVER);
       adminServer.grantAccess(AdminApi.HANDOVER_NOTICE_PATH, MemberRole.NAMESPACE_SERVER);
+      // For systemctl reload, on a machine without the administrator's certificate.
+      adminServer.grantAccess(
+          AdminApi.RELOAD_PATH,
+          server instanceof JournalServerConfig
+              ? MemberRole.JOURNAL_SERVER
+              : MemberRole.NAMESPACE_SERVER);
       transfer.setJournalFilter(_ -> false);
       transfer.setLegacyListingCondition(() -> !(server instanceof JournalServerConfig));
       transfer.addHandlers(adminServer, CheckpointPeers.RETAINED_CHECKPOINT_COUNT);
       // A namespace server verifies its checkpoint by loading it.
       var scrubber = new CheckpointScrubber(repository, server instanceof JournalServerConfig);
       scrubber.start();
+      identity.followReloads(liveConfig);
       return new ServerResources(
+          liveConfig,
           directory,
           identity,
           adminServer,
           client,
-          new CheckpointPeers(config, server, repository, transfer),
+          new CheckpointPeers(liveConfig, server, repository, transfer),
           scrubber);
     } catch (IOException e) {
       directory.close();
@@ -98,7 +109,8 @@ public record ServerResources(
         dataDirectory.getPath().toFile().getUsableSpace(),
         ((ThreadMXBean) ManagementFactory.getThreadMXBean()).getTotalThreadAllocatedBytes(),
         coverage != null && scrubber.getVerifiedCheckpoints().stream().anyMatch(coverage::isMetBy),
-        FeatureLevel.LATEST.getNumber());
+        FeatureLevel.LATEST.getNumber(),
+        config.findWarning());
   }
 
   @Override

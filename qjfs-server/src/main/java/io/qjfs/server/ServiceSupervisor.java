@@ -203,7 +203,7 @@ final class ServiceSupervisor {
   }
 
   private BlockManager startBlocks(RegionSource regions) {
-    return BlockManager.start(ServerSettings.getBlockOptions(context.config()), regions);
+    return BlockManager.start(ServerSettings.getBlockOptions(context.liveConfig()), regions);
   }
 
   private void requireVerification(ReplicatedState state, long loadStartNanos) {

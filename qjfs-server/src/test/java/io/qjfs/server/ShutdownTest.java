@@ -3,6 +3,7 @@ package io.qjfs.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.LiveConfig;
 import io.qjfs.common.tls.CertificateAuthority;
 import io.qjfs.server.warmup.WarmUp;
 import io.qjfs.server.watchdog.Watchdog.HeartbeatListener;
@@ -67,7 +68,8 @@ class ShutdownTest {
             directory);
     CertificateAuthority.issueClusterIdentities(config, Duration.ofDays(100), false);
     NamespaceServer.format(config, "ns1");
-    return NamespaceServer.start(config, "ns1", WarmUp.start(), HeartbeatListener.NONE);
+    return NamespaceServer.start(
+        LiveConfig.createFixed(config), "ns1", WarmUp.start(), HeartbeatListener.NONE);
   }
 
   /** The real tasks clean up too quickly to show a missing wait reliably. */

@@ -43,6 +43,11 @@ public final class NodeAdministration {
     registry.setRoster(roster);
   }
 
+  /** Applies a reloaded configuration. The active then journals the racks that have changed. */
+  public void reloadHosts(Map<String, String> topology) {
+    registry.reloadHosts(topology);
+  }
+
   /** Returns whether the node has registered and is neither stale nor dead. */
   public boolean isResponsive(long nodeKey) {
     StorageNode node = registry.findNode(nodeKey);

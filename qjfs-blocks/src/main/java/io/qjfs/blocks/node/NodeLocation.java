@@ -30,6 +30,19 @@ public record NodeLocation(
   /** Takes the rack from {@code topology}, or else from a host name label such as rack-12. */
   static NodeLocation resolveLocation(
       DatanodeIDProto id, Caller caller, Map<String, String> topology) {
+    return resolveLocation(id, caller.remoteAddress(), findPrincipal(caller), topology);
+  }
+
+  /** Returns this address in the rack that {@code topology} gives it. */
+  NodeLocation resolveRack(Map<String, String> topology) {
+    return resolveLocation(info.getId(), address, principal, topology);
+  }
+
+  private static NodeLocation resolveLocation(
+      DatanodeIDProto id,
+      InetAddress address,
+      @Nullable String principal,
+      Map<String, String> topology) {
     String name = topology.getOrDefault(id.getIpAddr(), topology.get(id.getHostName()));
     if (name == null) {
       name =
@@ -41,9 +54,7 @@ public record NodeLocation(
     }
     String rack = FaultDomain.parseLocation(name).rack();
     DatanodeInfoProto info = DatanodeInfoProto.newBuilder().setId(id).setLocation(rack).build();
-    InetAddress address = caller.remoteAddress();
-    return new NodeLocation(
-        address, address.hashCode(), findPrincipal(caller), rack, info, info.toByteArray());
+    return new NodeLocation(address, address.hashCode(), principal, rack, info, info.toByteArray());
   }
 
   private static @Nullable String findPrincipal(Caller caller) {

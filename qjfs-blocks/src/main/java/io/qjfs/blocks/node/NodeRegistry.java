@@ -58,7 +58,10 @@ public final class NodeRegistry {
   private volatile long lastJoinMillis;
   private volatile NodeRoster roster = NodeRoster.EMPTY;
 
+  private volatile Map<String, String> topology;
+
   public NodeRegistry(BlockOptions options, ServiceClock clock) {
+    topology = options.topology();
     this.options = options;
     this.clock = clock;
   }
@@ -222,7 +225,7 @@ public final class NodeRegistry {
   /** Registers a node. Its known replicas stay readable, but are unverified until it reports. */
   public synchronized StorageNode registerNode(DatanodeIDProto id, Caller caller, UUID clientId)
       throws RemoteError {
-    NodeLocation location = NodeLocation.resolveLocation(id, caller, options.topology());
+    NodeLocation location = NodeLocation.resolveLocation(id, caller, topology);
     checkNoConflict(id.getDatanodeUuid(), location, caller);
     StorageNode node = addNode(NodeKeys.computeKey(id.getDatanodeUuid()), StorageNode.MAX_INDEX);
     if (node == null) {
@@ -358,6 +361,32 @@ public final class NodeRegistry {
         declaredStaleCount.incrementAndGet();
       }
     }
+  }
+
+  /** Returns the configured rack of each address or host name. */
+  public Map<String, String> getTopology() {
+    return topology;
+  }
+
+  /** Applies {@code newTopology} and the current multi-node hosts to the registered nodes. */
+  synchronized void reloadHosts(Map<String, String> newTopology) {
+    topology = newTopology;
+    List<StorageNode> endpointOwners = List.copyOf(nodesByEndpoint.values());
+    nodesByEndpoint.clear();
+    for (StorageNode node : endpointOwners) {
+      nodesByEndpoint.merge(
+          getEndpoint(node.getLocation()),
+          node,
+          (first, second) -> first.isLive() ? first : second);
+    }
+    for (StorageNode node : getNodes()) {
+      NodeLocation location = node.hasLocation() ? node.getLocation().resolveRack(topology) : null;
+      if (location != null && !location.rack().equals(node.getLocation().rack())) {
+        node.resolveDomain(roster, location.rack());
+        node.setLocation(location);
+      }
+    }
+    membershipVersion.incrementAndGet();
   }
 
   public NodeRoster getRoster() {

@@ -28,32 +28,43 @@ public final class ReplicaPlacement {
   /** Hadoop's client gives up after its fourth pipeline. */
   private static final int LAST_ATTEMPT_EXCLUDED_COUNT = 3;
 
+  private record ClientDomains(
+      Map<String, String> locations, Map<InetAddress, FaultDomain> domains) {}
+
   private final NodeRegistry registry;
   private final Supplier<RandomGenerator> randomSource;
-  private final Map<InetAddress, FaultDomain> clientDomains = new HashMap<>();
+  private volatile ClientDomains clientDomains = new ClientDomains(Map.of(), Map.of());
   private volatile TargetPools cachedPools = new TargetPools(new Topology(0, List.of(), Map.of()));
 
-  /** The IP addresses among the keys of {@code locations} also locate clients. */
-  public ReplicaPlacement(
-      NodeRegistry registry,
-      Map<String, String> locations,
-      Supplier<RandomGenerator> randomSource) {
+  public ReplicaPlacement(NodeRegistry registry, Supplier<RandomGenerator> randomSource) {
     this.registry = registry;
     this.randomSource = randomSource;
+  }
+
+  /** The IP addresses among the keys of the topology also locate clients. */
+  private Map<InetAddress, FaultDomain> getClientDomains() {
+    Map<String, String> locations = registry.getTopology();
+    ClientDomains cached = clientDomains;
+    if (cached.locations().equals(locations)) {
+      return cached.domains();
+    }
+    Map<InetAddress, FaultDomain> domains = new HashMap<>();
     locations.forEach(
         (host, location) -> {
           InetAddress address = NetUtil.createInetAddressFromIpAddressString(host);
           if (address != null) {
-            clientDomains.put(address, FaultDomain.parseLocation(location));
+            domains.put(address, FaultDomain.parseLocation(location));
           }
         });
+    clientDomains = new ClientDomains(locations, domains);
+    return domains;
   }
 
   private TargetPools getPools() {
     TargetPools pools = cachedPools;
     long version = registry.getMembershipVersion();
     if (pools.topology.version != version) {
-      pools = new TargetPools(new Topology(version, registry.getNodes(), clientDomains));
+      pools = new TargetPools(new Topology(version, registry.getNodes(), getClientDomains()));
       cachedPools = pools;
     }
     return pools;

@@ -1,9 +1,10 @@
 package io.qjfs.cli.server;
 
 import io.qjfs.cli.support.ConfigOptions;
-import io.qjfs.cli.support.ExitCodes;
+import io.qjfs.common.Failures;
 import io.qjfs.common.ParallelTask;
 import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.LiveConfig;
 import io.qjfs.common.config.ServerConfig;
 import io.qjfs.common.memory.HeapCommitter;
 import io.qjfs.common.memory.HeapPreallocator;
@@ -36,8 +37,11 @@ public abstract class ServerCommand implements Callable<Integer> {
       description = "ID of the server in the configuration.")
   private String serverId = "";
 
+  /** What the signals do to a running server. */
+  record RunningServer(Closeable stopper, Callable<?> reloader) {}
+
   /** Starts the server and its HTTP port, which stays open until the process exits. */
-  abstract Closeable startServer(ClusterConfig config, String id) throws IOException;
+  abstract RunningServer startServer(LiveConfig config, String id) throws IOException;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -51,6 +55,8 @@ public abstract class ServerCommand implements Callable<Integer> {
               HeapCommitter.commitHeap();
               HeapPreallocator.maintainReserve();
             });
+    var hangupTask = new ParallelTask<>(HangupSignal::new);
+    hangupTask.submitToPool();
     Logger logger = LoggerFactory.getLogger(ServerCommand.class);
     ClusterConfig config = configLoad.getResult();
     ServerConfig serverConfig = config.getServer(serverId);
@@ -59,7 +65,7 @@ public abstract class ServerCommand implements Callable<Integer> {
       throw new UnknownHostException(bindAddress.getHostString());
     }
     FatalErrors.installDefaultHandler();
-    Closeable server = startServer(config, serverId);
+    RunningServer server = startServer(new LiveConfig(config, configOptions::loadConfig), serverId);
     logger.info(
         "Started: id={}, clusterId={}, host={}, ports={}",
         serverId,
@@ -70,15 +76,22 @@ public abstract class ServerCommand implements Callable<Integer> {
         .addShutdownHook(
             new Thread(
                 () -> {
-                  try (server) {
+                  try (Closeable _ = server.stopper()) {
                     logger.info("Stopping");
                   } catch (IOException e) {
                     logger.warn("The server did not stop cleanly", e);
                   }
                 },
                 "shutdown"));
-    Thread.currentThread().join();
-    return ExitCodes.SUCCESS;
+    HangupSignal hangups = hangupTask.getResult();
+    while (true) {
+      hangups.waitForSignal();
+      try {
+        server.reloader().call();
+      } catch (Exception e) {
+        logger.error("SIGHUP: {}", Failures.describeFailure(e));
+      }
+    }
   }
 
   /** The {@code qjfs namespace-server} command. */
@@ -86,38 +99,39 @@ public abstract class ServerCommand implements Callable<Integer> {
       name = "namespace-server",
       description = {
         "Run a namespace server in the foreground.",
-        "On SIGTERM, an active first hands over to a standby."
+        "On SIGTERM, an active first hands over to a standby. SIGHUP reloads the configuration."
       },
       footer = "%nExample:%n  qjfs namespace-server --id ns1")
   public static final class Namespace extends ServerCommand {
     @Override
-    Closeable startServer(ClusterConfig config, String id) throws IOException {
+    RunningServer startServer(LiveConfig liveConfig, String id) throws IOException {
+      ClusterConfig config = liveConfig.get();
       config
           .security()
           .checkClientBindAddress(config.getNamespaceServer(id).getBindAddress(0).getAddress());
       NamespaceServer server =
           NamespaceServer.start(
-              config,
+              liveConfig,
               id,
               WarmUp.start(TokenWarmUp.createTask(config, id)),
               Watchdog.start(config, id));
       MonitorServer.startForNamespaceServer(
-          config, id, server::getStatus, server.createFsckHandler());
-      return server::close;
+          config, id, server::getStatus, server.createFsckHandler(), server.getReporter());
+      return new RunningServer(server::close, server::reloadFiles);
     }
   }
 
   /** The {@code qjfs journal-server} command. */
   @Command(
       name = "journal-server",
-      description = "Run a journal server in the foreground.",
+      description = "Run a journal server in the foreground. SIGHUP reloads the configuration.",
       footer = "%nExample:%n  qjfs journal-server --id jn1")
   public static final class Journal extends ServerCommand {
     @Override
-    Closeable startServer(ClusterConfig config, String id) throws IOException {
+    RunningServer startServer(LiveConfig config, String id) throws IOException {
       JournalServerProcess server = JournalServerProcess.start(config, id);
-      MonitorServer.startForJournalServer(config, id, server::getStatus);
-      return server::close;
+      MonitorServer.startForJournalServer(config.get(), id, server::getStatus);
+      return new RunningServer(server::close, config::reloadFiles);
     }
   }
 }

@@ -17,6 +17,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -33,12 +34,12 @@ public final class AdminClient {
   private static final int MAX_CONNECT_TIMEOUT_MILLIS = 10_000;
   private static final int MAX_REPLY_BYTES = 16 << 20;
 
-  private final @Nullable SSLSocketFactory socketFactory;
-  private final List<ServerConfig> servers;
+  private final @Nullable Supplier<SSLSocketFactory> socketFactory;
+  private final Supplier<List<ServerConfig>> servers;
 
   private AdminClient() {
     socketFactory = null;
-    servers = List.of();
+    servers = List::of;
   }
 
   public AdminClient(TlsIdentity identity) {
@@ -47,7 +48,7 @@ public final class AdminClient {
 
   /** Creates a client that calls only servers with one of {@code serverRoles}. */
   public AdminClient(TlsIdentity identity, MemberRole... serverRoles) {
-    this(identity, List.of(), serverRoles);
+    this(identity, List::of, serverRoles);
   }
 
   /**
@@ -55,11 +56,22 @@ public final class AdminClient {
    * two addresses that lead to one server do not count as two.
    */
   public AdminClient(ClusterConfig config, TlsIdentity identity) {
-    this(identity, config.getServers(), MemberRole.NAMESPACE_SERVER, MemberRole.JOURNAL_SERVER);
+    this(() -> config, identity);
   }
 
-  private AdminClient(TlsIdentity identity, List<ServerConfig> servers, MemberRole... serverRoles) {
-    this.socketFactory = identity.newJdkContext(serverRoles).getSocketFactory();
+  /** Like {@link #AdminClient(ClusterConfig, TlsIdentity)}, for addresses that can change. */
+  public AdminClient(Supplier<ClusterConfig> config, TlsIdentity identity) {
+    this(
+        identity,
+        () -> config.get().getServers(),
+        MemberRole.NAMESPACE_SERVER,
+        MemberRole.JOURNAL_SERVER);
+  }
+
+  private AdminClient(
+      TlsIdentity identity, Supplier<List<ServerConfig>> servers, MemberRole... serverRoles) {
+    this.socketFactory =
+        identity.trackContext(current -> current.newJdkContext(serverRoles).getSocketFactory());
     this.servers = servers;
   }
 
@@ -109,14 +121,14 @@ public final class AdminClient {
                 + AdminServer.PATH_PREFIX
                 + path);
     HttpsURLConnection connection = (HttpsURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
-    connection.setSSLSocketFactory(socketFactory);
+    connection.setSSLSocketFactory(socketFactory.get());
     // The trust manager authenticates the peer by cluster membership instead of by host name.
     connection.setHostnameVerifier((_, _) -> true);
     connection.setInstanceFollowRedirects(false);
     connection.setConnectTimeout(Math.clamp(timeout.toMillis(), 1, MAX_CONNECT_TIMEOUT_MILLIS));
     connection.setReadTimeout(Math.clamp(timeout.toMillis(), 1, Integer.MAX_VALUE));
     connection.setRequestProperty("Content-Type", contentType);
-    for (ServerConfig server : servers) {
+    for (ServerConfig server : servers.get()) {
       if (server.isAdminAddress(address)) {
         connection.setRequestProperty(AdminServer.SERVER_ID_HEADER, server.id());
       }

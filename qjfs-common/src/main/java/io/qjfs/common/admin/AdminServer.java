@@ -64,7 +64,8 @@ public final class AdminServer implements AutoCloseable {
     server =
         new HttpListener(
             address,
-            identity.newJdkContext(MemberRole.values()).getSocketFactory(),
+            identity.trackContext(
+                current -> current.newJdkContext(MemberRole.values()).getSocketFactory()),
             this::handleExchange);
   }
 

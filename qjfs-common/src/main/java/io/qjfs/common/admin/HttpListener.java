@@ -17,6 +17,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import org.agrona.CloseHelper;
@@ -53,7 +54,7 @@ public final class HttpListener implements AutoCloseable {
   private final ServerSocket listener = ServerSocketChannel.open().socket();
 
   private final Handler handler;
-  private final @Nullable SSLSocketFactory tlsFactory;
+  private final @Nullable Supplier<SSLSocketFactory> tlsFactory;
   private final ExecutorService executor =
       new ThreadPoolExecutor(
           0,
@@ -69,7 +70,7 @@ public final class HttpListener implements AutoCloseable {
 
   /** With a {@code tlsFactory}, every client needs a certificate. */
   public HttpListener(
-      InetSocketAddress address, @Nullable SSLSocketFactory tlsFactory, Handler handler)
+      InetSocketAddress address, @Nullable Supplier<SSLSocketFactory> tlsFactory, Handler handler)
       throws IOException {
     this.tlsFactory = tlsFactory;
     this.handler = handler;
@@ -140,7 +141,7 @@ public final class HttpListener implements AutoCloseable {
         return;
       }
       // Only the underlying socket is ever closed, because closing this one can block.
-      var tlsSocket = (SSLSocket) tlsFactory.createSocket(socket, null, true);
+      var tlsSocket = (SSLSocket) tlsFactory.get().createSocket(socket, null, true);
       tlsSocket.setEnabledProtocols(new String[] {TlsIdentity.PROTOCOL});
       tlsSocket.setNeedClientAuth(true);
       while (!socket.isClosed()) {

@@ -27,7 +27,7 @@ public record ClusterConfig(
     @Default("qjfs") String nameservice,
     List<NamespaceServerConfig> namespaceServers,
     List<JournalServerConfig> journalServers,
-    TlsConfig tls,
+    @Reloadable TlsConfig tls,
     SecurityConfig security,
     AuditConfig audit,
     JournalConfig journal,

@@ -20,12 +20,12 @@ import java.util.Optional;
  */
 public record SecurityConfig(
     @Default("simple") AuthenticationMode authentication,
-    List<Subnet> trustedNetworks,
-    List<Subnet> storageNetworks,
-    List<Subnet> multiNodeNetworks,
-    Map<String, List<String>> userGroups,
+    @Reloadable List<Subnet> trustedNetworks,
+    @Reloadable List<Subnet> storageNetworks,
+    @Reloadable List<Subnet> multiNodeNetworks,
+    @Reloadable Map<String, List<String>> userGroups,
     Optional<KerberosConfig> kerberos,
-    Map<String, ProxyUserConfig> proxyUsers) {
+    @Reloadable Map<String, ProxyUserConfig> proxyUsers) {
 
   public SecurityConfig {
     if (kerberos.isPresent() != (authentication == AuthenticationMode.KERBEROS)) {

@@ -16,7 +16,7 @@ import java.util.Optional;
  * @param reportThreads threads for full block reports; 0 selects half of the cores, at most 12
  * @param maxReportLeases full block reports admitted concurrently
  * @param topology the rack of each storage node, by IP address or host name
- * @param excludeFile the nodes to decommission or to put into maintenance; read by refreshNodes
+ * @param excludeFile the nodes to decommission or to put into maintenance
  */
 public record StorageConfig(
     @Default("3s") @Range(min = 1, max = Range.HOUR_MILLIS) Duration heartbeatInterval,
@@ -26,8 +26,8 @@ public record StorageConfig(
     @Default("8") @Range(min = 1, max = 10_000) int maxTransfersPerNode,
     @Default("0") @Range(max = 256) int reportThreads,
     @Default("32") @Range(min = 1, max = 1024) int maxReportLeases,
-    Map<String, String> topology,
-    Optional<Path> excludeFile) {
+    @Reloadable Map<String, String> topology,
+    @Reloadable Optional<Path> excludeFile) {
 
   public StorageConfig {
     if (staleTimeout.compareTo(heartbeatInterval) <= 0) {

@@ -9,7 +9,9 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.LiveConfig;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -28,12 +30,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManager;
 import javax.security.auth.x500.X500Principal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One member's key and certificate, and the peers that it trusts. Every context requires TLS 1.3
@@ -43,11 +47,20 @@ public final class TlsIdentity {
   public static final String PROTOCOL = "TLSv1.3";
   public static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(30);
 
+  private record Credentials(
+      PrivateKey key,
+      X509Certificate[] chain,
+      List<X509Certificate> authorities,
+      Function<X500Principal, Set<MemberRole>> roleResolver) {}
+
+  /** Creates a TLS context from an identity. */
+  @FunctionalInterface
+  public interface ContextFactory<T> {
+    T createContext(TlsIdentity identity) throws SSLException;
+  }
+
   private final String name;
-  private final PrivateKey key;
-  private final X509Certificate[] chain;
-  private final List<X509Certificate> authorities;
-  private final Function<X500Principal, Set<MemberRole>> roleResolver;
+  private volatile Credentials credentials;
 
   TlsIdentity(
       String name,
@@ -55,11 +68,48 @@ public final class TlsIdentity {
       List<X509Certificate> chain,
       List<X509Certificate> authorities,
       Function<X500Principal, Set<MemberRole>> roleResolver) {
+    this(
+        name,
+        new Credentials(key, chain.toArray(X509Certificate[]::new), authorities, roleResolver));
+  }
+
+  private TlsIdentity(String name, Credentials credentials) {
     this.name = name;
-    this.key = key;
-    this.chain = chain.toArray(X509Certificate[]::new);
-    this.authorities = authorities;
-    this.roleResolver = roleResolver;
+    this.credentials = credentials;
+  }
+
+  /** Makes each reload of {@code config} read this identity's files again. */
+  public void followReloads(LiveConfig config) {
+    config.addListener(
+        next -> {
+          Credentials loaded = load(next, name).credentials;
+          return () -> credentials = loaded;
+        });
+  }
+
+  /**
+   * Returns a source of the context for new connections. It creates one at its first use and after
+   * each reload, so that no session of the previous certificates is resumed.
+   */
+  public <T> Supplier<T> trackContext(ContextFactory<T> factory) {
+    return new Supplier<>() {
+      private @Nullable Credentials source;
+      private @Nullable T context;
+
+      @Override
+      public synchronized T get() {
+        Credentials current = credentials;
+        if (context == null || !current.equals(source)) {
+          try {
+            context = factory.createContext(new TlsIdentity(name, current));
+          } catch (SSLException e) {
+            throw new UncheckedIOException(e);
+          }
+          source = current;
+        }
+        return context;
+      }
+    };
   }
 
   /**
@@ -81,9 +131,9 @@ public final class TlsIdentity {
               roles::findRoles);
       MemberTrustManager trustManager = identity.createTrustManager(roles.getRole(name));
       // TLS 1.3 handshakes pass the authentication type UNKNOWN.
-      trustManager.checkClientTrusted(identity.chain, "UNKNOWN");
+      trustManager.checkClientTrusted(identity.credentials.chain(), "UNKNOWN");
       if (!name.equals(ClusterConfig.ADMIN_NAME)) {
-        trustManager.checkServerTrusted(identity.chain, "UNKNOWN");
+        trustManager.checkServerTrusted(identity.credentials.chain(), "UNKNOWN");
         identity.checkJournalHandshake();
       }
       return identity;
@@ -108,7 +158,11 @@ public final class TlsIdentity {
   private void checkJournalHandshake() throws CertificateException {
     var peer =
         new TlsIdentity(
-            name, key, List.of(chain), authorities, _ -> EnumSet.allOf(MemberRole.class));
+            name,
+            credentials.key(),
+            List.of(credentials.chain()),
+            credentials.authorities(),
+            _ -> EnumSet.allOf(MemberRole.class));
     try {
       runHandshake(peer, peer);
     } catch (SSLException | DecoderException e) {
@@ -151,14 +205,15 @@ public final class TlsIdentity {
 
   /** Writes {@code NAME.crt} and {@code NAME.key}. */
   public void save(Path directory) throws IOException {
-    PemFiles.writeKeyAndCertificate(directory, name, key, chain[0]);
+    PemFiles.writeKeyAndCertificate(directory, name, credentials.key(), credentials.chain()[0]);
   }
 
   /** Returns the earliest expiry time in the certificate chain, including its authority. */
   public Instant getExpiryTime() {
+    X509Certificate[] chain = credentials.chain();
     X500Principal issuer = chain[chain.length - 1].getIssuerX500Principal();
     Optional<X509Certificate> authority =
-        authorities.stream()
+        credentials.authorities().stream()
             .filter(candidate -> candidate.getSubjectX500Principal().equals(issuer))
             .max(Comparator.comparing(X509Certificate::getNotAfter));
     return Stream.concat(Stream.of(chain), authority.stream())
@@ -169,11 +224,12 @@ public final class TlsIdentity {
 
   /** Returns whether {@code subject}, whose chain is valid, has one of {@code roles}. */
   public boolean hasAnyRole(X500Principal subject, MemberRole... roles) {
-    return !Collections.disjoint(roleResolver.apply(subject), List.of(roles));
+    return !Collections.disjoint(credentials.roleResolver().apply(subject), List.of(roles));
   }
 
   private MemberTrustManager createTrustManager(MemberRole... peerRoles) {
-    return new MemberTrustManager(authorities, subject -> hasAnyRole(subject, peerRoles));
+    return new MemberTrustManager(
+        credentials.authorities(), subject -> hasAnyRole(subject, peerRoles));
   }
 
   /**
@@ -182,7 +238,7 @@ public final class TlsIdentity {
    */
   private SslProvider selectProvider() {
     boolean hasP521Authority =
-        authorities.stream()
+        credentials.authorities().stream()
             .anyMatch(
                 authority ->
                     authority.getPublicKey() instanceof ECKey ecKey
@@ -192,7 +248,7 @@ public final class TlsIdentity {
 
   /** Returns the context of a journal port, which accepts only namespace servers. */
   public SslContext newNettyServerContext() throws SSLException {
-    return SslContextBuilder.forServer(key, chain)
+    return SslContextBuilder.forServer(credentials.key(), credentials.chain())
         .trustManager(createTrustManager(MemberRole.NAMESPACE_SERVER))
         .clientAuth(ClientAuth.REQUIRE)
         .sslProvider(selectProvider())
@@ -203,7 +259,7 @@ public final class TlsIdentity {
   /** Returns a context that accepts only journal servers. */
   public SslContext newNettyClientContext() throws SSLException {
     return SslContextBuilder.forClient()
-        .keyManager(key, chain)
+        .keyManager(credentials.key(), credentials.chain())
         .trustManager(createTrustManager(MemberRole.JOURNAL_SERVER))
         .endpointIdentificationAlgorithm(null)
         .sslProvider(selectProvider())
@@ -218,7 +274,7 @@ public final class TlsIdentity {
       KeyStore store = KeyStore.getInstance("JKS");
       char[] password = new char[0];
       store.load(null, null);
-      store.setKeyEntry(name, key, password, chain);
+      store.setKeyEntry(name, credentials.key(), password, credentials.chain());
       KeyManagerFactory factory = KeyManagerFactory.getInstance("SunX509");
       factory.init(store, password);
       SSLContext context = SSLContext.getInstance(PROTOCOL);

@@ -16,6 +16,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Runs a {@link JournalClient} and its sockets on one event loop. */
 public final class JournalClientRuntime implements AutoCloseable {
@@ -33,7 +34,7 @@ public final class JournalClientRuntime implements AutoCloseable {
       JournalBinding binding,
       String clientId,
       List<JournalEndpoint> servers,
-      SslContext sslContext,
+      Supplier<SslContext> sslContext,
       JournalOptions options,
       JournalListener listener,
       Consumer<Throwable> fatalErrorHandler) {

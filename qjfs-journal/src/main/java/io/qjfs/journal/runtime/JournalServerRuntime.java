@@ -25,6 +25,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link JournalServer}: one event loop, three disk threads and a TLS port. Thread-safe. */
@@ -68,7 +69,7 @@ public final class JournalServerRuntime implements AutoCloseable {
       InetSocketAddress bindAddress,
       Path directory,
       Path markDirectory,
-      SslContext sslContext,
+      Supplier<SslContext> sslContext,
       JournalOptions options,
       LogEnvironment.CheckpointArchiver checkpointArchiver,
       Consumer<Throwable> fatalErrorHandler)
@@ -95,14 +96,16 @@ public final class JournalServerRuntime implements AutoCloseable {
     return runtime;
   }
 
-  private void bindPort(InetSocketAddress bindAddress, SslContext sslContext) throws IOException {
+  private void bindPort(InetSocketAddress bindAddress, Supplier<SslContext> sslContext)
+      throws IOException {
     ChannelFuture binding =
         Transport.newServerBootstrap(scheduler.getEventLoop(), scheduler.getEventLoop())
             .childHandler(
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    new NettyConnection(scheduler, server).initializeChannel(channel, sslContext);
+                    new NettyConnection(scheduler, server)
+                        .initializeChannel(channel, sslContext.get());
                     limitHandshakes(channel);
                   }
                 })

@@ -16,20 +16,21 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 
 /** Connects to journal servers. Each name is resolved at each attempt, on a thread of its own. */
 final class NettyConnector implements Connector {
   private record Target(JournalEndpoint endpoint, Executor resolver, AtomicBoolean resolving) {}
 
   private final EventLoopScheduler scheduler;
-  private final SslContext sslContext;
+  private final Supplier<SslContext> sslContext;
   private final Map<String, Target> targets = new HashMap<>();
   private final int connectTimeoutMillis;
 
   NettyConnector(
       EventLoopScheduler scheduler,
       List<JournalEndpoint> endpoints,
-      SslContext sslContext,
+      Supplier<SslContext> sslContext,
       Duration connectTimeout) {
     this.scheduler = scheduler;
     this.sslContext = sslContext;
@@ -76,7 +77,7 @@ final class NettyConnector implements Connector {
               protected void initChannel(Channel channel) {
                 // The lease ends, and a takeover starts, when this socket closes.
                 Transport.closeFirstAtExit(channel);
-                connection.initializeChannel(channel, sslContext);
+                connection.initializeChannel(channel, sslContext.get());
               }
             })
         .connect(address)

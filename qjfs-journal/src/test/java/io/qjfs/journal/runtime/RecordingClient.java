@@ -40,7 +40,7 @@ final class RecordingClient implements JournalListener, AutoCloseable {
             new JournalBinding(cluster.clusterId, cluster.checkpointJournalId, _ -> {}),
             clientId,
             targets,
-            sslContext,
+            () -> sslContext,
             cluster.options,
             this,
             cluster.fatalErrors::add);

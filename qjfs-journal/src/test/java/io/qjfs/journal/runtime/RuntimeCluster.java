@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.common.JournalId;
 import io.qjfs.common.tls.CertificateAuthority;
+import io.qjfs.common.tls.TlsIdentity;
 import io.qjfs.journal.JournalMember;
 import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.protocol.JournalServerStatus;
@@ -89,7 +90,7 @@ final class RuntimeCluster implements AutoCloseable {
             new InetSocketAddress(endpoint.host(), endpoint.port()),
             getDirectory(index),
             markDirectory,
-            authority.issueIdentity(endpoint.id()).newNettyServerContext(),
+            authority.issueIdentity(endpoint.id()).trackContext(TlsIdentity::newNettyServerContext),
             options,
             _ -> {},
             fatalErrors::add);

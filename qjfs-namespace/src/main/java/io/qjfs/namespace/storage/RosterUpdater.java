@@ -72,7 +72,8 @@ public final class RosterUpdater implements BackgroundTask {
     return context.getView().getFeatureLevel().includes(REQUIRED_LEVEL);
   }
 
-  private CompletableFuture<byte[]> commitRules(Map<String, Long> endMillisByAddress) {
+  /** Replaces the exclude rules. Completes once the active has committed them. */
+  public CompletableFuture<byte[]> commitRules(Map<String, Long> endMillisByAddress) {
     var refresh = new Refresh(endMillisByAddress, new CompletableFuture<>());
     refreshes.add(refresh);
     return refresh

@@ -12,12 +12,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The immutable policy that decides who may connect to an {@code RpcServer}, and as whom. */
+/** The policy that decides who may connect to an {@code RpcServer}, and as whom. */
 public final class Authentication {
   private final GroupResolver groupResolver;
   private final Predicate<InetAddress> trustedNetworks;
   private final @Nullable SaslAcceptor saslAcceptor;
-  private final Map<String, ImpersonationRule> impersonationRules;
+  private volatile Map<String, ImpersonationRule> impersonationRules;
   private final @Nullable Predicate<String> servicePrincipals;
 
   /**
@@ -66,6 +66,11 @@ public final class Authentication {
   public static Authentication createForServices(
       GroupResolver groupResolver, SaslAcceptor saslAcceptor, Predicate<String> servicePrincipals) {
     return new Authentication(groupResolver, _ -> false, saslAcceptor, Map.of(), servicePrincipals);
+  }
+
+  /** Also applies to open connections, at their next {@link #refreshGroups}. */
+  public void setImpersonationRules(Map<String, ImpersonationRule> rules) {
+    impersonationRules = Map.copyOf(rules);
   }
 
   public boolean isForServices() {
@@ -181,17 +186,19 @@ public final class Authentication {
   /**
    * Returns {@code caller} itself unless the user's cached groups have changed.
    *
-   * @throws RemoteError if the new groups no longer permit the caller's impersonation
+   * @throws RemoteError if the caller's address or impersonation is no longer permitted
    */
   public Caller refreshGroups(Caller caller) throws RemoteError {
     if (isForServices()) {
       return caller;
     }
-    Set<String> groups = groupResolver.getCachedGroups(caller.user(), caller.groups());
-    if (groups.equals(caller.groups())) {
-      return caller;
+    if (caller.authenticationMethod() == AuthenticationMethod.SIMPLE
+        && !isSimpleAllowed(caller.remoteAddress())) {
+      throw new RemoteError(
+          ErrorType.ACCESS_CONTROL, describeSimpleRefusal(caller.remoteAddress()));
     }
-    Caller refreshed = caller.withGroups(groups);
+    Set<String> groups = groupResolver.getCachedGroups(caller.user(), caller.groups());
+    Caller refreshed = groups.equals(caller.groups()) ? caller : caller.withGroups(groups);
     authorizeImpersonation(refreshed);
     return refreshed;
   }

@@ -87,8 +87,8 @@ public final class GroupResolver {
     final AtomicReference<@Nullable PendingLookup> pending = new AtomicReference<>();
   }
 
-  private final Map<String, CompletableFuture<Set<String>>> staticGroups = new HashMap<>();
-  private final Map<String, ? extends Collection<String>> staticGroupLists;
+  private volatile Map<String, CompletableFuture<Set<String>>> staticGroups = Map.of();
+  private volatile Map<String, ? extends Collection<String>> staticGroupLists = Map.of();
   private final Map<String, CacheEntry> cache = new ConcurrentHashMap<>();
 
   /** At most one per cache entry. */
@@ -125,13 +125,30 @@ public final class GroupResolver {
       GroupSource source,
       Duration cacheTime,
       LongSupplier nanoClock) {
-    staticGroups.forEach(
-        (user, groups) ->
-            this.staticGroups.put(user, CompletableFuture.completedFuture(Set.copyOf(groups))));
-    staticGroupLists = staticGroups;
     this.source = source;
     this.nanoClock = nanoClock;
     cacheNanos = cacheTime.toNanos();
+    reloadGroups(staticGroups);
+  }
+
+  /** Replaces the static groups, and looks every other user up again at the next use. */
+  public void reloadGroups(Map<String, ? extends Collection<String>> groupsByUser) {
+    Map<String, CompletableFuture<Set<String>>> futures = new HashMap<>();
+    groupsByUser.forEach(
+        (user, groups) -> futures.put(user, CompletableFuture.completedFuture(Set.copyOf(groups))));
+    staticGroups = futures;
+    staticGroupLists = groupsByUser;
+    long nowNanos = nanoClock.getAsLong();
+    for (CacheEntry entry : cache.values()) {
+      entry.pending.set(null);
+      LookupResult result = entry.result;
+      if (result != null) {
+        // The expired result remains the fallback if the name service is down.
+        entry.result =
+            new LookupResult(
+                result.groups(), result.primaryGroup(), result.sourceNanos(), nowNanos, nowNanos);
+      }
+    }
   }
 
   /** Reads the memberships that {@link #saveGroups} wrote. Call it before the first client. */

@@ -489,6 +489,7 @@ final class ServerConnection implements RpcConnection, SocketHandler {
     } else if (caller != null) {
       try {
         caller = loop.authentication.refreshGroups(caller);
+        permitsRelaying = loop.authentication.permitsRelaying(caller);
       } catch (RemoteError _) {
         // The client's next handshake gets the refusal.
         close();

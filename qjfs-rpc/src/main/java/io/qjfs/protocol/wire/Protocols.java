@@ -9,6 +9,10 @@ public final class Protocols {
   public static final String NAMENODE = "org.apache.hadoop.hdfs.server.protocol.NamenodeProtocol";
   public static final String HA_SERVICE = "org.apache.hadoop.ha.HAServiceProtocol";
   public static final String USER_MAPPINGS = "org.apache.hadoop.tools.GetUserMappingsProtocol";
+  public static final String REFRESH_USER_MAPPINGS =
+      "org.apache.hadoop.security.RefreshUserMappingsProtocol";
+  public static final String RECONFIGURATION =
+      "org.apache.hadoop.hdfs.protocol.ReconfigurationProtocol";
 
   private Protocols() {}
 }

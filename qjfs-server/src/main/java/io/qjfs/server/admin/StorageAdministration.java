@@ -2,9 +2,12 @@ package io.qjfs.server.admin;
 
 import io.qjfs.blocks.BlockManager;
 import io.qjfs.blocks.BlockService;
+import io.qjfs.blocks.node.NodeAdministration;
 import io.qjfs.blocks.recovery.BlockRecoveries;
+import io.qjfs.common.Failures;
 import io.qjfs.common.ThreadScheduling;
 import io.qjfs.common.admin.AdminException;
+import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.StorageConfig;
 import io.qjfs.namespace.ClientMethods;
 import io.qjfs.namespace.call.ReadMethod;
@@ -20,14 +23,18 @@ import io.qjfs.server.audit.AuditLog;
 import io.qjfs.server.status.AdminApi;
 import io.qjfs.store.NamespaceStore;
 import io.qjfs.store.inode.NamespaceView;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs {@code fsck}, {@code listOpenFiles}, {@code refreshNodes} and {@code force-recovery}. */
 public final class StorageAdministration implements AutoCloseable {
@@ -35,6 +42,9 @@ public final class StorageAdministration implements AutoCloseable {
   private final BlockService blocks;
   private final AdminReader reader;
   private final RosterUpdater rosterUpdater;
+  private final Supplier<ClusterConfig> config;
+  private final NodeAdministration nodes;
+  private @Nullable ClusterConfig appliedConfig;
 
   /** Separate from {@link #reader}, because name resolution may block for long. */
   private final ExecutorService fileThread =
@@ -45,8 +55,10 @@ public final class StorageAdministration implements AutoCloseable {
       NamespaceStore store,
       ClientMethods methods,
       BlockManager blocks,
-      StorageConfig config,
+      Supplier<ClusterConfig> config,
       AuditLog auditLog) {
+    this.config = config;
+    this.nodes = blocks.getNodeAdministration();
     this.blocks = blocks;
     this.store = store;
     reader = new AdminReader(store.newReader(), methods.newContext());
@@ -56,7 +68,8 @@ public final class StorageAdministration implements AutoCloseable {
     rosterUpdater.registerRefresh(
         methods,
         caller ->
-            AdminReader.callAsync(() -> readExcludeFile(config, auditLog, caller), fileThread));
+            AdminReader.callAsync(
+                () -> readExcludeFile(config.get().storage(), auditLog, caller), fileThread));
     var listOpenFiles =
         (ReadMethod) Objects.requireNonNull(methods.find(Protocols.CLIENT, "listOpenFiles"));
     methods.register(Protocols.CLIENT, "listOpenFiles", reader.adaptMethod(listOpenFiles));
@@ -71,6 +84,29 @@ public final class StorageAdministration implements AutoCloseable {
                 () -> new RemoteError(ErrorType.IO, "refreshNodes requires storage.exclude-file"));
     auditLog.recordCommand(caller, "refreshNodes", new ChangeDescription(file.toString()), null);
     return ExcludeFile.readFile(file, InetAddress::getAllByName);
+  }
+
+  /** Passes the racks and host lists to the registry, unless it has those of the last reload. */
+  public synchronized void applyConfig() {
+    ClusterConfig current = config.get();
+    if (!current.equals(appliedConfig)) {
+      appliedConfig = current;
+      nodes.reloadHosts(current.storage().topology());
+    }
+  }
+
+  /** On the active: commits the exclude file, if one is configured. Blocks. */
+  public void reloadExcludeFile() throws IOException {
+    Path file = config.get().storage().excludeFile().orElse(null);
+    try {
+      if (file != null) {
+        rosterUpdater.commitRules(ExcludeFile.readFile(file, InetAddress::getAllByName)).join();
+      }
+    } catch (RemoteError | CompletionException e) {
+      throw new IOException(
+          "The configuration is reloaded, but not the exclude file: "
+              + Failures.describeFailure(Failures.unwrapFailure(e)));
+    }
   }
 
   public void applyRoster(NamespaceView committedView) {

@@ -11,12 +11,13 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One server's checkpoint repository, and its access to those of the other servers. */
 public record CheckpointPeers(
-    ClusterConfig config,
+    Supplier<ClusterConfig> configSource,
     ServerConfig localServer,
     CheckpointRepository repository,
     CheckpointTransfer transfer)
@@ -26,6 +27,10 @@ public record CheckpointPeers(
 
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointPeers.class);
 
+  public ClusterConfig config() {
+    return configSource.get();
+  }
+
   @Override
   public String getLocalId() {
     return localServer.id();
@@ -33,7 +38,7 @@ public record CheckpointPeers(
 
   @Override
   public List<String> getServerIds() {
-    return config.getServers().stream().map(ServerConfig::id).toList();
+    return config().getServers().stream().map(ServerConfig::id).toList();
   }
 
   @Override
@@ -45,7 +50,7 @@ public record CheckpointPeers(
   public CompletableFuture<Boolean> requestCopy(
       CheckpointInfo checkpoint, String sourceId, String serverId) {
     return CompletableFuture.supplyAsync(
-        () -> confirmCopy(checkpoint, config.getServer(sourceId), config.getServer(serverId)),
+        () -> confirmCopy(checkpoint, config().getServer(sourceId), config().getServer(serverId)),
         Thread.ofVirtual().name("checkpoint-copy-" + serverId)::start);
   }
 
@@ -54,7 +59,7 @@ public record CheckpointPeers(
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            return Optional.of(transfer.getListing(config.getServer(serverId).getAdminAddress()));
+            return Optional.of(transfer.getListing(config().getServer(serverId).getAdminAddress()));
           } catch (IOException | RuntimeException e) {
             LOG.debug("{} did not list its checkpoints: {}", serverId, Failures.describeFailure(e));
             return Optional.empty();

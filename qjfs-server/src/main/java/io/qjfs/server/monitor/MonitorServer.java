@@ -4,13 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.net.httpserver.Headers;
-import io.qjfs.common.admin.AdminClient;
 import io.qjfs.common.admin.HttpListener;
 import io.qjfs.common.admin.Json;
 import io.qjfs.common.admin.SocketExchange;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.ServerConfig;
-import io.qjfs.common.tls.TlsIdentity;
 import io.qjfs.server.report.ClusterReporter;
 import io.qjfs.server.report.ServerStates;
 import io.qjfs.server.status.JournalProcessStatus;
@@ -71,10 +69,12 @@ public final class MonitorServer implements AutoCloseable {
   }
 
   public static MonitorServer startForNamespaceServer(
-      ClusterConfig config, String id, Supplier<NamespaceServerStatus> status, FsckHandler fsck)
+      ClusterConfig config,
+      String id,
+      Supplier<NamespaceServerStatus> status,
+      FsckHandler fsck,
+      ClusterReporter reporter)
       throws IOException {
-    ClusterReporter reporter =
-        new ClusterReporter(config, new AdminClient(config, TlsIdentity.load(config, id)));
     MonitorServer monitor =
         new MonitorServer(
             config.getServer(id),

@@ -15,17 +15,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 
 /** Requests the status of every server concurrently. Thread-safe. */
 public final class ClusterReporter {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final Duration MAX_STATUS_AGE = Duration.ofSeconds(1);
 
-  private final ClusterConfig config;
+  private final Supplier<ClusterConfig> configSource;
   private final AdminClient client;
 
   public ClusterReporter(ClusterConfig config, AdminClient client) {
-    this.config = config;
+    this(() -> config, client);
+  }
+
+  public ClusterReporter(Supplier<ClusterConfig> configSource, AdminClient client) {
+    this.configSource = configSource;
     this.client = client;
   }
 
@@ -42,6 +47,7 @@ public final class ClusterReporter {
   private ClusterReport requestReport(
       List<ServerReport<NamespaceServerStatus>> earlierNamespaceServers,
       List<ServerReport<JournalProcessStatus>> earlierJournalServers) {
+    ClusterConfig config = configSource.get();
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
       var namespaceServers =
           requestStatuses(
@@ -61,7 +67,7 @@ public final class ClusterReporter {
 
   public List<ServerReport<JournalProcessStatus>> collectJournalServers() {
     return requestStatuses(
-            config.journalServers(),
+            configSource.get().journalServers(),
             List.of(),
             JournalProcessStatus.class,
             Thread::startVirtualThread)

@@ -159,6 +159,9 @@ final class ClusterWarnings {
     if (expiryTime.isBefore(time.plus(TlsIdentity.EXPIRY_WARNING_PERIOD))) {
       warnings.add("The certificate of %s expires at %s".formatted(id, expiryTime));
     }
+    if (process.configWarning() != null) {
+      warnings.add(id + " " + process.configWarning());
+    }
     if (process.usableDiskBytes() < MIN_USABLE_DISK_BYTES) {
       warnings.add(
           "%s has %d MiB of free disk space".formatted(id, process.usableDiskBytes() >> 20));

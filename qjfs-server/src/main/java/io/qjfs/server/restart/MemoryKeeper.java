@@ -31,6 +31,7 @@ public final class MemoryKeeper {
   /** Its standard input ends with the server. Arguments: the memory, the marker prefix, seconds. */
   private static final String SCRIPT =
       """
+      trap '' HUP
       exec 3<"$1" && echo && exec >&- || exit
       read -r line
       seconds=0

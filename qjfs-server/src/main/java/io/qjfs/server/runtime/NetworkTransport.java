@@ -3,7 +3,7 @@ package io.qjfs.server.runtime;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.qjfs.common.ParallelTask;
-import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.LiveConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.common.net.EventLoopPool;
 import io.qjfs.common.tls.TlsIdentity;
@@ -15,39 +15,31 @@ import io.qjfs.journal.runtime.JournalEndpoint;
 import io.qjfs.protocol.server.RpcServer;
 import io.qjfs.protocol.socket.ListeningPort;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The service's own event loops, TCP ports, and TLS connections to the configured journal servers.
  */
 public final class NetworkTransport implements ServiceTransport {
-  private final ClusterConfig config;
+  private final LiveConfig config;
   private final NamespaceServerConfig server;
 
-  /** Loading the TLS library takes 0.3 s, which overlap with the load of the namespace. */
-  private final ParallelTask<SslContext> sslContext;
+  private final Supplier<SslContext> sslContext;
 
   /** Queues the storage nodes' calls during the first load, which saves a heartbeat interval. */
   private @Nullable ListeningPort storagePort;
 
-  public NetworkTransport(ClusterConfig config, NamespaceServerConfig server, TlsIdentity identity)
+  public NetworkTransport(LiveConfig config, NamespaceServerConfig server, TlsIdentity identity)
       throws IOException {
     this.config = config;
     this.server = server;
-    sslContext = new ParallelTask<>(() -> createSslContext(identity));
-    sslContext.submitToPool();
+    sslContext = identity.trackContext(TlsIdentity::newNettyClientContext);
+    // Loading the TLS library takes 0.3 s, which overlap with the load of the namespace.
+    new ParallelTask<>(sslContext::get).submitToPool();
     storagePort =
         new ListeningPort(
             server.getBindAddress(server.storagePort()), ServerSettings.STORAGE_THREAD_COUNT);
-  }
-
-  private static SslContext createSslContext(TlsIdentity identity) {
-    try {
-      return identity.newNettyClientContext();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   @Override
@@ -62,11 +54,11 @@ public final class NetworkTransport implements ServiceTransport {
         pool.newGroup(1),
         binding,
         clientId,
-        config.journalServers().stream()
+        config.get().journalServers().stream()
             .map(member -> new JournalEndpoint(member.id(), member.host(), member.journalPort()))
             .toList(),
-        sslContext.getResult(),
-        JournalOptions.fromConfig(config.journal()),
+        sslContext,
+        JournalOptions.fromConfig(config.get().journal()),
         listener,
         FatalErrors::handleFailure);
   }

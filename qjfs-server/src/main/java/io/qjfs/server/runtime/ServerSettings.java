@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import io.qjfs.blocks.config.BlockOptions;
 import io.qjfs.common.FeatureLevel;
 import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.LiveConfig;
 import io.qjfs.common.config.NamespaceConfig;
 import io.qjfs.common.config.StorageConfig;
 import io.qjfs.common.memory.HeapShare;
@@ -98,8 +99,8 @@ public final class ServerSettings {
         retainedClientCount);
   }
 
-  public static BlockOptions getBlockOptions(ClusterConfig config) {
-    StorageConfig storage = config.storage();
+  public static BlockOptions getBlockOptions(LiveConfig config) {
+    StorageConfig storage = config.get().storage();
     return BlockOptions.newBuilder()
         .setHeartbeatInterval(storage.heartbeatInterval())
         .setStaleTimeout(storage.staleTimeout())
@@ -109,8 +110,8 @@ public final class ServerSettings {
         .setReportThreadCount(storage.getReportThreadCount())
         .setMaxReportLeases(storage.maxReportLeases())
         .setTopology(storage.topology())
-        .setAllowedHosts(config.security()::isAllowedStorageNode)
-        .setMultiNodeHosts(config.security()::isMultiNodeHost)
+        .setAllowedHosts(address -> config.get().security().isAllowedStorageNode(address))
+        .setMultiNodeHosts(address -> config.get().security().isMultiNodeHost(address))
         .build();
   }
 

@@ -17,6 +17,7 @@ record ClientPortHandler(
     RpcHandler pipeline,
     HaService haService,
     UserMappingService userMappings,
+    ReloadService reloads,
     BlockManager blocks,
     AuditLog auditLog,
     ShutdownDrain drain)
@@ -34,6 +35,16 @@ record ClientPortHandler(
         haService.handleCall(call, eventLoop);
       } else if (call.getProtocol().equals(Protocols.USER_MAPPINGS)) {
         userMappings.handleCall(call, eventLoop);
+      } else if (ReloadService.servesProtocol(call.getProtocol())) {
+        reloads.handleCall(call, eventLoop);
+      } else if (reloads.needsReloadBefore(call)) {
+        reloads.startReload(
+            call,
+            eventLoop,
+            () -> {
+              pipeline.handleCall(call);
+              pipeline.handleReadComplete();
+            });
       } else {
         if (call.getRetryCount() < 0) {
           drain.recordUncountedCall();

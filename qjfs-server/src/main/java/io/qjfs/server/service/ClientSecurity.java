@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.qjfs.blocks.BlockManager;
 import io.qjfs.blocks.token.BlockTokens;
 import io.qjfs.common.config.KerberosConfig;
+import io.qjfs.common.config.LiveConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.common.config.SecurityConfig;
 import io.qjfs.namespace.ClientMethods;
@@ -42,7 +43,8 @@ public final class ClientSecurity {
       };
 
   /** Checks the keytab and the principal rules, so that an error precedes the checkpoint load. */
-  public ClientSecurity(SecurityConfig config, NamespaceServerConfig server) throws IOException {
+  public ClientSecurity(LiveConfig liveConfig, NamespaceServerConfig server) throws IOException {
+    SecurityConfig config = liveConfig.get().security();
     KerberosConfig kerberos = config.kerberos().orElse(null);
     SaslAcceptor acceptor = null;
     if (kerberos == null) {
@@ -59,19 +61,21 @@ public final class ClientSecurity {
               mapper,
               identifier -> tokenVerifier.verifyToken(identifier).withShortNames(mapper));
     }
-    Map<String, ImpersonationRule> rules = new HashMap<>();
-    config
-        .proxyUsers()
-        .forEach(
-            (user, proxy) ->
-                rules.put(
-                    user,
-                    new ImpersonationRule(
-                        Set.copyOf(proxy.users()),
-                        Set.copyOf(proxy.groups()),
-                        proxy::isAllowedAddress)));
     GroupResolver groups = new GroupResolver(config.userGroups());
-    clientAuthentication = new Authentication(groups, config::isTrustedClient, acceptor, rules);
+    clientAuthentication =
+        new Authentication(
+            groups,
+            address -> liveConfig.get().security().isTrustedClient(address),
+            acceptor,
+            createImpersonationRules(config));
+    liveConfig.addListener(
+        next -> {
+          next.security().checkClientBindAddress(server.getBindAddress(0).getAddress());
+          return () -> {
+            groups.reloadGroups(next.security().userGroups());
+            clientAuthentication.setImpersonationRules(createImpersonationRules(next.security()));
+          };
+        });
     httpAuthenticator =
         new HttpAuthenticator(clientAuthentication, createSpnegoAcceptor(kerberos, server, groups));
     if (kerberos != null && kerberos.secureStorage()) {
@@ -85,9 +89,28 @@ public final class ClientSecurity {
               InstantSource.system());
     } else {
       storageAuthentication =
-          new Authentication(groups, config::isAllowedStorageNode, acceptor, Map.of());
+          new Authentication(
+              groups,
+              address -> liveConfig.get().security().isAllowedStorageNode(address),
+              acceptor,
+              Map.of());
       blockTokens = null;
     }
+  }
+
+  private static Map<String, ImpersonationRule> createImpersonationRules(SecurityConfig config) {
+    Map<String, ImpersonationRule> rules = new HashMap<>();
+    config
+        .proxyUsers()
+        .forEach(
+            (user, proxy) ->
+                rules.put(
+                    user,
+                    new ImpersonationRule(
+                        Set.copyOf(proxy.users()),
+                        Set.copyOf(proxy.groups()),
+                        proxy::isAllowedAddress)));
+    return rules;
   }
 
   private static @Nullable SpnegoAcceptor createSpnegoAcceptor(

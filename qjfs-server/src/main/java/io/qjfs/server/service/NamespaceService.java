@@ -143,7 +143,11 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
     importControl = new ImportControl(state.getStore().getLatestView(), pipeline, blocks);
     storageAdministration =
         new StorageAdministration(
-            state.getStore(), methods, blocks, config.storage(), context.recorders().auditLog());
+            state.getStore(),
+            methods,
+            blocks,
+            context.liveConfig(),
+            context.recorders().auditLog());
     EventLoopGroup clientLoops = addLoops(ServerSettings.getClientThreadCount(config));
     EventLoopGroup storageLoops = addLoops(ServerSettings.STORAGE_THREAD_COUNT);
     enableTokens(methods);
@@ -374,6 +378,10 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
         core.createHandler(scheduler, context.recorders().createObserver(context.takeovers())),
         createHaService(),
         new UserMappingService(context.security().getClientAuthentication().getGroupResolver()),
+        new ReloadService(
+            context.liveConfig(),
+            ServerSettings.getNamespaceOptions(context.config()),
+            context.recorders().auditLog()),
         blocks,
         context.recorders().auditLog(),
         drain);
@@ -431,6 +439,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
     forwarding.setFeatureLevel(featureLevelControl.getLevel());
     importControl.refreshRetention(view);
     blocks.setFeatureLevel(view.getFeatureLevel());
+    storageAdministration.applyConfig();
     storageAdministration.applyRoster(view);
     reader.end();
     maintenanceThread.scheduleTask(() -> refreshStatus(reader), FailoverMonitor.PERIOD_NANOS);

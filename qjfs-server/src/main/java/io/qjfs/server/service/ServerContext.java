@@ -3,6 +3,7 @@ package io.qjfs.server.service;
 import io.qjfs.common.Failures;
 import io.qjfs.common.admin.AdminClient;
 import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.LiveConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.common.tls.TlsIdentity;
 import io.qjfs.protocol.auth.Caller;
@@ -19,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** The parts of a namespace server that outlive a rebuild of its {@link NamespaceService}. */
 public record ServerContext(
-    ClusterConfig config,
+    LiveConfig liveConfig,
     NamespaceServerConfig server,
     ServiceTransport transport,
     ClientSecurity security,
@@ -31,17 +32,24 @@ public record ServerContext(
     implements AutoCloseable {
 
   public static ServerContext open(
-      ClusterConfig config, NamespaceServerConfig server, TlsIdentity identity) throws IOException {
+      LiveConfig liveConfig, NamespaceServerConfig server, TlsIdentity identity)
+      throws IOException {
+    ClusterConfig config = liveConfig.get();
     return new ServerContext(
-        config,
+        liveConfig,
         server,
-        new NetworkTransport(config, server, identity),
-        new ClientSecurity(config.security(), server),
-        new AdminClient(config, identity),
+        new NetworkTransport(liveConfig, server, identity),
+        new ClientSecurity(liveConfig, server),
+        new AdminClient(liveConfig, identity),
         new AdminPortConnector(identity, id -> config.getNamespaceServer(id).getAdminAddress()),
         new RebuildRequests(),
         new TakeoverHistory(),
         CallRecorders.open(config, server.id()));
+  }
+
+  /** Returns the configuration as of the last reload. */
+  public ClusterConfig config() {
+    return liveConfig.get();
   }
 
   CompletableFuture<Caller> authorizeForwardedCaller(Caller caller) {

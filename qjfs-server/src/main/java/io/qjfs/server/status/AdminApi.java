@@ -6,10 +6,13 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Paths and messages of the administration endpoints. Journal servers serve only the status. */
+/** Paths and messages of the administration endpoints. Journal servers serve the first two. */
 public final class AdminApi {
   /** Replies with {@link NamespaceServerStatus} or {@link JournalProcessStatus}. */
   public static final String STATUS_PATH = "/status";
+
+  /** Reads the configuration and the certificates again. Replies with {@code LiveConfig.Reload}. */
+  public static final String RELOAD_PATH = "/reload";
 
   /** On the active: takes a {@link FailoverRequest}, and replies once the successor is active. */
   public static final String FAILOVER_PATH = "/failover";

@@ -6,6 +6,7 @@ import io.qjfs.common.JournalId;
 import io.qjfs.common.StorageIdentity;
 import io.qjfs.common.admin.AdminClient;
 import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.LiveConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.common.memory.RegionSource;
 import io.qjfs.server.audit.AuditLog;
@@ -78,19 +79,20 @@ final class ScratchCluster implements AutoCloseable {
   }
 
   private NamespaceService startService(NamespaceServerConfig server) throws IOException {
+    LiveConfig liveConfig = LiveConfig.createFixed(config);
     var context =
         new ServerContext(
-            config,
+            liveConfig,
             server,
             transport,
-            new ClientSecurity(config.security(), server),
+            new ClientSecurity(liveConfig, server),
             AdminClient.DISCONNECTED,
             ForwardingChannel.Connector.DISCONNECTED,
             new RebuildRequests(),
             new TakeoverHistory(),
             recorders);
     BlockManager blocks =
-        BlockManager.start(ServerSettings.getBlockOptions(config), RegionSource.PRIVATE);
+        BlockManager.start(ServerSettings.getBlockOptions(liveConfig), RegionSource.PRIVATE);
     var state =
         new ReplicatedState(
             ServerSettings.createEmptyStore(config, blocks.getBlockListener()),

@@ -91,7 +91,7 @@ class CheckpointLoaderTest {
     }
     var client = new AdminClient(config, TlsIdentity.load(config, id));
     return new CheckpointPeers(
-        config, config.getServer(id), repository, new CheckpointTransfer(repository, client));
+        () -> config, config.getServer(id), repository, new CheckpointTransfer(repository, client));
   }
 
   private static JournalId createJournalId(int seed) {

@@ -36,7 +36,7 @@ class JournalHealthTest {
         new JournalServerStatus(
             true, false, 1, 1, txid, txid, 0, 1, 0, 0, leaseHolderId, List.of(), supersessions);
     var process =
-        new ProcessStatus(1, Long.MAX_VALUE, Long.MAX_VALUE, 0, holderIds.contains(id), 0);
+        new ProcessStatus(1, Long.MAX_VALUE, Long.MAX_VALUE, 0, holderIds.contains(id), 0, null);
     return new JournalProcessStatus(id, log, null, null, obstacle, eventCounts, 0, null, process);
   }
 
@@ -183,7 +183,7 @@ class JournalHealthTest {
             List.of(),
             List.of(),
             null,
-            new ProcessStatus(1, Long.MAX_VALUE, Long.MAX_VALUE, 0, true, 0));
+            new ProcessStatus(1, Long.MAX_VALUE, Long.MAX_VALUE, 0, true, 0, null));
     return new ClusterReport(
             "cluster",
             0,

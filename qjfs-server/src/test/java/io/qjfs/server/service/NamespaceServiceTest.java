@@ -9,6 +9,7 @@ import io.qjfs.checkpoint.CheckpointRepository;
 import io.qjfs.checkpoint.DamagedCheckpointException;
 import io.qjfs.common.ClusterIdentity;
 import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.LiveConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.common.memory.RegionSource;
 import io.qjfs.common.tls.CertificateAuthority;
@@ -71,11 +72,12 @@ class NamespaceServiceTest {
     NamespaceServerConfig server = config.namespaceServers().getFirst();
     context =
         ServerContext.open(
-            config,
+            LiveConfig.createFixed(config),
             server,
             CertificateAuthority.generate(config.clusterId()).issueIdentity(server.id()));
     BlockManager blocks =
-        BlockManager.start(ServerSettings.getBlockOptions(config), RegionSource.PRIVATE);
+        BlockManager.start(
+            ServerSettings.getBlockOptions(context.liveConfig()), RegionSource.PRIVATE);
     interceptors.put(
         "pinSnapshot", original -> createProxy(NamespaceSnapshot.class, original.call()));
     ReplicatedState state =
@@ -94,7 +96,7 @@ class NamespaceServiceTest {
             (_, _) -> false,
             _ -> new CompletableFuture<>());
     repository = CheckpointRepository.open(directory.resolve("checkpoints"), config.clusterId());
-    checkpointer = new Checkpointer(new CheckpointPeers(config, server, repository, null), 1);
+    checkpointer = new Checkpointer(new CheckpointPeers(() -> config, server, repository, null), 1);
   }
 
   private ClusterConfig createConfig(Path directory) throws IOException {
@@ -164,7 +166,7 @@ class NamespaceServiceTest {
     interceptors.clear();
     // The sequencer pins this snapshot after it has handled the mismatch.
     checkpointer.verifyState(service.getSnapshots());
-    var peers = new CheckpointPeers(context.config(), context.server(), repository, null);
+    var peers = new CheckpointPeers(context.liveConfig(), context.server(), repository, null);
     var claims =
         new ForcedClaims(
             new CheckpointLoader(peers, List::of, 1),

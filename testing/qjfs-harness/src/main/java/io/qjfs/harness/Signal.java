@@ -8,6 +8,7 @@ import java.lang.invoke.MethodHandle;
 
 /** Linux signals, sent with kill(2) so that the time of a fault is exact. */
 public enum Signal {
+  HUP(1),
   KILL(9),
   TERM(15),
   CONT(18),
