@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the chunks of a checkpoint in parallel, and checks each one before it delivers it. */
@@ -65,7 +66,25 @@ public final class CheckpointReader implements Closeable {
    */
   public void readChunks(ChunkSink sink, int threadCount, ProgressListener progress)
       throws IOException {
-    new ParallelRead(CheckpointFormat.readIndex(source, header), sink, progress).run(threadCount);
+    readChunks(_ -> true, sink, threadCount, progress);
+  }
+
+  /** Like {@link #readChunks(ChunkSink, int, ProgressListener)}, for some types of chunks. */
+  public void readChunks(
+      IntPredicate typeFilter, ChunkSink sink, int threadCount, ProgressListener progress)
+      throws IOException {
+    new ParallelRead(listChunks(typeFilter), sink, progress).run(threadCount);
+  }
+
+  /** Returns the total length of the chunks whose type matches {@code typeFilter}. */
+  public long sumChunkBytes(IntPredicate typeFilter) throws IOException {
+    return listChunks(typeFilter).stream().mapToLong(Chunk::lengthBytes).sum();
+  }
+
+  private List<Chunk> listChunks(IntPredicate typeFilter) throws IOException {
+    return CheckpointFormat.readIndex(source, header).stream()
+        .filter(chunk -> typeFilter.test(chunk.type()))
+        .toList();
   }
 
   /** Reads the whole file and checks every checksum. */
@@ -125,7 +144,9 @@ public final class CheckpointReader implements Closeable {
       int firstIndex = 0;
       for (int index = 0; index < chunks.size(); index++) {
         long lengthBytes = chunks.get(index).getEndOffset() - chunks.get(firstIndex).offset();
-        if (lengthBytes >= rangeBytes || index == chunks.size() - 1) {
+        if (lengthBytes >= rangeBytes
+            || index == chunks.size() - 1
+            || chunks.get(index + 1).offset() != chunks.get(index).getEndOffset()) {
           ranges.add(chunks.subList(firstIndex, index + 1));
           firstIndex = index + 1;
         }

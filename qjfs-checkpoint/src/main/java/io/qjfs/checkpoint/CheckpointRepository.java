@@ -51,6 +51,8 @@ public final class CheckpointRepository {
   /** The modification time of each file whose last read failed, by txid. */
   private final Map<Long, FileTime> unreadableFiles = new ConcurrentHashMap<>();
 
+  private volatile Runnable spaceReclaimer = () -> {};
+
   private CheckpointRepository(Path directory, String clusterId) {
     this.directory = directory;
     this.clusterId = clusterId;
@@ -153,10 +155,16 @@ public final class CheckpointRepository {
     }
   }
 
+  /** {@code reclaimer} deletes other dispensable files when {@link #reclaimSpace} needs space. */
+  public void setSpaceReclaimer(Runnable reclaimer) {
+    spaceReclaimer = reclaimer;
+  }
+
   /** Deletes the discarded checkpoint if a file of about {@code sizeBytes} may need its space. */
   public void reclaimSpace(long sizeBytes) throws IOException {
     if (directory.toFile().getUsableSpace() < 2 * sizeBytes) {
       PacedDeletion.deleteFile(directory.resolve(DAMAGED_FILE_NAME));
+      spaceReclaimer.run();
     }
   }
 

@@ -17,7 +17,9 @@ import io.qjfs.server.checkpoint.CheckpointReplicator;
 import io.qjfs.server.checkpoint.Checkpointer;
 import io.qjfs.server.checkpoint.JournalCoverage;
 import io.qjfs.server.checkpoint.JournalIdFile;
+import io.qjfs.server.copy.ImageSchedule;
 import io.qjfs.server.copy.StateCopySource;
+import io.qjfs.server.copy.StoredImage;
 import io.qjfs.server.failover.Readiness;
 import io.qjfs.server.forwarding.AdminPortAcceptor;
 import io.qjfs.server.monitor.FsckHandler;
@@ -60,12 +62,13 @@ public final class NamespaceServer implements AutoCloseable {
   private final ServerContext context;
   private final ServiceSupervisor supervisor;
   private final Checkpointer checkpointer;
+  private final ImageMaintenance images;
   private final WarmUp warmUp;
   private final ClusterReporter reporter;
   private final FailoverHistory failoverHistory;
   private final ScheduledExecutorService backgroundThreads =
       Executors.newScheduledThreadPool(
-          8, Thread.ofPlatform().name("background-", 0).daemon().factory());
+          10, Thread.ofPlatform().name("background-", 0).daemon().factory());
   private final Thread supervisorThread;
 
   private NamespaceServer(
@@ -81,6 +84,12 @@ public final class NamespaceServer implements AutoCloseable {
     checkpointer =
         new Checkpointer(resources.checkpoints(), ServerSettings.CHECKPOINT_THREAD_COUNT);
     var journalIdFile = new JournalIdFile(resources.dataDirectory().getPath());
+    var image = new StoredImage(resources.dataDirectory().getPath(), config.clusterId());
+    images = new ImageMaintenance(image, new ImageSchedule(), checkpointer);
+    resources
+        .checkpoints()
+        .repository()
+        .setSpaceReclaimer(() -> image.deleteImage("A checkpoint needs its space"));
     var preparation =
         new TakeoverPreparation(loadGroups(), context.recorders()::getCallsPerSecond, warmUp);
     supervisor =
@@ -89,6 +98,7 @@ public final class NamespaceServer implements AutoCloseable {
             resources,
             checkpointer,
             journalIdFile,
+            image,
             preparation,
             watchdog,
             backgroundThreads);
@@ -121,6 +131,8 @@ public final class NamespaceServer implements AutoCloseable {
     scheduleServiceTask(checkpointMaintenance::maintainCheckpoints, Duration.ofMillis(500));
     // This task uses no disk, so it continues while the local disk hangs.
     scheduleServiceTask(checkpointMaintenance::maintainCopies, Duration.ofMillis(250));
+    scheduleServiceTask(images::maintainImage, Duration.ofSeconds(1));
+    scheduleServiceTask(_ -> image.flushMoves(), Duration.ofSeconds(1));
     scheduleServiceTask(preparation::prefetchGroupsIfDue, Duration.ofSeconds(1));
     scheduleServiceTask(
         service ->
@@ -314,6 +326,8 @@ public final class NamespaceServer implements AutoCloseable {
     admin.addHandler(
         AdminApi.CHECKPOINT_PATH,
         () -> checkpointer.writeCheckpoint(supervisor.getService().getSnapshots()));
+    admin.addHandler(
+        AdminApi.IMAGE_PATH, () -> images.storeImage(supervisor.getService().getCopySource()));
     admin.addHandler(
         AdminApi.FORCE_RECOVERY_PATH,
         AdminApi.RecoveryRequest.class,

@@ -1,6 +1,7 @@
 package io.qjfs.server;
 
 import io.qjfs.blocks.BlockManager;
+import io.qjfs.blocks.copy.ReplicaMoves;
 import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.common.ClusterIdentity;
 import io.qjfs.common.Failures;
@@ -17,6 +18,7 @@ import io.qjfs.server.checkpoint.CompactionFallback;
 import io.qjfs.server.checkpoint.JournalIdFile;
 import io.qjfs.server.copy.LoadEnvironment;
 import io.qjfs.server.copy.StateCopier;
+import io.qjfs.server.copy.StoredImage;
 import io.qjfs.server.report.ClusterReporter;
 import io.qjfs.server.report.ServerReport;
 import io.qjfs.server.restart.MemoryRetention;
@@ -28,7 +30,6 @@ import io.qjfs.server.state.StateLoader;
 import io.qjfs.server.status.JournalProcessStatus;
 import io.qjfs.server.warmup.TakeoverPreparation;
 import io.qjfs.server.watchdog.Watchdog.HeartbeatListener;
-import io.qjfs.store.NamespaceStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -54,11 +55,16 @@ final class ServiceSupervisor {
   private final MemoryRetention retention;
   private final LoadEnvironment environment;
   private final StateCopier copier;
+  private final StoredImage image;
   private final JournalIdFile journalIdFile;
   private final CompactionFallback compactionPolicy;
   private final TakeoverPreparation preparation;
   private final HeartbeatListener watchdog;
   private volatile @Nullable NamespaceService service;
+
+  /** The moves that wait for the replay, if the service has started from the image. */
+  private @Nullable ReplicaMoves storedMoves;
+
   private volatile String loadingReason = "it is loading a checkpoint";
 
   ServiceSupervisor(
@@ -66,6 +72,7 @@ final class ServiceSupervisor {
       ServerResources resources,
       Checkpointer checkpointer,
       JournalIdFile journalIdFile,
+      StoredImage image,
       TakeoverPreparation preparation,
       HeartbeatListener watchdog,
       ExecutorService backgroundThreads)
@@ -78,6 +85,7 @@ final class ServiceSupervisor {
     this.backgroundThreads = backgroundThreads;
     this.journalIdFile = journalIdFile;
     this.preparation = preparation;
+    this.image = image;
     this.watchdog = watchdog;
     loader =
         new CheckpointLoader(
@@ -92,6 +100,7 @@ final class ServiceSupervisor {
     environment =
         new LoadEnvironment(
             resources.checkpoints().repository(),
+            image,
             (pool, binding, listener) ->
                 context.transport().connectJournal(pool, binding, server.id(), listener),
             retention::createRegions,
@@ -158,6 +167,9 @@ final class ServiceSupervisor {
       service = current;
       try {
         do {
+          if (storedMoves != null) {
+            storedMoves.applyPendingMoves();
+          }
           if (current.hasDigestMismatch()) {
             retention.withdrawRestartPoint();
           } else {
@@ -173,6 +185,7 @@ final class ServiceSupervisor {
         throw e;
       } finally {
         service = null;
+        storedMoves = null;
       }
     }
   }
@@ -214,6 +227,7 @@ final class ServiceSupervisor {
   private NamespaceService createService(
       ClusterIdentity identity, ReplicatedState state, BlockManager blocks) throws IOException {
     state.setCompactionPolicy(compactionPolicy);
+    image.logMoves(blocks);
     // Usually finished during the load. Until then, an allocation can stall the lease.
     HeapCommitter.commitHeap();
     return new NamespaceService(
@@ -226,18 +240,27 @@ final class ServiceSupervisor {
   }
 
   /**
-   * Tries to copy each current server once, and then checkpoints until one meets the requirement.
+   * Tries to copy each current server once, then the stored image, and then checkpoints until one
+   * meets the requirement.
    */
   private NamespaceService loadService(CheckpointRequirement requirement)
       throws IOException, InterruptedException {
     copier.clearAttempts();
+    // After a digest mismatch, only an independent replay shows which server is wrong.
+    // After a rollback, the checkpoint load archives the local checkpoints with dropped edits.
+    boolean mayCopy =
+        context.rebuildRequests().getDigestMismatchCount() == 0 && requirement.rollback() == null;
+    if (!mayCopy) {
+      image.deleteImage("The state that it was made from may be wrong or rolled back");
+    }
     while (!backgroundThreads.isShutdown()) {
-      // After a digest mismatch, only an independent replay shows which server is wrong.
-      // After a rollback, the checkpoint load archives the local checkpoints with dropped edits.
       Optional<NamespaceServerConfig> source =
-          context.rebuildRequests().getDigestMismatchCount() == 0 && requirement.rollback() == null
-              ? copier.findSource(preparation::setActiveCallRate)
-              : Optional.empty();
+          mayCopy ? copier.findSource(preparation::setActiveCallRate) : Optional.empty();
+      Optional<NamespaceService> stored =
+          mayCopy && source.isEmpty() ? loadImage(requirement) : Optional.empty();
+      if (stored.isPresent()) {
+        return stored.get();
+      }
       loadingReason =
           source
               .map(server -> "it is copying the namespace from " + server.id())
@@ -272,13 +295,51 @@ final class ServiceSupervisor {
     throw new InterruptedException();
   }
 
+  private Optional<NamespaceService> loadImage(CheckpointRequirement requirement)
+      throws IOException {
+    long startNanos = System.nanoTime();
+    BlockManager blocks = null;
+    CheckpointLoader.Loaded loaded = null;
+    try {
+      checkpointer.refreshLatestCheckpoint();
+      Optional<CheckpointInfo> info =
+          environment.findCurrentImage().filter(each -> loader.isContinued(each, requirement));
+      if (info.isEmpty()) {
+        return Optional.empty();
+      }
+      loader.checkOrigin(
+          loader.findJournalId(journalIdFile), info.get().identity(), info.get().epoch());
+      loadingReason = "it is loading its image";
+      blocks = startBlocks(retention.createRegions());
+      loaded =
+          image.loadState(
+              info.get(),
+              blocks,
+              environment,
+              (completed, total) ->
+                  loader.reportProgress(context.server().id(), startNanos, completed, total));
+      blocks.finishLoad(loaded.state().getStore().getLatestView().getLastBlockId());
+      ReplicaMoves moves = blocks.getCopies().newReplicaMoves();
+      image.readMoves(moves);
+      storedMoves = moves;
+    } catch (IOException e) {
+      Optional.ofNullable(loaded).ifPresent(each -> each.state().close());
+      Optional.ofNullable(blocks).ifPresent(BlockManager::close);
+      if (!Thread.currentThread().isInterrupted()) {
+        image.deleteImage(Failures.describeFailure(e));
+      }
+      return Optional.empty();
+    } finally {
+      loader.clearProgress();
+    }
+
+    requireVerification(loaded.state(), startNanos);
+    return Optional.of(createService(loaded.identity(), loaded.state(), blocks));
+  }
+
   private CheckpointLoader.Loaded loadCheckpoint(
       BlockManager blocks, CheckpointRequirement requirement) throws IOException {
-    long limitBytes = ServerSettings.getMemoryLimitBytes(context.config());
-    try (var stateLoader =
-        new StateLoader(
-            NamespaceStore.newLoader(
-                limitBytes, retention.createRegions(), blocks.getBlockListener()))) {
+    try (StateLoader stateLoader = environment.newCheckpointLoader(blocks.getBlockListener())) {
       return loader.loadState(
           stateLoader, requirement, ServerSettings.getRetryLimits(context.config()));
     }

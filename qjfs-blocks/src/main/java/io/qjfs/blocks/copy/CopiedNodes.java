@@ -72,6 +72,10 @@ final class CopiedNodes {
     return Math.max(0, liveCount - processes.size());
   }
 
+  boolean hasAllOf(List<StorageNode> currentNodes) {
+    return nodes.size() == currentNodes.size();
+  }
+
   /** Returns false if a node index has been given to another node. */
   boolean isPrefixOf(List<StorageNode> currentNodes) {
     return nodes.equals(currentNodes.subList(0, nodes.size()));

@@ -1,6 +1,7 @@
 package io.qjfs.blocks.copy;
 
 import io.qjfs.blocks.event.BlockEventApplier;
+import io.qjfs.blocks.health.FailedAppends;
 import io.qjfs.blocks.report.ReplicaUpdater;
 import io.qjfs.blocks.report.ReportScheduler;
 import io.qjfs.common.memory.RecordLog;
@@ -32,6 +33,22 @@ public record IndexCopies(
 
   /** Starts to fill the index from another server, instead of through the listener. */
   public IndexImport beginImport(ByteBuffer header) throws IOException {
+    return createImport(header, source.failedAppends());
+  }
+
+  /** The same for an export that was stored. Every node then registers and reports again. */
+  public IndexImport beginStoredImport(ByteBuffer header) throws IOException {
+    IndexImport indexImport = createImport(header, new FailedAppends());
+    source.coverage().assumeStoredLocations();
+    return indexImport;
+  }
+
+  public ReplicaMoves newReplicaMoves() {
+    return new ReplicaMoves(source);
+  }
+
+  private IndexImport createImport(ByteBuffer header, FailedAppends failedAppends)
+      throws IOException {
     return new IndexImport(
         allowedHosts,
         source.registry(),
@@ -39,7 +56,7 @@ public record IndexCopies(
         eventApplier,
         source.updates(),
         source.coverage(),
-        source.failedAppends(),
+        failedAppends,
         header);
   }
 

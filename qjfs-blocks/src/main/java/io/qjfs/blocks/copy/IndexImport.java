@@ -94,6 +94,11 @@ public final class IndexImport implements ChunkSink, AutoCloseable {
     undoLog = new BlockUndoLog(BlockUndoLog.MAX_SIZE_BYTES);
   }
 
+  /** Returns whether an {@link IndexExport} writes chunks of this type. */
+  public static boolean isIndexChunk(int chunkType) {
+    return chunkType >= CopyFormat.PAGE_CHUNK && chunkType <= CopyFormat.UNDO_CHUNK;
+  }
+
   @Override
   public void acceptChunk(int chunkType, ByteBuffer chunk) throws IOException {
     ByteBuffer input = chunk.slice().order(ByteOrder.LITTLE_ENDIAN);
@@ -140,6 +145,9 @@ public final class IndexImport implements ChunkSink, AutoCloseable {
               .formatted(index.getBlockCount(), expectedBlockCount, idDigest, expectedIdDigest));
     }
     updates.addToIdDigest(idDigest);
+    if (coverage.usesStoredLocations()) {
+      return;
+    }
     registrations.forEach(this::adoptRegistration);
     if (hasMostLocations) {
       coverage.assumeMostLocations();

@@ -58,9 +58,16 @@ public final class IndexPin implements IndexUpdateQueue.BlockPreserver, AutoClos
     this.undoLog = undoLog;
   }
 
+  /** Saves {@link #pinVersion} this work, if later changes of the nodes are logged. */
+  void listNodes() {
+    nodes = new CopiedNodes(source.registry().getNodes(), source.clock().getTimeMillis());
+  }
+
   /** Selects the changes that the listener has received. Call it on the listener's thread. */
   void pinVersion() {
-    nodes = new CopiedNodes(source.registry().getNodes(), source.clock().getTimeMillis());
+    if (!nodes.hasAllOf(source.registry().getNodes())) {
+      listNodes();
+    }
     pin = source.updates().addPin(this);
   }
 

@@ -30,6 +30,7 @@ public final class IndexRestartPoint implements AutoCloseable {
   public void beginLogging() throws IOException {
     source.registry().getEventLog().addLog(eventLog);
     source.accessIndex(reports::logDeferredReplicas);
+    pin.listNodes();
   }
 
   /** Selects the changes that the listener has received. Call it on the listener's thread. */

@@ -36,6 +36,7 @@ public final class LocationCoverage {
   private volatile long loadEndMillis;
   private volatile long lastInitialReportMillis;
   private volatile boolean hasMostLocations;
+  private volatile boolean hasStoredLocations;
   private volatile boolean hasInitialReports;
   private volatile StorageReach reach = new StorageReach(0, 0, 0, 0);
   private volatile long confirmedResumeMillis;
@@ -138,6 +139,16 @@ public final class LocationCoverage {
    */
   public void assumeMostLocations() {
     hasMostLocations = true;
+  }
+
+  /** States that the locations are from a stored image. Must precede the end of the load. */
+  public void assumeStoredLocations() {
+    hasStoredLocations = true;
+  }
+
+  /** Returns whether locations that may be outdated still await their nodes' reports. */
+  public boolean usesStoredLocations() {
+    return hasStoredLocations && !hasInitialReports;
   }
 
   /** Must precede {@code IndexLifecycle.finishLoad}. */

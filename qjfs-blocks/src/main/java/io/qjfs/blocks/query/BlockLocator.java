@@ -98,7 +98,8 @@ public final class BlockLocator {
         isCurrent =
             block.generationStamp == generationStamp
                 && !hasUncommittedCorruptState(block)
-                && (locations.size() >= block.replication || coverage.hasReportsForCurrentBlocks());
+                && (hasEnoughLocations(block, locations.size())
+                    || coverage.hasReportsForCurrentBlocks());
         if (locations.isEmpty()) {
           // As in HDFS, a client that disables checksum verification can still read these.
           block
@@ -119,6 +120,18 @@ public final class BlockLocator {
     encoder.encodeBlock(pool.getEncodedId(), blockId, generationStamp, length, offset, isCorrupt);
     encoder.writeField(output, fieldNumber);
     return isCurrent;
+  }
+
+  /** A client survives one outdated location, so a single stored one needs its node's report. */
+  private boolean hasEnoughLocations(BlockRecord block, int locationCount) {
+    if (!coverage.usesStoredLocations()) {
+      return locationCount >= block.replication;
+    }
+    return locationCount > 1
+        || (locationCount == block.replication
+            && block.countReplicas(
+                    each -> block.isReadable(each) && each.node.getReports().hasEverReported())
+                > 0);
   }
 
   /** Implements the {@code BlockService} method with the same parameters. */
@@ -317,7 +330,7 @@ public final class BlockLocator {
       return false;
     }
     int replication = row.getReplication();
-    if (row.getCode(replication) != 0) {
+    if (row.getCode(replication) != 0 || (replication == 1 && coverage.usesStoredLocations())) {
       return false;
     }
     LocationTable table = registry.getLocationTable();

@@ -19,6 +19,7 @@ import io.qjfs.blocks.wire.ReplicaBatch;
 import io.qjfs.blocks.wire.ReplicaState;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Applies reported replicas to the index. Different nodes may be updated concurrently; callers hold
@@ -45,6 +46,8 @@ public final class ReplicaUpdater {
   private final ReplicaAdmission admission;
   private final AtomicLong deferredCount = new AtomicLong();
 
+  private volatile Consumer<BlockRecord> removalListener = _ -> {};
+
   public ReplicaUpdater(
       BlockOptions options,
       BlockIndex index,
@@ -67,6 +70,11 @@ public final class ReplicaUpdater {
     this.reportedIds = reportedIds;
     this.isActive = isActive;
     admission = new ReplicaAdmission(index, options.minSurplusBytes());
+  }
+
+  /** {@code listener} receives each locked block of which a node has just deleted a replica. */
+  public void setRemovalListener(Consumer<BlockRecord> listener) {
+    removalListener = listener;
   }
 
   public long getDeferredCount() {
@@ -178,6 +186,7 @@ public final class ReplicaUpdater {
       node.getReports().requireReport();
     }
     block.removeReplicas(entry -> entry.node.equals(node));
+    removalListener.accept(block);
     index.storeAndUnlock(block);
     scans.requestCheck(block);
     deletionPolicy.finishDeletion(node, block.blockId);

@@ -41,7 +41,24 @@ final class TestCopy implements AutoCloseable {
   }
 
   void importInto(TestServer receiver, long blockCount, long lastBlockId) throws IOException {
-    try (IndexImport index = receiver.manager.getCopies().beginImport(ByteBuffer.wrap(header))) {
+    fillIndex(
+        receiver.manager.getCopies().beginImport(ByteBuffer.wrap(header)),
+        receiver,
+        blockCount,
+        lastBlockId);
+  }
+
+  void importStoredInto(TestServer receiver, long blockCount, long lastBlockId) throws IOException {
+    fillIndex(
+        receiver.manager.getCopies().beginStoredImport(ByteBuffer.wrap(header)),
+        receiver,
+        blockCount,
+        lastBlockId);
+  }
+
+  private void fillIndex(IndexImport index, TestServer receiver, long blockCount, long lastBlockId)
+      throws IOException {
+    try (index) {
       for (Chunk chunk : chunks.reversed()) {
         index.acceptChunk(chunk.type(), chunk.bytes());
       }

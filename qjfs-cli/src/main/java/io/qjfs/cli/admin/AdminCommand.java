@@ -33,6 +33,7 @@ import picocli.CommandLine.Option;
       ReloadCommand.class,
       TopCommand.class,
       VerifyCommand.class,
+      StoreImageCommand.class,
       ForceClaimCommand.class,
       ForceRecoveryCommand.class
     })

@@ -154,6 +154,11 @@ public final class CheckpointLoader {
     return source.server().equals(peers.localServer());
   }
 
+  /** Returns false if the journal is known not to continue a local file with this header. */
+  public boolean isContinued(CheckpointInfo local, CheckpointRequirement requirement) {
+    return requirement.isMetBy(getPosition(local)) && findReplacement(local, requirement).isEmpty();
+  }
+
   /** Returns the newest checkpoint of this journal on a reachable server that is not excluded. */
   public Optional<LogPosition> findNewestCheckpoint(Set<String> excludedIds) throws IOException {
     return listSources(findJournalId(peers.repository().findLatest()), new ArrayList<>())

@@ -6,7 +6,6 @@ import io.qjfs.common.ChunkSink;
 import io.qjfs.common.Failures;
 import io.qjfs.server.state.ReplicatedState;
 import io.qjfs.server.state.StateLoader;
-import io.qjfs.store.NamespaceStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -55,7 +54,7 @@ final class CopyAttempt implements AutoCloseable {
       receivePart("block index", index);
       Optional<ReplicatedState> state = obtainNamespace();
       if (state.isPresent()) {
-        finishCopy(state.get(), index);
+        header.finishCopy(state.get(), index);
       }
       return state;
     }
@@ -69,10 +68,8 @@ final class CopyAttempt implements AutoCloseable {
   }
 
   private Optional<LocalLoad> startLocalLoad() throws IOException {
-    return environment
-        .repository()
-        .findLatest()
-        .filter(local -> mayLoadCheckpoint && local.txid() <= header.version().txid())
+    return LocalSource.findSource(environment, header.version().txid())
+        .filter(_ -> mayLoadCheckpoint)
         .map(local -> new LocalLoad(environment, local, header, link, blocks.getBlockListener()));
   }
 
@@ -94,12 +91,7 @@ final class CopyAttempt implements AutoCloseable {
   }
 
   private ReplicatedState receiveNamespace() throws IOException {
-    try (var loader =
-        new StateLoader(
-            NamespaceStore.newImageLoader(
-                environment.memoryLimitBytes(),
-                environment.regionFactory().get(),
-                blocks.getBlockListener()))) {
+    try (StateLoader loader = environment.newImageLoader(blocks.getBlockListener())) {
       receiver.requestNextPart();
       receivePart("namespace", new ImageSink(loader, environment.retryLimits()));
       return loader.finishLoad(
@@ -130,16 +122,5 @@ final class CopyAttempt implements AutoCloseable {
             sizeBytes,
             Math.min(sizeBytes, header.indexBytes())
                 + (long) (loadedFraction * header.namespaceBytes())));
-  }
-
-  private void finishCopy(ReplicatedState state, IndexImport index) throws IOException {
-    try {
-      header.checkVersion(state);
-      index.finishImport(state.getStore().getLatestView().getBlockCount());
-      state.setCheckpointEpoch(header.epoch());
-    } catch (IOException | RuntimeException e) {
-      state.close();
-      throw e;
-    }
   }
 }

@@ -13,10 +13,8 @@ final class CopyEstimator {
   /** The assumed load rate has the weight of a measurement of this duration. */
   private static final double ASSUMED_RATE_SECONDS = 5;
 
-  private static final double LOAD_BYTES_PER_CORE_SECOND = 30e6;
-  private static final double DISK_BYTES_PER_SECOND = 240e6;
   private static final double PACKED_FRACTION = 0.6;
-  private static final double EDITS_PER_SECOND = 500_000;
+  private static final double EDITS_PER_SECOND = 1e6;
   private static final double BYTES_PER_EDIT = 130;
 
   private final CopyHeader header;
@@ -37,14 +35,14 @@ final class CopyEstimator {
       LinkMeter link,
       long checkpointBytes,
       long editCount,
-      int coreCount,
+      double assumedLoadRate,
       LongSupplier nanoClock) {
     this.header = header;
     this.link = link;
     this.checkpointBytes = checkpointBytes;
     this.editCount = editCount;
     this.nanoClock = nanoClock;
-    assumedLoadRate = Math.min(DISK_BYTES_PER_SECOND, coreCount * LOAD_BYTES_PER_CORE_SECOND);
+    this.assumedLoadRate = assumedLoadRate;
     updateNanos = nanoClock.getAsLong();
   }
 

@@ -1,5 +1,6 @@
 package io.qjfs.server.copy;
 
+import io.qjfs.blocks.copy.IndexImport;
 import io.qjfs.common.ClusterIdentity;
 import io.qjfs.common.admin.Json;
 import io.qjfs.server.state.ReplicatedState;
@@ -30,6 +31,18 @@ record CopyHeader(
     if (!state.getCommittedVersion().equals(version)) {
       throw new IOException(
           "The namespace has %s, expected %s".formatted(state.getCommittedVersion(), version));
+    }
+  }
+
+  /** Verifies the two parts of a copy against each other. Closes {@code state} on failure. */
+  void finishCopy(ReplicatedState state, IndexImport index) throws IOException {
+    try {
+      checkVersion(state);
+      index.finishImport(state.getStore().getLatestView().getBlockCount());
+      state.setCheckpointEpoch(epoch);
+    } catch (IOException | RuntimeException e) {
+      state.close();
+      throw e;
     }
   }
 

@@ -1,15 +1,12 @@
 package io.qjfs.server.copy;
 
 import io.qjfs.checkpoint.CheckpointInfo;
-import io.qjfs.checkpoint.CheckpointReader;
 import io.qjfs.common.Failures;
 import io.qjfs.common.net.EventLoopPool;
 import io.qjfs.journal.JournalBinding;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.runtime.JournalClientRuntime;
 import io.qjfs.server.state.ReplicatedState;
-import io.qjfs.server.state.StateLoader;
-import io.qjfs.store.NamespaceStore;
 import io.qjfs.store.inode.BlockListener;
 import java.io.IOException;
 import java.util.Optional;
@@ -20,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Builds the namespace of a copy's version from the local checkpoint and the journal, while the
+ * Builds the namespace of a copy's version from a {@link LocalSource} and the journal, while the
  * block index arrives. It pauses while its {@link CopyEstimator} prefers the source's namespace.
  */
 final class LocalLoad implements AutoCloseable {
@@ -28,6 +25,7 @@ final class LocalLoad implements AutoCloseable {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final LoadEnvironment environment;
+  private final LocalSource source;
   private final CheckpointInfo checkpoint;
   private final CopyHeader header;
   private final GatedBlockListener listener;
@@ -40,21 +38,22 @@ final class LocalLoad implements AutoCloseable {
   /** Starts a thread. {@code listener} receives only the changes after the copy's version. */
   LocalLoad(
       LoadEnvironment environment,
-      CheckpointInfo checkpoint,
+      LocalSource source,
       CopyHeader header,
       LinkMeter link,
       BlockListener listener) {
     this.environment = environment;
-    this.checkpoint = checkpoint;
+    this.source = source;
+    checkpoint = source.info();
     this.header = header;
     this.listener = new GatedBlockListener(listener);
     estimator =
         new CopyEstimator(
             header,
             link,
-            checkpoint.sizeBytes(),
+            source.sizeBytes(),
             header.version().txid() - checkpoint.txid(),
-            environment.threadCount(),
+            source.getAssumedBytesPerSecond(environment.threadCount()),
             System::nanoTime);
     replay = new JournalReplay(header.version().txid(), ChunkSender.TIMEOUT);
     result =
@@ -104,7 +103,7 @@ final class LocalLoad implements AutoCloseable {
         // Before the load, which a purged journal then ends at once.
         var position = new LogPosition(checkpoint.epoch(), checkpoint.txid());
         journal.getExecutor().execute(() -> journal.getClient().start(position));
-        return Optional.of(replayJournal(loadCheckpoint(), journal));
+        return Optional.of(replayJournal(loadNamespace(), journal));
       }
     } catch (IOException | InterruptedException | RuntimeException e) {
       if (!isClosed) {
@@ -122,28 +121,22 @@ final class LocalLoad implements AutoCloseable {
     }
   }
 
-  private ReplicatedState loadCheckpoint() throws IOException {
-    try (var loader =
-            new StateLoader(
-                NamespaceStore.newLoader(
-                    environment.memoryLimitBytes(), environment.regionFactory().get(), listener));
-        CheckpointReader reader = environment.repository().openReader(checkpoint.txid())) {
-      reader.readChunks(
-          (chunkType, chunk) -> {
-            waitWhilePaused();
-            estimator.addLoadedBytes(chunk.remaining());
-            loader.acceptChunk(chunkType, chunk);
-          },
-          environment.threadCount(),
-          (_, _) -> {});
-      return loader.finishLoad(
-          checkpoint.txid(), environment.retryLimits(), environment.threadCount());
-    }
+  private ReplicatedState loadNamespace() throws IOException {
+    return source.loadNamespace(
+        environment,
+        listener,
+        (_, chunk) -> {
+          waitWhilePaused();
+          estimator.addLoadedBytes(chunk.remaining());
+        });
   }
 
   private ReplicatedState replayJournal(ReplicatedState state, JournalClientRuntime journal)
       throws IOException, InterruptedException {
-    LOG.info("Loaded the local checkpoint beside the copy: txid={}", checkpoint.txid());
+    LOG.info(
+        "Loaded the local {} beside the copy: txid={}",
+        source.image() == null ? "checkpoint" : "image",
+        checkpoint.txid());
     try {
       replay.replayEdits(
           state,

@@ -25,6 +25,10 @@ public record StateCopySource(SnapshotSource snapshots, NamespaceStore store, Bl
     StateCopySource getSource() throws AdminException;
   }
 
+  public long getTableBytes() {
+    return store.getUsedBytes() + blocks.getIndexBytes();
+  }
+
   /** {@code p99Micros} returns the latency of this server's client calls in the last second. */
   public static void addHandler(
       AdminServer server, ClusterConfig config, Provider provider, LongSupplier p99Micros) {
@@ -37,7 +41,7 @@ public record StateCopySource(SnapshotSource snapshots, NamespaceStore store, Bl
         .addHandler(server, CopyHeader.PATH);
   }
 
-  private void writeChunks(ChunkSource.Transfer transfer, int threadCount) throws IOException {
+  void writeChunks(ChunkSource.Transfer transfer, int threadCount) throws IOException {
     try (IndexExport export = blocks.getCopies().newExport()) {
       boolean _ =
           snapshots.readSnapshot(

@@ -23,6 +23,9 @@ public final class AdminApi {
   /** Writes a checkpoint and replies with its {@code CheckpointInfo}. */
   public static final String CHECKPOINT_PATH = "/checkpoint";
 
+  /** Stores the server's image and replies with its {@code CheckpointInfo}. */
+  public static final String IMAGE_PATH = "/image";
+
   /** On the active: replies with a {@link FinalizeReply}. */
   public static final String FINALIZE_IMPORT_PATH = "/finalize-import";
 

@@ -54,7 +54,7 @@ class CopyEstimatorTest {
         new CopyHeader(
             ClusterIdentity.LEGACY, 1, new StateVersion(editCount, 0), INDEX_MB * MB, 21_000L * MB);
     return new CopyEstimator(
-        header, link, (long) CHECKPOINT_MB * MB, editCount, 8, () -> timeNanos);
+        header, link, (long) CHECKPOINT_MB * MB, editCount, 240.0 * MB, () -> timeNanos);
   }
 
   private void runOneSecond(CopyEstimator estimator, int receivedMb, int loadedMb) {

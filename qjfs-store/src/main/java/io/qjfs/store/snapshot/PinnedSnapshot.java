@@ -40,6 +40,8 @@ public final class PinnedSnapshot implements NamespaceSnapshot {
     version = registry.getPublished();
     rows = new PinnedRows(tables.directories.newReader(), version.undoLimit(), directoryLimit);
     pin = new VersionPin(tables, registry, rows, accounts);
+    // At once, because a disk or a peer may delay the scan.
+    OpenFileChunks _ = pin.getOpenFileChunks();
     retention.addPin(pin);
   }
 
@@ -73,7 +75,7 @@ public final class PinnedSnapshot implements NamespaceSnapshot {
     pin.beginScan();
     try {
       scanDirectories(scanners);
-      pin.openFileChunks.writeRecords(tables, scanners.getFirst().writer);
+      pin.getOpenFileChunks().writeRecords(tables, scanners.getFirst().writer);
     } finally {
       pin.endScan();
     }

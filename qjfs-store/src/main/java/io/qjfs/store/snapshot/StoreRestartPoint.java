@@ -41,7 +41,7 @@ public final class StoreRestartPoint implements AutoCloseable {
     try {
       sink.acceptChunk(ImageFormat.LIMITS_CHUNK, limits.asByteBuffer());
       pin.writeHeapState(sink, ImageFormat.DEFAULT_CHUNK_BYTES, 0);
-      pin.openFileChunks.close();
+      pin.getOpenFileChunks().close();
     } finally {
       pin.endScan();
     }

@@ -10,18 +10,24 @@ import io.qjfs.store.version.Version;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the nodes, the rows and the heap state of a published version. Thread-safe. */
 final class VersionPin {
   final Version version;
   final RowPin rows;
-  final OpenFileChunks openFileChunks;
+
   private final Tables tables;
   private final ReaderRegistry registry;
   private final MemoryAccounts accounts;
   private volatile boolean isClosed;
   private volatile boolean isReleased;
   private int activeScanCount;
+
+  /** Keeps the open files of the version until they are listed. */
+  private final ReaderRegistry.Slot slot;
+
+  private @Nullable OpenFileChunks openFileChunks;
 
   /** Sequencer only. {@code rows} belongs to the published version. */
   VersionPin(Tables tables, ReaderRegistry registry, RowPin rows, MemoryAccounts accounts) {
@@ -32,6 +38,20 @@ final class VersionPin {
     this.accounts = accounts;
     version = registry.getPublished();
     tables.directories.pinRows(rows);
+    slot = registry.registerSlot();
+    Version _ = slot.acquireVersion();
+  }
+
+  /** The first call takes time for each open file. Until then, the store reclaims no memory. */
+  OpenFileChunks getOpenFileChunks() {
+    if (openFileChunks == null) {
+      openFileChunks = new OpenFileChunks(listOpenFiles());
+      slot.unregisterSlot();
+    }
+    return openFileChunks;
+  }
+
+  private Queue<OpenFile> listOpenFiles() {
     Queue<OpenFile> openFiles = new ArrayDeque<>();
     tables.openFiles.forEachCandidateId(
         inodeId -> {
@@ -41,7 +61,7 @@ final class VersionPin {
           }
           return true;
         });
-    openFileChunks = new OpenFileChunks(openFiles);
+    return openFiles;
   }
 
   /**
@@ -50,7 +70,7 @@ final class VersionPin {
    * @param tableChunkCount the number of the image's other chunks
    */
   void writeHeapState(ChunkSink sink, int chunkBytes, long tableChunkCount) throws IOException {
-    long chunkCount = tableChunkCount + openFileChunks.writeImageChunks(sink);
+    long chunkCount = tableChunkCount + getOpenFileChunks().writeImageChunks(sink);
     new ImageState(tables).writeChunks(version.counters(), accounts, sink, chunkBytes, chunkCount);
   }
 
@@ -78,8 +98,12 @@ final class VersionPin {
   private void releaseIfUnused() {
     if (isClosed && activeScanCount == 0 && !isReleased) {
       isReleased = true;
+      if (openFileChunks == null) {
+        slot.unregisterSlot();
+      } else {
+        openFileChunks.close();
+      }
       registry.removeSnapshot();
-      openFileChunks.close();
     }
   }
 

@@ -23,14 +23,14 @@ public final class ReaderRegistry {
   private int openSnapshotCount;
 
   /** One reader's announcement of the version that it reads. */
-  final class Slot {
+  public final class Slot {
     private final AtomicLongArray paddedValue = new AtomicLongArray(2 * VALUE_INDEX + 1);
 
     private Slot() {
       paddedValue.set(VALUE_INDEX, IDLE);
     }
 
-    Version acquireVersion() {
+    public Version acquireVersion() {
       Version version;
       // If the version is still published after the announcement, every later scan will see it.
       do {
@@ -51,7 +51,7 @@ public final class ReaderRegistry {
       }
     }
 
-    void unregisterSlot() {
+    public void unregisterSlot() {
       releaseVersion();
       slots.remove(this);
     }

@@ -40,6 +40,10 @@ record DiskBudget(long checkpointBytes, int checkpointCount, long logBytes) {
     } else if (scenarios.contains(Scenario.REBUILD_STANDBY)) {
       checkpointCount++;
     }
+    if (scenarios.stream().anyMatch(Scenario::storesImage)) {
+      // An image has one and a half times the size, and no purge needs room beside it.
+      checkpointCount++;
+    }
     int bytesPerInode =
         model.getParameters().isAged() ? AGED_BYTES_PER_INODE : FRESH_BYTES_PER_INODE;
     int bytesPerEdit = topology.journalServerCount * JOURNAL_BYTES_PER_EDIT + OTHER_BYTES_PER_EDIT;

@@ -1,6 +1,7 @@
 package io.qjfs.bench.scenario;
 
 import io.qjfs.bench.workload.Mix;
+import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.harness.Polling;
 import java.io.IOException;
 
@@ -16,11 +17,26 @@ public final class CheckpointAging {
   /** Runs the site's changes in a closed loop until the newest checkpoint is old enough. */
   static void ageCheckpoint(ScenarioRun run) throws IOException {
     double scale = run.getLoad().getNamespace().getModel().getParameters().scale();
-    long missingCount = Math.round(SITE_AGE_EDITS * scale) - getAgeEdits(run);
+    writeEdits(run, Math.round(SITE_AGE_EDITS * scale) - getAgeEdits(run));
+  }
+
+  /** Makes the standby store an image, which is then as old as the aged site's checkpoint. */
+  static void ageImage(ScenarioRun run) throws IOException {
+    long startNanos = System.nanoTime();
+    CheckpointInfo image = run.getAdmin().storeImage(run.findStandby());
+    run.getResult().putFigure("imageSeconds", ScenarioRun.getSecondsSince(startNanos));
+    run.getResult().putValue("imageBytes", image.sizeBytes());
+    writeEdits(
+        run,
+        Math.round(
+            SITE_AGE_EDITS * run.getLoad().getNamespace().getModel().getParameters().scale()));
+  }
+
+  private static void writeEdits(ScenarioRun run, long missingCount) throws IOException {
     if (missingCount <= 0) {
       return;
     }
-    run.printEvent("Writing %,d edits after the last checkpoint".formatted(missingCount));
+    run.printEvent("Writing %,d edits for a restart to replay".formatted(missingCount));
     TargetCluster cluster = run.getCluster();
     String activeId = run.findActive();
     long txid = cluster.getProbe().getAppliedTxid(activeId) + missingCount;

@@ -2,14 +2,19 @@ package io.qjfs.bench.scenario;
 
 import io.qjfs.bench.workload.LoadSample;
 import io.qjfs.bench.workload.SiteLoad;
+import io.qjfs.common.PrivateFiles;
 import io.qjfs.harness.ClusterStatus;
+import io.qjfs.harness.Commands;
 import io.qjfs.harness.Polling;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Scenarios that time how long restarted servers take to become warm. */
 final class RestartScenarios {
@@ -18,12 +23,22 @@ final class RestartScenarios {
   private RestartScenarios() {}
 
   static LoadSample runRebuildStandby(ScenarioRun run) throws IOException {
+    return restartStandby(run, run.getLocal()::wipeNode, "an empty disk");
+  }
+
+  static LoadSample runRebootStandby(ScenarioRun run) throws IOException {
+    return restartStandby(
+        run, id -> dropPageCache(run.getLocal().getDataDirectory(id)), "its disk");
+  }
+
+  private static LoadSample restartStandby(
+      ScenarioRun run, Consumer<String> diskFault, String description) throws IOException {
     String standbyId = run.findStandby();
     run.getCluster().recordFinalFigures(List.of(standbyId));
     run.getCluster().expectExit(List.of(standbyId));
     run.getLocal().killNode(standbyId);
-    run.getLocal().wipeNode(standbyId);
-    run.markFault("Starting " + standbyId + " with an empty disk");
+    diskFault.accept(standbyId);
+    run.markFault("Starting " + standbyId + " with " + description);
     Map<String, CompletableFuture<Double>> phases = startPhaseTimers(run);
     var meter = new PhaseMeter(run, "return");
     run.markRestart();
@@ -39,10 +54,15 @@ final class RestartScenarios {
     SiteLoad load = run.getLoad();
     List<String> ids = new ArrayList<>(run.getCluster().getNodeIds(ClusterStatus.NAMESPACE_ROLE));
     ids.addAll(run.getCluster().getNodeIds(ClusterStatus.JOURNAL_ROLE));
+    String standbyId = run.findStandby();
     load.stopLoad();
     run.getCluster().recordFinalFigures(run.getCluster().getNodeIds(ClusterStatus.NAMESPACE_ROLE));
     run.getCluster().expectExit(ids);
     run.getLocal().killNodes(ids);
+    if (run.getCluster().hasAdmin()) {
+      linkImage(run, standbyId);
+    }
+    dropPageCache(run.getLocal().getDirectory());
     run.markFault("Starting every server after SIGKILL: " + ids);
     Map<String, CompletableFuture<Double>> phases = startPhaseTimers(run);
     run.markRestart();
@@ -63,6 +83,47 @@ final class RestartScenarios {
     load.startSiteLoad();
     ScenarioRun.sleepSeconds(run.getSeconds());
     return run.finishLoad();
+  }
+
+  /** Gives every server the image of {@code sourceId}, because one disk cannot hold them all. */
+  private static void linkImage(ScenarioRun run, String sourceId) throws IOException {
+    for (String id : run.getCluster().getServerIds()) {
+      Path directory = run.getLocal().getDataDirectory(id).resolve("image");
+      if (!id.equals(sourceId)) {
+        PrivateFiles.deleteTree(directory);
+        Commands.runCommand(
+                List.of(
+                    "cp",
+                    "--archive",
+                    "--link",
+                    run.getLocal().getDataDirectory(sourceId).resolve("image").toString(),
+                    directory.toString()),
+                Map.of())
+            .getOutputOrThrow();
+        Files.deleteIfExists(directory.resolve("unverified-loads"));
+      }
+    }
+  }
+
+  private static void dropPageCache(Path directory) {
+    // A file of a running node may vanish meanwhile.
+    Commands.Result _ =
+        Commands.runCommand(
+            List.of(
+                "find",
+                directory.toString(),
+                "-type",
+                "f",
+                "-size",
+                "+1M",
+                "-exec",
+                "dd",
+                "if={}",
+                "iflag=nocache",
+                "count=0",
+                "status=none",
+                ";"),
+            Map.of());
   }
 
   /** Returns, by field name, the seconds from now until every server has finished a phase. */

@@ -47,6 +47,7 @@ public enum Scenario {
   SOAK(MaintenanceScenarios::runSoak, 1800, 0, Requirement.LOCAL_QJFS),
   CHURN(LoadScenarios::runChurn, 5, 0, Requirement.LOCAL),
   REBUILD_STANDBY(RestartScenarios::runRebuildStandby, 0, 0, Requirement.LOCAL),
+  REBOOT_STANDBY(RestartScenarios::runRebootStandby, 0, 0, Requirement.LOCAL_QJFS),
   COLD_START(RestartScenarios::runColdStart, 5, 1, Requirement.LOCAL);
 
   /** What a scenario needs of the cluster. */
@@ -144,7 +145,11 @@ public enum Scenario {
         || this == MACHINE_LOSS
         || this == LAGGING_STANDBY
         || this == REBUILD_STANDBY
-        || this == COLD_START;
+        || storesImage();
+  }
+
+  public boolean storesImage() {
+    return this == REBOOT_STANDBY || this == COLD_START;
   }
 
   public boolean writesCheckpoint() {

@@ -171,7 +171,9 @@ public final class ScenarioRunner {
     }
 
     if (scenario.restartsServer()) {
-      if (load.getNamespace().getModel().getParameters().isAged()) {
+      if (scenario.storesImage() && cluster.hasAdmin()) {
+        CheckpointAging.ageImage(run);
+      } else if (load.getNamespace().getModel().getParameters().isAged()) {
         CheckpointAging.ageCheckpoint(run);
       }
       result.putValue("checkpointAgeEdits", CheckpointAging.getAgeEdits(run));

@@ -117,6 +117,10 @@ final class ServerAdmin implements ServerProbe {
             client.call(getAddress(id), AdminApi.CHECKPOINT_PATH, JsonNode.class, COMMAND_TIMEOUT));
   }
 
+  CheckpointInfo storeImage(String id) throws IOException {
+    return client.call(getAddress(id), AdminApi.IMAGE_PATH, CheckpointInfo.class, COMMAND_TIMEOUT);
+  }
+
   @Override
   public long getAppliedTxid(String id) throws IOException {
     return getNamespace(id).appliedTxid();
