@@ -77,7 +77,9 @@ final class MoveLog {
   synchronized void readMoves(ReplicaMoves moves) throws IOException {
     for (Path path : listFiles()) {
       try (InputStream input = new BufferedInputStream(Files.newInputStream(path))) {
-        for (Optional<ChunkFrame> frame; (frame = tryReadFrame(input)).isPresent(); ) {
+        for (Optional<ChunkFrame> frame = tryReadFrame(input);
+            frame.isPresent();
+            frame = tryReadFrame(input)) {
           moves.addMoves(frame.get().payload());
         }
       }
