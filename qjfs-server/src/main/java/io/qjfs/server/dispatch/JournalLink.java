@@ -19,7 +19,14 @@ public final class JournalLink {
     void completeRound(boolean isConfirmed);
   }
 
-  private record Waiter(long requestSequence, long commitTxid, ConfirmCallback callback) {}
+  /** A task of its own: the first execution of a rare lambda would deoptimize every round. */
+  private record Waiter(long requestSequence, long commitTxid, ConfirmCallback callback)
+      implements Runnable {
+    @Override
+    public void run() {
+      callback.completeRound(true);
+    }
+  }
 
   private record Binding(JournalClient client, Executor executor) {}
 
@@ -100,7 +107,7 @@ public final class JournalLink {
       long requiredTxid = Math.max(minimumTxid, waiter.commitTxid());
       // A standby may already have shown a commit that the sequencer has yet to publish.
       if (isConfirmed && publishedTxid.getAsLong() < requiredTxid) {
-        sequencer.execute(() -> waiter.callback().completeRound(true));
+        sequencer.execute(waiter);
       } else {
         waiter.callback().completeRound(isConfirmed);
       }

@@ -7,10 +7,13 @@ import static io.qjfs.protocol.wire.ProtoWriter.writeStringField;
 import static io.qjfs.protocol.wire.ProtoWriter.writeVarintField;
 
 import io.netty.buffer.ByteBuf;
+import io.qjfs.namespace.call.CallContext;
 import io.qjfs.protocol.client.RpcMethod;
 import io.qjfs.protocol.wire.ProtoReader;
 import io.qjfs.protocol.wire.Protocols;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -33,13 +36,15 @@ import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFil
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetListingRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.MkdirsRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.RenameRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SetOwnerRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SetQuotaRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.HdfsFileStatusProto;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One user who writes, reads, renames and deletes files in the scratch namespace, one call at a
- * time. It encodes by hand, because compiling Hadoop's message classes would delay the server's.
+ * One user who writes, reads, renames and deletes files in the scratch namespace, mostly one call
+ * at a time. It encodes by hand, because compiling Hadoop's message classes would delay the
+ * server's.
  */
 final class WarmUpClient {
   static final String PUBLIC_PATH = "/public";
@@ -48,6 +53,13 @@ final class WarmUpClient {
   static final String PROJECT_PATH = "/project";
 
   private static final String RESTRICTED_PATH = PROJECT_PATH + "/reference";
+
+  /** Has so many entries that its listing is a long call. */
+  private static final String LARGE_PATH = PUBLIC_PATH + "/large";
+
+  /** More calls than a server runs at once, so they form a backlog, as those of a takeover do. */
+  private static final int BURST_CALL_COUNT = 32;
+
   private static final long BLOCK_BYTES = 128L << 20;
   private static final int MAX_FILE_COUNT = 5;
   private static final int CREATE_FLAG = 1;
@@ -64,7 +76,11 @@ final class WarmUpClient {
   private final WarmUpStorageNodes storageNodes;
   private final String homePath;
   private final SplittableRandom random = new SplittableRandom();
-  private final ArrayDeque<Step> steps = new ArrayDeque<>();
+
+  /** The steps of each list run concurrently. */
+  private final ArrayDeque<List<Step>> rounds = new ArrayDeque<>();
+
+  private int pendingCallCount;
   private long fileId;
   private @Nullable WarmUpBlock lastBlock;
 
@@ -86,14 +102,17 @@ final class WarmUpClient {
       String path = createPath(directory);
       planWrite(path);
       planReads(path, directory);
+      if (random.nextInt(16) == 0) {
+        planBurst(() -> planReads(path, directory));
+      }
       if (random.nextInt(4) > 0) {
-        planRenameAndDelete(path, parent);
+        planRenameAndDelete(path, random.nextInt(4) == 0 ? LARGE_PATH : parent);
       }
     }
     planCall("getContentSummary", directory, _ -> {});
-    steps.add(new Step("getContentSummary", RESTRICTED_PATH, _ -> {}, null));
+    planStep(new Step("getContentSummary", RESTRICTED_PATH, _ -> {}, null));
     planCall("renewLease", homePath, _ -> {});
-    planListing(parent);
+    planListing(random.nextInt(32) == 0 ? LARGE_PATH : parent);
     planRenameAndDelete(directory, parent);
   }
 
@@ -110,6 +129,31 @@ final class WarmUpClient {
           writeVarintField(request, SetQuotaRequestProto.STORAGESPACEQUOTA_FIELD_NUMBER, 1L << 60);
         });
     planDirectory(RESTRICTED_PATH + "/genome/index", 0750);
+    planCall(
+        "setOwner",
+        RESTRICTED_PATH + "/genome",
+        request -> writeStringField(request, SetOwnerRequestProto.GROUPNAME_FIELD_NUMBER, "users"));
+    planDirectory(LARGE_PATH, 0777);
+    for (int count = 0; count <= CallContext.MAX_SHORT_WORK; count += BURST_CALL_COUNT) {
+      planBurst(() -> planDirectory(createPath(LARGE_PATH), 0755));
+    }
+  }
+
+  /** Repeats {@code planner}, and makes its calls one round. */
+  private void planBurst(Runnable planner) {
+    int earlierRoundCount = rounds.size();
+    List<Step> burst = new ArrayList<>();
+    while (burst.size() < BURST_CALL_COUNT) {
+      planner.run();
+      while (rounds.size() > earlierRoundCount) {
+        burst.addAll(rounds.removeLast());
+      }
+    }
+    rounds.add(burst);
+  }
+
+  private void planStep(Step step) {
+    rounds.add(List.of(step));
   }
 
   private static void writeAclEntries(ByteBuf request) {
@@ -139,14 +183,27 @@ final class WarmUpClient {
 
   /** Makes the planned calls, a quarter of them on a new connection, and then runs nextAction. */
   void runCalls(Runnable nextAction) {
-    Step step = steps.poll();
-    if (step == null) {
+    List<Step> round = rounds.poll();
+    if (round == null) {
       nextAction.run();
       return;
     }
     if (random.nextInt(4) == 0) {
       connection.disconnect();
     }
+    pendingCallCount = round.size();
+    for (Step step : round) {
+      sendCall(
+          step,
+          () -> {
+            if (--pendingCallCount == 0) {
+              runCalls(nextAction);
+            }
+          });
+    }
+  }
+
+  private void sendCall(Step step, Runnable nextAction) {
     RpcMethod method =
         METHODS.computeIfAbsent(step.method(), name -> new RpcMethod(Protocols.CLIENT, name));
     Consumer<ByteBuf> requestWriter =
@@ -156,22 +213,28 @@ final class WarmUpClient {
         };
     Consumer<ProtoReader> action = step.action();
     if (action == null) {
-      connection.sendFailingCall(method, requestWriter, () -> runCalls(nextAction));
+      connection.sendFailingCall(method, requestWriter, nextAction);
     } else {
-      connection.sendCall(method, requestWriter, action.andThen(_ -> runCalls(nextAction)));
+      connection.sendCall(method, requestWriter, action.andThen(_ -> nextAction.run()));
     }
   }
 
   private void planCall(String method, String path, Consumer<ByteBuf> fieldWriter) {
-    steps.add(new Step(method, path, fieldWriter, _ -> {}));
+    planStep(new Step(method, path, fieldWriter, _ -> {}));
   }
 
   private void planWrite(String path) {
-    steps.add(new Step("create", path, this::writeCreateFields, this::handleCreateReply));
+    int replication = random.nextInt(8) == 0 ? random.nextInt(2, 7) : 3;
+    planStep(
+        new Step(
+            "create",
+            path,
+            request -> writeCreateFields(request, replication),
+            this::handleCreateReply));
     for (int count = (int) (2 * random.nextExponential()); count > 0; count--) {
       long length =
           count == 1 ? random.nextLong(1, BLOCK_BYTES >> random.nextInt(24)) : BLOCK_BYTES;
-      steps.add(
+      planStep(
           new Step(
               "addBlock",
               path,
@@ -187,12 +250,12 @@ final class WarmUpClient {
         request -> writeOpenFileFields(request, CompleteRequestProto.FILEID_FIELD_NUMBER));
   }
 
-  private void writeCreateFields(ByteBuf request) {
+  private void writeCreateFields(ByteBuf request, int replication) {
     writePermission(request, 0644);
     writeStringField(request, CreateRequestProto.CLIENTNAME_FIELD_NUMBER, homePath);
     writeVarintField(request, CreateRequestProto.CREATEFLAG_FIELD_NUMBER, CREATE_FLAG);
     writeBooleanField(request, CreateRequestProto.CREATEPARENT_FIELD_NUMBER, true);
-    writeVarintField(request, CreateRequestProto.REPLICATION_FIELD_NUMBER, 3);
+    writeVarintField(request, CreateRequestProto.REPLICATION_FIELD_NUMBER, replication);
     writeVarintField(request, CreateRequestProto.BLOCKSIZE_FIELD_NUMBER, BLOCK_BYTES);
     writeVarintField(request, CreateRequestProto.CRYPTOPROTOCOLVERSION_FIELD_NUMBER, 2);
   }

@@ -44,6 +44,8 @@ final class WarmUpStorageNodes {
   private static final int REGISTRATION_COUNT = 24;
   private static final int RACK_COUNT = 6;
   private static final int RECEIVING_INTERVAL = 4;
+  private static final int LATE_REPORT_INTERVAL = 3;
+  private static final long LATE_REPORT_MILLIS = 5;
   private static final long CAPACITY_BYTES = 1L << 50;
   private static final DatanodeStorageProto STORAGE =
       DatanodeStorageProto.newBuilder().setStorageUuid("storage").build();
@@ -79,7 +81,16 @@ final class WarmUpStorageNodes {
             });
   }
 
+  /** Some reports are late, so that a call waits for them. */
   void reportReplicas(WarmUpBlock block) {
+    if (block.id() % LATE_REPORT_INTERVAL == 0) {
+      eventLoop.schedule(() -> sendReports(block), LATE_REPORT_MILLIS, TimeUnit.MILLISECONDS);
+    } else {
+      sendReports(block);
+    }
+  }
+
+  private void sendReports(WarmUpBlock block) {
     for (String uuid : block.nodeUuids()) {
       for (WarmUpConnection server : servers) {
         if (block.id() % RECEIVING_INTERVAL == 0) {

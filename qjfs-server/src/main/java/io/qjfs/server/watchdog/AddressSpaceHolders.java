@@ -23,10 +23,10 @@ import java.util.List;
  * journal/kill-detection.md.
  */
 final class AddressSpaceHolders {
-  private static final int HOLDER_COUNT = Math.min(Runtime.getRuntime().availableProcessors(), 8);
+  private static final int HOLDER_COUNT = Math.min(Runtime.getRuntime().availableProcessors(), 16);
 
   /** The holders take turns in ranges of this many descriptors. */
-  private static final int RANGE_SIZE = 256;
+  private static final int RANGE_SIZE = 128;
 
   /** The first holder to finish its ranges closes all higher descriptors. */
   private static final int MAX_DESCRIPTOR = 1 << 16;
@@ -69,10 +69,11 @@ final class AddressSpaceHolders {
       calls.addCall("shutdown", firstHighDescriptor + offset, SHUT_RDWR);
     }
     int endDescriptor = Math.min(MAX_DESCRIPTOR, firstHighDescriptor);
-    for (int first = holderIndex * RANGE_SIZE;
-        first < endDescriptor;
-        first += HOLDER_COUNT * RANGE_SIZE) {
-      calls.addCall("syscall", SYS_CLOSE_RANGE, first, first + RANGE_SIZE - 1);
+    // From the highest down: storage nodes have connected to a standby before its clients did.
+    for (int last = endDescriptor - 1 - holderIndex * RANGE_SIZE;
+        last >= 0;
+        last -= HOLDER_COUNT * RANGE_SIZE) {
+      calls.addCall("syscall", SYS_CLOSE_RANGE, Math.max(0, last - RANGE_SIZE + 1), last);
     }
     calls.addCall("syscall", SYS_CLOSE_RANGE, endDescriptor, Integer.MAX_VALUE);
   }
