@@ -36,7 +36,7 @@ public final class NetworkTransport implements ServiceTransport {
     this.server = server;
     sslContext = identity.trackContext(TlsIdentity::newNettyClientContext);
     // Loading the TLS library takes 0.3 s, which overlap with the load of the namespace.
-    new ParallelTask<>(sslContext::get).submitToPool();
+    new ParallelTask<>(sslContext).submitToPool();
     storagePort =
         new ListeningPort(
             server.getBindAddress(server.storagePort()), ServerSettings.STORAGE_THREAD_COUNT);
