@@ -21,6 +21,7 @@
     <module>qjfs-server</module>
     <module>qjfs-cli</module>
     <module>qjfs-import</module>
+    <module>qjfs-inventory</module>
     <module>qjfs-client</module>
     <module>testing/qjfs-simulation</module>
     <module>testing/qjfs-storage-sim</module>

@@ -32,6 +32,11 @@
     </dependency>
     <dependency>
       <groupId>io.qjfs</groupId>
+      <artifactId>qjfs-inventory</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.qjfs</groupId>
       <artifactId>qjfs-client</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -13,6 +13,7 @@ import io.qjfs.cli.server.RestoreCommand;
 import io.qjfs.cli.server.ServerCommand;
 import io.qjfs.faulttests.FaultTestCommand;
 import io.qjfs.hdfsimport.command.ImportHdfsCommand;
+import io.qjfs.inventory.InventoryCommand;
 import io.qjfs.localcluster.ClusterCommand;
 import io.qjfs.localcluster.DataNodeCommand;
 import io.qjfs.localcluster.GenerateNamespaceCommand;
@@ -45,6 +46,7 @@ public final class AllCommands {
         RestoreCommand.class,
         ImportHdfsCommand.class,
         InspectCommand.class,
+        InventoryCommand.class,
         GenerateNamespaceCommand.class,
         StorageSimCommand.class,
         HadoopToolCommand.DfsAdmin.class,

@@ -32,6 +32,7 @@ class ArchitectureTest {
           "server",
           "cli",
           "hdfsimport",
+          "inventory",
           "client",
           "storagesim",
           "harness",

@@ -190,6 +190,12 @@ public final class CheckpointTransfer {
     return openReader(peer, info, priority);
   }
 
+  /** For a caller without a repository. Reads at background priority. */
+  public static CheckpointReader openReader(
+      AdminClient client, InetSocketAddress peer, CheckpointInfo info) throws IOException {
+    return new CheckpointReader(new RemoteSource(client, peer, info, DiskPriority.BACKGROUND));
+  }
+
   private CheckpointReader openReader(
       InetSocketAddress peer, CheckpointInfo info, DiskPriority priority) throws IOException {
     return repository.checkIdentity(

@@ -2,6 +2,7 @@ package io.qjfs.namespace;
 
 import io.qjfs.blocks.BlockService;
 import io.qjfs.blocks.format.GenerationStamps;
+import io.qjfs.namespace.accesstime.AccessRecorder;
 import io.qjfs.namespace.call.AccessChangeLog;
 import io.qjfs.namespace.call.BackgroundTask;
 import io.qjfs.namespace.call.CallContext;
@@ -58,6 +59,7 @@ public final class ClientMethods extends MethodTable {
   private final LeaseTimers leaseTimers = new LeaseTimers();
   private final AccessChangeLog accessChanges = new AccessChangeLog();
   private final FreeRate freeRate = new FreeRate();
+  private final AccessRecorder accessRecorder = new AccessRecorder();
 
   /**
    * Creates the table.
@@ -84,7 +86,7 @@ public final class ClientMethods extends MethodTable {
         .registerMethods(this);
     new WritePipelineMethods(blocks, replicaWaits).registerMethods(this);
     new LeaseMethods(blocks, leaseTimers).registerMethods(this);
-    new StatusMethods(blocks, replicaWaits, rollbackRepair).registerMethods(this);
+    new StatusMethods(blocks, replicaWaits, rollbackRepair, accessRecorder).registerMethods(this);
     new AttributeMethods(accessChanges).registerMethods(this);
     new AclMethods(accessChanges).registerMethods(this);
     new QuotaMethods(subtreeChecker).registerMethods(this);
@@ -155,6 +157,10 @@ public final class ClientMethods extends MethodTable {
   /** Sequencer only. */
   public MemoryAdmission getAdmission() {
     return admission;
+  }
+
+  public AccessRecorder getAccessRecorder() {
+    return accessRecorder;
   }
 
   public AccessChangeLog getAccessChanges() {

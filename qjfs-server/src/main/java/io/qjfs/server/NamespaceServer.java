@@ -1,5 +1,6 @@
 package io.qjfs.server;
 
+import io.qjfs.blocks.query.NodeReport;
 import io.qjfs.checkpoint.CheckpointWriter;
 import io.qjfs.common.DataDirectory;
 import io.qjfs.common.Failures;
@@ -13,6 +14,8 @@ import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.common.memory.HeapShare;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.protocol.auth.GroupResolver;
+import io.qjfs.server.accesstime.AccessTimeService;
+import io.qjfs.server.accesstime.AccessTimeUpdater;
 import io.qjfs.server.checkpoint.CheckpointReplicator;
 import io.qjfs.server.checkpoint.Checkpointer;
 import io.qjfs.server.checkpoint.JournalCoverage;
@@ -23,6 +26,7 @@ import io.qjfs.server.copy.StoredImage;
 import io.qjfs.server.failover.Readiness;
 import io.qjfs.server.forwarding.AdminPortAcceptor;
 import io.qjfs.server.monitor.FsckHandler;
+import io.qjfs.server.monitor.MonitoredServer;
 import io.qjfs.server.report.ClusterReporter;
 import io.qjfs.server.report.FailoverHistory;
 import io.qjfs.server.runtime.FatalErrors;
@@ -33,6 +37,7 @@ import io.qjfs.server.service.ServerContext;
 import io.qjfs.server.status.AdminApi;
 import io.qjfs.server.status.NamespaceServerStatus;
 import io.qjfs.server.status.NamespaceServerStatus.State;
+import io.qjfs.server.status.UsageStatus;
 import io.qjfs.server.warmup.TakeoverPreparation;
 import io.qjfs.server.warmup.WarmUp;
 import io.qjfs.server.watchdog.Watchdog.HeartbeatListener;
@@ -42,6 +47,7 @@ import io.qjfs.store.snapshot.NamespaceSnapshot;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -53,7 +59,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A namespace server process: its parts, its periodic tasks and its administration endpoints. */
-public final class NamespaceServer implements AutoCloseable {
+public final class NamespaceServer implements MonitoredServer, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NamespaceServer.class);
 
   private static final long STOP_TIMEOUT_SECONDS = 5;
@@ -66,6 +72,7 @@ public final class NamespaceServer implements AutoCloseable {
   private final WarmUp warmUp;
   private final ClusterReporter reporter;
   private final FailoverHistory failoverHistory;
+  private final AccessTimeService accessTimes;
   private final ScheduledExecutorService backgroundThreads =
       Executors.newScheduledThreadPool(
           10, Thread.ofPlatform().name("background-", 0).daemon().factory());
@@ -114,6 +121,9 @@ public final class NamespaceServer implements AutoCloseable {
     failoverHistory =
         new FailoverHistory(
             server.id(), resources.dataDirectory().getPath(), reporter::collectReport);
+    accessTimes =
+        new AccessTimeService(
+            config, resources.adminServer(), context.adminClient(), this::findAccessTimeTarget);
     addAdminHandlers(resources.adminServer());
     resources.checkpoints().transfer().setJournalFilter(this::belongsToJournal);
     backgroundThreads.scheduleAtFixedRate(
@@ -177,7 +187,21 @@ public final class NamespaceServer implements AutoCloseable {
     return new NamespaceServer(config, config.get().getNamespaceServer(id), warmUp, watchdog);
   }
 
-  /** Does not block. */
+  @Override
+  public UsageStatus getUsage() {
+    return new UsageStatus(
+        context.recorders().loadMeter().getLoad(),
+        accessTimes.getQueue().getUsedBytes(),
+        accessTimes.getQueue().getDroppedCount());
+  }
+
+  @Override
+  public List<NodeReport> getNodeReports(boolean isLive) {
+    NamespaceService current = supervisor.findService();
+    return current == null ? List.of() : current.getNodeReports(isLive);
+  }
+
+  @Override
   public NamespaceServerStatus getStatus() {
     NamespaceService current = supervisor.findService();
     Readiness readiness = current == null ? null : current.getReadiness();
@@ -279,6 +303,7 @@ public final class NamespaceServer implements AutoCloseable {
       current.drainClients();
     }
     warmUp.close();
+    accessTimes.close();
     backgroundThreads.shutdownNow();
     supervisorThread.interrupt();
     try (resources;
@@ -291,6 +316,11 @@ public final class NamespaceServer implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private AccessTimeUpdater.@Nullable Target findAccessTimeTarget() {
+    NamespaceService current = supervisor.findService();
+    return current == null ? null : current.getAccessTimeTarget();
   }
 
   /** Repeats {@code task} while a namespace is loaded. */

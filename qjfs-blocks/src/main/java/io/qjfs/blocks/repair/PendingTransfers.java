@@ -74,6 +74,10 @@ final class PendingTransfers {
         .toList();
   }
 
+  synchronized int getBlockCount() {
+    return transfersByBlock.size();
+  }
+
   /** Removes some ended and overdue transfers. Maintenance thread only. */
   void runStep() {
     if (!pass.hasNext()) {

@@ -94,6 +94,11 @@ public final class RepairScheduler {
     transfers = new PendingTransfers(index, clock, options.transferTimeoutMillis());
   }
 
+  /** Returns the number of blocks with a pending transfer. Thread-safe. */
+  public int getCopiedBlockCount() {
+    return transfers.getBlockCount();
+  }
+
   /** Commands are enabled once the initial reports and the backlog have been applied. */
   public void setEnabled(boolean isEnabled) {
     this.isEnabled = isEnabled;

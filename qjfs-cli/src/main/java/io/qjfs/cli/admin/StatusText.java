@@ -151,16 +151,26 @@ final class StatusText {
   }
 
   private static TextTable formatFailovers(ClusterReport report) {
-    TextTable table = new TextTable("FAILOVER", "TO", "EPOCH", "NO SERVICE", "CAUSE");
+    TextTable table =
+        new TextTable("FAILOVER", "TO", "EPOCH", "NO SERVICE", "CLIENTS BACK", "CAUSE");
     for (Failover failover : report.failovers()) {
       table.addRow(
           Instant.ofEpochMilli(failover.timeMillis()).truncatedTo(ChronoUnit.SECONDS),
           failover.id(),
           failover.phases().epoch(),
-          "%s%,d ms".formatted(failover.isUpperBound() ? "at most " : "", failover.outageMillis()),
+          formatDuration(failover, 0),
+          failover.clientDelayMillis() == null
+              ? "unknown"
+              : formatDuration(failover, failover.clientDelayMillis()),
           failover.cause());
     }
     return table;
+  }
+
+  private static String formatDuration(Failover failover, long addedMillis) {
+    return "%s%,d ms"
+        .formatted(
+            failover.isUpperBound() ? "at most " : "", failover.outageMillis() + addedMillis);
   }
 
   private static String formatBlockCount(long count) {

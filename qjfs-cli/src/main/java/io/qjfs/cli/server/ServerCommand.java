@@ -116,7 +116,7 @@ public abstract class ServerCommand implements Callable<Integer> {
               WarmUp.start(TokenWarmUp.createTask(config, id)),
               Watchdog.start(config, id));
       MonitorServer.startForNamespaceServer(
-          config, id, server::getStatus, server.createFsckHandler(), server.getReporter());
+          config, id, server, server.createFsckHandler(), server.getReporter());
       return new RunningServer(server::close, server::reloadFiles);
     }
   }

@@ -7,12 +7,15 @@ import java.util.Optional;
  * The {@code audit} section.
  *
  * @param enabled whether namespace servers log changes and denied calls
+ * @param reads whether they also log the reads of paths. Set it to learn who reads what. It is not
+ *     the default, because it triples the log. See journal/access-times.md.
  * @param directory where the files are written; by default {@code audit} in the data directory
  * @param maxFileBytes the size at which a new file is started
  * @param maxFiles the number of full files that are kept; a shorter file counts in proportion
  */
 public record AuditConfig(
     @Default("true") boolean enabled,
+    @Default("false") boolean reads,
     Optional<Path> directory,
     @Default("268435456") @Range(min = 1024) long maxFileBytes,
     @Range(min = 1) Optional<Integer> maxFiles) {

@@ -14,6 +14,8 @@ import java.util.Optional;
  * @param closeWaitsForReport false saves each close up to one incremental report interval, so set
  *     it where storage nodes batch their reports. It is not the default, because the report is the
  *     only check of the length that the writer names. See journal/replica-waits.md.
+ * @param accessTimePrecision a read updates an access time that is older than this; zero disables
+ *     the updates
  */
 public record NamespaceConfig(
     Optional<String> superuser,
@@ -25,7 +27,8 @@ public record NamespaceConfig(
     @Default("1m") @Range(min = 1) Duration leaseSoftLimit,
     @Default("20m") @Range(min = 1000) Duration leaseHardLimit,
     @Default("0s") Duration trashInterval,
-    @Default("true") boolean closeWaitsForReport) {
+    @Default("true") boolean closeWaitsForReport,
+    @Default("1d") Duration accessTimePrecision) {
 
   public NamespaceConfig {
     // A client demands a multiple of its checksum chunk.

@@ -17,6 +17,7 @@ import java.util.Optional;
  * @param userGroups static groups by user name, which replace the operating system's
  * @param kerberos required with Kerberos authentication
  * @param proxyUsers the services that may impersonate other users, by user name
+ * @param userMetrics whether the metrics, which anyone can read, name the busiest users and jobs
  */
 public record SecurityConfig(
     @Default("simple") AuthenticationMode authentication,
@@ -25,7 +26,8 @@ public record SecurityConfig(
     @Reloadable List<Subnet> multiNodeNetworks,
     @Reloadable Map<String, List<String>> userGroups,
     Optional<KerberosConfig> kerberos,
-    @Reloadable Map<String, ProxyUserConfig> proxyUsers) {
+    @Reloadable Map<String, ProxyUserConfig> proxyUsers,
+    Optional<Boolean> userMetrics) {
 
   public SecurityConfig {
     if (kerberos.isPresent() != (authentication == AuthenticationMode.KERBEROS)) {
@@ -57,6 +59,10 @@ public record SecurityConfig(
   public boolean isTrustedClient(InetAddress address) {
     return (kerberos.isEmpty() && address.isLoopbackAddress())
         || isListed(address, trustedNetworks);
+  }
+
+  public boolean exportsUserMetrics() {
+    return userMetrics.orElse(kerberos.isEmpty());
   }
 
   /** Returns the Kerberos settings if they also apply to the storage nodes. */

@@ -10,6 +10,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.qjfs.blocks.BlockService;
 import io.qjfs.namespace.access.PathLookup;
+import io.qjfs.namespace.accesstime.AccessRecorder;
 import io.qjfs.namespace.attribute.Permissions;
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.call.MethodTable;
@@ -54,9 +55,14 @@ public final class StatusMethods {
   private final RollbackRepair rollbackRepair;
   private final StatusWriter statusWriter;
   private final ReplicaWaits replicaWaits;
+  private final AccessRecorder accessRecorder;
 
   public StatusMethods(
-      BlockService blocks, ReplicaWaits replicaWaits, RollbackRepair rollbackRepair) {
+      BlockService blocks,
+      ReplicaWaits replicaWaits,
+      RollbackRepair rollbackRepair,
+      AccessRecorder accessRecorder) {
+    this.accessRecorder = accessRecorder;
     this.blocks = blocks;
     this.rollbackRepair = rollbackRepair;
     statusWriter = new StatusWriter(blocks);
@@ -141,6 +147,7 @@ public final class StatusMethods {
     } else if (file.getConstruction() != null) {
       OpenFileReads.waitForRunningTruncation(blocks, context, file);
     }
+    accessRecorder.recordRead(file);
   }
 
   private void getListing(CallContext context, Caller caller, byte[] request, ByteBuf reply)

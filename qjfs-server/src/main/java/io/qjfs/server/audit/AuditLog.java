@@ -176,8 +176,8 @@ public final class AuditLog implements AutoCloseable {
   }
 
   /**
-   * Records {@code call} if it is a change or was denied. {@code change} is null for a read. The
-   * entry survives a kill once this method has returned.
+   * Records {@code call} if it is a change, an audited read or denied. {@code change} is null for a
+   * read. The entry survives a kill once this method has returned.
    */
   public void observeCall(
       RpcCall call, @Nullable ObservedChange change, @Nullable RemoteError error) {
@@ -196,6 +196,12 @@ public final class AuditLog implements AutoCloseable {
           FailedChanges.isFalseResult(method, change.result())
               ? new RemoteError("FalseResult", "The call returned false and changed nothing")
               : error);
+      return;
+    }
+    ChangeDescription read =
+        config.reads() ? FailedChanges.describeRequest(method, call.getRequest()) : null;
+    if (read != null && !read.source().isEmpty()) {
+      recordCall(call.getCaller(), method, read, error);
     } else if (error != null && error.hasType(ErrorType.ACCESS_CONTROL)) {
       // The error message names the path to which access was denied.
       recordDenial(call.getCaller(), method, error);

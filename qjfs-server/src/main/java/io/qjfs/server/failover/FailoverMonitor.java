@@ -59,7 +59,7 @@ public final class FailoverMonitor {
   private long reportNanos;
   private long lastFastNanos;
   private Optional<StorageReach> lastHolderReach = Optional.empty();
-  private Replacement replacement = Replacement.NONE;
+  private volatile Replacement replacement = Replacement.NONE;
   private volatile Evaluation evaluation;
   private volatile boolean isStopping;
 
@@ -135,7 +135,7 @@ public final class FailoverMonitor {
     }
   }
 
-  /** Returns the result of the latest {@link #update}, on the same executor. */
+  /** Returns the result of the latest {@link #update}. */
   public Replacement getReplacement() {
     return replacement;
   }

@@ -8,10 +8,14 @@ import java.io.IOException;
 
 /** The metrics and the audit log, which receive every executed call. */
 public record CallRecorders(
-    CallMetrics reads, CallMetrics changes, CallSampler sampler, AuditLog auditLog)
+    CallMetrics reads,
+    CallMetrics changes,
+    CallSampler sampler,
+    LoadMeter loadMeter,
+    AuditLog auditLog)
     implements AutoCloseable {
   public CallRecorders(CallMetrics reads, CallMetrics changes, AuditLog auditLog) {
-    this(reads, changes, new CallSampler(), auditLog);
+    this(reads, changes, new CallSampler(), new LoadMeter(), auditLog);
   }
 
   public static CallRecorders open(ClusterConfig config, String serverId) throws IOException {
@@ -22,11 +26,13 @@ public record CallRecorders(
   public CallObserver createObserver(TakeoverHistory takeovers) {
     CallMetrics.Recorder readRecorder = reads.createRecorder();
     CallMetrics.Recorder changeRecorder = changes.createRecorder();
+    LoadMeter.Recorder loadRecorder = loadMeter.createRecorder();
     return (call, change, error, latencyNanos) -> {
       (change == null ? readRecorder : changeRecorder).recordCall(latencyNanos, error != null);
       if (call.getRetryCount() > 0) {
         takeovers.recordRetriedCall(latencyNanos);
       }
+      loadRecorder.recordCall(call, error != null, latencyNanos);
       sampler.recordCall(call, error != null, latencyNanos);
       auditLog.observeCall(call, change, error);
     };
@@ -47,6 +53,7 @@ public record CallRecorders(
   public void closeInterval() {
     reads.closeInterval();
     changes.closeInterval();
+    loadMeter.closeInterval();
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.qjfs.server.monitor;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.sun.net.httpserver.Headers;
 import io.qjfs.common.admin.HttpListener;
@@ -12,7 +13,6 @@ import io.qjfs.common.config.ServerConfig;
 import io.qjfs.server.report.ClusterReporter;
 import io.qjfs.server.report.ServerStates;
 import io.qjfs.server.status.JournalProcessStatus;
-import io.qjfs.server.status.NamespaceServerStatus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -26,14 +26,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A server's read-only HTTP port: {@code /health}, {@code /ready}, {@code /metrics} and, on a
- * namespace server, the status page. These have no authentication, and reveal no path or user name
- * of the namespace. {@link FsckHandler} authenticates its callers.
+ * namespace server, {@code /jmx} and the status page. These have no authentication, and reveal no
+ * path of the namespace. Only {@code security.user-metrics} adds names of users and jobs. {@link
+ * FsckHandler} authenticates its callers.
  */
 public final class MonitorServer implements AutoCloseable {
   /** The response header that identifies the process. */
   public static final String PID_HEADER = "Qjfs-Pid";
 
-  private static final Duration REPORT_MAX_AGE = Duration.ofMillis(500);
+  private static final Duration REPORT_MAX_AGE = Duration.ofMillis(250);
+
+  /** The page shows a frozen server within 2 s. A false alarm ends with the next report. */
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(1);
+
   private static final String TEXT_TYPE = "text/plain";
   private static final String PLOT_LIBRARY = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
 
@@ -48,7 +53,8 @@ public final class MonitorServer implements AutoCloseable {
   }
 
   private interface Route {
-    Response getResponse() throws IOException;
+    /** {@code query} is the raw query of the URI, or empty. */
+    Response getResponse(String query) throws IOException;
   }
 
   private final Map<String, Route> routes = new HashMap<>();
@@ -60,10 +66,10 @@ public final class MonitorServer implements AutoCloseable {
   MonitorServer(
       ServerConfig server, Supplier<String> stateName, Supplier<PrometheusMetrics> metrics)
       throws IOException {
-    routes.put("/health", () -> new Response(HttpURLConnection.HTTP_OK, "ok"));
-    routes.put("/ready", () -> getReadiness(stateName.get()));
+    routes.put("/health", _ -> new Response(HttpURLConnection.HTTP_OK, "ok"));
+    routes.put("/ready", _ -> getReadiness(stateName.get()));
     routes.put(
-        "/metrics", () -> new Response(TEXT_TYPE + "; version=0.0.4", metrics.get().formatText()));
+        "/metrics", _ -> new Response(TEXT_TYPE + "; version=0.0.4", metrics.get().formatText()));
     httpServer =
         new HttpListener(server.getBindAddress(server.httpPort()), null, this::handleExchange);
   }
@@ -71,17 +77,20 @@ public final class MonitorServer implements AutoCloseable {
   public static MonitorServer startForNamespaceServer(
       ClusterConfig config,
       String id,
-      Supplier<NamespaceServerStatus> status,
+      MonitoredServer server,
       FsckHandler fsck,
       ClusterReporter reporter)
       throws IOException {
+    ClusterReporter pageReporter = reporter.withTimeout(REPORT_TIMEOUT);
     MonitorServer monitor =
         new MonitorServer(
             config.getServer(id),
-            () -> ServerStates.getStateName(status.get().state()),
-            () -> ServerMetrics.collectMetrics(config, status.get()));
-    monitor.routes.put("/status.json", () -> monitor.getReport(reporter));
-    monitor.routes.put("/id", () -> new Response(HttpURLConnection.HTTP_OK, id));
+            () -> ServerStates.getStateName(server.getStatus().state()),
+            () -> ServerMetrics.collectMetrics(config, server.getStatus(), server.getUsage()));
+    monitor.routes.put("/status.json", _ -> monitor.getReport(pageReporter));
+    var beans = new NameNodeBeans(config, server);
+    monitor.routes.put("/jmx", query -> getBeans(beans, query));
+    monitor.routes.put("/id", _ -> new Response(HttpURLConnection.HTTP_OK, id));
     monitor.fsck = fsck;
     monitor.addResource("/", "text/html", "status.html");
     monitor.addResource("/status.css", "text/css", "status.css");
@@ -121,6 +130,15 @@ public final class MonitorServer implements AutoCloseable {
         stateName);
   }
 
+  private static Response getBeans(NameNodeBeans beans, String query) {
+    try {
+      return new Response(
+          "application/json", Json.MAPPER.writeValueAsBytes(beans.queryBeans(query)));
+    } catch (IllegalArgumentException e) {
+      return new Response(HttpURLConnection.HTTP_BAD_REQUEST, "Invalid query: " + e.getMessage());
+    }
+  }
+
   /** The cache makes the load on the cluster independent of the number of open pages. */
   private synchronized Response getReport(ClusterReporter reporter) {
     if (cachedReport == null || System.nanoTime() - cachedReportNanos > REPORT_MAX_AGE.toNanos()) {
@@ -134,7 +152,7 @@ public final class MonitorServer implements AutoCloseable {
   private void addResource(String path, String contentType, String resourceName) {
     routes.put(
         path,
-        () -> {
+        _ -> {
           try (InputStream input =
               requireNonNull(MonitorServer.class.getResourceAsStream(resourceName), resourceName)) {
             return new Response(contentType, input.readAllBytes());
@@ -154,11 +172,11 @@ public final class MonitorServer implements AutoCloseable {
               ? routes
                   .getOrDefault(
                       exchange.getRequestUri().getPath(),
-                      () ->
+                      _ ->
                           new Response(
                               HttpURLConnection.HTTP_NOT_FOUND,
                               "Paths: " + new TreeSet<>(routes.keySet())))
-                  .getResponse()
+                  .getResponse(requireNonNullElse(exchange.getRequestUri().getRawQuery(), ""))
               : new Response(HttpURLConnection.HTTP_BAD_METHOD, "This port is read-only");
       Headers headers = exchange.getResponseHeaders();
       headers.set("Allow", "GET, HEAD");

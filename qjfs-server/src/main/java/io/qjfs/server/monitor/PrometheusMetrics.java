@@ -42,13 +42,17 @@ final class PrometheusMetrics {
                 .build());
   }
 
-  /** The writer appends {@code _total} to {@code name}. */
   void addCounter(String name, String help, long value, String... labels) {
+    addCounter(name, help, (double) value, labels);
+  }
+
+  /** The writer appends {@code _total} to {@code name}. */
+  void addCounter(String name, String help, double value, String... labels) {
     counters
         .computeIfAbsent(name, _ -> CounterSnapshot.builder().name(PREFIX + name).help(help))
         .dataPoint(
             CounterDataPointSnapshot.builder()
-                .value((double) value)
+                .value(value)
                 .labels(commonLabels.merge(Labels.of(labels)))
                 .build());
   }

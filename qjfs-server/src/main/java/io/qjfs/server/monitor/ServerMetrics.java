@@ -12,6 +12,8 @@ import io.qjfs.server.report.ServerStates;
 import io.qjfs.server.status.JournalProcessStatus;
 import io.qjfs.server.status.NamespaceServerStatus;
 import io.qjfs.server.status.ProcessStatus;
+import io.qjfs.server.status.UsageStatus;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -44,9 +46,15 @@ final class ServerMetrics {
     metrics.addCounter("heap_allocated_bytes", "Java heap allocation.", process.allocatedBytes());
   }
 
-  static PrometheusMetrics collectMetrics(ClusterConfig config, NamespaceServerStatus status) {
+  static PrometheusMetrics collectMetrics(
+      ClusterConfig config, NamespaceServerStatus status, UsageStatus usage) {
     ServerMetrics collector = new ServerMetrics(config, status.id(), status.process());
     collector.addNamespaceServer(status);
+    collector.addUsage(usage);
+    if (config.security().exportsUserMetrics()) {
+      collector.addRanking("user", usage.load().users());
+      collector.addRanking("context", usage.load().jobs());
+    }
     return collector.metrics;
   }
 
@@ -110,6 +118,41 @@ final class ServerMetrics {
                     statistic));
   }
 
+  private void addUsage(UsageStatus usage) {
+    usage.load().methods().forEach(this::addMethod);
+    metrics.addGauge(
+        "access_time_queue_bytes",
+        "Read files that await the update of their access time.",
+        usage.accessQueueBytes());
+    metrics.addCounter(
+        "access_time_dropped_reads",
+        "Reads that did not update an access time, because the queue was full.",
+        usage.droppedAccessCount());
+  }
+
+  private void addMethod(String method, UsageStatus.MethodCalls calls) {
+    metrics.addCounter("method_calls", "Answered calls.", calls.callCount(), "method", method);
+    metrics.addCounter(
+        "method_errors", "Calls answered with an error.", calls.errorCount(), "method", method);
+    metrics.addCounter(
+        "method_latency_seconds",
+        "Sum of the server-side latencies.",
+        calls.latencyMicros() / MICROS_PER_SECOND,
+        "method",
+        method);
+  }
+
+  private void addRanking(String label, List<UsageStatus.CallRate> rates) {
+    for (UsageStatus.CallRate rate : rates) {
+      metrics.addGauge(
+          label + "_calls_per_second",
+          "Moving average over 15 s, for the 20 highest.",
+          rate.callsPerSecond(),
+          label,
+          rate.name());
+    }
+  }
+
   private void addMemory(MemoryStatistics memory) {
     metrics.addGauge("open_file_bytes", "Java heap of the open files.", memory.openFileBytes());
     metrics.addGauge(
@@ -123,6 +166,11 @@ final class ServerMetrics {
   private void addNamespace(NamespaceServerStatus.Namespace namespace) {
     metrics.addGauge("applied_txid", "Last applied edit.", namespace.appliedTxid());
     metrics.addGauge("files", "Files.", namespace.fileCount());
+    metrics.addGauge("open_files", "Files that are open for writing.", namespace.openFileCount());
+    metrics.addGauge(
+        "pending_replication_blocks",
+        "Blocks that are being copied.",
+        namespace.copiedBlockCount());
     metrics.addGauge("directories", "Directories.", namespace.directoryCount());
     metrics.addGauge(
         "memory_used_bytes",
@@ -192,6 +240,10 @@ final class ServerMetrics {
         "Blocks with too few replicas.",
         blocks.underReplicatedBlockCount());
     addBlockCount("corrupt_blocks", "Blocks with an invalid replica.", blocks.corruptBlockCount());
+    metrics.addGauge(
+        "pending_deletion_replicas",
+        "Replicas of deleted blocks that await a deletion command.",
+        blocks.pendingDeletionCount());
     metrics.addGauge(
         "storage_capacity_bytes", "Capacity of the live storage nodes.", blocks.capacityBytes());
     metrics.addGauge(

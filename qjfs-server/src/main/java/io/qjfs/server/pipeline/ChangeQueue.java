@@ -162,6 +162,10 @@ final class ChangeQueue {
     unrecordedServiceMillis += millis;
   }
 
+  boolean hasBacklog() {
+    return backlog.getSize() > 0;
+  }
+
   boolean canWriteBatch(long nowNanos) {
     int changeCount = queuedChanges.size() + backlog.getSize();
     if (changeCount == 0

@@ -149,6 +149,11 @@ public final class RequestPipeline implements JournalListener {
     return getRole() instanceof ServerRole.Active;
   }
 
+  /** Returns whether clients' changes did not fit in the last batch. */
+  public boolean hasChangeBacklog() {
+    return sequencer.hasChangeBacklog();
+  }
+
   public boolean hasDigestMismatch() {
     return sequencer.hasDigestMismatch();
   }

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The only writer of the replicated state, and the owner of the server's role. As a standby it
- * replays committed batches; as the active it runs a {@link ChangeQueue}. Only its two queries may
- * run outside its executor.
+ * replays committed batches; as the active it runs a {@link ChangeQueue}. Only its queries may run
+ * outside its executor.
  */
 final class Sequencer {
   /** A standby that catches up publishes, and checks its digest, after this many edits. */
@@ -43,6 +43,7 @@ final class Sequencer {
 
   private boolean isActiveSuspected;
   private volatile boolean hasDigestMismatch;
+  private volatile boolean hasChangeBacklog;
 
   /** The override also covers the edits that only the following claim recovers. */
   private boolean isMismatchIgnored;
@@ -72,6 +73,10 @@ final class Sequencer {
 
   ServerRole getRole() {
     return role;
+  }
+
+  boolean hasChangeBacklog() {
+    return hasChangeBacklog;
   }
 
   boolean hasDigestMismatch() {
@@ -207,6 +212,7 @@ final class Sequencer {
       publishReplayedBatches();
     } else if (changeQueue.canWriteBatch(executor.getTimeNanos())) {
       changeQueue.writeBatch(executor.getTimeNanos());
+      hasChangeBacklog = changeQueue.hasBacklog();
       scheduleFlush();
     }
   }

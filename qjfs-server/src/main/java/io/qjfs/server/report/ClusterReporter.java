@@ -19,19 +19,31 @@ import java.util.function.Supplier;
 
 /** Requests the status of every server concurrently. Thread-safe. */
 public final class ClusterReporter {
-  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration MAX_STATUS_AGE = Duration.ofSeconds(1);
 
   private final Supplier<ClusterConfig> configSource;
   private final AdminClient client;
+  private final Duration timeout;
 
   public ClusterReporter(ClusterConfig config, AdminClient client) {
     this(() -> config, client);
   }
 
   public ClusterReporter(Supplier<ClusterConfig> configSource, AdminClient client) {
+    this(configSource, client, DEFAULT_TIMEOUT);
+  }
+
+  private ClusterReporter(
+      Supplier<ClusterConfig> configSource, AdminClient client, Duration timeout) {
     this.configSource = configSource;
+    this.timeout = timeout;
     this.client = client;
+  }
+
+  /** Returns a reporter for which a server is unreachable after {@code newTimeout} of silence. */
+  public ClusterReporter withTimeout(Duration newTimeout) {
+    return new ClusterReporter(configSource, client, newTimeout);
   }
 
   public ClusterReport collectReport() {
@@ -101,7 +113,7 @@ public final class ClusterReporter {
           server.id(),
           server.host(),
           server.httpPort(),
-          client.call(server.getAdminAddress(), AdminApi.STATUS_PATH, statusType, TIMEOUT),
+          client.call(server.getAdminAddress(), AdminApi.STATUS_PATH, statusType, timeout),
           null);
     } catch (IOException e) {
       return new ServerReport<T>(

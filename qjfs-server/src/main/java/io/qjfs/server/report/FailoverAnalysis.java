@@ -27,7 +27,8 @@ record FailoverAnalysis(
         describeCause(leaseEnd),
         Math.max(Failover.sumPhaseMillis(phases), takeover.timeMillis() - startMillis),
         isUpperBound,
-        phases);
+        phases,
+        null);
   }
 
   private String describeCause(@Nullable LeaseEnd leaseEnd) {

@@ -73,6 +73,7 @@ public final class FailoverHistory {
         recordedEpoch = takeover.phases().epoch();
         recordTakeover(status.id(), takeover);
       }
+      recordClientPhases(takeover);
     }
     JournalStatus journal = status.namespace().journal();
     boolean isUnrecorded =
@@ -102,6 +103,16 @@ public final class FailoverHistory {
     addFailovers(Stream.concat(Stream.of(failover), report.failovers().stream()));
   }
 
+  private void recordClientPhases(NamespaceServerStatus.Takeover takeover) {
+    for (Failover failover : failovers) {
+      if (failover.phases().epoch() == takeover.phases().epoch()
+          && failover.clientDelayMillis() == null
+          && takeover.clientPhases() != null) {
+        addFailovers(Stream.of(failover.withClientPhases(takeover.clientPhases())));
+      }
+    }
+  }
+
   private void copyMissingFailovers(long epoch) {
     if (epoch != observedEpoch) {
       observedEpoch = epoch;
@@ -110,7 +121,10 @@ public final class FailoverHistory {
     boolean isAttemptDue =
         Long.bitCount(++periodCountInEpoch) == 1 && periodCountInEpoch <= MAX_COPY_PERIODS;
     if (isAttemptDue
-        && failovers.stream().noneMatch(failover -> failover.phases().epoch() == epoch)) {
+        && failovers.stream()
+            .noneMatch(
+                failover ->
+                    failover.phases().epoch() == epoch && failover.clientDelayMillis() != null)) {
       addFailovers(reportSource.get().failovers().stream());
     }
   }

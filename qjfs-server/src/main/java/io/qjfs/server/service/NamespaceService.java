@@ -7,8 +7,11 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutorGroup;
 import io.qjfs.blocks.BlockManager;
 import io.qjfs.blocks.health.BlockStatistics;
+import io.qjfs.blocks.query.NodeReport;
+import io.qjfs.blocks.repair.ActiveEpoch;
 import io.qjfs.blocks.report.ReportedIds;
 import io.qjfs.common.ClusterIdentity;
+import io.qjfs.common.FeatureLevel;
 import io.qjfs.common.admin.AdminException;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.memory.HeapShare;
@@ -24,6 +27,7 @@ import io.qjfs.namespace.memory.MemoryLimits;
 import io.qjfs.namespace.token.StoreTokenVerifier;
 import io.qjfs.protocol.RpcHandler;
 import io.qjfs.protocol.server.RpcServer;
+import io.qjfs.server.accesstime.AccessTimeUpdater;
 import io.qjfs.server.admin.FeatureLevelControl;
 import io.qjfs.server.admin.ImportControl;
 import io.qjfs.server.admin.StorageAdministration;
@@ -33,6 +37,7 @@ import io.qjfs.server.dispatch.ServerRole;
 import io.qjfs.server.failover.FailoverMonitor;
 import io.qjfs.server.failover.HandoverPolicy;
 import io.qjfs.server.failover.Readiness;
+import io.qjfs.server.failover.Replacement;
 import io.qjfs.server.forwarding.ForwardingService;
 import io.qjfs.server.pipeline.RequestPipeline;
 import io.qjfs.server.restart.RestartPoint;
@@ -67,6 +72,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
   private final EventLoopPool pool = new EventLoopPool("request");
   private final List<EventLoopGroup> loopGroups = new ArrayList<>();
   private final NettyScheduler maintenanceThread;
+  private final ClientMethods methods;
   private final ServiceCore core;
   private final RequestPipeline pipeline;
   private final FailoverMonitor failoverMonitor;
@@ -83,6 +89,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
   private volatile HeartbeatListener watchdog = HeartbeatListener.NONE;
   private volatile Summary rootSummary;
   private volatile boolean isInSafeMode;
+  private volatile int openFileCount;
 
   /** Starts the service, which takes ownership of state and blocks. */
   public NamespaceService(
@@ -106,7 +113,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
             state.getRetryTable()::getClientRecordBytes);
     rootSummary = state.getStore().getLatestView().getSummary(NamespaceView.ROOT_DIRECTORY);
     maintenanceThread = new NettyScheduler(Transport.newEventLoopGroup("maintenance", 1).next());
-    var methods =
+    methods =
         new ClientMethods(
             ServerSettings.getNamespaceOptions(config),
             blocks,
@@ -150,7 +157,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
             context.recorders().auditLog());
     EventLoopGroup clientLoops = addLoops(ServerSettings.getClientThreadCount(config));
     EventLoopGroup storageLoops = addLoops(ServerSettings.STORAGE_THREAD_COUNT);
-    enableTokens(methods);
+    enableTokens();
 
     journal =
         new JournalSession(
@@ -192,7 +199,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
     context.transport().bindPort(storageServer, context.server().storagePort());
   }
 
-  private void enableTokens(ClientMethods methods) {
+  private void enableTokens() {
     context
         .security()
         .enableTokens(
@@ -243,6 +250,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
 
   public NamespaceServerStatus.Namespace getStatus() {
     StateVersion version = state.getCommittedVersion();
+    ActiveEpoch activeEpoch = blocks.findActiveEpoch();
     BlockStatistics blockStatistics = blocks.getStatistics();
     return new NamespaceServerStatus.Namespace(
         version.txid(),
@@ -259,7 +267,25 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
             0, blockStatistics.liveNodeCount() - blocks.getStorageReach().reachableNodeCount()),
         isInSafeMode,
         importControl.isPending(),
-        featureLevelControl.getLevel().getNumber());
+        featureLevelControl.getLevel().getNumber(),
+        openFileCount,
+        activeEpoch == null ? 0 : activeEpoch.repairs().getCopiedBlockCount());
+  }
+
+  public List<NodeReport> getNodeReports(boolean isLive) {
+    return blocks.getNodeReports(isLive);
+  }
+
+  public AccessTimeUpdater.Target getAccessTimeTarget() {
+    String holderId = journal.getStatus().leaseHolderId();
+    return new AccessTimeUpdater.Target(
+        methods.getAccessRecorder(),
+        pipeline,
+        state.getCommittedVersion().txid(),
+        !isInSafeMode && featureLevelControl.getLevel().includes(FeatureLevel.NODE_ADMINISTRATION),
+        context.server().id().equals(holderId) ? null : holderId,
+        context.config().namespaceServers().size() > 1
+            && failoverMonitor.getReplacement() != Replacement.READY);
   }
 
   public FailoverControl getFailoverControl() {
@@ -434,6 +460,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
     NamespaceView view = reader.begin();
     rootSummary = view.getSummary(NamespaceView.ROOT_DIRECTORY);
     context.security().refreshBlockKeys(view);
+    openFileCount = view.getOpenFileCount();
     isInSafeMode = SafeMode.isEnabled(view);
     featureLevelControl.refreshLevel(view);
     forwarding.setFeatureLevel(featureLevelControl.getLevel());

@@ -32,6 +32,9 @@ public final class AdminApi {
   /** Takes a {@link TopRequest} and replies with a {@link TopReply}. */
   public static final String TOP_PATH = "/top";
 
+  /** From feature level 1 on: takes the entries of another namespace server's AccessQueue. */
+  public static final String ACCESS_TIMES_PATH = "/access-times";
+
   /** Recomputes the digest and replies with a {@link VerifyReply}. */
   public static final String VERIFY_PATH = "/verify";
 
@@ -77,10 +80,18 @@ public final class AdminApi {
   /** The request of {@link #TOP_PATH}. */
   public record TopRequest(int seconds) {}
 
-  /** The calls that ended during a sample. */
-  public record TopReply(List<CallLoad> loads) {}
+  /** The calls that ended during a sample: all by user and method, and some by user and job. */
+  public record TopReply(List<CallLoad> loads, List<CallLoad> jobLoads) {}
 
-  /** One user's calls of one method. */
+  /** A group of calls. {@code job} stems from their caller context. */
   public record CallLoad(
-      String user, String method, long callCount, long errorCount, long totalLatencyMicros) {}
+      String user,
+      String method,
+      String job,
+      long callCount,
+      long errorCount,
+      long totalLatencyMicros) {
+    /** The value of a field by which the calls are not grouped. */
+    public static final String ALL = "*";
+  }
 }

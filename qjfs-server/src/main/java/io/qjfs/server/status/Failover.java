@@ -4,6 +4,7 @@ import io.qjfs.journal.JournalStatus;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A promotion of server {@code id}.
@@ -11,6 +12,8 @@ import java.util.stream.Stream;
  * @param timeMillis when service resumed, in milliseconds since 1970
  * @param outageMillis the time for which no server could serve before it
  * @param isUpperBound whether no server observed the start of that time
+ * @param clientDelayMillis the further time until a retried call arrived, plus the longest wait of
+ *     such a call in the new active; null until it is measured, 2 s after the promotion
  */
 public record Failover(
     String id,
@@ -18,7 +21,8 @@ public record Failover(
     String cause,
     long outageMillis,
     boolean isUpperBound,
-    JournalStatus.Takeover phases) {
+    JournalStatus.Takeover phases,
+    @Nullable Long clientDelayMillis) {
   private static final int MAX_RETAINED_COUNT = 32;
 
   /** Why a server ended its own epoch. */
@@ -37,7 +41,14 @@ public record Failover(
                         "Not recorded by release 0.3.0",
                         sumPhaseMillis(takeover.phases()),
                         false,
-                        takeover.phases())));
+                        takeover.phases(),
+                        null)));
+  }
+
+  public Failover withClientPhases(NamespaceServerStatus.ClientPhases clientPhases) {
+    long delayMillis =
+        Math.ceilDiv(clientPhases.redirectionMicros() + clientPhases.backlogMicros(), 1000);
+    return new Failover(id, timeMillis, cause, outageMillis, isUpperBound, phases, delayMillis);
   }
 
   /** Returns the time from the previous active's last message to the promotion. */
@@ -50,11 +61,18 @@ public record Failover(
         1000);
   }
 
-  /** Returns the latest failovers, newest first, with the first one given for each epoch. */
+  /** Returns the latest failovers, newest first, with the first complete one of each epoch. */
   public static List<Failover> mergeFailovers(Stream<Failover> failovers) {
     var failoversByEpoch = new TreeMap<Long, Failover>();
     failovers.forEach(
-        failover -> failoversByEpoch.putIfAbsent(failover.phases().epoch(), failover));
+        failover ->
+            failoversByEpoch.merge(
+                failover.phases().epoch(),
+                failover,
+                (first, next) ->
+                    first.clientDelayMillis() == null && next.clientDelayMillis() != null
+                        ? next
+                        : first));
     return failoversByEpoch.reversed().values().stream().limit(MAX_RETAINED_COUNT).toList();
   }
 }

@@ -61,6 +61,7 @@ public record NamespaceServerStatus(
    * @param storeBytes off-heap memory of the inode tables
    * @param memoryLimitBytes limit for {@link #getUsedBytes}
    * @param silentNodeCount live storage nodes whose heartbeat is overdue
+   * @param copiedBlockCount blocks that storage nodes are copying now
    */
   public record Namespace(
       long appliedTxid,
@@ -76,7 +77,9 @@ public record NamespaceServerStatus(
       long silentNodeCount,
       boolean safeMode,
       boolean importPending,
-      int featureLevel) {
+      int featureLevel,
+      int openFileCount,
+      int copiedBlockCount) {
     public long getUsedBytes() {
       return memory.usedBytes();
     }

@@ -1,9 +1,9 @@
 // Renders status.json. Values enter the document only as text nodes, never as HTML.
 "use strict";
 
-const POLL_INTERVAL_MILLIS = 1000;
+const POLL_INTERVAL_MILLIS = 500;
 const REQUEST_TIMEOUT_MILLIS = 10000;
-const LIVENESS_TIMEOUT_MILLIS = 1500;
+const LIVENESS_TIMEOUT_MILLIS = 1250;
 const PLOT_WINDOW_SECONDS = 300;
 const MIN_PLOT_WINDOW_SECONDS = 30;
 const PLOT_HEIGHT = 170;
@@ -15,6 +15,7 @@ const STATE_STYLES = {
 const SERVICE_STYLES = { SERVED: "good", BLOCKED: "bad" };
 
 let samples = [];
+let otherServers = [];
 
 const getElement = (id) => document.getElementById(id);
 const formatCount = (count) => count.toLocaleString("en-US");
@@ -124,12 +125,21 @@ function renderTables(report) {
     report.journalServers.map(({ id, host, status }) => createServerRow(id, host, getJournalCells(status))));
   renderTable(
     "failovers",
-    ["Time", "New active", "Cause", "No service", "Epoch", "Detection", "Claim", "Recovery", "Replay"],
-    report.failovers.map(({ id, timeMillis, cause, outageMillis, isUpperBound, phases }) => [
-      formatUtc(timeMillis), id, cause, `${isUpperBound ? "at most " : ""}${formatCount(outageMillis)} ms`, phases.epoch,
-      ...[phases.detectionMicros, phases.claimMicros, phases.recoveryMicros, phases.replayMicros]
-        .map(formatMicros),
-    ]));
+    ["Time", "New active", "Cause", "No service", "Clients back", "Epoch", "Detection", "Claim", "Recovery", "Replay"],
+    report.failovers.map(getFailoverCells));
+}
+
+function getFailoverCells({ id, timeMillis, cause, outageMillis, clientDelayMillis, isUpperBound, phases }) {
+  const formatDuration = (millis) => `${isUpperBound ? "at most " : ""}${formatCount(millis)} ms`;
+  return [
+    formatUtc(timeMillis),
+    id,
+    cause,
+    formatDuration(outageMillis),
+    clientDelayMillis === null ? "unknown" : formatDuration(outageMillis + clientDelayMillis),
+    phases.epoch,
+    ...[phases.detectionMicros, phases.claimMicros, phases.recoveryMicros, phases.replayMicros].map(formatMicros),
+  ];
 }
 
 function renderTotals(namespace, { digestsAgree, digestsCompared }, featureLevel) {
@@ -204,6 +214,7 @@ function renderReport(report, serverId) {
   const active = report.namespaceServers.find(({ id }) => id === report.readiness.activeId)?.status;
   renderText("cluster", `${report.clusterId}, as seen by ${serverId}`);
   renderText("updated", `Updated ${formatTime(report.timeMillis)}`);
+  otherServers = report.namespaceServers.filter(({ id }) => id !== serverId);
   renderService(report.service);
   renderReadiness(report.readiness, report.warnings.length > 0);
   renderList("warnings", report.warnings);
@@ -224,21 +235,25 @@ function renderSilence(reason) {
   renderService({ level: "BLOCKED", summary: "This server does not answer" });
   renderReadiness({
     canFailOver: false,
-    summary: "The figures below are old. Follow the link to another namespace server.",
-    obstacles: [reason],
+    summary: "The figures below are old.",
+    obstacles: [reason, ...otherServers.map((server) => createElement("span", ["Open ", createLink(server)]))],
   });
 }
 
-// A report takes seconds while any server is silent, so separate requests show this one's silence.
+// A report takes a second while any server is silent, so separate requests show this one's silence.
 // They overlap, so on a slow network their answers still arrive at this interval.
 let silenceTimer = null;
+let roundTripMillis = Math.round(performance.getEntriesByType("navigation")[0].responseEnd);
 setInterval(() => {
-  silenceTimer ??= setTimeout(renderSilence, LIVENESS_TIMEOUT_MILLIS, `No answer for ${LIVENESS_TIMEOUT_MILLIS} ms`);
+  const timeoutMillis = LIVENESS_TIMEOUT_MILLIS + roundTripMillis;
+  silenceTimer ??= setTimeout(renderSilence, timeoutMillis, `No answer for ${timeoutMillis} ms`);
+  const startMillis = performance.now();
   fetchText(`health?time=${Date.now()}`, REQUEST_TIMEOUT_MILLIS).then(() => {
+    roundTripMillis = Math.round(performance.now() - startMillis);
     clearTimeout(silenceTimer);
     silenceTimer = null;
   }, (error) => renderSilence(error.message));
-}, POLL_INTERVAL_MILLIS / 2);
+}, POLL_INTERVAL_MILLIS);
 
 async function pollStatus() {
   try {

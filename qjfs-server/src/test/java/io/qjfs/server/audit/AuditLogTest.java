@@ -9,6 +9,7 @@ import io.qjfs.common.admin.Json;
 import io.qjfs.common.config.AuditConfig;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.namespace.request.ChangeDescription;
+import io.qjfs.protocol.FakeCall;
 import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.auth.CallerContext;
 import io.qjfs.protocol.wire.RemoteError;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFileInfoRequestProto;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -132,6 +134,18 @@ class AuditLogTest {
               assertThat(entry.get("source").asString()).isEqualTo(path);
               assertThat(entry.get("error").asString()).isEqualTo("AccessControlException");
             });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void logsTheReadsOfPathsOnlyOnRequest(boolean logsReads) throws IOException {
+    try (AuditLog log = openLog("reads: " + logsReads)) {
+      byte[] request = GetFileInfoRequestProto.newBuilder().setSrc("/a").build().toByteArray();
+      log.observeCall(new FakeCall("getFileInfo", 1, request), null, null);
+      log.observeCall(new FakeCall("getServerDefaults", 2, new byte[0]), null, null);
+    }
+
+    assertThat(readSources()).isEqualTo(logsReads ? List.of("/a") : List.of());
   }
 
   @Test

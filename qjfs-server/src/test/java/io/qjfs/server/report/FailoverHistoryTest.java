@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +39,28 @@ class FailoverHistoryTest {
         .extracting(Failover::cause)
         .containsExactly("The cluster started");
     assertThat(openHistory().getFailovers()).isEqualTo(history.getFailovers());
+  }
+
+  @Test
+  void clientPhasesCompleteAFailoverOnce() {
+    FailoverHistory history = openHistory();
+    String template =
+        """
+        {"id": "ns1", "failovers": [], "namespace": {"journal": {}}, "takeovers": %s}\
+        """;
+    history.observeStatus(parseStatus(template), 5);
+    Failover incomplete = history.getFailovers().getFirst();
+    String takeovers =
+        TAKEOVERS.replace(
+            "}}]", "}, \"clientPhases\": {\"redirectionMicros\": 7000, \"backlogMicros\": 4000}}]");
+    history.observeStatus(parseStatus(template.formatted(takeovers)), 6);
+
+    assertThat(incomplete.clientDelayMillis()).isNull();
+    assertThat(
+            Failover.mergeFailovers(
+                Stream.concat(Stream.of(incomplete), openHistory().getFailovers().stream())))
+        .extracting(Failover::clientDelayMillis)
+        .containsExactly(11L);
   }
 
   @Test

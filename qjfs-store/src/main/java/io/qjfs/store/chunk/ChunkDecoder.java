@@ -21,7 +21,7 @@ import java.util.List;
 public final class ChunkDecoder {
   private static final int NO_RUN = -1;
 
-  private final TableBuilder builder;
+  private final RecordVisitor builder;
 
   private final Tables tables;
   private final ByteWriter chunkCopy = new ByteWriter();
@@ -44,6 +44,10 @@ public final class ChunkDecoder {
   private int definitionCount;
 
   public ChunkDecoder(Tables tables, TableBuilder builder) {
+    this(tables, (RecordVisitor) builder);
+  }
+
+  ChunkDecoder(Tables tables, RecordVisitor builder) {
     this.tables = tables;
     names = new ChunkNameReader(tables.nameTemplates);
     prefetcher = new NamespacePrefetcher(tables);
@@ -73,7 +77,7 @@ public final class ChunkDecoder {
       }
     }
     endRun();
-    builder.flushBlocks();
+    builder.endChunk();
   }
 
   private void beginChunk(ByteBuffer chunk) {

@@ -27,7 +27,7 @@ import java.util.List;
  * directory's children its tree is built at once; otherwise {@code CheckpointBuilder} joins the
  * runs. Until then a row's summary covers only the directory itself and its files.
  */
-public final class TableBuilder {
+public final class TableBuilder implements RecordVisitor {
   /** While loading, this field counts the contributions that a row's summary still awaits. */
   public static final int PENDING_COUNT = DirectoryRow.HISTORY;
 
@@ -74,7 +74,8 @@ public final class TableBuilder {
     accounts = new MemoryAccounts(listener);
   }
 
-  void beginDirectory(Inode inode) {
+  @Override
+  public void beginDirectory(Inode inode) {
     if (inode.directory == NamespaceView.NO_DIRECTORY) {
       throw new StoreFormatException("Invalid directory number: directory=" + inode.directory);
     }
@@ -99,7 +100,8 @@ public final class TableBuilder {
     }
   }
 
-  void continueDirectory(int runDirectory) {
+  @Override
+  public void continueDirectory(int runDirectory) {
     directory = runDirectory;
     directoryLimit = Math.max(directoryLimit, runDirectory + 1);
     expectedChildCount = UNKNOWN_CHILD_COUNT;
@@ -109,7 +111,8 @@ public final class TableBuilder {
     spaceConsumed = 0;
   }
 
-  void addEntry(Inode entry) {
+  @Override
+  public void addEntry(Inode entry) {
     counters.recordDigest += Digests.hashEntry(entry);
     accounts.addEntry(entry);
     leafBuilder.addEntry(entry);
@@ -131,7 +134,8 @@ public final class TableBuilder {
     }
   }
 
-  void endRun() {
+  @Override
+  public void endRun() {
     List<Subtree> leaves = leafBuilder.finishLeaves();
     if (fileCount + subdirectoryCount == expectedChildCount) {
       directories.setRoot(directory, InteriorNode.buildRoot(leaves, heap, allocator));
@@ -145,7 +149,8 @@ public final class TableBuilder {
     addLengths(directory, length, spaceConsumed);
   }
 
-  void addOpenFile(Inode file) {
+  @Override
+  public void addOpenFile(Inode file) {
     if (file.construction != null && file.getBlockCount() == 0) {
       throw new StoreFormatException("File has a block state but no block: inodeId=" + file.id);
     }
@@ -161,7 +166,8 @@ public final class TableBuilder {
     return new Result(counters, partialRuns, openFiles, directoryCount, directoryLimit);
   }
 
-  void flushBlocks() {
+  @Override
+  public void endChunk() {
     blocks.flushBlocks();
   }
 

@@ -63,6 +63,9 @@ public interface NamespaceView {
   /** Returns the parent, or {@link #NO_DIRECTORY} for the root. */
   int getParent(int directory);
 
+  /** Returns whether a path leads to {@code directory}, which may be any number. */
+  boolean isDirectoryReachable(int directory);
+
   /** Returns an upper bound of the levels of directories below one. Latest view only. */
   default int getHeightBound(int directory) {
     throw new UnsupportedOperationException("getHeightBound requires the latest view");

@@ -32,6 +32,9 @@ final class TreePrefetcher {
 
   /** With an empty name, the descent stops at the root node. */
   void addEntry(int directory, byte[] nameBytes, int offset, int length) {
+    if (Integer.compareUnsigned(directory, table.getMaxDirectory()) > 0) {
+      return;
+    }
     int validLength = Math.min(length, Name.MAX_LENGTH);
     nameOffsets[entryCount] = names.getSize();
     names.writeByte(validLength);

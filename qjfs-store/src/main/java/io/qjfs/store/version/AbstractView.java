@@ -110,6 +110,14 @@ public abstract class AbstractView implements NamespaceView {
   }
 
   @Override
+  public final boolean isDirectoryReachable(int directory) {
+    return directory >= ROOT_DIRECTORY
+        && directory <= tables.directories.getMaxDirectory()
+        && getField(directory, IDENTITY) != 0
+        && !(hasDetachedDirectories() && isDetached(directory));
+  }
+
+  @Override
   public final String getPath(int directory) {
     ArrayDeque<String> components = new ArrayDeque<>();
     int length = 0;

@@ -10,10 +10,16 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.server.federation.router.DFSRouter;
+import org.apache.hadoop.hdfs.server.federation.store.driver.StateStoreSerializer;
 import org.apache.hadoop.hdfs.server.federation.store.driver.impl.StateStoreFileImpl;
+import org.apache.hadoop.hdfs.server.federation.store.records.MembershipState;
+import org.apache.hadoop.hdfs.server.federation.store.records.MembershipStats;
 import org.jspecify.annotations.Nullable;
 
 /** Apache's Router in a process of its own, in front of one nameservice. */
@@ -40,7 +46,6 @@ final class RouterProcess implements AutoCloseable {
             Map.entry("monitor.localnamenode.enable", "false"),
             Map.entry("heartbeat.interval", "500"),
             Map.entry("cache.ttl", "500ms"),
-            Map.entry("namenode.heartbeat.jmx.interval", "-1"),
             Map.entry("store.driver.class", StateStoreFileImpl.class.getName()),
             Map.entry("store.driver.file.directory", directory.resolve("store").toString()),
             Map.entry("safemode.enable", "false"),
@@ -55,6 +60,21 @@ final class RouterProcess implements AutoCloseable {
 
   String getAddress() {
     return "127.0.0.1:" + port;
+  }
+
+  /** Returns what the Router has stored from the namespace servers' {@code /jmx}. */
+  List<MembershipStats> readStatistics() throws IOException {
+    List<MembershipStats> statistics = new ArrayList<>();
+    try (Stream<Path> files = Files.list(directory.resolve("store/MembershipState"))) {
+      // A record is written under a temporary name, and then renamed.
+      for (Path file : files.filter(path -> !path.toString().endsWith(".tmp")).toList()) {
+        statistics.add(
+            StateStoreSerializer.getSerializer()
+                .deserialize(Files.readString(file), MembershipState.class)
+                .getStats());
+      }
+    }
+    return statistics;
   }
 
   void start() throws IOException {

@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.ContentSummary;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.SafeModeAction;
@@ -242,6 +243,31 @@ class RouterTest {
       }
     }
     return entries;
+  }
+
+  @Test
+  void routerReadsTheCapacityAndTheCountsFromJmx() throws IOException {
+    try (DistributedFileSystem fileSystem = cluster.openFileSystem()) {
+      ContentSummary summary = fileSystem.getContentSummary(new Path("/"));
+      List<Long> expected =
+          List.of(
+              fileSystem.getStatus().getCapacity(),
+              summary.getFileAndDirectoryCount(),
+              (long) fileSystem.getDataNodeStats().length);
+      Polling.waitForValue(
+          "the statistics " + expected + " of both servers",
+          TIMEOUT,
+          () ->
+              routers.getFirst().readStatistics().stream()
+                  .map(
+                      statistics ->
+                          List.of(
+                              statistics.getTotalSpace(),
+                              statistics.getNumOfFiles(),
+                              (long) statistics.getNumOfActiveDatanodes()))
+                  .toList(),
+          List.of(expected, expected)::equals);
+    }
   }
 
   @Test

@@ -50,6 +50,7 @@ class StandbyReadTest {
           assertThat(reader.mkdirs(new Path("/written" + ++lastVersion))).isTrue();
         }
         checkReadsAreCurrent(writer, readers);
+        checkReadUpdatesAccessTime(writer, bob);
 
         cluster.freezeNode(secondId);
         checkReadsAreCurrent(writer, List.of(bob));
@@ -59,6 +60,7 @@ class StandbyReadTest {
         cluster.waitUntilHealthy();
         cluster.killNode(firstId);
         checkReadsAreCurrent(writer, readers);
+        checkReadUpdatesAccessTime(writer, bob);
         cluster.startNode(firstId);
         cluster.waitUntilHealthy();
         cluster.killNode(secondId);
@@ -85,6 +87,19 @@ class StandbyReadTest {
       assertThat(readers.get(index % readers.size()).getFileStatus(path).getModificationTime())
           .isEqualTo(lastVersion);
     }
+  }
+
+  private void checkReadUpdatesAccessTime(
+      DistributedFileSystem writer, DistributedFileSystem reader) throws IOException {
+    Path path = new Path("/file" + ++lastVersion);
+    writer.create(path).close();
+    writer.setTimes(path, 1, 1);
+    long startMillis = System.currentTimeMillis();
+    reader.open(path).close();
+    Polling.waitUntil(
+        "a new access time",
+        Duration.ofMinutes(2),
+        () -> writer.getFileStatus(path).getAccessTime() >= startMillis);
   }
 
   private static void waitUntilServedBy(

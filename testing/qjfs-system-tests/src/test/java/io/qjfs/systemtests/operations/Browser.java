@@ -15,6 +15,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.regex.Pattern;
+import tools.jackson.databind.JsonNode;
 
 /** One page in a headless Chromium, controlled through the DevTools protocol. */
 final class Browser implements AutoCloseable, WebSocket.Listener {
@@ -75,16 +76,20 @@ final class Browser implements AutoCloseable, WebSocket.Listener {
 
   /** Returns the value of a JavaScript expression, as text. */
   String evaluateScript(String expression) throws InterruptedException {
-    var request =
-        Map.of(
-            "id",
-            1,
-            "method",
-            "Runtime.evaluate",
-            "params",
-            Map.of("expression", "String(" + expression + ")"));
+    return sendCommand("Runtime.evaluate", Map.of("expression", "String(" + expression + ")"))
+        .at("/result/value")
+        .asString("");
+  }
+
+  /** Returns the result of a DevTools command. */
+  JsonNode sendCommand(String method, Map<String, ?> parameters) throws InterruptedException {
+    var request = Map.of("id", 1, "method", method, "params", parameters);
     socket.sendText(Json.MAPPER.writeValueAsString(request), true).join();
-    return Json.MAPPER.readTree(messages.take()).at("/result/result/value").asString("");
+    JsonNode message;
+    do {
+      message = Json.MAPPER.readTree(messages.take());
+    } while (!message.has("id"));
+    return message.path("result");
   }
 
   /** Waits until an element's class and text, separated by a colon, contain {@code pattern}. */

@@ -26,6 +26,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.ipc.CallerContext;
 import org.apache.hadoop.security.AccessControlException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** What an operator sees of a running cluster. */
 @Timeout(300)
@@ -168,6 +170,79 @@ class MonitoringTest {
   }
 
   @Test
+  void topAndTheMetricsNameTheJobOfACallerContext() throws Exception {
+    var top =
+        CompletableFuture.supplyAsync(
+            () -> LocalCluster.runQjfs("admin", "top", directoryOption, "--seconds=1"));
+    try (FileSystem fileSystem = cluster.openFileSystem("dave")) {
+      for (int task = 0; !top.isDone(); task++) {
+        CallerContext.setCurrent(
+            new CallerContext.Builder("SPARK_TASK_\"a\"\n_JId_0_TId_" + task).build());
+        fileSystem.getFileStatus(new org.apache.hadoop.fs.Path("/"));
+      }
+    } finally {
+      CallerContext.setCurrent(null);
+    }
+
+    assertThat(top.join().getOutputOrThrow())
+        .containsPattern("LATENCY\ndave +SPARK_TASK_\"a\"\\? +\\S+ +100.0%");
+    String activeId = cluster.waitForActive();
+    String metrics =
+        Polling.waitForValue(
+            "the user's rate",
+            StockClientLoad.TIMEOUT,
+            () -> sendRequest("GET", activeId, "/metrics").body(),
+            text -> text.contains("user=\"dave\""));
+    assertThat(metrics)
+        .contains("context=\"SPARK_TASK_\\\"a\\\"\\n\"", "qjfs_pending_deletion_replicas{")
+        .containsPattern("qjfs_method_calls_total.*method=\"getFileInfo\"");
+  }
+
+  @Test
+  void servesTheBeansOfANameNode() throws Exception {
+    String activeId = cluster.waitForActive();
+    String prefix = "/jmx?qry=Hadoop:service=NameNode,name=";
+    assertThat(getBeans(activeId, prefix + "NameNodeStatus").at("/0/State").asString())
+        .isEqualTo("active");
+    assertThat(
+            getBeans(cluster.waitForStandby(), prefix + "FSNamesystem*").findValues("tag.HAState"))
+        .map(JsonNode::asString)
+        .containsExactly("standby");
+    JsonNode info =
+        getBeans(activeId, "/jmx?get=Hadoop:service=NameNode,name=NameNodeInfo::LiveNodes");
+    assertThat(info.get(0).propertyNames()).containsExactly("name", "LiveNodes");
+    assertThat(Json.MAPPER.readTree(info.at("/0/LiveNodes").asString()).findValues("adminState"))
+        .hasSize(8);
+    assertThat(getBeans(activeId, "/jmx").findValues("VolumeFailuresTotal")).hasSize(2);
+    assertThat(getBeans(activeId, prefix + "Unknown")).isEmpty();
+    assertThat(sendRequest("GET", activeId, "/jmx?qry=no-colon").statusCode()).isEqualTo(400);
+  }
+
+  private static JsonNode getBeans(String id, String path) throws Exception {
+    return Json.MAPPER.readTree(sendRequest("GET", id, path).body()).get("beans");
+  }
+
+  @Test
+  void inventoryListsTheCurrentNamespaceOfAStandby() throws IOException {
+    Path file = temporaryDirectory.resolve("inventory.csv");
+    try (FileSystem fileSystem = cluster.openFileSystem()) {
+      fileSystem.mkdirs(new org.apache.hadoop.fs.Path("/just-created"));
+      LocalCluster.runQjfs("inventory", directoryOption, "--output=" + file).getOutputOrThrow();
+
+      assertThat(Files.readAllLines(file))
+          .hasSize(
+              1
+                  + (int)
+                      fileSystem
+                          .getContentSummary(new org.apache.hadoop.fs.Path("/"))
+                          .getFileAndDirectoryCount())
+          .anyMatch(line -> line.startsWith("\"/just-created\",\"true\""));
+    }
+    LocalCluster.runQjfs("inventory", directoryOption, "--output=" + file + ".parquet")
+        .getOutputOrThrow();
+  }
+
+  @Test
   void auditsChangesAndDeniedReadsOnly() throws Exception {
     var path = new org.apache.hadoop.fs.Path("/confidential");
     try (FileSystem superuser = cluster.openFileSystem();
@@ -232,7 +307,8 @@ class MonitoringTest {
       assertThat(serverJar.getManifest().getMainAttributes().getValue("Class-Path").split(" "))
           .as("the class path of servers")
           .allMatch(name -> Files.exists(installation.resolve("lib", name)))
-          .noneMatch(name -> name.matches("(zookeeper|jetty|qjfs-(bench|harness|storage-sim)).*"));
+          .noneMatch(
+              name -> name.matches("(zookeeper|jetty|parquet|qjfs-(bench|harness|storage-sim)).*"));
     }
   }
 }

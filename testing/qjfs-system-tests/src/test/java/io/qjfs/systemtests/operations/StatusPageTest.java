@@ -4,6 +4,7 @@ import static io.qjfs.systemtests.InstalledPrograms.assumeInstalled;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.common.admin.AdminClient;
+import io.qjfs.common.admin.Json;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.tls.TlsIdentity;
 import io.qjfs.harness.LocalCluster;
@@ -15,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.apache.hadoop.fs.SafeModeAction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** What the status page shows during and after faults, in a browser. */
 @Timeout(600)
@@ -96,6 +99,70 @@ class StatusPageTest {
   }
 
   @Test
+  void phoneShowsTheStatesAndALinkAwayFromAFrozenServer() throws InterruptedException {
+    String standbyId = cluster.waitForStandby();
+    String activeId = cluster.waitForActive();
+    openPage(standbyId);
+    browser.sendCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 360, "height", 640, "deviceScaleFactor", 1, "mobile", true));
+    cluster.freezeNode("jn1");
+    try {
+      browser.waitForElement("journal-servers", "jn1\\s+unreachable");
+      cluster.freezeNode(standbyId);
+      browser.waitForElement("service", "^bad:This server does not answer");
+      browser.evaluateScript(
+          "document.querySelectorAll('td:nth-child(3)').forEach(e => e.append('h'.repeat(80)))");
+
+      assertThat(browser.evaluateScript("document.querySelector('#obstacles a').href"))
+          .isEqualTo(getUrl(activeId));
+      assertThat(
+              browser.evaluateScript(
+                  """
+                  document.querySelector('#obstacles a').getBoundingClientRect().bottom < 640
+                    && document.documentElement.scrollWidth <= 360
+                    && [...document.querySelectorAll('td span')]
+                      .filter(state => state.getBoundingClientRect().right < 360).length
+                  """))
+          .as("states in view")
+          .isEqualTo("5");
+    } finally {
+      cluster.resumeNode("jn1");
+      cluster.resumeNode(standbyId);
+      browser.sendCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+    }
+  }
+
+  @Test
+  void slowNetworkGivesASlowPage() throws InterruptedException {
+    browser.sendCommand("Network.enable", Map.of());
+    setLatency(Duration.ofSeconds(2));
+    try {
+      openPage(cluster.waitForStandby());
+      // The page adds this to the timeout after which it reports a silent server.
+      assertThat(Long.parseLong(browser.evaluateScript("roundTripMillis"))).isGreaterThan(1500);
+      browser.waitForElement("service", SERVED);
+    } finally {
+      setLatency(Duration.ZERO);
+      browser.sendCommand("Network.disable", Map.of());
+    }
+  }
+
+  private static void setLatency(Duration latency) throws InterruptedException {
+    browser.sendCommand(
+        "Network.emulateNetworkConditions",
+        Map.of(
+            "offline",
+            false,
+            "latency",
+            latency.toMillis(),
+            "downloadThroughput",
+            -1,
+            "uploadThroughput",
+            -1));
+  }
+
+  @Test
   void showsSafeModeAndSilentStorageNodes() throws IOException {
     try (var fileSystem = cluster.openFileSystem()) {
       fileSystem.setSafeMode(SafeModeAction.ENTER, true);
@@ -118,6 +185,8 @@ class StatusPageTest {
     long startMillis = System.currentTimeMillis();
     cluster.killNode("jn2");
     browser.waitForElement("service", "^bad:Clients are not being served: the journal servers");
+    browser.waitForElement("readiness", "1 of 3 journal servers vote");
+    browser.waitForElement("warnings", "hold 1 of the 2 required checkpoint copies");
     Thread.sleep(OUTAGE);
     cluster.startAllNodes();
 
@@ -143,13 +212,18 @@ class StatusPageTest {
     Polling.waitUntil(
         "the standby's copy",
         Duration.ofMinutes(1),
-        () -> Files.readString(copy).contains("Planned"));
+        () -> {
+          JsonNode latest = Json.MAPPER.readTree(Files.readString(copy)).at("/failovers/0");
+          return latest.path("cause").asString("").contains("Planned")
+              && latest.hasNonNull("clientDelayMillis");
+        });
     cluster.waitUntilHealthy();
     openPage(secondId);
     cluster.freezeNode(secondId);
     browser.waitForElement("service", "^bad:This server does not answer");
     openPage(firstId);
     browser.waitForElement("failovers", secondId + " stopped renewing its lease.*Planned failover");
+    browser.waitForElement("failovers", "renewing its lease\\s+[\\d,]+ ms\\s+[\\d,]+ ms");
     browser.waitForElement("totals", "not compared");
     List<Failover> failovers = getFailovers();
 
