@@ -92,6 +92,9 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 - [Memory admission](memory-admission.md)
 - [Cost of the memory accounts](memory-accounting-cost.md)
 - [Audit log and metrics](audit-log.md)
+- [Load by user, method and job, and `/jmx`](load-by-user.md)
+- [Access times](access-times.md)
+- [The inventory](inventory.md)
 
 ## HDFS behavior and security
 

@@ -108,8 +108,6 @@ public final class HadoopSettings {
 
   private static HadoopSiteFiles createCommonClientFiles(ClusterConfig config) {
     HadoopSiteFiles files = createCommonFiles(config);
-    putAddresses(
-        files.hdfs(), "dfs.namenode.http-address", config, NamespaceServerConfig::httpPort);
     // Half of the new clients try the standby first, which warms its code and its group cache.
     files.hdfs().put("dfs.client.failover.random.order." + config.nameservice(), "true");
     // haadmin -failover requires a fencing method. Epochs do the fencing here.
@@ -216,6 +214,9 @@ public final class HadoopSettings {
         .security()
         .findStorageKerberos()
         .ifPresent(kerberos -> putDataTransferSettings(files.hdfs(), kerberos));
+    // For fsck, and for the statistics of a Router.
+    putAddresses(
+        files.hdfs(), "dfs.namenode.http-address", config, NamespaceServerConfig::httpPort);
     return files;
   }
 

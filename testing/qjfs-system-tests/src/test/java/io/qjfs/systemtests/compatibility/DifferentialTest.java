@@ -51,6 +51,8 @@ class DifferentialTest {
             .addArguments("--data-nodes", "1")
             .setConfig("storage.heartbeat-interval", "1s")
             .setConfig("namespace.min-block-size", 1024)
+            // As in the tuned HDFS. An update would become visible between two comparisons.
+            .setConfig("namespace.access-time-precision", "0s")
             .setConfig("namespace.max-directory-entries", MAX_DIRECTORY_ENTRIES)
             .setConfig(
                 "security.user-groups",
