@@ -103,8 +103,7 @@ public final class InventoryCommand implements Callable<Integer> {
     if (!hasExtension(".parquet") && !hasExtension(".csv") && !hasExtension(".csv.gz")) {
       throw createUsageError("--output must end with .parquet, .csv or .csv.gz: " + outputFile);
     }
-    if (Files.isDirectory(outputFile)
-        || !Files.isDirectory(outputFile.toAbsolutePath().getParent())) {
+    if (Files.isDirectory(outputFile) || !Files.isDirectory(outputFile.resolveSibling("."))) {
       throw createUsageError("--output must name a file in an existing directory: " + outputFile);
     }
     if (threadCount < 1 || threadCount > MAX_THREAD_COUNT) {
