@@ -52,7 +52,9 @@ public final class JournalServerProcess implements AutoCloseable {
     ClusterConfig config = liveConfig.get();
     id = server.id();
     segmentBytes = config.journal().segmentBytes();
-    resources = ServerResources.open(liveConfig, server);
+    resources =
+        ServerResources.open(
+            liveConfig, server, ServerResources.lockDirectory(liveConfig.get(), server));
     try {
       runtime =
           JournalServerRuntime.start(

@@ -29,6 +29,7 @@ import io.qjfs.server.monitor.FsckHandler;
 import io.qjfs.server.monitor.MonitoredServer;
 import io.qjfs.server.report.ClusterReporter;
 import io.qjfs.server.report.FailoverHistory;
+import io.qjfs.server.restart.MemoryRetention;
 import io.qjfs.server.runtime.FatalErrors;
 import io.qjfs.server.runtime.ServerSettings;
 import io.qjfs.server.service.ForcedClaims;
@@ -86,7 +87,9 @@ public final class NamespaceServer implements MonitoredServer, AutoCloseable {
       throws IOException {
     ClusterConfig config = liveConfig.get();
     this.warmUp = warmUp;
-    resources = ServerResources.open(liveConfig, server);
+    DataDirectory directory = ServerResources.lockDirectory(config, server);
+    MemoryRetention retention = MemoryRetention.open(directory.getPath(), liveConfig);
+    resources = ServerResources.open(liveConfig, server, directory);
     context = ServerContext.open(liveConfig, server, resources.identity());
     checkpointer =
         new Checkpointer(resources.checkpoints(), ServerSettings.CHECKPOINT_THREAD_COUNT);
@@ -105,6 +108,7 @@ public final class NamespaceServer implements MonitoredServer, AutoCloseable {
             resources,
             checkpointer,
             journalIdFile,
+            retention,
             image,
             preparation,
             watchdog,

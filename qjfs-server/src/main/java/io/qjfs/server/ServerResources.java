@@ -39,11 +39,21 @@ public record ServerResources(
 
   private static final Duration DISK_RETRY_INTERVAL = Duration.ofSeconds(2);
 
+  @FunctionalInterface
+  private interface DiskOperation<T> {
+    T run() throws IOException;
+  }
+
+  static DataDirectory lockDirectory(ClusterConfig config, ServerConfig server) throws IOException {
+    return waitForDisk(
+        () -> DataDirectory.open(server.dataDirectory(), config.clusterId(), server.id()));
+  }
+
   /** Waits while the disk is full or failing, as a running server does. */
-  static ServerResources open(LiveConfig config, ServerConfig server) throws IOException {
+  private static <T> T waitForDisk(DiskOperation<T> operation) throws IOException {
     while (true) {
       try {
-        return tryOpen(config, server);
+        return operation.run();
       } catch (SyncFailedException e) {
         LoggerFactory.getLogger(ServerResources.class)
             .error("Waiting for the disk: {}", e.getMessage());
@@ -52,14 +62,14 @@ public record ServerResources(
     }
   }
 
-  private static ServerResources tryOpen(LiveConfig liveConfig, ServerConfig server)
+  /** Takes ownership of {@code directory}, also on failure. */
+  static ServerResources open(LiveConfig liveConfig, ServerConfig server, DataDirectory directory)
       throws IOException {
     ClusterConfig config = liveConfig.get();
-    TlsIdentity identity = TlsIdentity.load(config, server.id());
-    DataDirectory directory =
-        DataDirectory.open(server.dataDirectory(), config.clusterId(), server.id());
     try {
-      CheckpointRepository repository = openRepository(directory, config.clusterId());
+      TlsIdentity identity = TlsIdentity.load(config, server.id());
+      CheckpointRepository repository =
+          waitForDisk(() -> openRepository(directory, config.clusterId()));
       AdminClient client = new AdminClient(liveConfig, identity);
       CheckpointTransfer transfer = new CheckpointTransfer(repository, client);
       AdminServer adminServer =

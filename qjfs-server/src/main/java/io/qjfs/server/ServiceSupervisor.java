@@ -72,6 +72,7 @@ final class ServiceSupervisor {
       ServerResources resources,
       Checkpointer checkpointer,
       JournalIdFile journalIdFile,
+      MemoryRetention retention,
       StoredImage image,
       TakeoverPreparation preparation,
       HeartbeatListener watchdog,
@@ -94,9 +95,7 @@ final class ServiceSupervisor {
             ServerSettings.LOAD_THREAD_COUNT);
     compactionPolicy =
         new CompactionFallback(resources.dataDirectory().getPath(), context.rebuildRequests());
-    retention =
-        MemoryRetention.open(
-            resources.dataDirectory().getPath(), config.resources().retainMemory());
+    this.retention = retention;
     environment =
         new LoadEnvironment(
             resources.checkpoints().repository(),
@@ -199,20 +198,19 @@ final class ServiceSupervisor {
             () -> copier.findSource(preparation::setActiveCallRate),
             Thread.ofPlatform().name("copy-status").daemon()::start);
     Optional<MemoryRetention.Adopted> result =
-        retention.adoptState(
-            this::startBlocks,
-            environment,
+        retention.finishAdoption(
             (identity, epoch) -> {
               checkpointer.refreshLatestCheckpoint();
               loader.checkOrigin(loader.findJournalId(journalIdFile), identity, epoch);
             },
-            () -> source.join().isPresent());
+            source.thenApply(Optional::isPresent));
     if (result.isEmpty()) {
       return Optional.empty();
     }
     MemoryRetention.Adopted adopted = result.get();
     requireVerification(adopted.state(), startNanos);
-    return Optional.of(createService(adopted.identity(), adopted.state(), adopted.blocks()));
+    return Optional.of(
+        createService(adopted.header().identity(), adopted.state(), adopted.blocks()));
   }
 
   private BlockManager startBlocks(RegionSource regions) {

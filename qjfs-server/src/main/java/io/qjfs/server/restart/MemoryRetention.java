@@ -3,18 +3,18 @@ package io.qjfs.server.restart;
 import io.qjfs.blocks.BlockManager;
 import io.qjfs.common.ClusterIdentity;
 import io.qjfs.common.Failures;
+import io.qjfs.common.config.LiveConfig;
 import io.qjfs.common.memory.RegionSource;
 import io.qjfs.common.memory.RetainedMemory;
-import io.qjfs.server.copy.LoadEnvironment;
 import io.qjfs.server.runtime.FatalErrors;
+import io.qjfs.server.runtime.ServerSettings;
 import io.qjfs.server.state.ReplicatedState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +27,7 @@ public final class MemoryRetention implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MemoryRetention.class);
 
   /** A namespace, and its loaded block index. */
-  public record Adopted(ClusterIdentity identity, ReplicatedState state, BlockManager blocks) {}
+  public record Adopted(RestartHeader header, ReplicatedState state, BlockManager blocks) {}
 
   /** Throws unless the data directory may continue from a state of this origin. */
   @FunctionalInterface
@@ -40,23 +40,36 @@ public final class MemoryRetention implements AutoCloseable {
   /** Null if the tables are in private memory. */
   private final @Nullable Retained retained;
 
+  private final long startNanos = System.nanoTime();
+  private final CompletableFuture<CompletableFuture<Boolean>> alternative =
+      new CompletableFuture<>();
+  private final CompletableFuture<Optional<Adopted>> adoption;
   private int unverifiedRestartCount;
 
-  private MemoryRetention(@Nullable Retained retained) {
+  private MemoryRetention(@Nullable Retained retained, LiveConfig config) {
     this.retained = retained;
+    adoption =
+        retained == null || retained.memory().getRoot() == 0
+            ? CompletableFuture.completedFuture(Optional.empty())
+            : CompletableFuture.supplyAsync(
+                () -> adoptState(retained.memory(), config),
+                Thread.ofPlatform().name("adoption").daemon()::start);
   }
 
-  /** Falls back to private memory on any failure. The caller has locked the data directory. */
-  public static MemoryRetention open(Path dataDirectory, boolean isEnabled) {
+  /**
+   * Starts to take over the previous tables, beside the rest of the server's start. Falls back to
+   * private memory on any failure. The caller has locked the data directory.
+   */
+  public static MemoryRetention open(Path dataDirectory, LiveConfig config) {
     try {
-      if (isEnabled) {
-        return new MemoryRetention(retainMemory(dataDirectory));
+      if (config.get().resources().retainMemory()) {
+        return new MemoryRetention(retainMemory(dataDirectory), config);
       }
       MemoryKeeper.discardMemory(dataDirectory);
     } catch (IOException e) {
       LOG.warn("The tables will not outlive this process: {}", Failures.describeFailure(e));
     }
-    return new MemoryRetention(null);
+    return new MemoryRetention(null, config);
   }
 
   private static Retained retainMemory(Path dataDirectory) throws IOException {
@@ -86,36 +99,51 @@ public final class MemoryRetention implements AutoCloseable {
    *
    * @param hasAlternative whether a running server could be copied
    */
-  public Optional<Adopted> adoptState(
-      Function<RegionSource, BlockManager> blocksFactory,
-      LoadEnvironment environment,
-      OriginCheck originCheck,
-      BooleanSupplier hasAlternative) {
-    if (retained == null) {
-      return Optional.empty();
-    }
-    RetainedMemory memory = retained.memory();
-    long startNanos = System.nanoTime();
-    BlockManager blocks = null;
-    if (memory.getRoot() != 0) {
-      try (var load = new RetainedLoad(memory)) {
-        RestartHeader header = load.readHeader();
+  public Optional<Adopted> finishAdoption(
+      OriginCheck originCheck, CompletableFuture<Boolean> hasAlternative) {
+    alternative.complete(hasAlternative);
+    Optional<Adopted> adopted = adoption.join();
+    if (adopted.isPresent()) {
+      try {
+        RestartHeader header = adopted.get().header();
         originCheck.checkOrigin(header.identity(), header.epoch());
-        blocks = blocksFactory.apply(memory.openGroup(header.indexGroupId()));
-        ReplicatedState state = load.loadState(header, blocks, environment, hasAlternative);
         unverifiedRestartCount = header.unverifiedRestartCount() + 1;
         LOG.info(
             "Took over the retained memory: txid={}, durationMillis={}",
             header.version().txid(),
             TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
-        return Optional.of(new Adopted(header.identity(), state, blocks));
-      } catch (IOException | RuntimeException e) {
-        LOG.warn("Discarding the retained memory: {}", Failures.describeFailure(e));
-        Optional.ofNullable(blocks).ifPresent(BlockManager::close);
+        return adopted;
+      } catch (IOException e) {
+        logDiscard(e);
+        adopted.get().blocks().close();
+        adopted.get().state().close();
       }
     }
-    memory.freeUnusedRegions(Set.of());
+    if (retained != null) {
+      retained.memory().freeUnusedRegions(Set.of());
+    }
     return Optional.empty();
+  }
+
+  private Optional<Adopted> adoptState(RetainedMemory memory, LiveConfig config) {
+    BlockManager blocks = null;
+    try (var load = new RetainedLoad(memory, config.get())) {
+      RestartHeader header = load.readHeader();
+      blocks =
+          BlockManager.start(
+              ServerSettings.getBlockOptions(config), memory.openGroup(header.indexGroupId()));
+      return Optional.of(
+          new Adopted(
+              header, load.loadState(header, blocks, () -> alternative.join().join()), blocks));
+    } catch (IOException | RuntimeException e) {
+      logDiscard(e);
+      Optional.ofNullable(blocks).ifPresent(BlockManager::close);
+      return Optional.empty();
+    }
+  }
+
+  private static void logDiscard(Exception cause) {
+    LOG.warn("Discarding the retained memory: {}", Failures.describeFailure(cause));
   }
 
   /**

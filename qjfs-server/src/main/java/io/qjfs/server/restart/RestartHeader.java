@@ -9,7 +9,7 @@ import io.qjfs.server.state.StateVersion;
  * @param version the txid, with the digest that the journal records for it
  * @param unverifiedRestartCount the restarts since the digest was last recomputed from every record
  */
-record RestartHeader(
+public record RestartHeader(
     ClusterIdentity identity,
     long epoch,
     StateVersion version,

@@ -3,9 +3,11 @@ package io.qjfs.server.restart;
 import io.qjfs.blocks.BlockManager;
 import io.qjfs.blocks.copy.IndexAdoption;
 import io.qjfs.common.admin.Json;
+import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.memory.RetainedMemory;
 import io.qjfs.server.copy.CopyThreads;
-import io.qjfs.server.copy.LoadEnvironment;
+import io.qjfs.server.retry.RetryLimits;
+import io.qjfs.server.runtime.ServerSettings;
 import io.qjfs.server.state.ReplicatedState;
 import io.qjfs.server.state.StateLoader;
 import io.qjfs.store.NamespaceStore;
@@ -39,13 +41,15 @@ final class RetainedLoad implements AutoCloseable {
 
   private final RetainedMemory memory;
   private final RestartLogs logs;
+  private final ClusterConfig config;
   private final Map<Integer, byte[]> headerChunks = new HashMap<>();
 
   /**
    * Takes the memory's root, which must not be 0. The load changes the tables, so if this process
    * ends before it has made a restart point of its own, the next one finds none.
    */
-  RetainedLoad(RetainedMemory memory) {
+  RetainedLoad(RetainedMemory memory, ClusterConfig config) {
+    this.config = config;
     this.memory = memory;
     logs = RestartLogs.open(memory.openGroup(memory.getRoot()));
     memory.setRoot(0);
@@ -86,10 +90,7 @@ final class RetainedLoad implements AutoCloseable {
    * @param hasAlternative asked if the locations are incomplete: whether to give up for a copy
    */
   ReplicatedState loadState(
-      RestartHeader header,
-      BlockManager blocks,
-      LoadEnvironment environment,
-      BooleanSupplier hasAlternative)
+      RestartHeader header, BlockManager blocks, BooleanSupplier hasAlternative)
       throws IOException {
     ByteBuffer indexHeader = ByteBuffer.wrap(getHeaderChunk(RestartHeader.INDEX_CHUNK_TYPE));
     try (IndexAdoption index =
@@ -97,7 +98,7 @@ final class RetainedLoad implements AutoCloseable {
       if (!index.readNodeEvents() && hasAlternative.getAsBoolean()) {
         throw new IOException("It lacks many block locations, which another server has");
       }
-      ReplicatedState state = adoptTables(header, index, blocks, environment);
+      ReplicatedState state = adoptTables(header, index, blocks);
       try {
         if (!state.getCommittedVersion().equals(header.version())) {
           throw new IOException(
@@ -119,14 +120,14 @@ final class RetainedLoad implements AutoCloseable {
 
   /** The store, the retry table and the index are independent, and each has serial steps. */
   private ReplicatedState adoptTables(
-      RestartHeader header, IndexAdoption index, BlockManager blocks, LoadEnvironment environment)
-      throws IOException {
+      RestartHeader header, IndexAdoption index, BlockManager blocks) throws IOException {
     var state = new AtomicReference<@Nullable ReplicatedState>();
-    int threadCount = Math.ceilDiv(environment.threadCount(), THREAD_DIVISOR);
+    int threadCount = Math.ceilDiv(ServerSettings.LOAD_THREAD_COUNT, THREAD_DIVISOR);
+    RetryLimits retryLimits = ServerSettings.getRetryLimits(config);
     try (var loader =
         new StateLoader(
             NamespaceStore.newRetainedLoader(
-                environment.memoryLimitBytes(),
+                ServerSettings.getMemoryLimitBytes(config),
                 memory.openGroup(header.stateGroupId()),
                 logs.rows(),
                 blocks.getBlockListener()))) {
@@ -139,15 +140,20 @@ final class RetainedLoad implements AutoCloseable {
               });
       CopyThreads.runTasks(
           "retained-load",
-          () -> runStep("block index", () -> index.adoptRows(threadCount)),
-          () -> runStep("retry table", () -> loader.buildRetryTable(environment.retryLimits())),
+          () ->
+              runStep(
+                  "block index",
+                  () -> index.adoptRows(Integer.getInteger("ithreads", threadCount))),
+          () -> runStep("retry table", () -> loader.buildRetryTable(retryLimits)),
           () ->
               runStep(
                   "namespace",
                   () ->
                       state.set(
                           loader.finishLoad(
-                              header.version().txid(), environment.retryLimits(), threadCount))));
+                              header.version().txid(),
+                              retryLimits,
+                              Integer.getInteger("sthreads", threadCount)))));
     } catch (IOException e) {
       Optional.ofNullable(state.get()).ifPresent(ReplicatedState::close);
       throw e;

@@ -66,7 +66,9 @@ final class RestartScenarios {
     run.markFault("Starting every server after SIGKILL: " + ids);
     Map<String, CompletableFuture<Double>> phases = startPhaseTimers(run);
     run.markRestart();
-    run.getLocal().startAllNodes();
+    // The command returns only when every server has all reports.
+    CompletableFuture<Void> start = CompletableFuture.runAsync(run.getLocal()::startAllNodes);
+    run.getLocal().waitForActive();
     load.getNamespace().setFullyReported(false);
     try {
       load.runReads(PROBE_READ_COUNT);
@@ -75,6 +77,7 @@ final class RestartScenarios {
     }
     run.getResult().putFigure("firstReadSeconds", ScenarioRun.getSecondsSince(run.getFaultNanos()));
     run.waitUntilWarm(_ -> {});
+    start.join();
     run.getCluster().waitUntilHealthy();
     load.runReads(PROBE_READ_COUNT);
     run.getResult().putFigure("startSeconds", ScenarioRun.getSecondsSince(run.getFaultNanos()));

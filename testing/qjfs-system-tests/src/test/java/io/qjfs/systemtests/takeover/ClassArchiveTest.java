@@ -50,7 +50,8 @@ class ClassArchiveTest {
   private static List<Path> listArchives(Path cacheDirectory) throws IOException {
     try (Stream<Path> files = Files.list(cacheDirectory)) {
       return files
-          .filter(file -> file.getFileName().toString().matches("classes-\\d+\\.jsa"))
+          .filter(
+              file -> file.getFileName().toString().matches("classes-\\d+-namespace-server\\.jsa"))
           .toList();
     }
   }
