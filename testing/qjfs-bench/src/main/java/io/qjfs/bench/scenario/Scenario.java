@@ -45,6 +45,7 @@ public enum Scenario {
   HEAVY_OPERATIONS(MaintenanceScenarios::runHeavyOperations, 10, 0, Requirement.LOCAL_QJFS),
   ADMINISTRATION(AdministrationScenario::runCommands, 60, 0, Requirement.LOCAL_QJFS),
   SOAK(MaintenanceScenarios::runSoak, 1800, 0, Requirement.LOCAL_QJFS),
+  RESTART_SOAK(RestartSoak::runSoak, 1800, Integer.MAX_VALUE, Requirement.LOCAL_QJFS),
   CHURN(LoadScenarios::runChurn, 5, 0, Requirement.LOCAL),
   REBUILD_STANDBY(RestartScenarios::runRebuildStandby, 0, 0, Requirement.LOCAL),
   REBOOT_STANDBY(RestartScenarios::runRebootStandby, 0, 0, Requirement.LOCAL_QJFS),
@@ -153,7 +154,7 @@ public enum Scenario {
   }
 
   public boolean writesCheckpoint() {
-    return this == HEAVY_OPERATIONS || this == SOAK;
+    return this == HEAVY_OPERATIONS || this == SOAK || this == RESTART_SOAK;
   }
 
   /** Returns whether the scenario runs once for each selected mix. */

@@ -117,6 +117,11 @@ final class ServerAdmin implements ServerProbe {
             client.call(getAddress(id), AdminApi.CHECKPOINT_PATH, JsonNode.class, COMMAND_TIMEOUT));
   }
 
+  AdminApi.VerifyReply verifyState(String id) throws IOException {
+    return client.call(
+        getAddress(id), AdminApi.VERIFY_PATH, AdminApi.VerifyReply.class, COMMAND_TIMEOUT);
+  }
+
   CheckpointInfo storeImage(String id) throws IOException {
     return client.call(getAddress(id), AdminApi.IMAGE_PATH, CheckpointInfo.class, COMMAND_TIMEOUT);
   }
