@@ -34,8 +34,8 @@ final class RetainedLoad implements AutoCloseable {
   private static final int MAX_UNVERIFIED_RESTARTS = 3;
 
   /**
-   * Each of the two parallel passes gets this share of the load's threads. The warm-up beside them
-   * takes longer anyway, and needs cores for the compilers (journal/retained-memory.md).
+   * The store's pass gets this share of the load's threads, and the index's twice as many. The
+   * warm-up beside them needs cores too (journal/retained-memory.md).
    */
   private static final int THREAD_DIVISOR = 6;
 
@@ -140,20 +140,14 @@ final class RetainedLoad implements AutoCloseable {
               });
       CopyThreads.runTasks(
           "retained-load",
-          () ->
-              runStep(
-                  "block index",
-                  () -> index.adoptRows(Integer.getInteger("ithreads", threadCount))),
+          () -> runStep("block index", () -> index.adoptRows(2 * threadCount)),
           () -> runStep("retry table", () -> loader.buildRetryTable(retryLimits)),
           () ->
               runStep(
                   "namespace",
                   () ->
                       state.set(
-                          loader.finishLoad(
-                              header.version().txid(),
-                              retryLimits,
-                              Integer.getInteger("sthreads", threadCount)))));
+                          loader.finishLoad(header.version().txid(), retryLimits, threadCount))));
     } catch (IOException e) {
       Optional.ofNullable(state.get()).ifPresent(ReplicatedState::close);
       throw e;

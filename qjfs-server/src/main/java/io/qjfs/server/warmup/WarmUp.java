@@ -40,8 +40,7 @@ public final class WarmUp implements AutoCloseable {
 
   /** With many cores, one thread's calls would take longer than their compilation. */
   private static final int FULL_CLUSTER_COUNT =
-      Integer.getInteger(
-          "clusters", Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 3));
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 3);
 
   private static final long POLL_INTERVAL_MILLIS = 20;
 
