@@ -6,4 +6,4 @@
 
 **Fix.** The loader sizes the table first.
 
-**Test.** `LoadCostTest.loadingOpenFilesTakesAboutAsLongAsCreatingThem`, which compares CPU times.
+**Test.** `LoadCostTest.loadingOpenFilesTakesLessThanTwoProbesPerFile`.

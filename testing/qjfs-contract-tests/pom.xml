@@ -10,6 +10,11 @@
   <artifactId>qjfs-contract-tests</artifactId>
   <description>Hadoop's file system contract suites against a cluster with Apache DataNodes.</description>
 
+  <properties>
+    <!-- Hadoop's suites never delete their temporary files. -->
+    <test.jvmOptions>-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=${test.processorCount} -Djava.io.tmpdir=${project.build.directory}</test.jvmOptions>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.qjfs</groupId>

@@ -82,9 +82,9 @@
         <configuration>
           <environmentVariables>
             <QJFS_OPTS>-Xms64m ${test.clusterOptions}</QJFS_OPTS>
-            <!-- Servers commit a quarter more than this when they start. -->
-            <QJFS_NAMESPACE_SERVER_OPTS>-XX:SoftMaxHeapSize=448m</QJFS_NAMESPACE_SERVER_OPTS>
-            <QJFS_JOURNAL_SERVER_OPTS>-XX:SoftMaxHeapSize=128m</QJFS_JOURNAL_SERVER_OPTS>
+            <!-- Servers commit a quarter more than the soft limit. -Xms does that with less CPU time. -->
+            <QJFS_NAMESPACE_SERVER_OPTS>-Xms560m -XX:SoftMaxHeapSize=448m</QJFS_NAMESPACE_SERVER_OPTS>
+            <QJFS_JOURNAL_SERVER_OPTS>-Xms160m -XX:SoftMaxHeapSize=128m</QJFS_JOURNAL_SERVER_OPTS>
             <QJFS_STORAGE_SIM_OPTS>${test.clusterOptions}</QJFS_STORAGE_SIM_OPTS>
             <QJFS_CLASS_ARCHIVE>${test.classArchive}</QJFS_CLASS_ARCHIVE>
             <!-- In one session, a benchmark's cluster would starve beside those of other tests. -->

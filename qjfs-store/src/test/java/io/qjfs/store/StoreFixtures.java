@@ -55,6 +55,12 @@ public final class StoreFixtures {
     return StoreLoader.forCheckpoint(new Tables(MEMORY_LIMIT_BYTES, maxAttributesCount), listener);
   }
 
+  public static NamespaceLoader createLoader(Tables tables, boolean isImage) {
+    return isImage
+        ? StoreLoader.forImage(tables, BlockListener.NONE)
+        : StoreLoader.forCheckpoint(tables, BlockListener.NONE);
+  }
+
   public static NamespaceLoader createImageLoader(int maxAttributesCount, BlockListener listener) {
     return StoreLoader.forImage(new Tables(MEMORY_LIMIT_BYTES, maxAttributesCount), listener);
   }

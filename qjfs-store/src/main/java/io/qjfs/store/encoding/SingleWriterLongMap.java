@@ -40,6 +40,7 @@ public final class SingleWriterLongMap<V> {
   private volatile Table<V> table = new Table<>(MIN_CAPACITY);
   private int usedSlotCount;
   private int valueCount;
+  private long collisionCount;
 
   public @Nullable V getValue(long key) {
     Table<V> current = table;
@@ -67,9 +68,15 @@ public final class SingleWriterLongMap<V> {
     if (current.keys.getPlain(slot) == EMPTY_KEY) {
       current.keys.setOpaque(slot, key);
       usedSlotCount++;
+      collisionCount += (slot - current.getHomeSlot(key)) & (current.keys.length() - 1);
     }
     valueCount += current.values.getPlain(slot) == null ? 1 : 0;
     current.values.setRelease(slot, value);
+  }
+
+  /** Returns how many slots of other keys all insertions have probed. Writer only. */
+  public long getCollisionCount() {
+    return collisionCount;
   }
 
   public void removeKey(long key) {

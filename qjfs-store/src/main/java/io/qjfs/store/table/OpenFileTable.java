@@ -37,6 +37,10 @@ public final class OpenFileTable {
     newestRevisions.reserveCapacity(fileCount);
   }
 
+  public long getCollisionCount() {
+    return newestRevisions.getCollisionCount();
+  }
+
   public long prefetchSlot(long inodeId) {
     return newestRevisions.prefetchSlot(inodeId);
   }

@@ -13,6 +13,7 @@ import io.qjfs.store.encoding.Bytes;
 import io.qjfs.store.inode.BlockListener;
 import io.qjfs.store.inode.InodeAttributes;
 import io.qjfs.store.snapshot.NamespaceSnapshot;
+import io.qjfs.store.table.Tables;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -21,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The heap and the processor time that the load of a checkpoint needs. */
+/** The heap and the hash table probes that the load of a checkpoint needs. */
 class LoadCostTest {
   @AutoClose
   private final NamespaceLoader loader = StoreFixtures.createLoader(100, BlockListener.NONE);
@@ -48,12 +49,13 @@ class LoadCostTest {
 
   @ParameterizedTest(name = "isImage={0}")
   @ValueSource(booleans = {false, true})
-  void loadingOpenFilesTakesAboutAsLongAsCreatingThem(boolean isImage) throws IOException {
+  void loadingOpenFilesTakesLessThanTwoProbesPerFile(boolean isImage) throws IOException {
     byte[] none = Bytes.EMPTY;
+    int fileCount = 400_000;
+    var tables = new Tables(1L << 30, 100);
     try (NamespaceStore store = StoreFixtures.createStore();
-        NamespaceLoader imageLoader = StoreFixtures.createImageLoader(100, BlockListener.NONE)) {
-      long startNanos = getCpuNanos();
-      for (int index = 1; index <= 400_000; index++) {
+        NamespaceLoader target = StoreFixtures.createLoader(tables, isImage)) {
+      for (int index = 1; index <= fileCount; index++) {
         long inodeId = ROOT_INODE_ID + index;
         StoreFixtures.applyEdit(
             store,
@@ -69,23 +71,20 @@ class LoadCostTest {
                     none));
       }
       StoreFixtures.commitVersion(store);
-      long creationNanos = getCpuNanos() - startNanos;
       try (NamespaceSnapshot snapshot = store.pinSnapshot()) {
         if (isImage) {
-          snapshot.writeImage(imageLoader, 1);
+          snapshot.writeImage(target, 1);
         } else {
-          snapshot.writeChunks(loader, 1);
+          snapshot.writeChunks(target, 1);
         }
       }
 
-      startNanos = getCpuNanos();
-      (isImage ? imageLoader : loader).finishLoad(1, 1).close();
-      assertThat(getCpuNanos() - startNanos).isLessThan(3 * creationNanos);
+      try (NamespaceStore _ = target.finishLoad(1, 1)) {
+        assertThat(tables.openFiles.findFile(ROOT_INODE_ID + fileCount, Long.MAX_VALUE))
+            .isNotNull();
+        assertThat(tables.openFiles.getCollisionCount()).isLessThan(fileCount);
+      }
     }
-  }
-
-  private static long getCpuNanos() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadUserTime();
   }
 
   private static long measureLiveHeapBytes() {

@@ -47,7 +47,7 @@ class HadoopContractTest {
   static void startCluster(@TempDir java.nio.file.Path directory) {
     cluster =
         LocalCluster.newBuilder(directory)
-            .addArguments("--data-nodes", "3")
+            .addArguments("--journal-servers=1", "--data-nodes=3")
             .setConfig("namespace.min-block-size", 0)
             .setConfig("storage.heartbeat-interval", "500ms")
             .start();

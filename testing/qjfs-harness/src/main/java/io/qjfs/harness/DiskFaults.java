@@ -83,6 +83,11 @@ public final class DiskFaults implements AutoCloseable {
     writeField(pid, SYNC_DELAY_OFFSET, Math.toIntExact(delay.toNanos() / 1000));
   }
 
+  /** Blocks every fsync and fdatasync of process {@code pid} until {@link #setSyncDelay}. */
+  public void blockSyncs(long pid) {
+    writeField(pid, SYNC_DELAY_OFFSET, -1);
+  }
+
   /** Fails every fsync and fdatasync with {@code errno}, until it is {@link #NO_ERROR}. */
   public void setSyncError(long pid, int errno) {
     writeField(pid, SYNC_ERRNO_OFFSET, errno);

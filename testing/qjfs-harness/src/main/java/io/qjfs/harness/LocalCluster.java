@@ -43,7 +43,7 @@ public final class LocalCluster implements AutoCloseable {
   private final @Nullable PortRange portRange;
   private final @Nullable DiskFaults diskFaults;
   private final Optional<StatusProvider> statusProvider;
-  private final Thread shutdownHook = new Thread(() -> runLauncher("stop", List.of()));
+  private final ExitCommand stopAtExit;
 
   /** The settings of a cluster. */
   public static final class Builder {
@@ -96,7 +96,6 @@ public final class LocalCluster implements AutoCloseable {
     /** Starts the cluster and returns once an active serves requests. */
     public LocalCluster start() {
       LocalCluster cluster = new LocalCluster(this);
-      Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);
       try {
         cluster.startAllNodes();
       } catch (RuntimeException e) {
@@ -133,6 +132,7 @@ public final class LocalCluster implements AutoCloseable {
     if (portRange != null) {
       startArguments.addAll(List.of("--base-port", Integer.toString(portRange.getBasePort())));
     }
+    stopAtExit = new ExitCommand(buildCommand("stop", List.of()), environment);
   }
 
   /** Returns a builder for a cluster in {@code directory}, which is new, empty or a cluster's. */
@@ -167,10 +167,14 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private Commands.Result runLauncher(String subcommand, List<String> arguments) {
+    return Commands.runCommand(buildCommand(subcommand, arguments), environment);
+  }
+
+  private List<String> buildCommand(String subcommand, List<String> arguments) {
     List<String> command = new ArrayList<>(launcher);
     command.addAll(List.of(subcommand, "--dir", directory.toString()));
     command.addAll(arguments);
-    return Commands.runCommand(command, environment);
+    return command;
   }
 
   /** Starts each node that is not running, and returns once an active serves requests. */
@@ -330,7 +334,12 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Waits until {@link ClusterStatus#isHealthy}. */
   public ClusterStatus waitUntilHealthy() {
-    return waitForStatus("a healthy cluster", ClusterStatus::isHealthy);
+    return Polling.waitForValue(
+        "a healthy cluster in " + directory,
+        timeout,
+        Polling.CLUSTER_PROBE_INTERVAL,
+        this::getStatus,
+        ClusterStatus::isHealthy);
   }
 
   public Path getDirectory() {
@@ -378,7 +387,7 @@ public final class LocalCluster implements AutoCloseable {
     try (portRange;
         diskFaults) {
       stopAllNodes();
-      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+      stopAtExit.cancelCommand();
     }
   }
 }

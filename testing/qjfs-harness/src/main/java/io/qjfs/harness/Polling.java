@@ -6,6 +6,9 @@ import java.util.function.Predicate;
 
 /** Waits for conditions in other processes. */
 public final class Polling {
+  /** For probes of every node, each of which costs a starting server milliseconds of CPU time. */
+  public static final Duration CLUSTER_PROBE_INTERVAL = Duration.ofMillis(250);
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   private Polling() {}
@@ -22,6 +25,16 @@ public final class Polling {
    */
   public static <T> T waitForValue(
       String description, Duration timeout, Callable<T> source, Predicate<T> condition) {
+    return waitForValue(description, timeout, POLL_INTERVAL, source, condition);
+  }
+
+  /** The same with {@code interval} between two calls of {@code source}. */
+  public static <T> T waitForValue(
+      String description,
+      Duration timeout,
+      Duration interval,
+      Callable<T> source,
+      Predicate<T> condition) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (true) {
       T value = null;
@@ -42,7 +55,7 @@ public final class Polling {
                 .formatted(timeout.toSeconds(), description, value),
             failure);
       }
-      sleepFor(POLL_INTERVAL);
+      sleepFor(interval);
     }
   }
 

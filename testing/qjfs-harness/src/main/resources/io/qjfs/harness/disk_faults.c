@@ -14,6 +14,9 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+/* The delay of a sync that waits until another delay is set. */
+#define SYNC_BLOCKED (-1)
+
 struct faults {
   int32_t sync_delay_micros;
   int32_t sync_errno;
@@ -44,6 +47,7 @@ static int inject_sync_fault(int fd) {
   (void)fd;
   int32_t delay_micros = faults->sync_delay_micros;
   if (delay_micros > 0) usleep(delay_micros);
+  while (faults->sync_delay_micros == SYNC_BLOCKED) usleep(1000);
   return faults->sync_errno;
 }
 

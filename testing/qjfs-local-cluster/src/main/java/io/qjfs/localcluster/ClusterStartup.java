@@ -3,6 +3,7 @@ package io.qjfs.localcluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.qjfs.cli.support.ProgressReporter;
+import io.qjfs.harness.Polling;
 import io.qjfs.harness.ProcessStat;
 import io.qjfs.storagesim.SimulatorControl;
 import io.qjfs.storagesim.SimulatorStatistics;
@@ -18,7 +19,6 @@ import java.util.stream.Collectors;
 /** Waits for a starting cluster and reports its progress. */
 final class ClusterStartup {
   private static final Duration TIMEOUT = Duration.ofMinutes(15);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final int LOG_LINE_COUNT = 15;
 
   private ClusterStartup() {}
@@ -54,7 +54,7 @@ final class ClusterStartup {
               "The cluster does not serve after %d minutes: %s"
                   .formatted(TIMEOUT.toMinutes(), states));
         }
-        Thread.sleep(POLL_INTERVAL);
+        Thread.sleep(Polling.CLUSTER_PROBE_INTERVAL);
       }
     }
   }

@@ -74,7 +74,10 @@ public final class DataNodeCommand implements Callable<Integer> {
     configuration.set("dfs.datanode.ipc.address", LocalTopology.HOST + ":" + (firstPort + 1));
     configuration.set("dfs.datanode.http.address", LocalTopology.HOST + ":" + (firstPort + 2));
     configuration.setInt("dfs.datanode.http.internal-proxy.port", firstPort + 3);
-
+    // Jetty deletes its directory only after an orderly stop.
+    configuration.set(
+        "hadoop.http.temp.dir",
+        configDirectory.resolveSibling("jetty").toAbsolutePath().toString());
     return configuration;
   }
 

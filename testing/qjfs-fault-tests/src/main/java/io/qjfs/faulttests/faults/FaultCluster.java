@@ -283,6 +283,7 @@ public final class FaultCluster implements AutoCloseable {
         Polling.waitForValue(
             "a healthy cluster in " + directory,
             RECOVERY_TIMEOUT,
+            Polling.CLUSTER_PROBE_INTERVAL,
             () -> findExitedIds().isEmpty() ? probe.getStates() : Map.<String, String>of(),
             current -> current.isEmpty() || ClusterProbe.findHealthyRoles(current).isPresent());
     checkNoUnexpectedExit();

@@ -39,7 +39,8 @@ class ClientFailoverTest {
   @Test
   void noCallOrCloseFailsAcrossFreezeAndKill(@TempDir java.nio.file.Path directory)
       throws Exception {
-    try (LocalCluster cluster = LocalCluster.newBuilder(directory).start()) {
+    try (LocalCluster cluster =
+        LocalCluster.newBuilder(directory).addArguments("--journal-servers=1").start()) {
       cluster.waitUntilHealthy();
       for (int index = 0; index < 2; index++) {
         startWriter(cluster.loadClientConfiguration());
@@ -76,6 +77,7 @@ class ClientFailoverTest {
     List<Socket> idleSockets = new ArrayList<>();
     try (LocalCluster cluster =
         LocalCluster.newBuilder(directory)
+            .addArguments("--journal-servers=1")
             .setConfig("journal.lease-timeout", "2s")
             .addArguments("--storage-nodes=0")
             .start()) {

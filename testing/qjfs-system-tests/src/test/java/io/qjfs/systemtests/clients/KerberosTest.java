@@ -64,7 +64,9 @@ class KerberosTest {
     realm = new KerberosRealm(directory);
     cluster =
         realm
-            .configureCluster(LocalCluster.newBuilder(directory.resolve("cluster")))
+            .configureCluster(
+                LocalCluster.newBuilder(directory.resolve("cluster"))
+                    .addArguments("--journal-servers=1"))
             .setConfig("security.kerberos.secure-storage", false)
             .setConfig(
                 "security.kerberos.principal-rules", "['RULE:[2:$1](rm)s/.*/yarn/', DEFAULT]")

@@ -72,6 +72,7 @@ class RouterTest {
     routers = new ArrayList<>();
     cluster =
         TestClusters.newBuilder(directory.resolve("cluster"))
+            .addArguments("--journal-servers=1")
             .setConfig(
                 "security.proxy-users." + System.getProperty("user.name"),
                 "{users: [alice], networks: [127.0.0.1/32]}")

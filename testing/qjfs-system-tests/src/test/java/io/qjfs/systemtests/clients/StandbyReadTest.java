@@ -31,7 +31,10 @@ class StandbyReadTest {
   void readersSeeEveryChangeOfAnotherClientAcrossFailovers(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) java.nio.file.Path directory) throws IOException {
     try (LocalCluster cluster =
-        LocalCluster.newBuilder(directory).setConfig("journal.lease-timeout", "2s").start()) {
+        LocalCluster.newBuilder(directory)
+            .addArguments("--journal-servers=1")
+            .setConfig("journal.lease-timeout", "2s")
+            .start()) {
       String firstId = cluster.waitUntilHealthy().active();
       String secondId = cluster.waitForStandby();
       Configuration stock = createReaderConfiguration(directory);

@@ -34,7 +34,10 @@ class UncountedClientTest {
   void stoppingActiveRejectsACallBeforeItClosesTheConnection(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
     try (LocalCluster cluster =
-            LocalCluster.newBuilder(directory).setConfig("journal.lease-timeout", "10s").start();
+            LocalCluster.newBuilder(directory)
+                .addArguments("--journal-servers=1")
+                .setConfig("journal.lease-timeout", "10s")
+                .start();
         var socket = new Socket()) {
       cluster.waitUntilHealthy();
       String id = cluster.waitForActive();

@@ -48,7 +48,7 @@ class DifferentialTest {
     Path java17Home = ExternalPrograms.findJava17Home();
     qjfsCluster =
         TestClusters.newBuilder(directory.resolve("qjfs"))
-            .addArguments("--data-nodes", "1")
+            .addArguments("--journal-servers=1", "--data-nodes", "1")
             .setConfig("storage.heartbeat-interval", "1s")
             .setConfig("namespace.min-block-size", 1024)
             // As in the tuned HDFS. An update would become visible between two comparisons.

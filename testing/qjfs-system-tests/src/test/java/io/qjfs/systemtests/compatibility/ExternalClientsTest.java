@@ -38,7 +38,7 @@ class ExternalClientsTest {
   static void startCluster() {
     cluster =
         LocalCluster.newBuilder(directory.resolve("cluster"))
-            .addArguments("--namespace-servers", "3", "--data-nodes", "1")
+            .addArguments("--journal-servers=1", "--namespace-servers", "3", "--data-nodes", "1")
             .setConfig("storage.heartbeat-interval", "1s")
             .start();
   }
@@ -107,7 +107,7 @@ class ExternalClientsTest {
     // The blockReport operation requires that its own simulated nodes are the only ones.
     try (LocalCluster empty =
         LocalCluster.newBuilder(directory.resolve(clusterName))
-            .addArguments("--storage-nodes", "0")
+            .addArguments("--journal-servers=1", "--storage-nodes", "0")
             .start()) {
       for (String operation : operations) {
         String address = empty.getStatus().getNode(empty.waitForActive()).address();

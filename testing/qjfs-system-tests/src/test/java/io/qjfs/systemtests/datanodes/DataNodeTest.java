@@ -47,7 +47,7 @@ class DataNodeTest {
   static void startCluster(@TempDir java.nio.file.Path directory) throws IOException {
     cluster =
         LocalCluster.newBuilder(directory)
-            .addArguments("--data-nodes", "4")
+            .addArguments("--journal-servers=1", "--data-nodes", "4")
             .setConfig("storage.heartbeat-interval", "250ms")
             .setConfig("storage.dead-timeout", "6s")
             .setConfig("storage.transfer-timeout", "10s")

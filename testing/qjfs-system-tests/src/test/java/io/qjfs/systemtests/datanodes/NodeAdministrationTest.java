@@ -46,7 +46,7 @@ class NodeAdministrationTest {
   void startCluster() throws IOException {
     cluster =
         LocalCluster.newBuilder(directory.resolve("cluster"))
-            .addArguments("--data-nodes", "3")
+            .addArguments("--journal-servers=1", "--data-nodes", "3")
             .setConfig("storage.heartbeat-interval", "250ms")
             .setConfig("storage.stale-timeout", "3s")
             .setConfig("storage.dead-timeout", "5s")

@@ -27,7 +27,11 @@ class RackLossTest {
     try (LocalCluster cluster =
             LocalCluster.newBuilder(directory)
                 .addArguments(
-                    "--generate-scale", "0.00005", "--storage-nodes", "" + TOPOLOGY.nodeCount())
+                    "--journal-servers=1",
+                    "--generate-scale",
+                    "0.00005",
+                    "--storage-nodes",
+                    "" + TOPOLOGY.nodeCount())
                 .setConfig("storage.heartbeat-interval", "250ms")
                 .setConfig("storage.dead-timeout", "5s")
                 .setConfig("storage.max-transfers-per-node", 64)

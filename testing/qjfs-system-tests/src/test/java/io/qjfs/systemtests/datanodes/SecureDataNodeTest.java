@@ -94,7 +94,8 @@ class SecureDataNodeTest {
         Files.createDirectories(clusterDirectory.resolve("dn1")).resolve("overrides"), overrides);
     cluster =
         realm
-            .configureCluster(LocalCluster.newBuilder(clusterDirectory))
+            .configureCluster(
+                LocalCluster.newBuilder(clusterDirectory).addArguments("--journal-servers=1"))
             .addArguments("--data-nodes=" + NODE_COUNT)
             .setConfig("security.kerberos.principal-rules", "['RULE:[1:$1]']")
             .setConfig("security.kerberos.block-token-lifetime", "10s")

@@ -7,6 +7,7 @@ import io.qjfs.harness.Commands;
 import io.qjfs.harness.LocalCluster;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,7 +26,11 @@ class FaultTestCommandTest {
                     "--seconds=15",
                     "--json",
                     "--dir=" + directory),
-                Workloads.PRODUCTION_ENVIRONMENT)
+                // Without the options of pom.xml, every class is compiled as in production.
+                Map.of(
+                    "QJFS_OPTS",
+                    "-Xms64m -XX:ActiveProcessorCount="
+                        + Runtime.getRuntime().availableProcessors()))
             .getOutputOrThrow();
 
     WorkloadReport report = JsonMapper.shared().readValue(output, WorkloadReport.class);

@@ -15,6 +15,7 @@ import io.qjfs.faulttests.workload.ClusterEndpoints;
 import io.qjfs.faulttests.workload.ServerChannel;
 import io.qjfs.faulttests.workload.Workload;
 import io.qjfs.harness.DiskFaults;
+import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
 import io.qjfs.protocol.client.ClientId;
 import io.qjfs.protocol.client.RpcClient;
@@ -28,7 +29,6 @@ import io.qjfs.storagesim.site.SiteModel;
 import io.qjfs.storagesim.site.SiteParameters;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +42,7 @@ import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -54,49 +55,36 @@ import org.junit.jupiter.api.parallel.Execution;
 class LongFailureTest {
   private static final Topology DEFAULT_TOPOLOGY = new Topology(3, 2, true, List.of());
   private static final Duration CALL_DELAY = Duration.ofMillis(10);
+  private static final int CHANGES_PER_CLIENT = 200;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   java.nio.file.Path directory;
 
+  /**
+   * FailoverScenarioTest bounds the latency of a commit beside a stalled disk, in simulated time.
+   */
   @Test
+  @Timeout(1800)
   void journalServerWith200MillisecondStallsDoesNotStallTheActive() throws IOException {
     assumeTrue(DiskFaults.isSupported(), "Disk faults need a C compiler");
-    Duration stall = Duration.ofMillis(200);
-    int changesPerClient = 200;
     try (var cluster = Workloads.startCluster(directory, DEFAULT_TOPOLOGY);
         Workload workload = Workloads.startWorkload(cluster, Duration.ZERO);
         DistributedFileSystem fileSystem = cluster.getProcesses().openFileSystem()) {
+      LocalCluster processes = cluster.getProcesses();
       for (String id : cluster.getJournalIds()) {
         cluster.removeFaults();
         cluster.waitUntilHealthy();
-        cluster.setDiskFaults(id, stall, NO_ERROR, NO_ERROR);
-        long expectedCount =
-            workload.getReport().acknowledgedChanges() + Workloads.CLIENT_COUNT * changesPerClient;
-        List<Duration> latencies = measureMkdirs(fileSystem, "/" + id, changesPerClient);
-        assertThat(latencies.stream().reduce(Duration.ZERO, Duration::plus))
-            .as("duration, against the minimum if each change waited for %s", id)
-            .isLessThan(stall.multipliedBy(changesPerClient));
-        assertThat(latencies)
-            .as("changes that can have waited for %s", id)
-            .filteredOn(latency -> latency.compareTo(stall) >= 0)
-            .hasSizeLessThan(changesPerClient / 3);
-        workload.waitForChanges(
-            Math.max(1, expectedCount - workload.getReport().acknowledgedChanges()));
+        cluster.setDiskFaults(id, Duration.ofMillis(200), NO_ERROR, NO_ERROR);
+        workload.waitForChanges(Workloads.CLIENT_COUNT * CHANGES_PER_CLIENT);
+
+        // A change that waited for this server would now never be acknowledged.
+        processes.getDiskFaults().blockSyncs(processes.getPid(id));
+        for (int index = 0; index < CHANGES_PER_CLIENT; index++) {
+          assertThat(fileSystem.mkdirs(new Path("/" + id + "/" + index))).isTrue();
+        }
       }
       Workloads.assertRecovery(cluster, workload);
     }
-  }
-
-  /** The workload's own rate also depends on the CPU time of its reads and its history checks. */
-  private static List<Duration> measureMkdirs(
-      DistributedFileSystem fileSystem, String parentPath, int callCount) throws IOException {
-    List<Duration> latencies = new ArrayList<>();
-    for (int index = 0; index < callCount; index++) {
-      long startNanos = System.nanoTime();
-      fileSystem.mkdirs(new Path(parentPath + "/" + index));
-      latencies.add(Duration.ofNanos(System.nanoTime() - startNanos));
-    }
-    return latencies;
   }
 
   /** Also HDFS-6089. */
@@ -158,7 +146,7 @@ class LongFailureTest {
     var site = new SiteModel(new SiteParameters(0.0005, 1, 4000, false, SiteAge.AGED));
     var topology =
         new Topology(3, 2, false, List.of("--generate-scale=0.0005", "--storage-nodes=4000"));
-    Map<String, String> environment = new HashMap<>(Workloads.PRODUCTION_ENVIRONMENT);
+    Map<String, String> environment = new HashMap<>(Workloads.OPTIMIZING_ENVIRONMENT);
     // The nodes' attempts to reach the frozen standby would take every free port of 127.0.0.1.
     environment.put("QJFS_DISTINCT_ADDRESSES", "true");
     try (var cluster = new FaultCluster(directory, topology, environment);

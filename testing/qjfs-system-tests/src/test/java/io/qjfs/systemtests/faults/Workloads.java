@@ -16,17 +16,23 @@ public final class Workloads {
   /** Two groups of four, each with one stock client. */
   static final int CLIENT_COUNT = 8;
 
-  /** Restores the optimizing compiler, which pom.xml disables: its reorderings expose races. */
-  public static final Map<String, String> PRODUCTION_ENVIRONMENT =
+  /**
+   * Restores the optimizing compiler, which pom.xml disables, for the classes that share memory
+   * without locks: its reorderings expose races.
+   */
+  public static final Map<String, String> OPTIMIZING_ENVIRONMENT =
       Map.of(
-          "QJFS_OPTS",
-          "-Xms64m -XX:ActiveProcessorCount=" + Runtime.getRuntime().availableProcessors());
+          "QJFS_NAMESPACE_SERVER_OPTS",
+          System.getenv().getOrDefault("QJFS_NAMESPACE_SERVER_OPTS", "")
+              + " -XX:TieredStopAtLevel=4 -XX:+UnlockDiagnosticVMOptions"
+              + " -XX:CompilerDirectivesFile="
+              + Path.of("src/test/resources/compiler-directives.json").toAbsolutePath());
 
   private Workloads() {}
 
   static FaultCluster startCluster(Path directory, FaultCluster.Topology topology)
       throws IOException {
-    return new FaultCluster(directory, topology, PRODUCTION_ENVIRONMENT);
+    return new FaultCluster(directory, topology, OPTIMIZING_ENVIRONMENT);
   }
 
   static Workload startWorkload(FaultCluster cluster, Duration callDelay) throws IOException {

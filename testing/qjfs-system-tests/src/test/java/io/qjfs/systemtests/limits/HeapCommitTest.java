@@ -2,6 +2,7 @@ package io.qjfs.systemtests.limits;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.qjfs.common.ExpectedFailure;
 import io.qjfs.harness.Commands;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -21,6 +23,7 @@ class HeapCommitTest {
   void namespaceServerAllocatesHeapMemoryBeforeItIsNeeded(@TempDir Path directory) {
     try (LocalCluster cluster =
         LocalCluster.newBuilder(directory)
+            .addArguments("--journal-servers=1")
             .setEnvironment("QJFS_NAMESPACE_SERVER_OPTS", "-XX:SoftMaxHeapSize=" + SOFT_LIMIT_BYTES)
             .start()) {
       long pid = cluster.getPid(cluster.waitForActive());
@@ -31,6 +34,23 @@ class HeapCommitTest {
           Duration.ofMinutes(2),
           () -> getHeapFileBytes(pid) >= COMMITTED_BYTES / 4 * 5);
     }
+  }
+
+  @ExpectedFailure("heap bytes that are committed during service")
+  void namespaceServerNeverWaitsForHeapMemory() {
+    String flags =
+        Commands.runCommand(
+                List.of(LocalCluster.findQjfsScript().toString(), "namespace-server", "--help"),
+                Map.of("QJFS_OPTS", "", "QJFS_NAMESPACE_SERVER_OPTS", "-XX:+PrintFlagsFinal"))
+            .getOutputOrThrow();
+    assertThat(parseFlag(flags, "MaxHeapSize") - parseFlag(flags, "MinHeapSize"))
+        .as("heap bytes that are committed during service")
+        .isZero();
+  }
+
+  private static long parseFlag(String flags, String name) {
+    Pattern pattern = Pattern.compile(" " + name + " += ([0-9]+)");
+    return Long.parseLong(pattern.matcher(flags).results().findFirst().orElseThrow().group(1));
   }
 
   private static long getHeapFileBytes(long pid) {

@@ -139,6 +139,7 @@ class HdfsImportTest {
   private LocalCluster importCluster(String name, int importedNodeCount) {
     var builder =
         LocalCluster.newBuilder(directory.resolve(name))
+            .addArguments("--journal-servers=1")
             .setConfig("storage.heartbeat-interval", "250ms")
             .addArguments(
                 "--data-nodes=" + Math.max(1, importedNodeCount),

@@ -41,7 +41,9 @@ class ImportedTokenTest {
     try (var realm = new KerberosRealm(directory);
         LocalCluster cluster =
             realm
-                .configureCluster(LocalCluster.newBuilder(directory.resolve("cluster")))
+                .configureCluster(
+                    LocalCluster.newBuilder(directory.resolve("cluster"))
+                        .addArguments("--journal-servers=1"))
                 .setConfig("security.kerberos.secure-storage", false)
                 .addArguments("--storage-nodes=0", "--import-hdfs=" + directory.resolve("name"))
                 .start();

@@ -53,7 +53,7 @@ class FailoverTest {
   @BeforeAll
   static void startCluster() {
     LocalCluster.Builder builder = LocalCluster.newBuilder(directory);
-    Workloads.PRODUCTION_ENVIRONMENT.forEach(builder::setEnvironment);
+    Workloads.OPTIMIZING_ENVIRONMENT.forEach(builder::setEnvironment);
     // The long lease prevents unplanned failovers on an overloaded test machine.
     cluster =
         builder.setConfig("journal.lease-timeout", "2s").addArguments("--storage-nodes=0").start();

@@ -41,7 +41,7 @@ class HadoopCommandsTest {
   static void startCluster() throws IOException {
     cluster =
         TestClusters.newBuilder(directory.resolve("cluster"))
-            .addArguments("--data-nodes", "1")
+            .addArguments("--journal-servers=1", "--data-nodes", "1")
             .setConfig("storage.heartbeat-interval", "1s")
             .setConfig("namespace.trash-interval", "60m")
             // The other tests with Apache DataNodes use the default.

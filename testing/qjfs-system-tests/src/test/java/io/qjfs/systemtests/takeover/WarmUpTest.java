@@ -21,7 +21,9 @@ class WarmUpTest {
   void standbyWarmsUpWithoutTraceAndReceivesNoHandoverBeforeItIsReady(@TempDir Path directory)
       throws Exception {
     try (LocalCluster cluster =
-        TestClusters.newBuilder(directory).addArguments("--generate-scale", "0.0005").start()) {
+        TestClusters.newBuilder(directory)
+            .addArguments("--journal-servers=1", "--generate-scale", "0.0005")
+            .start()) {
       String activeId = cluster.waitForActive();
       String standbyId = cluster.waitForStandby();
       Polling.waitUntil(

@@ -31,7 +31,7 @@ class WriterRecoveryTest {
   static void startCluster() {
     cluster =
         LocalCluster.newBuilder(directory)
-            .addArguments("--data-nodes", "3")
+            .addArguments("--journal-servers=1", "--data-nodes", "3")
             .setConfig("storage.heartbeat-interval", "1s")
             .setConfig("namespace.lease-soft-limit", "5s")
             .setConfig("namespace.lease-hard-limit", "12s")
