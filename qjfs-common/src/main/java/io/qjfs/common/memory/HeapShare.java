@@ -2,8 +2,9 @@ package io.qjfs.common.memory;
 
 /**
  * The division of a namespace server's Java heap (docs/manual/sizing.md). Each share is linear in
- * the maximum heap, and is given in MiB for the smallest and for the default one. With all of them
- * full, a sixth of the heap remains for the garbage collector.
+ * the maximum heap, and is given in MiB for a small one of 256 MiB and for the default. Below the
+ * small one, all but the fixed share shrink in proportion. With all of them full, a sixth of the
+ * heap remains for the garbage collector.
  */
 public enum HeapShare {
   /** An idle server, and the structures whose bound does not depend on the heap. */
@@ -47,7 +48,8 @@ public enum HeapShare {
   TRACKED_DELETIONS(1, 64, 1),
   STORAGE_REPORTS(2, 96, 1);
 
-  public static final long MIN_HEAP_BYTES = 256L << 20;
+  public static final long MIN_HEAP_BYTES = 96L << 20;
+  public static final long SMALL_HEAP_BYTES = 256L << 20;
   public static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
   private static final long DEFAULT_HEAP_BYTES = 9L << 30;
 
@@ -55,22 +57,34 @@ public enum HeapShare {
   private static final int EVENT_LOOP_COUNT =
       Math.clamp(Math.ceilDiv(Runtime.getRuntime().availableProcessors() * 5, 8) + 1, 2, 32);
 
-  private final long minBytes;
+  private final long smallBytes;
   private final long defaultBytes;
   private final int expansionFactor;
 
   /** The structure uses up to {@code expansionFactor} times the bytes that it counts. */
-  HeapShare(long minMib, long defaultMib, int expansionFactor) {
-    minBytes = minMib << 20;
+  HeapShare(long smallMib, long defaultMib, int expansionFactor) {
+    smallBytes = smallMib << 20;
     defaultBytes = defaultMib << 20;
     this.expansionFactor = expansionFactor;
   }
 
   /** Returns the heap that the full structure uses. */
   long getReservedBytes(long heapBytes) {
+    if (heapBytes < SMALL_HEAP_BYTES) {
+      return this == FIXED
+          ? smallBytes
+          : (long)
+              ((double) smallBytes
+                  * getVariableBytes(heapBytes)
+                  / getVariableBytes(SMALL_HEAP_BYTES));
+    }
     double scale =
-        (double) Math.max(0, heapBytes - MIN_HEAP_BYTES) / (DEFAULT_HEAP_BYTES - MIN_HEAP_BYTES);
-    return minBytes + (long) (scale * (defaultBytes - minBytes));
+        (double) (heapBytes - SMALL_HEAP_BYTES) / (DEFAULT_HEAP_BYTES - SMALL_HEAP_BYTES);
+    return smallBytes + (long) (scale * (defaultBytes - smallBytes));
+  }
+
+  private static long getVariableBytes(long heapBytes) {
+    return Math.max(MIN_HEAP_BYTES, heapBytes) / 6 * 5 - FIXED.smallBytes;
   }
 
   /** Returns the limit, in this process, of the bytes that the structure counts. */

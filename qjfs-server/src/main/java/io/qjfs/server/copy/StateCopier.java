@@ -36,7 +36,7 @@ public final class StateCopier {
       Math.clamp(
           Math.min(
               Runtime.getRuntime().availableProcessors() * 3 / 4,
-              HeapShare.MAX_HEAP_BYTES / HeapShare.MIN_HEAP_BYTES),
+              HeapShare.MAX_HEAP_BYTES / HeapShare.SMALL_HEAP_BYTES),
           1,
           16);
 
