@@ -81,6 +81,8 @@ final class ReplicaModel {
      */
     final Set<Long> recreatedBlockIds = new HashSet<>();
 
+    final Map<Long, byte[]> heartbeats = new HashMap<>();
+
     boolean isDiskStalled;
     boolean isStopped;
     Rule rule;
@@ -89,6 +91,13 @@ final class ReplicaModel {
 
     Node(TestNode storage) {
       this.storage = storage;
+    }
+
+    /** Only the free space changes in this model. */
+    byte[] encodeHeartbeat(boolean requestsLease) {
+      return heartbeats.computeIfAbsent(
+          2 * storage.remainingBytes + (requestsLease ? 1 : 0),
+          _ -> storage.buildHeartbeat(requestsLease).toByteArray());
     }
 
     boolean isWritable() {
@@ -107,6 +116,7 @@ final class ReplicaModel {
     final Map<Long, StoredReplica> unreportedChanges = new TreeMap<>();
     final Queue<DatanodeCommandProto> commands = new ArrayDeque<>();
     FakeCall pendingHeartbeat;
+    HeartbeatResponseProto pendingReply;
     long traceHash;
     long leaseId;
     boolean isReportDue;
@@ -122,9 +132,9 @@ final class ReplicaModel {
       if (pendingHeartbeat == null) {
         pendingHeartbeat =
             server.process.sendCall(
-                "sendHeartbeat", node.storage.buildHeartbeat(isReportDue && leaseId == 0));
-        for (DatanodeCommandProto command :
-            pendingHeartbeat.parseReply(HeartbeatResponseProto.parser()).getCmdsList()) {
+                "sendHeartbeat", node.encodeHeartbeat(isReportDue && leaseId == 0));
+        pendingReply = pendingHeartbeat.parseReply(HeartbeatResponseProto.parser());
+        for (DatanodeCommandProto command : pendingReply.getCmdsList()) {
           if (command.getBlkCmd().getAction() == BlockCommandProto.Action.INVALIDATE) {
             command
                 .getBlkCmd()
@@ -135,7 +145,7 @@ final class ReplicaModel {
         }
         return;
       }
-      HeartbeatResponseProto reply = pendingHeartbeat.parseReply(HeartbeatResponseProto.parser());
+      HeartbeatResponseProto reply = pendingReply;
       traceHash = 31 * traceHash + Arrays.hashCode(pendingHeartbeat.reply);
       pendingHeartbeat = null;
       if (reply.getFullBlockReportLeaseId() != 0) {
@@ -194,6 +204,7 @@ final class ReplicaModel {
     final Map<Long, Integer> replicationByBlock = new TreeMap<>();
     final Map<Long, Integer> lowestReplicationByBlock = new TreeMap<>();
     final Map<Node, StorageNode> journaledNodes = new HashMap<>();
+    final Set<Long> narrowedBlockIds = new HashSet<>();
     Server active;
     long epoch;
     long nextBlockId = BlockIds.FIRST_ID;
@@ -267,12 +278,20 @@ final class ReplicaModel {
     }
 
     void checkSpreadRemains(long blockId) {
-      if (!journaledNodes.isEmpty() && replicationByBlock.containsKey(blockId)) {
+      if (!journaledNodes.isEmpty()
+          && replicationByBlock.containsKey(blockId)
+          && !narrowedBlockIds.contains(blockId)) {
         Predicate<Node> isHolder = node -> node.storage.replicas.containsKey(blockId);
         assertThat(computeSpread(isHolder.and(node -> !node.acceptedDeletions.contains(blockId))))
             .as("spread of blockId=%d after its accepted deletions", blockId)
             .isEqualTo(computeSpread(isHolder));
       }
+    }
+
+    /** Erases a decommissioned node, on which pending deletions may have relied for the spread. */
+    void eraseNode(Node node) {
+      narrowedBlockIds.addAll(node.storage.replicas.keySet());
+      node.storage.replicas.clear();
     }
 
     void checkSpreadIsRestored() {

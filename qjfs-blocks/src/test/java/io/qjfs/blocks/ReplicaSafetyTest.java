@@ -11,6 +11,7 @@ import io.qjfs.blocks.policy.ReplicaExclusion;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
@@ -99,14 +100,74 @@ class ReplicaSafetyTest {
     }
   }
 
+  /**
+   * Short runs in which each seed has its own features and rates, so that a few steps reach what
+   * the fixed rates rarely combine. They check only safety.
+   */
+  @Test
+  void neverDeletesRequiredReplicaAtRandomRates() {
+    long liveDeletionCount = getSeeds().mapToLong(ReplicaSafetyTest::runAtRandomRates).sum();
+    assertThat(liveDeletionCount).isGreaterThan(getSeeds().count());
+  }
+
+  private static int runAtRandomRates(int seed) {
+    var rates = new SplittableRandom(seed);
+    boolean hasZones = rates.nextBoolean();
+    int minReplication = rates.nextInt(hasZones ? 2 : 1, 4);
+    List<TestNode> nodes =
+        hasZones
+            ? TestNode.createZonedNodes(minReplication + 3, rates.nextInt(1, 4), 2)
+            : TestNode.createNodes(minReplication + 3, rates.nextInt(1, 4));
+    double ruleRate = rates.nextBoolean() ? 0 : rates.nextDouble(0.3);
+    // With an operator, the active journals its own topology, so all servers get the same one.
+    try (var scenario = new Scenario(seed, 0, minReplication, nodes, hasZones && ruleRate == 0)) {
+      if (hasZones && ruleRate > 0) {
+        scenario.journalTopology(nodes);
+        scenario.applyEdits(scenario.active, 1);
+      }
+      var operator = new Operator(scenario);
+      double changeRate = rates.nextDouble(2);
+      double faultRate = rates.nextDouble() * rates.nextDouble(12);
+      double failoverRate = rates.nextBoolean() ? 0 : rates.nextDouble(0.3);
+      scenario.runWithoutFaults(2, false);
+      for (int round = 0; round < 40; round++) {
+        repeatAtRate(rates, round == 0 ? 8 : changeRate, scenario::changeNamespace);
+        repeatAtRate(
+            rates,
+            faultRate,
+            () -> scenario.injectFault(scenario.chooseElement(scenario.sessions)));
+        repeatAtRate(
+            rates,
+            failoverRate,
+            () -> scenario.promoteServer(scenario.chooseElement(scenario.servers)));
+        repeatAtRate(rates, ruleRate, operator::changeRandomRule);
+        scenario.runFaults(50);
+        scenario.active.process.advanceSeconds(1);
+        if (ruleRate > 0) {
+          operator.stopDrainedNodes();
+        }
+      }
+      return scenario.liveDeletionCount;
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError("Failed with seed=" + seed + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static void repeatAtRate(SplittableRandom random, double meanCount, Runnable action) {
+    for (int count = (int) (meanCount + random.nextDouble()); count > 0; count--) {
+      action.run();
+    }
+  }
+
   /** Stops a node as soon as its rule is completed, and erases it if it is decommissioned. */
   private static final class Operator {
     final Scenario scenario;
-    NodeRoster roster = NodeRoster.EMPTY;
+    NodeRoster roster;
     int stopCount;
 
     Operator(Scenario scenario) {
       this.scenario = scenario;
+      roster = scenario.active.process.registry.getRoster();
     }
 
     void changeRandomRule() {
@@ -152,7 +213,7 @@ class ReplicaSafetyTest {
           stopCount += node.isStopped ? 0 : 1;
           node.isStopped = true;
           if (!node.rule.isMaintenance()) {
-            node.storage.replicas.clear();
+            scenario.eraseNode(node);
           }
           scenario.replicationByBlock.keySet().forEach(scenario::checkReplicasRemain);
         }
