@@ -18,3 +18,17 @@
 | Derive the 22 bits from the clock's seconds | Restores within 48 days of each other would never overlap. But two machines that resume from one image would overlap far more often than with random bits. |
 | Journal each node's first report of an incarnation; refuse a node that has this incarnation's IDs before that | A forced claim can lose that record and keep an earlier block that the node has since received as a copy. The node would be refused with valid replicas, which is likelier than the overlap. |
 | The same record, but ignore only those replicas | Correct, as far as we can see. It changes the validity of a replica on every server, including the lock-free path for healthy rows. Placement must wait for the record, and a disk that returns later needs its own. |
+
+## What was built
+
+The third option is wrong too. A disk that an operator moves to a new DataNode brings valid replicas of this incarnation to a node without a
+record. Its report equals, in every ID, stamp and length, that of a node of the forgotten restore, and is millions of times likelier. Any rule that
+acts on a late report therefore destroys more data than it saves. A random stamp per incarnation would separate the two, but the compact
+rows of the block index rely on every new block having the same stamp.
+
+Prevention remains. A report of an unallocated ID already started a higher incarnation, but a block that was allocated before it repeated an ID,
+and hid the evidence. The first block of an incarnation now waits until half of the responsive nodes have reported, and until the new incarnation
+if they list a later ID. All nodes are not required, so that one that never reports blocks no write. `RepeatedRestoreScenarioTest` gives
+both restores the same incarnation.
+
+IDs can still repeat, with the probability above, if no node of that half holds a block that the first restore wrote.

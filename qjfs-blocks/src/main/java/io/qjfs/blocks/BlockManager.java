@@ -517,6 +517,11 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
   }
 
   @Override
+  public boolean areNextIdsUnused(long lastBlockId) {
+    return reportedIds.areNextIdsUnused(lastBlockId, index.getStamps().incarnation(), registry);
+  }
+
+  @Override
   public long[] chooseTargets(
       int additionalCount,
       long blockSize,

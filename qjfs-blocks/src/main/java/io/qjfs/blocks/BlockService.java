@@ -37,6 +37,9 @@ public interface BlockService {
    */
   long allocateBlockId(long lastBlockId) throws RemoteError;
 
+  /** Returns false while storage nodes may hold replicas with the IDs after {@code lastBlockId}. */
+  boolean areNextIdsUnused(long lastBlockId);
+
   /**
    * Returns {@code chosenKeys} followed by up to {@code additionalCount} new targets.
    *

@@ -288,6 +288,11 @@ public final class FakeBlockService implements BlockService {
   }
 
   @Override
+  public boolean areNextIdsUnused(long lastBlockId) {
+    return true;
+  }
+
+  @Override
   public boolean hasInitialReports() {
     return true;
   }

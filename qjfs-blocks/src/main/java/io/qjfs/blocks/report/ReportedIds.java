@@ -2,6 +2,8 @@ package io.qjfs.blocks.report;
 
 import io.qjfs.blocks.format.BlockIds;
 import io.qjfs.blocks.format.GenerationStamps;
+import io.qjfs.blocks.node.NodeRegistry;
+import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.common.Epochs;
 import java.util.concurrent.atomic.LongAccumulator;
 
@@ -19,6 +21,24 @@ public final class ReportedIds {
       blockId.accumulate(reportedId);
       generationStamp.accumulate(reportedStamp);
     }
+  }
+
+  /**
+   * An earlier restore of the same backup may have drawn the same incarnation, and only the storage
+   * nodes remember it. The first block of an incarnation therefore needs the reports of half of the
+   * responsive nodes. If one lists a later ID, the active is about to start a higher incarnation.
+   */
+  public boolean areNextIdsUnused(long lastBlockId, long incarnation, NodeRegistry registry) {
+    if (incarnation == 0 || lastBlockId != BlockIds.composeId(incarnation, 0)) {
+      return true;
+    }
+    // A report records its IDs before the node has locations.
+    int balance =
+        registry.getNodes().stream()
+            .filter(StorageNode::isResponsive)
+            .mapToInt(node -> node.getReports().hasLocations() ? 1 : -1)
+            .reduce(0, Integer::sum);
+    return balance >= 0 && getBlockId() <= lastBlockId;
   }
 
   public long getBlockId() {

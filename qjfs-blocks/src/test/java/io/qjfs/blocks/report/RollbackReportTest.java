@@ -6,6 +6,7 @@ import io.qjfs.blocks.TestNode;
 import io.qjfs.blocks.TestNode.StoredReplica;
 import io.qjfs.blocks.TestServer;
 import io.qjfs.blocks.format.BlockIds;
+import io.qjfs.blocks.format.GenerationStamps;
 import io.qjfs.blocks.wire.ReplicaState;
 import io.qjfs.common.Epochs;
 import io.qjfs.common.FeatureLevel;
@@ -55,6 +56,22 @@ class RollbackReportTest {
       txids.add(server.sendHeartbeat(node, false).getHaStatus().getTxid());
     }
     assertThat(txids).isSorted().doesNotHaveDuplicates();
+  }
+
+  @Test
+  void firstBlockOfAnIncarnationNeedsTheReportsOfHalfOfTheNodes() {
+    long floor = BlockIds.composeId(Epochs.MIN_STRIDE, 0);
+    server.manager.setGenerationStamps(GenerationStamps.forIncarnation(Epochs.MIN_STRIDE));
+    List<TestNode> nodes = TestNode.createNodes(4, 1);
+    nodes.forEach(server::registerNode);
+    server.sendFullReport(nodes.get(0));
+    assertThat(server.manager.areNextIdsUnused(floor)).isFalse();
+    assertThat(server.manager.areNextIdsUnused(floor + 1)).isTrue();
+    server.sendFullReport(nodes.get(1));
+    assertThat(server.manager.areNextIdsUnused(floor)).isTrue();
+    nodes.get(2).storeReplica(floor + 1);
+    server.sendFullReport(nodes.get(2));
+    assertThat(server.manager.areNextIdsUnused(floor)).isFalse();
   }
 
   @Test

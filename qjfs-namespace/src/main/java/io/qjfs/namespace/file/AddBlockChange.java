@@ -75,6 +75,7 @@ final class AddBlockChange extends BlockCommitChange {
     }
     // After a restart, storage nodes are still registering.
     context.waitUntil(hasAllTargets || blocks.hasInitialReports());
+    context.waitUntil(blocks.areNextIdsUnused(context.getView().getLastBlockId()));
   }
 
   private long[] chooseTargets(Inode file) throws RemoteError {
@@ -108,6 +109,11 @@ final class AddBlockChange extends BlockCommitChange {
     Limits.checkRange("blockCount", file.getBlockCount() + 1L, 1, Limits.MAX_BLOCKS_PER_FILE);
     if (targetKeys.length == 0) {
       targetKeys = chooseTargets(file);
+    }
+    if (!blocks.areNextIdsUnused(context.getView().getLastBlockId())) {
+      throw new RemoteError(
+          ErrorType.RETRIABLE,
+          "The first block after a restore or forced claim waits for the storage nodes' reports");
     }
     long offset = file.getLength();
     if (finishedBlock != null && file.getConstruction() != null) {

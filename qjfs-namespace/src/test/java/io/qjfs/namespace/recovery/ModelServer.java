@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.qjfs.blocks.BlockManager;
 import io.qjfs.blocks.config.BlockOptions;
+import io.qjfs.blocks.format.BlockIds;
 import io.qjfs.blocks.format.GenerationStamps;
 import io.qjfs.common.StorageIdentity;
 import io.qjfs.common.admin.AdminException;
@@ -131,6 +132,14 @@ final class ModelServer implements AutoCloseable {
   void beginIncarnation(long incarnation) {
     setIncarnation(incarnation);
     raiseStampCounter(blocks.getGenerationStamps().floor());
+  }
+
+  /** Raises the block counter, as the first edit of an incarnation does. */
+  void beginBlockIds(long incarnation) {
+    setIncarnation(incarnation);
+    EditBuilder edit = new EditBuilder().reset(store.getLatestView());
+    edit.raiseCounters(0, BlockIds.composeId(incarnation, 0), 0);
+    commitEdit(edit);
   }
 
   /** Allocates consecutive stamps, as releases up to 988b1ed do. Returns the last one. */
