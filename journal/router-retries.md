@@ -19,6 +19,14 @@ caller context.
 
 With these, `RouterTest` had no wrong result and no failed call with 32 threads, through four kills of a Router and four of the active.
 
+## A Router that nobody has configured
+
+At first the IDs, too, counted only for proxy users. With simple authentication a Router works without that setting, so the default
+applied changes twice. The restriction protected nothing: a client writes any IDs that it likes into the frame, and the retry table's key
+includes the authenticated user. The IDs now count for everyone, and only the address needs trust. Refusing such a Router's changes was
+rejected, because it would stop sites that run one. The price: an application that sets a Router's exact fields as its own context, and keeps them,
+declares each repetition of a request within two minutes a retry.
+
 ## Surprises
 
 - Without Kerberos, a Router connects as the client's user unless **its own** configuration has `dfs.namenode.ip-proxy-users`. The
@@ -27,7 +35,5 @@ With these, `RouterTest` had no wrong result and no failed call with 32 threads,
 
 ## Limits
 
-- A Router that is not a proxy user still causes changes to be applied twice.
 - Attempts through a Router have no order. One that is delayed until its client has given up on `RetriableException` is still executed.
 - With secure storage nodes, the storage port refuses the Router's principal. It needs the client files there.
-- No test uses a Router with Kerberos.

@@ -18,6 +18,9 @@ import org.apache.hadoop.thirdparty.protobuf.MessageLite;
  * on outstanding calls. After the connection has closed, completion is optional and sends nothing.
  */
 public interface RpcCall {
+  /** The retry count of a call whose IDs stem from Apache's Router, which passes no count. */
+  int RELAYED_RETRY_COUNT = -2;
+
   /** Returns the interned protocol name; see {@code Protocols}. */
   String getProtocol();
 
@@ -32,7 +35,10 @@ public interface RpcCall {
   /** Returns bytes 8 to 15 of the client ID, big-endian. */
   long getClientIdLow();
 
-  /** Returns the number of earlier attempts, or -1 if the client does not count them. */
+  /**
+   * Returns the number of earlier attempts, -1 if the client does not count them, or {@link
+   * #RELAYED_RETRY_COUNT}.
+   */
   int getRetryCount();
 
   Caller getCaller();

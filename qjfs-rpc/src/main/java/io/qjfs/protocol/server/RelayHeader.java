@@ -1,5 +1,6 @@
 package io.qjfs.protocol.server;
 
+import io.qjfs.protocol.RpcCall;
 import java.net.InetAddress;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * The fields that Apache's Router puts at the start of a caller context. The client's own context
  * follows them, so a field at any other position proves nothing.
  *
+ * <p>The IDs count for every caller: it chooses those of the frame just as freely, and they select
+ * only outcomes of its own user. The address counts only for a proxy user.
+ *
  * @param identity null if the Router's release passes only the address
  */
 record RelayHeader(InetAddress clientAddress, @Nullable CallIdentity identity) {
@@ -19,9 +23,6 @@ record RelayHeader(InetAddress clientAddress, @Nullable CallIdentity identity) {
           "clientIp:(?<address>[0-9a-f.:]{2,45})(?:%[\\w.-]+)?(?<separator>\\W+)clientPort:\\d+"
               + "(?:\\k<separator>clientId:(?<clientId>[0-9a-f]{32})"
               + "\\k<separator>clientCallId:(?<callId>\\d+))?");
-
-  /** The Router does not pass the client's retry count, so every call may be a retry. */
-  private static final int UNKNOWN_RETRY_COUNT = -1;
 
   /** Returns null unless {@code context} starts with valid fields. */
   static @Nullable RelayHeader parseContext(String context) {
@@ -39,7 +40,7 @@ record RelayHeader(InetAddress clientAddress, @Nullable CallIdentity identity) {
                   HexFormat.fromHexDigitsToLong(clientId, 0, 16),
                   HexFormat.fromHexDigitsToLong(clientId, 16, 32),
                   Integer.parseInt(fields.group("callId")),
-                  UNKNOWN_RETRY_COUNT));
+                  RpcCall.RELAYED_RETRY_COUNT));
     } catch (IllegalArgumentException _) {
       return null;
     }

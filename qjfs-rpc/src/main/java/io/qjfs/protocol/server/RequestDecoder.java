@@ -142,10 +142,7 @@ final class RequestDecoder {
       throw new MalformedMessageException("clientId has " + clientIdLength + " bytes, expected 16");
     }
     MethodHeader header = readMethodHeader();
-    RelayHeader relay =
-        !contextText.isEmpty() && connection.permitsRelaying()
-            ? RelayHeader.parseContext(contextText)
-            : null;
+    RelayHeader relay = contextText.isEmpty() ? null : RelayHeader.parseContext(contextText);
     return new ServerCall(
         connection,
         header,
@@ -157,7 +154,9 @@ final class RequestDecoder {
         contextText.isEmpty()
             ? caller
             : caller.withContext(
-                new CallerContext(contextText, relay == null ? null : relay.clientAddress())),
+                new CallerContext(
+                    contextText,
+                    relay != null && connection.permitsRelaying() ? relay.clientAddress() : null)),
         pool == null ? reader.readBytes() : EMPTY,
         pool == null ? null : readPooledRequest(pool));
   }

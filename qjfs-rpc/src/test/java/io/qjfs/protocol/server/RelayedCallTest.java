@@ -64,15 +64,20 @@ class RelayedCallTest {
             RpcCall::getClientIdLow,
             RpcCall::getCallId,
             RpcCall::getRetryCount)
-        .containsExactly(0xff00000000000001L, 2L, 77, -1);
+        .containsExactly(0xff00000000000001L, 2L, 77, RpcCall.RELAYED_RETRY_COUNT);
     assertThat(call.getCaller().clientAddress()).isEqualTo(InetAddress.ofLiteral("192.0.2.7"));
     assertThat(call.getCaller().remoteAddress().isLoopbackAddress()).isTrue();
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"alice", "remote"})
-  void contextOfAnyOtherConnectionIsOnlyText(String user) throws Exception {
-    assertNotRelayed(sendCall(user, "", ROUTER_CONTEXT), ROUTER_CONTEXT);
+  void anyOtherConnectionMayNameItsIdsButNeitherAUserNorAnAddress(String user) throws Exception {
+    RpcCall call = sendCall(user, "", ROUTER_CONTEXT);
+    assertThat(call)
+        .extracting(RpcCall::getClientIdLow, RpcCall::getCallId, RpcCall::getRetryCount)
+        .containsExactly(2L, 77, RpcCall.RELAYED_RETRY_COUNT);
+    assertThat(call.getCaller().user()).isEqualTo(user);
+    assertThat(call.getCaller().context()).isEqualTo(new CallerContext(ROUTER_CONTEXT, null));
   }
 
   @Test

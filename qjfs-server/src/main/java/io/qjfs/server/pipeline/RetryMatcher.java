@@ -5,6 +5,7 @@ import static io.qjfs.server.retry.RetryLookup.Absent.NEW_CLIENT;
 import static io.qjfs.server.retry.RetryLookup.Absent.POSSIBLY_EVICTED;
 import static io.qjfs.server.retry.RetryLookup.Absent.POSSIBLY_REUSED;
 
+import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.server.dispatch.OutcomeCodec;
 import io.qjfs.server.dispatch.PendingChange;
@@ -107,7 +108,7 @@ final class RetryMatcher {
     if (request.retryCount() < 0) {
       // Behind a relay, only this attempt shows that the client has not reported the refusal.
       if (OutcomeCodec.hasErrorType(outcome, ErrorType.RETRIABLE)
-          && request.call().rpc().getCaller().isRelayed()) {
+          && request.retryCount() == RpcCall.RELAYED_RETRY_COUNT) {
         return NEW_CALL;
       }
       return ageMillis < UNCOUNTED_RETRY_MILLIS ? recorded : POSSIBLY_REUSED;

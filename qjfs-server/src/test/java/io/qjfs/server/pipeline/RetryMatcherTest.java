@@ -9,8 +9,8 @@ import io.qjfs.namespace.call.Change;
 import io.qjfs.namespace.call.ChangeMethod;
 import io.qjfs.namespace.request.ChangeDescription;
 import io.qjfs.protocol.FakeCall;
+import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.auth.Caller;
-import io.qjfs.protocol.auth.CallerContext;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.Protocols;
 import io.qjfs.protocol.wire.RemoteError;
@@ -21,7 +21,6 @@ import io.qjfs.server.retry.RequestStamp;
 import io.qjfs.server.state.BatchWriter;
 import io.qjfs.store.edit.EditBuilder;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -275,8 +274,7 @@ class RetryMatcherTest {
 
   private FakeCall sendRelayedCall(int callId, String request) {
     FakeCall call = new FakeCall(METHOD, callId, request.getBytes(UTF_8));
-    call.caller =
-        call.caller.withContext(new CallerContext("", InetAddress.ofLiteral("192.0.2.7")));
+    call.retryCount = RpcCall.RELAYED_RETRY_COUNT;
     completeCall(call);
     return call;
   }

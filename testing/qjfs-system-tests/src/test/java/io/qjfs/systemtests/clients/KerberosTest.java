@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.KerberosConfig.Protection;
 import io.qjfs.harness.LocalCluster;
+import io.qjfs.harness.Polling;
+import io.qjfs.harness.PortRange;
 import io.qjfs.protocol.RpcHandler;
 import io.qjfs.protocol.auth.Authentication;
 import io.qjfs.protocol.auth.PrincipalMapper;
@@ -23,6 +25,7 @@ import java.net.URL;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +47,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -71,6 +75,7 @@ class KerberosTest {
             .setConfig(
                 "security.kerberos.principal-rules", "['RULE:[2:$1](rm)s/.*/yarn/', DEFAULT]")
             .setConfig("security.proxy-users.hive", "{users: [bob], networks: [127.0.0.0/8]}")
+            .setConfig("security.proxy-users.yarn", "{users: [alice], networks: [127.0.0.1/32]}")
             .start();
     openFileSystem(realm.logIn("admin")).setPermission(new Path("/"), new FsPermission("777"));
   }
@@ -139,6 +144,50 @@ class KerberosTest {
   private static void assertRefused(UserGroupInformation user, String expectedMessage) {
     assertThatThrownBy(() -> getServerUser(openFileSystem(user)))
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void changeThroughARouterIsAppliedOnceBeforeAndAfterAKill(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) java.nio.file.Path directory) throws Exception {
+    String principal = "rm/host@EXAMPLE.COM";
+    Map<String, String> settings =
+        Map.of(
+            "dfs.federation.router.kerberos.principal",
+            principal,
+            // The Router expects the host name of 127.0.0.1 in the servers' principal.
+            "dfs.namenode.kerberos.principal",
+            KerberosRealm.SERVER_PRINCIPAL,
+            "dfs.federation.router.keytab.file",
+            realm.keytab.toString(),
+            "hadoop.security.auth_to_local",
+            "RULE:[2:$1](rm)s/.*/yarn/ RULE:[2:$1] RULE:[1:$1]");
+    try (PortRange ports = PortRange.reserveFreeRange();
+        var router =
+            new RouterProcess(
+                directory,
+                cluster.getDirectory().resolve("client"),
+                cluster.loadClientConfiguration().get("dfs.nameservices"),
+                ports.getBasePort(),
+                settings)) {
+      router.start();
+      Configuration configuration = RouterTest.createConfiguration(List.of(router));
+      configuration.set("hadoop.security.authentication", "kerberos");
+      configuration.set("hadoop.rpc.protection", "privacy");
+      configuration.set("dfs.namenode.kerberos.principal", principal);
+      FileSystem reader = openFileSystem(realm.logIn("alice"), configuration);
+      Polling.waitUntil(
+          "an answer of the Router", Duration.ofMinutes(2), () -> reader.exists(new Path("/")));
+      configuration.setInt("dfs.client.test.drop.namenode.response.number", 1);
+      FileSystem writer = openFileSystem(realm.logIn("alice"), configuration);
+
+      RouterTest.runChanges(writer, "/routed");
+      String activeId = cluster.waitUntilHealthy().active();
+      cluster.killNode(activeId);
+      RouterTest.runChanges(writer, "/routed");
+      assertThat(reader.getFileStatus(new Path("/routed")).getOwner()).isEqualTo("alice");
+      cluster.startNode(activeId);
+      cluster.waitUntilHealthy();
+    }
   }
 
   @Test

@@ -15,11 +15,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.security.token.delegation.DelegationTokenIdentifier;
 import org.apache.hadoop.hdfs.server.federation.router.DFSRouter;
 import org.apache.hadoop.hdfs.server.federation.store.driver.StateStoreSerializer;
 import org.apache.hadoop.hdfs.server.federation.store.driver.impl.StateStoreFileImpl;
 import org.apache.hadoop.hdfs.server.federation.store.records.MembershipState;
 import org.apache.hadoop.hdfs.server.federation.store.records.MembershipStats;
+import org.apache.hadoop.security.token.delegation.AbstractDelegationTokenSecretManager;
 import org.jspecify.annotations.Nullable;
 
 /** Apache's Router in a process of its own, in front of one nameservice. */
@@ -28,8 +30,29 @@ final class RouterProcess implements AutoCloseable {
   private final int port;
   private @Nullable Process process;
 
+  /** Replaces the Router's default, which needs ZooKeeper. */
+  public static final class LocalSecretManager
+      extends AbstractDelegationTokenSecretManager<DelegationTokenIdentifier> {
+    private static final long HOUR_MILLIS = 3_600_000;
+
+    public LocalSecretManager(Configuration configuration) throws IOException {
+      super(HOUR_MILLIS, HOUR_MILLIS, HOUR_MILLIS, HOUR_MILLIS);
+      startThreads();
+    }
+
+    @Override
+    public DelegationTokenIdentifier createIdentifier() {
+      return new DelegationTokenIdentifier();
+    }
+  }
+
   /** {@code siteDirectory} has the cluster's core-site.xml and hdfs-site.xml. */
-  RouterProcess(Path directory, Path siteDirectory, String nameservice, int port)
+  RouterProcess(
+      Path directory,
+      Path siteDirectory,
+      String nameservice,
+      int port,
+      Map<String, String> extraSettings)
       throws IOException {
     this.directory = Files.createDirectories(directory);
     this.port = port;
@@ -48,11 +71,13 @@ final class RouterProcess implements AutoCloseable {
             Map.entry("cache.ttl", "500ms"),
             Map.entry("store.driver.class", StateStoreFileImpl.class.getName()),
             Map.entry("store.driver.file.directory", directory.resolve("store").toString()),
+            Map.entry("secret.manager.class", LocalSecretManager.class.getName()),
             Map.entry("safemode.enable", "false"),
             Map.entry("admin.enable", "false"),
             Map.entry("http.enable", "false"),
             Map.entry("metrics.enable", "false"))
         .forEach((key, value) -> settings.set("dfs.federation.router." + key, value));
+    extraSettings.forEach(settings::set);
     try (OutputStream output = Files.newOutputStream(directory.resolve("hdfs-rbf-site.xml"))) {
       settings.writeXml(output);
     }
@@ -84,6 +109,7 @@ final class RouterProcess implements AutoCloseable {
                 "-Xmx256m",
                 "-XX:TieredStopAtLevel=1",
                 "-XX:+UseSerialGC",
+                "-Djava.security.krb5.conf=" + System.getProperty("java.security.krb5.conf", ""),
                 "-cp",
                 directory + File.pathSeparator + System.getProperty("java.class.path"),
                 DFSRouter.class.getName())

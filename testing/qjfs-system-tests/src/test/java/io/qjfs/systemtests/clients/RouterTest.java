@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -94,7 +95,8 @@ class RouterTest {
               directory.resolve("router" + index),
               siteDirectory,
               serviceConfiguration.get("dfs.nameservices"),
-              routerPorts.getBasePort() + index));
+              routerPorts.getBasePort() + index,
+              Map.of()));
       routers.getLast().start();
       waitUntilServing(routers.getLast());
     }
@@ -123,7 +125,7 @@ class RouterTest {
     }
   }
 
-  private static Configuration createConfiguration(List<RouterProcess> targets) {
+  static Configuration createConfiguration(List<RouterProcess> targets) {
     var configuration = new Configuration();
     configuration.set("fs.defaultFS", "hdfs://routers");
     configuration.set("dfs.nameservices", "routers");
@@ -155,8 +157,29 @@ class RouterTest {
     }
   }
 
+  @Test
+  void changeThroughARouterThatIsNoProxyUserIsAppliedOnce(@TempDir java.nio.file.Path directory)
+      throws IOException {
+    try (var router =
+        new RouterProcess(
+            directory,
+            cluster.getDirectory().resolve("client"),
+            serviceConfiguration.get("dfs.nameservices"),
+            routerPorts.getBasePort() + 2,
+            // With an empty list, the Router connects as its client's user.
+            Map.of("dfs.namenode.ip-proxy-users", ","))) {
+      router.start();
+      waitUntilServing(router);
+      Configuration configuration = createConfiguration(List.of(router));
+      configuration.setInt("dfs.client.test.drop.namenode.response.number", 1);
+      try (FileSystem fileSystem = StockClients.openFileSystem(configuration, "bob")) {
+        runChanges(fileSystem, "/no-proxy-user");
+      }
+    }
+  }
+
   /** Each change fails or returns false if it is applied twice. */
-  private static void runChanges(FileSystem fileSystem, String directory) throws IOException {
+  static void runChanges(FileSystem fileSystem, String directory) throws IOException {
     var source = new Path(directory, "source");
     var destination = new Path(directory, "destination");
     fileSystem.create(source, false).close();
