@@ -71,6 +71,25 @@ Both drop entries in the last row, which includes those still buffered at the en
 the server's 4.1 µs, probably because its entries refer to no cold request objects. Untried: the reader's position shares a cache line with
 fields that the callers read.
 
+## Changes that commit without a reply
+
+An entry was made just before the reply, so a kill after the journal's sync left a change without one, unless its client retried.
+
+| Option | Assessment |
+|---|---|
+| Derive entries from the edits | An edit has inode IDs and a hash of the user, but no address, context or path. |
+| Journal the entry with its edit; the successor logs the last ones | Not built. It would also survive a power loss, but about doubles the bytes per edit, and with them the catch-up of a standby. The last batch cannot record that it has been logged, so every failover would repeat entries. |
+| Append the entry early, and let the writer wait for its outcome | One change that the sequencer drops without a callback would stop the log. |
+| A second ring on tmpfs, whose frames are marked as removed at the reply (`PendingEntries`) | Chosen. A change is encoded twice on its event loop, and the sequencer does nothing more. Nothing can leak, because new frames overwrite old ones. |
+
+The outcome of such an entry is unknown, as after a lost lease. The server's own changes had the same gap, also when the lease was lost.
+A power loss still takes the last entries, and the log then says so.
+
+## Retention
+
+A share of the disk says nothing about how far back the log reaches. Files now stay for 30 days unless that would leave less than half of the
+file system free, which checkpoints need. An unconditional age was rejected: at 23 GB per hour it would fill any disk and stop the checkpoints.
+
 ## Metrics
 
 Prometheus metrics are derived from the status record at scrape time, so the exporter adds nothing to a

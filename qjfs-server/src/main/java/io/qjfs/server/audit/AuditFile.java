@@ -15,10 +15,14 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
@@ -29,6 +33,7 @@ import tools.jackson.core.json.JsonFactory;
  * They have the same text, so this completes a partial line and duplicates none. Not thread-safe.
  */
 final class AuditFile implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AuditFile.class);
   private static final JsonFactory JSON_FACTORY =
       JsonFactory.builder().rootValueSeparator("").build();
   private static final int WRITE_BYTES = 128 << 10;
@@ -115,13 +120,21 @@ final class AuditFile implements Closeable {
     FileStore fileSystem = Files.getFileStore(directory);
     long logBytes =
         names.stream().mapToLong(name -> directory.resolve(name.group()).toFile().length()).sum();
-    long retainedCount =
-        config.getRetainedFiles(fileSystem.getTotalSpace(), fileSystem.getUsableSpace() + logBytes);
+    long totalBytes = fileSystem.getTotalSpace();
+    long availableBytes = fileSystem.getUsableSpace() + logBytes;
     double fullFileCount = 1;
     for (Matcher name : names.reversed()) {
       Path file = directory.resolve(name.group());
       fullFileCount += Math.min(1, (double) Files.size(file) / config.maxFileBytes());
-      if (fullFileCount > retainedCount) {
+      Duration age = Duration.between(Files.getLastModifiedTime(file).toInstant(), Instant.now());
+      if (fullFileCount > config.getRetainedFiles(totalBytes, availableBytes, age)) {
+        if (config.maxFiles().isEmpty() && age.compareTo(config.retention()) < 0) {
+          LOGGER.warn(
+              "Deleting an audit file within audit.retention, because less than half of its file"
+                  + " system would be free; ship the files or enlarge it: file={}, ageMinutes={}",
+              file,
+              age.toMinutes());
+        }
         PacedDeletion.deleteFile(file);
       }
     }

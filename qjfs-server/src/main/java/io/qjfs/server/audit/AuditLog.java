@@ -14,6 +14,8 @@ import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.server.dispatch.ActionObserver.PendingAction;
+import io.qjfs.server.dispatch.CallObserver;
 import io.qjfs.server.dispatch.ObservedChange;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -44,6 +46,10 @@ public final class AuditLog implements AutoCloseable {
   /** A backlog shares one sync, so that the latency of a sync does not limit the throughput. */
   private static final int MAX_SYNC_BYTES = 8 << 20;
 
+  /** The pending entries take this fraction of the buffer's size. */
+  private static final int PENDING_DIVISOR = 16;
+
+  private static final RemoteError OUTCOME_UNKNOWN = new RemoteError("OutcomeUnknown", "");
   private static final Duration SYNC_INTERVAL = Duration.ofSeconds(1);
   private static final Duration IDLE_INTERVAL = Duration.ofMillis(10);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
@@ -57,6 +63,7 @@ public final class AuditLog implements AutoCloseable {
   private final Path bufferFile;
   private final AuditBuffer buffer;
   private final AuditQueue queue;
+  private final PendingEntries pending;
   private final int maxFieldLength;
   private final Thread writerThread;
   private volatile boolean isOpen;
@@ -77,6 +84,10 @@ public final class AuditLog implements AutoCloseable {
         hasFiles ? mapBuffer(cluster, bufferFile) : ByteBuffer.allocateDirect(MIN_BUFFER_BYTES);
     buffer = new AuditBuffer(memory, bufferFile.toString());
     maxFieldLength = Math.min(1 << 20, buffer.getCapacityBytes() / 64);
+    int pendingBytes = roundBufferBytes(memory.capacity() / PENDING_DIVISOR);
+    pending =
+        new PendingEntries(
+            hasFiles ? mapPendingFile(pendingBytes) : ByteBuffer.allocateDirect(pendingBytes));
     long shortfallBytes = (long) getBufferBytes(config) - memory.capacity();
     queue =
         new AuditQueue(buffer, Math.min(shortfallBytes, HeapShare.AUDIT_RECORDS.getLimitBytes()));
@@ -93,6 +104,7 @@ public final class AuditLog implements AutoCloseable {
     AuditLog log = new AuditLog(config, serverId, config.audit().enabled());
     if (config.audit().enabled()) {
       log.restoreState();
+      log.pending.drainRecords(log.queue::addRecord);
       log.writerThread.start();
     }
     return log;
@@ -175,11 +187,66 @@ public final class AuditLog implements AutoCloseable {
     }
   }
 
+  private Path getPendingFile() {
+    return Path.of(bufferFile + "-pending");
+  }
+
+  private ByteBuffer mapPendingFile(int sizeBytes) {
+    try {
+      return PrivateFiles.mapTmpfsFile(getPendingFile(), sizeBytes).load();
+    } catch (IOException e) {
+      LOGGER.warn("A kill can omit the audit entries of unanswered changes: {}", e.toString());
+      return ByteBuffer.allocateDirect(sizeBytes);
+    }
+  }
+
+  /** Returns an observer that passes each call to {@code metrics} and to this log. */
+  public CallObserver extendObserver(CallObserver metrics) {
+    return new CallObserver() {
+      @Override
+      public long beginChange(RpcCall call, Change change) {
+        return isOpen
+            ? beginCall(call.getCaller(), call.getMethod(), change.getDescription())
+            : NO_HANDLE;
+      }
+
+      @Override
+      public void endChange(long handle) {
+        pending.removeRecord(handle);
+      }
+
+      @Override
+      public void recordCall(
+          RpcCall call,
+          @Nullable ObservedChange change,
+          @Nullable RemoteError error,
+          long latencyNanos) {
+        metrics.recordCall(call, change, error, latencyNanos);
+        observeCall(call, change, error);
+        if (change != null && isOpen) {
+          endChange(change.handle());
+        }
+      }
+    };
+  }
+
+  /** Stores the entry that a change gets if this process ends before its reply. */
+  long beginCall(Caller caller, String method, ChangeDescription description) {
+    return pending.addRecord(
+        AuditRecords.encodeCall(
+            System.currentTimeMillis(),
+            caller,
+            method,
+            description,
+            OUTCOME_UNKNOWN,
+            pending.getMaxFieldLength()));
+  }
+
   /**
    * Records {@code call} if it is a change, an audited read or denied. {@code change} is null for a
    * read. The entry survives a kill once this method has returned.
    */
-  public void observeCall(
+  private void observeCall(
       RpcCall call, @Nullable ObservedChange change, @Nullable RemoteError error) {
     if (!isOpen) {
       return;
@@ -215,12 +282,24 @@ public final class AuditLog implements AutoCloseable {
     }
   }
 
-  /** Records a committed change that no client has requested. */
-  public void recordServerAction(ServerAction action) {
-    if (isOpen) {
-      queue.addRecord(
-          AuditRecords.encodeAction(System.currentTimeMillis(), superuser, action, maxFieldLength));
+  /** Begins a change that no client has requested. */
+  public PendingAction beginAction(ServerAction action) {
+    if (!isOpen) {
+      return _ -> {};
     }
+    long handle =
+        pending.addRecord(encodeAction(action, OUTCOME_UNKNOWN, pending.getMaxFieldLength()));
+    return isCommitted -> {
+      if (isOpen) {
+        queue.addRecord(encodeAction(action, isCommitted ? null : OUTCOME_UNKNOWN, maxFieldLength));
+        pending.removeRecord(handle);
+      }
+    };
+  }
+
+  private byte[] encodeAction(ServerAction action, @Nullable RemoteError error, int maxLength) {
+    return AuditRecords.encodeAction(
+        System.currentTimeMillis(), superuser, action, error, maxLength);
   }
 
   /** Records an administration command that is not a change call. */
@@ -246,6 +325,9 @@ public final class AuditLog implements AutoCloseable {
   /** Writes the buffered entries and stops. If the disk fails, they remain for the next start. */
   @Override
   public void close() {
+    if (isOpen) {
+      pending.drainRecords(queue::addRecord);
+    }
     isOpen = false;
     LockSupport.unpark(writerThread);
     try {
@@ -271,6 +353,7 @@ public final class AuditLog implements AutoCloseable {
         saveState(false);
         writeUntilClosed();
         saveState(true);
+        Files.deleteIfExists(getPendingFile());
         Files.deleteIfExists(bufferFile);
         return;
       } catch (IOException | RuntimeException e) {

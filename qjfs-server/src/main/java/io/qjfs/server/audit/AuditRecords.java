@@ -78,7 +78,11 @@ final class AuditRecords {
   }
 
   static byte[] encodeAction(
-      long timeMillis, String superuser, ServerAction action, int maxFieldLength) {
+      long timeMillis,
+      String superuser,
+      ServerAction action,
+      @Nullable RemoteError error,
+      int maxFieldLength) {
     ChangeDescription description = action.description();
     @Nullable String[] values = {
       superuser,
@@ -89,7 +93,7 @@ final class AuditRecords {
       description.source(),
       description.destination(),
       description.detail(),
-      null,
+      error == null ? null : error.getClassName(),
       null
     };
     return encodeValues(timeMillis, values, maxFieldLength);

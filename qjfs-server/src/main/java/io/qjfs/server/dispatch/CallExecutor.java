@@ -101,11 +101,20 @@ public final class CallExecutor {
       change.prepare(context);
       return change;
     } catch (RemoteError | RuntimeException e) {
-      sendError(call, new ObservedChange(null, null), e);
+      sendError(call, ObservedChange.INVALID, e);
       return null;
     } finally {
       reader.end();
     }
+  }
+
+  /** See {@link CallObserver#beginChange}. */
+  long beginChange(RpcCall call, Change change) {
+    return observer.beginChange(call, change);
+  }
+
+  void endChange(PendingChange.FromClient request) {
+    observer.endChange(request.observerHandle());
   }
 
   /** Replies with a committed outcome. */
@@ -114,13 +123,13 @@ public final class CallExecutor {
     try {
       byte[] result = OutcomeCodec.decodeResult(call.rpc().getMethod(), planned.outcome());
       if (planned.getReplyWriter().writeReply(result, reader, call.rpc().beginReply())) {
-        sendReply(call, new ObservedChange(planned.request().change(), result));
+        sendReply(call, new ObservedChange(planned.request(), result));
       } else {
         // A retry has reached a restarted server before the nodes that its original reply names.
         eventLoop.scheduleTask(() -> sendOutcome(planned), REGISTRATION_POLL_NANOS);
       }
     } catch (RemoteError e) {
-      sendError(call, new ObservedChange(planned.request().change(), null), e);
+      sendError(call, new ObservedChange(planned.request(), null), e);
     }
   }
 
@@ -129,7 +138,7 @@ public final class CallExecutor {
     ClientCall call = request.call();
     observer.recordCall(
         call.rpc(),
-        new ObservedChange(request.change(), null),
+        new ObservedChange(request, null),
         new RemoteError("OutcomeUnknown", "The server stopped being the active before the commit"),
         eventLoop.getTimeNanos() - call.arrivalNanos());
     call.rpc().closeConnection();

@@ -8,5 +8,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param change null if the request was invalid
  * @param result the result of {@link Change#plan}, or null after an error
+ * @param handle the result of {@link CallObserver#beginChange}
  */
-public record ObservedChange(@Nullable Change change, byte @Nullable [] result) {}
+public record ObservedChange(@Nullable Change change, byte @Nullable [] result, long handle) {
+  static final ObservedChange INVALID = new ObservedChange(null, null, CallObserver.NO_HANDLE);
+
+  ObservedChange(PendingChange.FromClient request, byte @Nullable [] result) {
+    this(request.change(), result, request.observerHandle());
+  }
+}

@@ -19,6 +19,7 @@ public sealed interface PendingChange {
       String methodName,
       int retryCount,
       long requestHash,
+      long observerHandle,
       RequestHandler handler)
       implements PendingChange {
     /** Returns false only if the client declares the call a first attempt. */

@@ -184,13 +184,17 @@ public final class RequestHandler implements RpcHandler, CallScheduler.Runner {
           if (isConfirmed) {
             submitReplies(List.of(retry));
           } else {
-            submitRedispatch(retry.request().call());
+            submitRedispatch(retry.request());
           }
         });
   }
 
-  public void submitRedispatch(ClientCall call) {
-    eventLoop.execute(() -> redispatchCalls(List.of(call)));
+  public void submitRedispatch(PendingChange.FromClient request) {
+    eventLoop.execute(
+        () -> {
+          executor.endChange(request);
+          redispatchCalls(List.of(request.call()));
+        });
   }
 
   public void submitDisconnect(PendingChange.FromClient request) {
@@ -277,6 +281,7 @@ public final class RequestHandler implements RpcHandler, CallScheduler.Runner {
               rpc.getMethod(),
               rpc.getRetryCount(),
               RequestStamp.hashRequest(rpc.getMethod(), rpc.getRequest()),
+              executor.beginChange(rpc, change),
               this));
     }
   }

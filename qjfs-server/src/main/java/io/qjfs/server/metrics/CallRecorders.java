@@ -27,15 +27,15 @@ public record CallRecorders(
     CallMetrics.Recorder readRecorder = reads.createRecorder();
     CallMetrics.Recorder changeRecorder = changes.createRecorder();
     LoadMeter.Recorder loadRecorder = loadMeter.createRecorder();
-    return (call, change, error, latencyNanos) -> {
-      (change == null ? readRecorder : changeRecorder).recordCall(latencyNanos, error != null);
-      if (call.getRetryCount() > 0) {
-        takeovers.recordRetriedCall(latencyNanos);
-      }
-      loadRecorder.recordCall(call, error != null, latencyNanos);
-      sampler.recordCall(call, error != null, latencyNanos);
-      auditLog.observeCall(call, change, error);
-    };
+    return auditLog.extendObserver(
+        (call, change, error, latencyNanos) -> {
+          (change == null ? readRecorder : changeRecorder).recordCall(latencyNanos, error != null);
+          if (call.getRetryCount() > 0) {
+            takeovers.recordRetriedCall(latencyNanos);
+          }
+          loadRecorder.recordCall(call, error != null, latencyNanos);
+          sampler.recordCall(call, error != null, latencyNanos);
+        });
   }
 
   public long getCallsPerSecond() {

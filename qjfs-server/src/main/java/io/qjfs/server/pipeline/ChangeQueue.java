@@ -3,6 +3,8 @@ package io.qjfs.server.pipeline;
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.call.ServerAction;
 import io.qjfs.namespace.memory.MemoryAdmission;
+import io.qjfs.server.dispatch.ActionObserver;
+import io.qjfs.server.dispatch.ActionObserver.PendingAction;
 import io.qjfs.server.dispatch.PendingChange;
 import io.qjfs.server.dispatch.PlannedCall;
 import io.qjfs.server.dispatch.RequestHandler;
@@ -51,14 +53,14 @@ final class ChangeQueue {
   private record UncommittedBatch(
       EditBatch batch,
       Map<RequestHandler, List<PlannedCall>> callsByHandler,
-      List<ServerAction> actions) {}
+      List<PendingAction> actions) {}
 
   private final long epoch;
   private final ReplicatedState state;
   private final InstantSource clock;
   private final LongSupplier nanoClock;
   private final Consumer<EditBatch> journalAppender;
-  private final Consumer<ServerAction> actionObserver;
+  private final ActionObserver actionObserver;
   private final BatchWriter batchWriter;
   private final ChangePlanner planner;
 
@@ -93,7 +95,7 @@ final class ChangeQueue {
       MemoryAdmission admission,
       InstantSource clock,
       LongSupplier nanoClock,
-      Consumer<ServerAction> actionObserver,
+      ActionObserver actionObserver,
       Consumer<EditBatch> journalAppender) {
     this.actionObserver = actionObserver;
     this.epoch = epoch;
@@ -231,7 +233,13 @@ final class ChangeQueue {
     }
     backlog.returnChanges(queuedChanges);
     planner.clearRejectedChanges();
-    uncommittedBatches.add(new UncommittedBatch(batch, calls, actions));
+    uncommittedBatches.add(
+        new UncommittedBatch(
+            batch,
+            calls,
+            actions.isEmpty()
+                ? List.of()
+                : actions.stream().map(actionObserver::beginAction).toList()));
     uncommittedBytes += batch.payload().capacity();
     journalAppender.accept(batch);
   }
@@ -269,7 +277,7 @@ final class ChangeQueue {
         && uncommittedBatches.element().batch().getLastTxid() <= txid) {
       UncommittedBatch committed = uncommittedBatches.remove();
       uncommittedBytes -= committed.batch().payload().capacity();
-      committed.actions().forEach(actionObserver);
+      committed.actions().forEach(action -> action.finishAction(true));
       committed.callsByHandler().forEach(RequestHandler::submitReplies);
     }
     if (!waitingRetries.isEmpty()) {
@@ -286,6 +294,7 @@ final class ChangeQueue {
   void abortChanges(long lastSentTxid) {
     state.rollback();
     for (UncommittedBatch uncommitted : uncommittedBatches) {
+      uncommitted.actions().forEach(action -> action.finishAction(false));
       for (PlannedCall call :
           uncommitted.callsByHandler().values().stream().flatMap(List::stream).toList()) {
         if (uncommitted.batch().firstTxid() <= lastSentTxid) {
@@ -303,7 +312,7 @@ final class ChangeQueue {
   /** Passes a change that had no effect back to its handler, which holds or rejects it. */
   static void returnChange(PendingChange pending) {
     if (pending instanceof PendingChange.FromClient request) {
-      request.handler().submitRedispatch(request.call());
+      request.handler().submitRedispatch(request);
     }
   }
 }

@@ -9,8 +9,8 @@ import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Rollback;
 import io.qjfs.namespace.ClientMethods;
 import io.qjfs.namespace.call.Change;
-import io.qjfs.namespace.call.ServerAction;
 import io.qjfs.protocol.RpcHandler;
+import io.qjfs.server.dispatch.ActionObserver;
 import io.qjfs.server.dispatch.ActivityFlags;
 import io.qjfs.server.dispatch.CallExecutor;
 import io.qjfs.server.dispatch.CallForwarder;
@@ -67,7 +67,6 @@ public final class RequestPipeline implements JournalListener {
    *
    * @param clock supplies the timestamps in edits; no timeout depends on it
    * @param roleListener runs on the sequencer, before {@link #getRole} or any call sees the role
-   * @param actionListener runs on the sequencer once a background change has committed
    */
   public RequestPipeline(
       ReplicatedState state,
@@ -75,7 +74,7 @@ public final class RequestPipeline implements JournalListener {
       TaskScheduler sequencerThread,
       InstantSource clock,
       Consumer<ServerRole> roleListener,
-      Consumer<ServerAction> actionListener,
+      ActionObserver actionListener,
       RebuildListener listener) {
     this.state = state;
     this.methods = methods;

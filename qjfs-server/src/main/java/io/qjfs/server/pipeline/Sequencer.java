@@ -3,7 +3,7 @@ package io.qjfs.server.pipeline;
 import io.qjfs.common.Epochs;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.namespace.ClientMethods;
-import io.qjfs.namespace.call.ServerAction;
+import io.qjfs.server.dispatch.ActionObserver;
 import io.qjfs.server.dispatch.JournalLink;
 import io.qjfs.server.dispatch.PendingChange;
 import io.qjfs.server.dispatch.RequestHandler;
@@ -34,7 +34,7 @@ final class Sequencer {
   private final JournalLink journal;
   private final List<RequestHandler> handlers;
   private final Consumer<ServerRole> roleListener;
-  private final Consumer<ServerAction> actionListener;
+  private final ActionObserver actionListener;
   private final RebuildListener listener;
   private volatile ServerRole role = new ServerRole.Standby();
 
@@ -58,7 +58,7 @@ final class Sequencer {
       JournalLink journal,
       List<RequestHandler> handlers,
       Consumer<ServerRole> roleListener,
-      Consumer<ServerAction> actionListener,
+      ActionObserver actionListener,
       RebuildListener listener) {
     this.state = state;
     this.methods = methods;

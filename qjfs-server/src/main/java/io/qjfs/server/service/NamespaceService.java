@@ -143,7 +143,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
             new NettyScheduler(addLoops(1).next()),
             InstantSource.system(),
             this,
-            context.recorders().auditLog()::recordServerAction,
+            context.recorders().auditLog()::beginAction,
             context.rebuildRequests());
     pipeline = core.getPipeline();
     featureLevelControl = new FeatureLevelControl(state.getStore().getLatestView(), pipeline);

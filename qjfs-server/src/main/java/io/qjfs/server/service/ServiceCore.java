@@ -4,8 +4,8 @@ import io.qjfs.blocks.BlockManager;
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.namespace.ClientMethods;
-import io.qjfs.namespace.call.ServerAction;
 import io.qjfs.protocol.RpcHandler;
+import io.qjfs.server.dispatch.ActionObserver;
 import io.qjfs.server.dispatch.CallObserver;
 import io.qjfs.server.dispatch.ServerRole;
 import io.qjfs.server.dispatch.TaskScheduler;
@@ -18,7 +18,6 @@ import io.qjfs.server.pipeline.RequestPipeline;
 import io.qjfs.server.state.ReplicatedState;
 import java.time.InstantSource;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 
 /**
  * Connects the request pipeline to the block manager, the failover monitor and forwarding. It has
@@ -54,7 +53,7 @@ public final class ServiceCore {
       TaskScheduler sequencerThread,
       InstantSource clock,
       RoleListener roleListener,
-      Consumer<ServerAction> actionListener,
+      ActionObserver actionListener,
       RebuildListener rebuildListener) {
     this.state = state;
     this.blocks = blocks;

@@ -8,6 +8,7 @@ import io.qjfs.common.PrivateFiles;
 import io.qjfs.common.admin.Json;
 import io.qjfs.common.config.AuditConfig;
 import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.namespace.call.ServerAction;
 import io.qjfs.namespace.request.ChangeDescription;
 import io.qjfs.protocol.FakeCall;
 import io.qjfs.protocol.auth.Caller;
@@ -22,10 +23,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFileInfoRequestProto;
@@ -239,8 +242,64 @@ class AuditLogTest {
   void defaultRetentionGrowsWithTheFileSystem(
       String setting, long totalMebibytes, long availableMebibytes, long expectedCount) {
     AuditConfig config = createConfig("max-file-bytes: 1048576, " + setting).audit();
-    assertThat(config.getRetainedFiles(totalMebibytes << 20, availableMebibytes << 20))
+    assertThat(
+            config.getRetainedFiles(
+                totalMebibytes << 20, availableMebibytes << 20, config.retention()))
         .isEqualTo(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', 3000, 1000",
+    "'', 2100, 100",
+    "'', 100, 8",
+    "max-files: 3, 3000, 3",
+    "retention: 1d, 3000, 400"
+  })
+  void filesWithinTheRetentionMayLeaveOnlyHalfOfTheFileSystemFree(
+      String setting, long availableMebibytes, long expectedCount) {
+    AuditConfig config = createConfig("max-file-bytes: 1048576, " + setting).audit();
+    assertThat(config.getRetainedFiles(4000L << 20, availableMebibytes << 20, Duration.ofDays(29)))
+        .isEqualTo(expectedCount);
+  }
+
+  @Test
+  void logsTheUnansweredChangesOfAKilledPredecessorOnce() throws IOException {
+    Path file = Path.of(AuditLog.getBufferFile(createConfig(""), "ns1") + "-pending");
+    var pending = new PendingEntries(PrivateFiles.mapTmpfsFile(file, 1 << 20));
+    // Several laps, with records of every alignment.
+    for (int index = 0; index < 30_000; index++) {
+      var description = new ChangeDescription("/" + index, null, "x".repeat(index % 200));
+      long position =
+          pending.addRecord(AuditRecords.encodeCall(1, CALLER, "mkdirs", description, null, 1000));
+      if (!Set.of(7, 28_000, 29_999).contains(index)) {
+        pending.removeRecord(position);
+      }
+    }
+    openLog(SMALL_BUFFER).close();
+    openLog(SMALL_BUFFER).close();
+    assertThat(readSources()).containsExactly("/28000", "/29999");
+  }
+
+  @Test
+  void logsChangesThatAreUnansweredAtItsEndAsUnknown() throws IOException {
+    try (AuditLog log = openLog(SMALL_BUFFER)) {
+      log.beginCall(CALLER, "mkdirs", new ChangeDescription("/unanswered"));
+      long handle = log.beginCall(CALLER, "mkdirs", new ChangeDescription("/returned"));
+      log.extendObserver((_, _, _, _) -> {}).endChange(handle);
+      log.beginAction(new ServerAction("delete", new ChangeDescription("/committed")))
+          .finishAction(true);
+      log.beginAction(new ServerAction("delete", new ChangeDescription("/aborted")))
+          .finishAction(false);
+      var _ = log.beginAction(new ServerAction("delete", new ChangeDescription("/sent")));
+    }
+    assertThat(readEntries())
+        .map(entry -> entry.get("source").asString() + " " + entry.path("error").asString(""))
+        .containsExactly(
+            "/committed ",
+            "/aborted OutcomeUnknown",
+            "/unanswered OutcomeUnknown",
+            "/sent OutcomeUnknown");
   }
 
   @Test

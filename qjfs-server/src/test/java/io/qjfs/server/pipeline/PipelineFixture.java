@@ -73,6 +73,7 @@ public final class PipelineFixture implements TaskScheduler, RebuildListener, Au
               state.getRetryTable()::getClientRecordBytes),
           () -> null);
   final List<ServerAction> observedActions = new ArrayList<>();
+  final List<ServerAction> abortedActions = new ArrayList<>();
   public final RequestPipeline pipeline =
       new RequestPipeline(
           state,
@@ -80,7 +81,7 @@ public final class PipelineFixture implements TaskScheduler, RebuildListener, Au
           new SequencerThread(),
           InstantSource.system(),
           newRole -> this.role = newRole,
-          observedActions::add,
+          action -> isCommitted -> (isCommitted ? observedActions : abortedActions).add(action),
           this);
   ForwardingChannel.Connector connector = ForwardingChannel.Connector.DISCONNECTED;
   CallerAuthorizer authorizer = CompletableFuture::completedFuture;

@@ -11,6 +11,7 @@ import io.qjfs.namespace.memory.MemoryAdmission;
 import io.qjfs.namespace.request.NamespaceOptions;
 import io.qjfs.protocol.RpcHandler;
 import io.qjfs.protocol.wire.Protocols;
+import io.qjfs.server.dispatch.ActionObserver;
 import io.qjfs.server.dispatch.TaskScheduler;
 import io.qjfs.server.failover.FailoverMonitor;
 import io.qjfs.server.failover.HandoverPolicy;
@@ -166,7 +167,7 @@ final class PipelineServer implements RebuildListener {
             new ThreadAdapter(sequencer, this::checkDigest, slowTasks),
             () -> START_TIME.plusNanos(world.getTimeNanos()),
             new ServiceCore.RoleListener() {},
-            _ -> {},
+            ActionObserver.NONE,
             this);
     pipeline = core.getPipeline();
   }
