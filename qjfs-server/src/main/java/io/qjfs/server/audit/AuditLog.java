@@ -49,12 +49,12 @@ public final class AuditLog implements AutoCloseable {
   /** The pending entries take this fraction of the buffer's size. */
   private static final int PENDING_DIVISOR = 16;
 
-  private static final RemoteError OUTCOME_UNKNOWN = new RemoteError("OutcomeUnknown", "");
   private static final Duration SYNC_INTERVAL = Duration.ofSeconds(1);
   private static final Duration IDLE_INTERVAL = Duration.ofMillis(10);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
+  private final RemoteError outcomeUnknown = new RemoteError("OutcomeUnknown", "");
   private final AuditConfig config;
   private final Path directory;
   private final Path dataDirectory;
@@ -238,7 +238,7 @@ public final class AuditLog implements AutoCloseable {
             caller,
             method,
             description,
-            OUTCOME_UNKNOWN,
+            outcomeUnknown,
             pending.getMaxFieldLength()));
   }
 
@@ -288,10 +288,10 @@ public final class AuditLog implements AutoCloseable {
       return _ -> {};
     }
     long handle =
-        pending.addRecord(encodeAction(action, OUTCOME_UNKNOWN, pending.getMaxFieldLength()));
+        pending.addRecord(encodeAction(action, outcomeUnknown, pending.getMaxFieldLength()));
     return isCommitted -> {
       if (isOpen) {
-        queue.addRecord(encodeAction(action, isCommitted ? null : OUTCOME_UNKNOWN, maxFieldLength));
+        queue.addRecord(encodeAction(action, isCommitted ? null : outcomeUnknown, maxFieldLength));
         pending.removeRecord(handle);
       }
     };
