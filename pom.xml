@@ -46,7 +46,7 @@
     <skipTests>${skipUnitTests}</skipTests>
     <!-- Each test JVM and each process of a test cluster sizes its thread pools for this count. -->
     <test.processorCount>2</test.processorCount>
-    <test.jvmOptions>-XX:+UseParallelGC -XX:ActiveProcessorCount=${test.processorCount}</test.jvmOptions>
+    <test.jvmOptions>-XX:ActiveProcessorCount=${test.processorCount}</test.jvmOptions>
   </properties>
 
   <dependencyManagement>

@@ -10,6 +10,10 @@
   <artifactId>qjfs-simulation</artifactId>
   <description>Deterministic simulation of the production state machines.</description>
 
+  <properties>
+    <test.jvmOptions>-XX:+UseParallelGC -XX:ActiveProcessorCount=${test.processorCount}</test.jvmOptions>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.qjfs</groupId>
