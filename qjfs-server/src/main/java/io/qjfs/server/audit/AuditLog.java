@@ -246,8 +246,7 @@ public final class AuditLog implements AutoCloseable {
    * Records {@code call} if it is a change, an audited read or denied. {@code change} is null for a
    * read. The entry survives a kill once this method has returned.
    */
-  private void observeCall(
-      RpcCall call, @Nullable ObservedChange change, @Nullable RemoteError error) {
+  void observeCall(RpcCall call, @Nullable ObservedChange change, @Nullable RemoteError error) {
     if (!isOpen) {
       return;
     }
