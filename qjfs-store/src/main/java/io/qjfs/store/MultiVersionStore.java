@@ -11,6 +11,7 @@ import io.qjfs.store.replay.EditCompactor;
 import io.qjfs.store.replay.EditReplayer;
 import io.qjfs.store.replay.FileStager;
 import io.qjfs.store.snapshot.PinnedSnapshot;
+import io.qjfs.store.snapshot.ScanPause;
 import io.qjfs.store.snapshot.SnapshotRetention;
 import io.qjfs.store.snapshot.StoreRestartPoint;
 import io.qjfs.store.table.Tables;
@@ -22,6 +23,7 @@ import io.qjfs.store.version.PublishedReader;
 import io.qjfs.store.version.ReaderRegistry;
 import io.qjfs.store.version.Version;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -37,6 +39,7 @@ final class MultiVersionStore implements NamespaceStore {
   private final EditReplayer replayer;
   private final ReaderRegistry registry;
   private final SnapshotRetention retention;
+  private final ScanPause scanPause = new ScanPause();
   private final MemoryUsage memoryUsage;
 
   private final ArrayDeque<Version> unpublishedVersions = new ArrayDeque<>();
@@ -144,7 +147,13 @@ final class MultiVersionStore implements NamespaceStore {
         retention,
         latest.directoryNumbers.getDirectoryLimit(),
         latest.accounts.copyCommitted(),
-        readPublishedLevel());
+        readPublishedLevel(),
+        scanPause);
+  }
+
+  @Override
+  public void pauseScans(Duration duration) {
+    scanPause.startPause(duration);
   }
 
   @Override

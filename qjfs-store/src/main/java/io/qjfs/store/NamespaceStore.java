@@ -13,6 +13,7 @@ import io.qjfs.store.table.Tables;
 import io.qjfs.store.tree.NamespacePrefetcher;
 import io.qjfs.store.version.NamespaceReader;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Set;
 
 /**
@@ -110,6 +111,9 @@ public interface NamespaceStore extends AutoCloseable {
 
   /** Pins the published version. */
   NamespaceSnapshot pinSnapshot();
+
+  /** Makes the scans of all snapshots wait for {@code duration} from now. Any thread. */
+  void pauseScans(Duration duration);
 
   /** Pins the published version for the next process. {@code rowLog} must be empty. */
   StoreRestartPoint pinRestartPoint(RecordLog rowLog);

@@ -52,6 +52,7 @@ import io.qjfs.store.inode.NamespaceView;
 import io.qjfs.store.inode.Summary;
 import io.qjfs.store.version.NamespaceReader;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,6 +64,9 @@ import java.util.function.Function;
 
 /** One loaded namespace in service: a {@link ServiceCore} with its threads, sockets and journal. */
 public final class NamespaceService implements ServiceCore.RoleListener, AutoCloseable {
+
+  /** After a change of the role, clients need every processor for about this long. */
+  private static final Duration RECONNECTION_DURATION = Duration.ofMillis(500);
 
   private final ServerContext context;
   private final ReplicatedState state;
@@ -357,6 +361,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
     if (isActive() && !(newRole instanceof ServerRole.Active)) {
       drain.recordStepDown();
     }
+    state.getStore().pauseScans(RECONNECTION_DURATION);
     long timeMillis = System.currentTimeMillis();
     maintenanceThread.execute(() -> recordRoleChange(newRole, timeMillis));
   }

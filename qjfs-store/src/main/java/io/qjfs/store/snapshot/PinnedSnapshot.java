@@ -26,6 +26,7 @@ public final class PinnedSnapshot implements NamespaceSnapshot {
   private final PinnedRows rows;
   private final VersionPin pin;
   private final Version version;
+  private final ScanPause pause;
 
   /** Pins the published version. Sequencer only. */
   public PinnedSnapshot(
@@ -34,7 +35,9 @@ public final class PinnedSnapshot implements NamespaceSnapshot {
       SnapshotRetention retention,
       int directoryLimit,
       MemoryAccounts accounts,
-      FeatureLevel featureLevel) {
+      FeatureLevel featureLevel,
+      ScanPause pause) {
+    this.pause = pause;
     this.tables = tables;
     this.featureLevel = featureLevel;
     version = registry.getPublished();
@@ -115,7 +118,7 @@ public final class PinnedSnapshot implements NamespaceSnapshot {
     for (ParallelRanges.Worker worker : workers) {
       checkedWorkers.add(
           directory -> {
-            pin.checkOpen();
+            pause.waitForEnd(pin);
             worker.processDirectory(directory);
           });
     }
