@@ -4,12 +4,14 @@ import io.netty.channel.EventLoopGroup;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.KerberosConfig.Protection;
 import io.qjfs.common.net.EventLoopPool;
+import io.qjfs.namespace.token.StoreTokenVerifier;
+import io.qjfs.namespace.token.StoredToken;
+import io.qjfs.namespace.token.TokenIdentifier;
 import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.auth.Authentication;
 import io.qjfs.protocol.auth.GroupResolver;
 import io.qjfs.protocol.auth.PrincipalMapper;
 import io.qjfs.protocol.auth.SaslAcceptor;
-import io.qjfs.protocol.auth.TokenVerifier.VerifiedToken;
 import io.qjfs.protocol.client.ClientConnection;
 import io.qjfs.protocol.client.ClientId;
 import io.qjfs.protocol.client.RpcClient;
@@ -19,25 +21,35 @@ import io.qjfs.protocol.server.RpcLimits;
 import io.qjfs.protocol.server.RpcServer;
 import io.qjfs.protocol.socket.TcpSocket;
 import io.qjfs.protocol.wire.Protocols;
+import io.qjfs.store.NamespaceStore;
+import io.qjfs.store.chunk.StoredRecord;
+import io.qjfs.store.edit.EditBuilder;
+import io.qjfs.store.inode.BlockListener;
+import io.qjfs.store.inode.InodeAttributes;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.apache.hadoop.security.proto.SecurityProtos.TokenProto;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 
 /**
- * Compiles the handshake of a delegation token, against a server that has no port and no namespace.
- * See journal/planned-handover.md.
+ * Compiles the handshake of a delegation token, against a server that has no port, and a store with
+ * one token. See journal/planned-handover.md.
  */
 public final class TokenWarmUp {
   /** Brings the handshake to the optimizing compiler's threshold. */
-  private static final int HANDSHAKE_COUNT = 20_000;
+  private static final int HANDSHAKE_COUNT = 8000;
 
   private static final String USER = "warm-up";
-  private static final ByteString SECRET = ByteString.copyFromUtf8(USER.repeat(5));
+  private static final long MEMORY_LIMIT_BYTES = 256L << 20;
+  private static final ByteString PASSWORD = ByteString.copyFromUtf8("password".repeat(4));
+  private static final TokenIdentifier IDENTIFIER =
+      new TokenIdentifier(USER, USER, "", 1L << 40, Long.MAX_VALUE, 1);
   private static final RpcMethod METHOD = new RpcMethod(Protocols.CLIENT, "msync");
 
   private TokenWarmUp() {}
@@ -58,8 +70,8 @@ public final class TokenWarmUp {
 
   /** Blocks, and throws IllegalStateException if a handshake fails. */
   public static void runHandshakes(String principal, Path keytab, int handshakeCount) {
-    var token = new VerifiedToken(USER, "", SECRET.toByteArray());
-    try (var pool = new EventLoopPool("warm-up")) {
+    try (NamespaceStore store = createStore();
+        var pool = new EventLoopPool("warm-up")) {
       EventLoopGroup loop = pool.newGroup(1);
       var acceptor =
           new SaslAcceptor(
@@ -67,7 +79,10 @@ public final class TokenWarmUp {
               keytab,
               Protection.AUTHENTICATION,
               PrincipalMapper.FIRST_COMPONENT,
-              _ -> token);
+              new StoreTokenVerifier(
+                  store.newReader(),
+                  InstantSource.system(),
+                  () -> CompletableFuture.completedFuture(true)));
       var authentication =
           new Authentication(
               new GroupResolver(Map.of(USER, Set.of())), _ -> false, acceptor, Map.of());
@@ -90,14 +105,29 @@ public final class TokenWarmUp {
     }
   }
 
+  private static NamespaceStore createStore() {
+    NamespaceStore store =
+        NamespaceStore.createEmpty(
+            MEMORY_LIMIT_BYTES, BlockListener.NONE, new InodeAttributes(USER, USER, 0, 0, 0));
+    StoredRecord token =
+        new StoredToken(Long.MAX_VALUE, PASSWORD.toByteArray(), IDENTIFIER.toBytes(0))
+            .toRecord(IDENTIFIER);
+    EditBuilder edit = new EditBuilder();
+    edit.putRecord(token.recordType(), token.key(), token.value());
+    store.apply(edit.getPrimitives());
+    store.sealVersion(0);
+    store.publish(0);
+    return store;
+  }
+
   private static void runHandshake(RpcClient client)
       throws ExecutionException, InterruptedException {
     ClientConnection connection =
         client.newConnection(new InetSocketAddress(0), Protocols.CLIENT, USER);
     connection.setToken(
         TokenProto.newBuilder()
-            .setIdentifier(SECRET)
-            .setPassword(SECRET)
+            .setIdentifier(ByteString.copyFrom(IDENTIFIER.toBytes(0)))
+            .setPassword(PASSWORD)
             .setKind("")
             .setService("")
             .build());
