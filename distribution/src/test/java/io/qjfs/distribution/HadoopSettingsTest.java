@@ -40,7 +40,7 @@ class HadoopSettingsTest {
     configuration.setInt("ipc.client.connect.max.retries.on.timeouts", retryCount);
 
     assertThat(configuration.get("ipc.client.rpc-timeout.ms"))
-        .isEqualTo(retryCount < 0 ? "5000" : "120000");
+        .isEqualTo(retryCount < 0 ? "800" : "120000");
     assertThat(configuration.getPropsWithPrefix("").values())
         .noneMatch(value -> value.contains("${"));
   }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 public final class JournalCounters {
   private final long[] counts = new long[JournalEvent.values().length];
   private long maxLeaseSilenceNanos;
+  private long maxMachineSilenceNanos;
   private volatile @Nullable LeaseEnd lastLeaseEnd;
 
   /** Adds one occurrence of {@code event}. */
@@ -22,6 +23,15 @@ public final class JournalCounters {
 
   public long getMaxLeaseSilenceNanos() {
     return maxLeaseSilenceNanos;
+  }
+
+  /** Records a silence of a lease holder's machine that did not end its lease. */
+  public void recordMachineSilence(long silenceNanos) {
+    maxMachineSilenceNanos = Math.max(maxMachineSilenceNanos, silenceNanos);
+  }
+
+  public long getMaxMachineSilenceNanos() {
+    return maxMachineSilenceNanos;
   }
 
   public void recordLeaseEnd(LeaseEnd leaseEnd) {

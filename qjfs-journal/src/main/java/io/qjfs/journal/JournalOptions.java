@@ -36,6 +36,12 @@ public record JournalOptions(
 
   private static final int MIN_LEASE_MILLIS = 20;
 
+  /**
+   * Added to the lease timeout of a holder that sends machine heartbeats. After a burst of packet
+   * loss, TCP retransmits after 200 ms, and again 400 ms later.
+   */
+  public static final Duration LEASE_EXTENSION = Duration.ofMillis(600);
+
   /** The production defaults. */
   public static final JournalOptions DEFAULTS =
       new JournalOptions(
@@ -86,6 +92,11 @@ public record JournalOptions(
   /** Returns the limit for each step of a takeover that waits for journal disks. */
   public long getSyncTimeoutNanos() {
     return Math.max(confirmTimeout.toNanos(), commitTimeout.toNanos());
+  }
+
+  /** Returns the silence of a holder's machine that ends its lease: 180 ms by default. */
+  public static long computeMachineTimeoutNanos(long leaseTimeoutNanos) {
+    return leaseTimeoutNanos / 20 * 9;
   }
 
   /** Returns the period at which timeouts are checked: 10 ms by default. */

@@ -144,6 +144,7 @@ public final class JournalServerProcess implements AutoCloseable {
         progress.findObstacle(runtime.getEventCounts()),
         runtime.getEventCounts(),
         TimeUnit.NANOSECONDS.toMicros(runtime.getMaxLeaseSilenceNanos()),
+        TimeUnit.NANOSECONDS.toMicros(runtime.getMaxMachineSilenceNanos()),
         runtime.getLastLeaseEnd(),
         resources.getProcessStatus(coverage));
   }

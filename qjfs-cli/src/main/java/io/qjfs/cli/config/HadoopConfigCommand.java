@@ -51,7 +51,7 @@ public abstract class HadoopConfigCommand implements Callable<Integer> {
         paramLabel = "MILLIS",
         fallbackValue = "" + HadoopSettings.FAST_FAILOVER_TIMEOUT_MILLIS,
         description =
-            "Leave a silent server after this time (default: ${FALLBACK-VALUE}) instead of 5 s."
+            "Leave a silent server after this time (default: ${FALLBACK-VALUE}) instead of 0.8 s."
                 + " Only for clients that use no other HDFS cluster, because the timeout"
                 + " applies to all of them.")
     private @Nullable Integer timeoutMillis;

@@ -22,6 +22,9 @@ public final class HadoopSettings {
   /** Twice the interval at which a server keeps the connection of a held call alive. */
   static final int FAST_FAILOVER_TIMEOUT_MILLIS = 400;
 
+  /** Leaves 200 ms of a second for the move, and outlasts two retransmissions of TCP. */
+  private static final int FAILOVER_PROXY_TIMEOUT_MILLIS = 800;
+
   /** After a partition, TCP can wait for half of the timeout before it retransmits. */
   private static final int DATA_NODE_TIMEOUT_HEARTBEATS = 5;
 
@@ -29,7 +32,7 @@ public final class HadoopSettings {
 
   private HadoopSettings() {}
 
-  /** A call through a failover proxy leaves a server after 5 s of silence. */
+  /** A call through a failover proxy leaves a server after 0.8 s of silence. */
   public static HadoopSiteFiles createClientFiles(ClusterConfig config) {
     HadoopSiteFiles files = createCommonClientFiles(config);
     putFailoverProxyTimeout(files);
@@ -52,10 +55,10 @@ public final class HadoopSettings {
     String selector = "${env.QJFS_UNSET${" + retriesKey + "}-ms}";
     files.core().put("ipc.client.rpc-timeout.ms", "${qjfs.rpc-timeout." + selector + "}");
     files.core().put("qjfs.rpc-timeout.ms", "120000");
-    files.core().put("qjfs.rpc-timeout.1-ms", "5000");
+    files.core().put("qjfs.rpc-timeout.1-ms", Integer.toString(FAILOVER_PROXY_TIMEOUT_MILLIS));
     files.core().put("ipc.client.connect.timeout", "${qjfs.connect-timeout." + selector + "}");
     files.core().put("qjfs.connect-timeout.ms", "20000");
-    files.core().put("qjfs.connect-timeout.1-ms", "3000");
+    files.core().put("qjfs.connect-timeout.1-ms", Integer.toString(FAILOVER_PROXY_TIMEOUT_MILLIS));
     // All users of a socket factory share the first one's connection timeout. Without a SOCKS
     // server, the second factory connects directly.
     files

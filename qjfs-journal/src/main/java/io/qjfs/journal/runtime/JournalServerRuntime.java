@@ -1,8 +1,13 @@
 package io.qjfs.journal.runtime;
 
+import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollDatagramChannel;
+import io.netty.channel.socket.DatagramPacket;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.qjfs.common.ThreadScheduling;
@@ -39,6 +44,7 @@ public final class JournalServerRuntime implements AutoCloseable {
       @Nullable String diskError,
       Map<JournalEvent, Long> eventCounts,
       long maxLeaseSilenceNanos,
+      long maxMachineSilenceNanos,
       long pendingWriteNanos) {}
 
   private final EventLoopScheduler scheduler;
@@ -54,7 +60,7 @@ public final class JournalServerRuntime implements AutoCloseable {
     this.server = server;
     this.environment = environment;
     this.counters = environment.counters();
-    this.snapshot = new Snapshot(null, null, null, environment.counters().getCounts(), 0, 0);
+    this.snapshot = new Snapshot(null, null, null, environment.counters().getCounts(), 0, 0, 0);
   }
 
   /**
@@ -98,7 +104,9 @@ public final class JournalServerRuntime implements AutoCloseable {
 
   private void bindPort(InetSocketAddress bindAddress, Supplier<SslContext> sslContext)
       throws IOException {
-    ChannelFuture binding =
+    waitForBinding(
+        bindAddress,
+        "TCP",
         Transport.newServerBootstrap(scheduler.getEventLoop(), scheduler.getEventLoop())
             .childHandler(
                 new ChannelInitializer<Channel>() {
@@ -109,13 +117,31 @@ public final class JournalServerRuntime implements AutoCloseable {
                     limitHandshakes(channel);
                   }
                 })
-            .bind(bindAddress)
-            .awaitUninterruptibly();
-    if (!binding.isSuccess()) {
+            .bind(bindAddress));
+    waitForBinding(
+        bindAddress,
+        "UDP",
+        new Bootstrap()
+            .group(scheduler.getEventLoop())
+            .channel(EpollDatagramChannel.class)
+            .handler(
+                new SimpleChannelInboundHandler<DatagramPacket>() {
+                  @Override
+                  protected void channelRead0(
+                      ChannelHandlerContext context, DatagramPacket packet) {
+                    scheduler.runTask(() -> server.handleDatagram(packet.content().nioBuffer()));
+                  }
+                })
+            .bind(bindAddress));
+  }
+
+  private void waitForBinding(InetSocketAddress bindAddress, String protocol, ChannelFuture binding)
+      throws IOException {
+    if (!binding.awaitUninterruptibly().isSuccess()) {
       scheduler.shutDown();
       throw new IOException(
-          "Cannot bind the journal port %s: %s"
-              .formatted(bindAddress, binding.cause().getMessage()),
+          "Cannot bind the journal port %s for %s: %s"
+              .formatted(bindAddress, protocol, binding.cause().getMessage()),
           binding.cause());
     }
   }
@@ -144,6 +170,7 @@ public final class JournalServerRuntime implements AutoCloseable {
             server.getDiskError(),
             environment.counters().getCounts(),
             environment.counters().getMaxLeaseSilenceNanos(),
+            environment.counters().getMaxMachineSilenceNanos(),
             server.probeDisk());
     scheduler.schedule(environment.options().getHeartbeatNanos(), this::publishSnapshot);
   }
@@ -175,6 +202,10 @@ public final class JournalServerRuntime implements AutoCloseable {
 
   public long getMaxLeaseSilenceNanos() {
     return snapshot.maxLeaseSilenceNanos();
+  }
+
+  public long getMaxMachineSilenceNanos() {
+    return snapshot.maxMachineSilenceNanos();
   }
 
   public @Nullable LeaseEnd getLastLeaseEnd() {

@@ -13,10 +13,12 @@ import io.qjfs.journal.log.LogEnvironment;
 import io.qjfs.journal.log.LogListener;
 import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.journal.protocol.JournalServerStatus;
+import io.qjfs.journal.protocol.MachineHeartbeat;
 import io.qjfs.journal.protocol.Message;
 import io.qjfs.journal.storage.BadSectorDisk;
 import io.qjfs.journal.storage.LogFiles;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -157,6 +159,14 @@ public final class JournalServer implements ConnectionHandler, LogListener {
   public void handleClose(Connection connection) {
     if (state instanceof Serving serving) {
       serving.service().handleClose(connection);
+    }
+  }
+
+  /** Handles a UDP datagram, whose content may be anything. */
+  public void handleDatagram(ByteBuffer datagram) {
+    if (state instanceof Serving serving) {
+      MachineHeartbeat.decodeClientId(member.clusterId(), datagram)
+          .ifPresent(serving.service()::handleMachineHeartbeat);
     }
   }
 

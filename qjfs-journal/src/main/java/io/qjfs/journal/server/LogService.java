@@ -66,7 +66,7 @@ final class LogService {
     this.clock = clock;
     this.options = environment.options();
     this.counters = environment.counters();
-    this.lease = new Lease(clock);
+    this.lease = new Lease(clock, options, counters);
   }
 
   void addPeer(Connection connection, Message.Hello hello) {
@@ -122,6 +122,17 @@ final class LogService {
       default -> rejectMessage(peer, message);
     }
     pushEdits();
+  }
+
+  void handleMachineHeartbeat(String clientId) {
+    for (Peer peer : peers.values()) {
+      if (peer.clientId.equals(clientId)) {
+        peer.lastMachineHeartbeatNanos = clock.getNanos();
+        if (isWriter(peer)) {
+          lease.recordMachineContact();
+        }
+      }
+    }
   }
 
   private void handlePublish(Peer sender, Message.Publish publish) {
@@ -322,8 +333,12 @@ final class LogService {
   }
 
   void handleTick() {
-    if (lease.isExpired()) {
-      LOG.warn("The lease has expired: holderId={}", lease.getHolderId());
+    if (lease.pollExpiry(session == null ? null : session.peer, peers.values())) {
+      LOG.warn(
+          "The lease has expired: holderId={}, silenceMillis={}, machineSilenceMillis={}",
+          lease.getHolderId(),
+          TimeUnit.NANOSECONDS.toMillis(lease.getSilenceNanos()),
+          TimeUnit.NANOSECONDS.toMillis(lease.getMachineSilenceNanos()));
       counters.countEvent(JournalEvent.LEASE_EXPIRED);
       if (session != null) {
         recordLeaseEnd(session.peer, LeaseEnd.Reason.EXPIRED);

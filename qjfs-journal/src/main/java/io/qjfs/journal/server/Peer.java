@@ -18,6 +18,7 @@ final class Peer {
   int protocolVersion = MessageCodec.MIN_VERSION;
   JournalId journalId = JournalId.UNKNOWN;
   long lastMessageNanos;
+  long lastMachineHeartbeatNanos = Long.MIN_VALUE;
   Message.Probe lastProbe = new Message.Probe(0, false, 0, false, 0, 0);
 
   Message.@Nullable Publish lastPublish;

@@ -283,6 +283,10 @@ final class ServerMetrics {
         "journal_max_lease_silence_seconds",
         "Longest silence of a lease holder that did not end its lease, since the start.",
         status.maxLeaseSilenceMicros() / MICROS_PER_SECOND);
+    metrics.addGauge(
+        "journal_max_machine_silence_seconds",
+        "Longest silence of a lease holder's machine that did not end its lease, since the start.",
+        status.maxMachineSilenceMicros() / MICROS_PER_SECOND);
     JournalServerStatus journal = status.journal();
     if (journal != null) {
       metrics.addGauge("journal_promised_epoch", "Promised epoch.", journal.promisedEpoch());

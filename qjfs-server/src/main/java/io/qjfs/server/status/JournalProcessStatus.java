@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param diskError the error that keeps the log closed, or a write that hangs, or null
  * @param obstacle why the server is not ready even if it votes, such as a lag, or null
  * @param maxLeaseSilenceMicros the longest silence of a lease holder that did not end its lease
+ * @param maxMachineSilenceMicros the same for its machine
  */
 public record JournalProcessStatus(
     String id,
@@ -24,5 +25,6 @@ public record JournalProcessStatus(
     @Nullable String obstacle,
     Map<JournalEvent, Long> eventCounts,
     long maxLeaseSilenceMicros,
+    long maxMachineSilenceMicros,
     @Nullable LeaseEnd lastLeaseEnd,
     ProcessStatus process) {}

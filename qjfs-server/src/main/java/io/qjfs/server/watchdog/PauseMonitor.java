@@ -2,11 +2,15 @@ package io.qjfs.server.watchdog;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.common.net.Transport;
+import io.qjfs.journal.JournalOptions;
 import io.qjfs.server.failover.Replacement;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -46,14 +50,14 @@ final class PauseMonitor {
   }
 
   /** Returns the command line of a monitor for the current process. */
-  static List<String> createCommand(
-      Duration leaseTimeout, List<Integer> servicePorts, List<Integer> journalPorts) {
+  static List<String> createCommand(ClusterConfig config, NamespaceServerConfig server) {
     return List.of(
         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
         "--enable-native-access=ALL-UNNAMED",
         "-Xrs",
         "-Xms8m",
         "-Xmx64m",
+        "-XX:+AlwaysPreTouch",
         "-XX:+UseSerialGC",
         "-XX:TieredStopAtLevel=1",
         "-XX:-UsePerfData",
@@ -63,15 +67,21 @@ final class PauseMonitor {
         System.getProperty("java.class.path"),
         PauseMonitor.class.getName(),
         "/proc/" + ProcessHandle.current().pid(),
-        leaseTimeout.toString(),
+        config.journal().leaseTimeout().plus(JournalOptions.LEASE_EXTENSION).toString(),
         Integer.toString(Transport.getFirstHighDescriptor()),
-        formatPorts(servicePorts),
-        formatPorts(journalPorts));
+        formatPorts(List.of(server.clientPort(), server.storagePort())),
+        config.journalServers().stream()
+            .map(journalServer -> journalServer.host() + ":" + journalServer.journalPort())
+            .collect(Collectors.joining(",")),
+        config.clusterId(),
+        server.id());
   }
 
   /** Takes the arguments of {@link #createCommand}. The kernel kills it when the server exits. */
-  static void main(String[] arguments) throws InterruptedException {
+  static void main(String[] arguments) throws InterruptedException, IOException {
     Path processDirectory = Path.of(arguments[0]);
+    List<InetSocketAddress> journalServers = parseAddresses(arguments[4]);
+    MachineHeartbeatSender.start(arguments[5], arguments[6], journalServers);
     new PauseMonitor(
             processDirectory,
             new PauseDetector(Duration.parse(arguments[1]), () -> isStopped(processDirectory)),
@@ -80,7 +90,9 @@ final class PauseMonitor {
                 processDirectory.resolve("fd"),
                 Integer.parseInt(arguments[2]),
                 parsePorts(arguments[3]),
-                parsePorts(arguments[4])))
+                journalServers.stream()
+                    .map(InetSocketAddress::getPort)
+                    .collect(Collectors.toSet())))
         .watchServer();
   }
 
@@ -146,6 +158,18 @@ final class PauseMonitor {
 
   private static String formatPorts(List<Integer> ports) {
     return ports.stream().map(String::valueOf).collect(Collectors.joining(","));
+  }
+
+  private static List<InetSocketAddress> parseAddresses(String text) {
+    return Arrays.stream(text.split(","))
+        .map(
+            address -> {
+              int colonIndex = address.lastIndexOf(':');
+              return InetSocketAddress.createUnresolved(
+                  address.substring(0, colonIndex),
+                  Integer.parseInt(address.substring(colonIndex + 1)));
+            })
+        .toList();
   }
 
   private static Set<Integer> parsePorts(String text) {

@@ -6,8 +6,6 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.qjfs.common.config.ClusterConfig;
-import io.qjfs.common.config.JournalServerConfig;
-import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.server.failover.Replacement;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -63,13 +61,7 @@ public final class Watchdog {
     if (!config.resources().watchdog()) {
       return HeartbeatListener.NONE;
     }
-    NamespaceServerConfig server = config.getNamespaceServer(id);
-    var watchdog =
-        new Watchdog(
-            PauseMonitor.createCommand(
-                config.journal().leaseTimeout(),
-                List.of(server.clientPort(), server.storagePort()),
-                config.journalServers().stream().map(JournalServerConfig::journalPort).toList()));
+    var watchdog = new Watchdog(PauseMonitor.createCommand(config, config.getNamespaceServer(id)));
     Thread.ofPlatform().name("watchdog").daemon().start(watchdog::runParentThread);
     return watchdog::recordHeartbeat;
   }

@@ -107,6 +107,7 @@ class CheckpointLoaderTest {
         null,
         Map.of(),
         0,
+        0,
         null,
         null);
   }

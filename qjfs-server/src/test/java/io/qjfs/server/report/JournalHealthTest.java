@@ -37,7 +37,8 @@ class JournalHealthTest {
             true, false, 1, 1, txid, txid, 0, 1, 0, 0, leaseHolderId, List.of(), supersessions);
     var process =
         new ProcessStatus(1, Long.MAX_VALUE, Long.MAX_VALUE, 0, holderIds.contains(id), 0, null);
-    return new JournalProcessStatus(id, log, null, null, obstacle, eventCounts, 0, null, process);
+    return new JournalProcessStatus(
+        id, log, null, null, obstacle, eventCounts, 0, 0, null, process);
   }
 
   private ClusterReport createReport(long commitTxid, JournalProcessStatus local) {

@@ -429,13 +429,7 @@ public final class BenchCommand implements Callable<Integer> {
     LocalCluster local = builder.start();
     if (clusterOptions.launcher == null) {
       // A local cluster's own client files have a longer timeout than the shipped ones.
-      LocalCluster.runQjfs(
-              "client-config",
-              "--fast-failover",
-              "--force",
-              "--config=" + directory.resolve("qjfs.yaml"),
-              "--output=" + directory.resolve("client"))
-          .getOutputOrThrow();
+      LocalCluster.runQjfs(clusterOptions.getClientConfigArguments(directory)).getOutputOrThrow();
     }
     return local;
   }

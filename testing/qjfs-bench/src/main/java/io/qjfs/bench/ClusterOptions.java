@@ -48,6 +48,11 @@ final class ClusterOptions {
               + " (default: simple).")
   Authentication authentication = Authentication.SIMPLE;
 
+  @Option(
+      names = "--default-files",
+      description = "Give the clients of a local cluster the files without --fast-failover.")
+  boolean usesDefaultFiles;
+
   @Mixin TopologyOptions topology = new TopologyOptions();
 
   @Option(
@@ -105,6 +110,17 @@ final class ClusterOptions {
       }
       option.<List<String>>getValue().add(arguments.pop());
     }
+  }
+
+  /** Returns the arguments of qjfs that write the client files of the local cluster. */
+  String[] getClientConfigArguments(Path clusterDirectory) {
+    List<String> arguments = new ArrayList<>(List.of("client-config", "--force"));
+    arguments.add("--config=" + clusterDirectory.resolve("qjfs.yaml"));
+    arguments.add("--output=" + clusterDirectory.resolve("client"));
+    if (!usesDefaultFiles) {
+      arguments.add("--fast-failover");
+    }
+    return arguments.toArray(String[]::new);
   }
 
   List<String> getLauncherCommand() {

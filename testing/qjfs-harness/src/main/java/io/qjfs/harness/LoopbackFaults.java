@@ -12,8 +12,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Drops or delays TCP packets on the loopback device of a private network namespace. Without a
- * fault, no filter exists, so packets take their usual path. Needs iproute2.
+ * Drops or delays packets on the loopback device of a private network namespace. Without a fault,
+ * no filter exists, so packets take their usual path. Needs iproute2.
  */
 public final class LoopbackFaults {
   public static final String ALL_PEERS = "127.0.0.0/8";
@@ -51,14 +51,18 @@ public final class LoopbackFaults {
     return Boolean.getBoolean("qjfs.private-network");
   }
 
-  /** Returns the local ends of the connections from process {@code pid} to {@code remotePort}. */
-  public static Stream<Port> findLocalPorts(long pid, int remotePort) {
-    // The columns are Recv-Q, Send-Q, local address, peer address and process.
-    return runCommand("ss -Htnp state established dport = :" + remotePort)
-        .lines()
-        .filter(line -> line.contains("pid=" + pid + ","))
-        .map(line -> Integer.valueOf(line.split("\\s+", -1)[2].replaceFirst(".*:", "")))
-        .map(localPort -> new Port(localPort, remotePort));
+  /** Returns the ports of {@code pids} that can send to {@code remotePorts}, by TCP or UDP. */
+  public static Stream<Port> findLocalPorts(List<Long> pids, List<Integer> remotePorts) {
+    return remotePorts.stream()
+        .flatMap(
+            remotePort ->
+                Stream.of("ss -Htnp state connected dport = :" + remotePort, "ss -Huanp")
+                    .flatMap(command -> runCommand(command).lines())
+                    .filter(
+                        line -> pids.stream().anyMatch(pid -> line.contains("pid=" + pid + ",")))
+                    // The columns are state, Recv-Q, Send-Q, local address, peer address, process.
+                    .map(line -> Integer.valueOf(line.split("\\s+", -1)[3].replaceFirst(".*:", "")))
+                    .map(localPort -> new Port(localPort, remotePort)));
   }
 
   /**
@@ -150,7 +154,7 @@ public final class LoopbackFaults {
     };
   }
 
-  private static void checkSupport() {
+  static void checkSupport() {
     if (!isSupported()) {
       throw new IllegalStateException("Packet faults need a private network namespace");
     }

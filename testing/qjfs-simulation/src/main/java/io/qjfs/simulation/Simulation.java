@@ -1,6 +1,7 @@
 package io.qjfs.simulation;
 
 import io.qjfs.simulation.cluster.ClusterSettings;
+import io.qjfs.simulation.cluster.NamespaceNode;
 import io.qjfs.simulation.cluster.SimulatedCluster;
 import io.qjfs.simulation.environment.World;
 import io.qjfs.simulation.fault.FaultSchedule;
@@ -38,6 +39,11 @@ public final class Simulation {
           journalOnly
               ? new JournalWorkload(cluster, invariants)
               : NamespaceWorkload.start(cluster, invariants));
+      // The other seeds model a firewall that drops UDP, or servers without a watchdog.
+      if (seed % 3 == 0) {
+        world.countPath("run.machine_heartbeats");
+        cluster.getNamespaceNodes().forEach(NamespaceNode::startMachineHeartbeats);
+      }
       FaultSchedule.runWithFaults(
           cluster, world.getRandom().nextLong(3 * World.SECOND, 20 * World.SECOND));
       if (world.drawBoolean(0.3)) {

@@ -25,7 +25,12 @@ record ClientSettings(
     int maximumRetryCount) {
 
   @SuppressWarnings("deprecation") // The stock client derives its timeout from Client.getTimeout.
-  static ClientSettings fromConfiguration(Configuration configuration) {
+  static ClientSettings fromConfiguration(Configuration files) {
+    // As in the copy of a failover proxy, from which the default files select their timeouts.
+    var configuration = new Configuration(files);
+    configuration.setInt(
+        "ipc.client.connect.max.retries.on.timeouts",
+        files.getInt(Failover.CONNECTION_RETRIES_ON_SOCKET_TIMEOUTS_KEY, 0));
     String nameservice = FileSystem.getDefaultUri(configuration).getHost();
     Map<String, InetSocketAddress> servers =
         DFSUtilClient.getHaNnRpcAddresses(configuration).get(nameservice);

@@ -1,5 +1,7 @@
 package io.qjfs.bench.scenario;
 
+import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.JournalServerConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.LoopbackFaults;
@@ -54,7 +56,7 @@ final class LocalFaults implements ServerFaults {
           network.prepareDrop(List.of(new Port(getServer(id).storagePort())), ALL_PEERS);
       case CUT_CLIENTS ->
           network.prepareDrop(List.of(new Port(getServer(id).clientPort())), CUT_CLIENTS);
-      case DELAY -> network.prepareDelay(findPorts(id), PACKET_DELAY);
+      case DELAY -> network.prepareDelay(findPorts(cluster, id), PACKET_DELAY);
       case HEAL -> network::removeFaults;
     };
   }
@@ -67,13 +69,14 @@ final class LocalFaults implements ServerFaults {
   }
 
   /** The descendants come first, so that none of them can react to the fault of the server. */
+  static Stream<ProcessHandle> findProcesses(LocalCluster local, String id) {
+    return ProcessHandle.of(local.getPid(id)).stream()
+        .flatMap(process -> Stream.concat(process.descendants(), Stream.of(process)));
+  }
+
   private Runnable prepareSignal(List<String> ids, Signal signal) {
     List<ProcessHandle> processes =
-        ids.stream()
-            .filter(local::isRunning)
-            .flatMap(id -> ProcessHandle.of(local.getPid(id)).stream())
-            .flatMap(process -> Stream.concat(process.descendants(), Stream.of(process)))
-            .toList();
+        ids.stream().filter(local::isRunning).flatMap(id -> findProcesses(local, id)).toList();
     return () ->
         processes.stream()
             .filter(ProcessHandle::isAlive)
@@ -89,20 +92,22 @@ final class LocalFaults implements ServerFaults {
     if (!cluster.dropsPackets()) {
       return stop;
     }
-    Runnable drop = network.prepareDrop(findPorts(id), ALL_PEERS);
+    Runnable drop = network.prepareDrop(findPorts(cluster, id), ALL_PEERS);
     return () -> {
       drop.run();
       stop.run();
     };
   }
 
-  /** Returns the ports on which the server listens, and those of its journal connections. */
-  private Collection<Port> findPorts(String id) {
-    Stream<Port> journalPorts =
-        cluster.getAdmin().getConfig().journalServers().stream()
-            .flatMap(
-                server -> LoopbackFaults.findLocalPorts(local.getPid(id), server.journalPort()));
-    return Stream.concat(journalPorts, getServer(id).getPorts().values().stream().map(Port::new))
+  /** Returns the ports on which the server listens, and those that send to journal servers. */
+  static Collection<Port> findPorts(TargetCluster cluster, String id) {
+    ClusterConfig config = cluster.getAdmin().getConfig();
+    List<Long> pids = findProcesses(cluster.getLocal(), id).map(ProcessHandle::pid).toList();
+    List<Integer> journalPorts =
+        config.journalServers().stream().map(JournalServerConfig::journalPort).toList();
+    return Stream.concat(
+            LoopbackFaults.findLocalPorts(pids, journalPorts),
+            config.getNamespaceServer(id).getPorts().values().stream().map(Port::new))
         .toList();
   }
 

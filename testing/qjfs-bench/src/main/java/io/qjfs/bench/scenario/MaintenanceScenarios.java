@@ -3,28 +3,17 @@ package io.qjfs.bench.scenario;
 import io.qjfs.bench.report.ScenarioResult;
 import io.qjfs.bench.workload.LoadSample;
 import io.qjfs.bench.workload.SiteLoad;
-import io.qjfs.harness.ClusterStatus;
 import io.qjfs.harness.Polling;
-import io.qjfs.harness.Signal;
 import io.qjfs.storagesim.SimulatorControl;
 import io.qjfs.storagesim.site.SiteInode;
 import io.qjfs.storagesim.site.SiteModel;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 
 /** Scenarios in which large background work must not disturb the site load. */
 final class MaintenanceScenarios {
   private static final org.apache.hadoop.fs.Path ROOT = new org.apache.hadoop.fs.Path("/");
-  private static final double SOAK_PAUSE_SECONDS = 5;
-
-  // The pattern of a Linux CPU quota of 10%.
-  private static final Duration STARVED_TIME = Duration.ofMillis(90);
-  private static final Duration RUNNABLE_TIME = Duration.ofMillis(10);
 
   private MaintenanceScenarios() {}
 
@@ -120,31 +109,5 @@ final class MaintenanceScenarios {
           "Files outside %s: expected=%d, actual=%d"
               .formatted(benchDirectory, expectedCount, count));
     }
-  }
-
-  static LoadSample runSoak(ScenarioRun run) throws IOException {
-    long pid =
-        run.getLocal().getPid(run.getCluster().getNodeIds(ClusterStatus.JOURNAL_ROLE).getFirst());
-    run.markFault("Checkpoints and report storms while one journal server runs 10% of the time");
-    int roundCount = 0;
-    try (ScheduledExecutorService throttle = Executors.newSingleThreadScheduledExecutor()) {
-      throttle.scheduleWithFixedDelay(
-          () -> {
-            Signal.STOP.sendTo(pid);
-            Polling.sleepFor(STARVED_TIME);
-            Signal.CONT.sendTo(pid);
-          },
-          0,
-          RUNNABLE_TIME.toMillis(),
-          TimeUnit.MILLISECONDS);
-      for (; ScenarioRun.getSecondsSince(run.getFaultNanos()) < run.getSeconds(); roundCount++) {
-        CompletableFuture<Double> checkpoint = run.getAdmin().startCheckpoint(run.findStandby());
-        startReportStorm(run, 0).join();
-        checkpoint.join();
-        ScenarioRun.sleepSeconds(SOAK_PAUSE_SECONDS);
-      }
-    }
-    run.getResult().putValue("rounds", roundCount);
-    return run.finishLoad();
   }
 }

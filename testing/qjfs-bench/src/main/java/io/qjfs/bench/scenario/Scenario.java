@@ -44,7 +44,7 @@ public enum Scenario {
   REPORT_STORM(MaintenanceScenarios::runReportStorm, 0, 0, Requirement.ADMIN),
   HEAVY_OPERATIONS(MaintenanceScenarios::runHeavyOperations, 10, 0, Requirement.LOCAL_QJFS),
   ADMINISTRATION(AdministrationScenario::runCommands, 60, 0, Requirement.LOCAL_QJFS),
-  SOAK(MaintenanceScenarios::runSoak, 1800, 0, Requirement.LOCAL_QJFS),
+  SOAK(SoakScenario::runSoak, 1800, 0, Requirement.ADMIN),
   RESTART_SOAK(RestartSoak::runSoak, 1800, Integer.MAX_VALUE, Requirement.LOCAL_QJFS),
   CHURN(LoadScenarios::runChurn, 5, 0, Requirement.LOCAL),
   REBUILD_STANDBY(RestartScenarios::runRebuildStandby, 0, 0, Requirement.LOCAL),

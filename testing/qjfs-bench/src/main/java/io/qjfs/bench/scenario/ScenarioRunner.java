@@ -202,10 +202,10 @@ public final class ScenarioRunner {
     resetFailoverBaseline();
     result.putValue("failovers", failoverCount);
     if (cluster.hasAdmin()) {
-      result.putFigure("maxLeaseSilenceMs", cluster.getAdmin().getMaxLeaseSilenceMillis());
+      cluster.getAdmin().putMaxSilences(result);
     }
     // The faults that an operator injects into a running cluster are unknown.
-    if (cluster.hasFaults() && scenario != Scenario.OBSERVE) {
+    if ((cluster.hasFaults() && scenario != Scenario.OBSERVE) || scenario == Scenario.SOAK) {
       int falseFailoverCount = Math.max(0, failoverCount - scenario.getExpectedFailoverCount());
       result.putValue("falseFailovers", falseFailoverCount);
       failIfPositive("False failovers", falseFailoverCount);

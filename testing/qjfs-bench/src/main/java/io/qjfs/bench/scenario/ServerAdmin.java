@@ -2,6 +2,7 @@ package io.qjfs.bench.scenario;
 
 import static java.util.Objects.requireNonNull;
 
+import io.qjfs.bench.report.ScenarioResult;
 import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.common.admin.AdminClient;
 import io.qjfs.common.config.ClusterConfig;
@@ -91,14 +92,17 @@ final class ServerAdmin implements ServerProbe {
     return statuses;
   }
 
-  /** Returns the longest silence of an active that a running journal server has seen. */
-  double getMaxLeaseSilenceMillis() {
+  /** Adds the longest silences of an active that a running journal server has seen. */
+  void putMaxSilences(ScenarioResult result) {
     ClusterReport report = new ClusterReporter(config, client).collectReport();
-    return ServerReport.getStatuses(report.journalServers()).stream()
-            .mapToLong(JournalProcessStatus::maxLeaseSilenceMicros)
-            .max()
-            .orElse(0)
-        / 1e3;
+    long leaseMicros = 0;
+    long machineMicros = 0;
+    for (JournalProcessStatus status : ServerReport.getStatuses(report.journalServers())) {
+      leaseMicros = Math.max(leaseMicros, status.maxLeaseSilenceMicros());
+      machineMicros = Math.max(machineMicros, status.maxMachineSilenceMicros());
+    }
+    result.putFigure("maxLeaseSilenceMs", leaseMicros / 1e3);
+    result.putFigure("maxMachineSilenceMs", machineMicros / 1e3);
   }
 
   void handOver(String activeId) throws IOException {

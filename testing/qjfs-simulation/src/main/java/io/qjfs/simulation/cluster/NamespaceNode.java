@@ -9,8 +9,11 @@ import io.qjfs.journal.JournalStatus;
 import io.qjfs.journal.client.ClientEnvironment;
 import io.qjfs.journal.client.QuorumJournalClient;
 import io.qjfs.journal.io.Connector;
+import io.qjfs.journal.protocol.MachineHeartbeat;
 import io.qjfs.simulation.environment.SimulatedProcess;
 import io.qjfs.simulation.environment.SimulatedThread;
+import io.qjfs.simulation.environment.World;
+import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,7 @@ public final class NamespaceNode extends Node {
 
   private @Nullable Instance instance;
   private @Nullable JournalOptions options;
+  private long watchdogPausedUntilNanos;
   private JournalId checkpointJournalId = FORMATTED_ID;
   private JournalId journalId = FORMATTED_ID;
   private Consumer<JournalId> journalIdListener = _ -> {};
@@ -90,6 +94,33 @@ public final class NamespaceNode extends Node {
   /** Replaces the cluster's options on this machine, for the next start. */
   public void setOptions(JournalOptions newOptions) {
     options = newOptions;
+  }
+
+  /** From now on, sends machine heartbeats whenever a server process exists, even a paused one. */
+  public void startMachineHeartbeats() {
+    World world = cluster.getWorld();
+    world.schedule(MachineHeartbeat.PERIOD.toNanos(), this::startMachineHeartbeats);
+    if (getProcess() == null || world.getTimeNanos() < watchdogPausedUntilNanos) {
+      return;
+    }
+    for (JournalNode node : cluster.getJournalNodes()) {
+      JournalNode.Instance target = node.getInstance();
+      if (target != null) {
+        ByteBuffer datagram = MachineHeartbeat.encodeDatagram(SimulatedCluster.CLUSTER_ID, getId());
+        cluster
+            .getNetwork()
+            .sendDatagram(
+                getId(),
+                node.getId(),
+                target.thread(),
+                () -> target.server().handleDatagram(datagram));
+      }
+    }
+  }
+
+  /** Suspends the machine heartbeats until {@code worldNanos}. */
+  public void pauseWatchdogUntil(long worldNanos) {
+    watchdogPausedUntilNanos = Math.max(watchdogPausedUntilNanos, worldNanos);
   }
 
   /** Calls the journal client on its thread, if the server is running. */

@@ -49,6 +49,20 @@ public final class SimulatedNetwork {
     return new Pipe(source, getRoute(source, target), receiver);
   }
 
+  /** Delivers on {@code receiver}, unless the route is blocked. Draws no random number. */
+  public void sendDatagram(
+      String source, String target, SimulatedThread receiver, Runnable delivery) {
+    if (getRoute(source, target).blockedUntilNanos <= world.getTimeNanos()) {
+      world.schedule(
+          maxLatencyNanos + getHostDelayNanos(source), () -> receiver.dispatchEvent(delivery));
+    }
+  }
+
+  private long getHostDelayNanos(String source) {
+    Delay delay = hostDelays.get(source);
+    return delay != null && world.getTimeNanos() < delay.untilNanos() ? delay.delayNanos() : 0;
+  }
+
   private Route getRoute(String source, String target) {
     return routes.computeIfAbsent(List.of(source, target), _ -> new Route());
   }
@@ -70,11 +84,9 @@ public final class SimulatedNetwork {
 
     @Override
     public void execute(Runnable delivery) {
-      long latencyNanos = world.getRandom().nextLong(maxLatencyNanos / 4, maxLatencyNanos);
-      Delay delay = hostDelays.get(source);
-      if (delay != null && world.getTimeNanos() < delay.untilNanos()) {
-        latencyNanos += delay.delayNanos();
-      }
+      long latencyNanos =
+          world.getRandom().nextLong(maxLatencyNanos / 4, maxLatencyNanos)
+              + getHostDelayNanos(source);
       packets.add(new Packet(world.getTimeNanos() + latencyNanos, delivery));
       if (packets.size() == 1) {
         world.schedule(latencyNanos, this::deliverPacket);

@@ -112,6 +112,9 @@ public final class FaultInjector {
       case SUSPEND -> {
         pauseNode(node, durationNanos);
         changeClockRate(node, 0, durationNanos);
+        if (node instanceof NamespaceNode server) {
+          server.pauseWatchdogUntil(world.getTimeNanos() + durationNanos);
+        }
       }
       case STOPPED_CLOCK -> changeClockRate(node, 0, durationNanos);
       case FAST_CLOCK -> changeClockRate(node, 20, durationNanos / 4);

@@ -137,7 +137,7 @@ class ClientRetryTest {
           final Configuration copy = conf;
         };
 
-    assertThat(provider.copy.get("ipc.client.connect.timeout")).isEqualTo("3000");
+    assertThat(provider.copy.get("ipc.client.connect.timeout")).isEqualTo("800");
     assertThat(NetUtils.getDefaultSocketFactory(configuration))
         .isEqualTo(NetUtils.getDefaultSocketFactory(new Configuration()))
         .isNotEqualTo(NetUtils.getDefaultSocketFactory(provider.copy));
