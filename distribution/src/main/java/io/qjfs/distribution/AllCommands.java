@@ -11,6 +11,7 @@ import io.qjfs.cli.config.HadoopConfigCommand;
 import io.qjfs.cli.server.FormatCommand;
 import io.qjfs.cli.server.RestoreCommand;
 import io.qjfs.cli.server.ServerCommand;
+import io.qjfs.cli.server.ServiceAddressCommand;
 import io.qjfs.faulttests.FaultTestCommand;
 import io.qjfs.hdfsimport.command.ImportHdfsCommand;
 import io.qjfs.inventory.InventoryCommand;
@@ -39,6 +40,7 @@ public final class AllCommands {
         CertificatesCommand.class,
         FormatCommand.class,
         ServerCommand.Journal.class,
+        ServiceAddressCommand.class,
         ServerCommand.Namespace.class,
         HadoopConfigCommand.ForClients.class,
         HadoopConfigCommand.ForDataNodes.class,

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -195,7 +196,11 @@ public final class HadoopSettings {
                 .map(ServerConfig::id)
                 .collect(Collectors.joining(",")));
     putAddresses(
-        files.hdfs(), "dfs.namenode.rpc-address", config, NamespaceServerConfig::clientPort);
+        files.hdfs(),
+        "dfs.namenode.rpc-address",
+        config,
+        server -> server.serviceAddress().orElse(server.host()),
+        NamespaceServerConfig::clientPort);
     files
         .hdfs()
         .put(
@@ -228,10 +233,19 @@ public final class HadoopSettings {
       String keyPrefix,
       ClusterConfig config,
       ToIntFunction<NamespaceServerConfig> port) {
+    putAddresses(properties, keyPrefix, config, NamespaceServerConfig::host, port);
+  }
+
+  private static void putAddresses(
+      Map<String, String> properties,
+      String keyPrefix,
+      ClusterConfig config,
+      Function<NamespaceServerConfig, String> host,
+      ToIntFunction<NamespaceServerConfig> port) {
     for (NamespaceServerConfig server : config.namespaceServers()) {
       properties.put(
           String.join(".", keyPrefix, config.nameservice(), server.id()),
-          NetUtil.toSocketAddressString(server.host(), port.applyAsInt(server)));
+          NetUtil.toSocketAddressString(host.apply(server), port.applyAsInt(server)));
     }
   }
 

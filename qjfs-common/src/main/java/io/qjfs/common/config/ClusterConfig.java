@@ -3,11 +3,13 @@ package io.qjfs.common.config;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.netty.util.NetUtil;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.snakeyaml.engine.v2.api.DumpSettings;
@@ -60,6 +62,7 @@ public record ClusterConfig(
                 "the certificate authority"));
     namespaceServers.forEach(server -> checkServer("namespace-servers", server, owners));
     journalServers.forEach(server -> checkServer("journal-servers", server, owners));
+    namespaceServers.forEach(server -> checkServiceAddress(server, owners));
     for (String name : tls.subjects().keySet()) {
       if (name.equals("ca") || !owners.containsKey("ID " + name)) {
         throw new InvalidValueException(
@@ -166,11 +169,32 @@ public record ClusterConfig(
     }
   }
 
+  private static void checkServiceAddress(
+      NamespaceServerConfig server, Map<String, String> owners) {
+    if (server.serviceAddress().isEmpty()) {
+      return;
+    }
+    String address = server.serviceAddress().get();
+    String key = "namespace-servers." + server.id() + ".service-address";
+    if (!NetUtil.isValidIpV4Address(address)) {
+      throw new InvalidValueException(
+          key, "invalid value '%s': expected an IPv4 address".formatted(address));
+    }
+    String owner = owners.putIfAbsent("host " + address, server.id());
+    if (owner != null) {
+      throw new InvalidValueException(key, address + " is already used by " + owner);
+    }
+    if (server.bindHost().filter(Set.of("0.0.0.0", "::")::contains).isEmpty()) {
+      throw new InvalidValueException(key, "needs a bind-host of 0.0.0.0 or ::");
+    }
+  }
+
   private static void checkServer(String listKey, ServerConfig server, Map<String, String> owners) {
     String prefix = listKey + "." + server.id() + ".";
     checkIdentifier(prefix + "id", server.id());
     checkHost(prefix + "host", server.host());
     server.bindHost().ifPresent(host -> checkHost(prefix + "bind-host", host));
+    owners.putIfAbsent("host " + server.host(), server.id());
     Map<String, String> resources = new LinkedHashMap<>();
     resources.put("id", "ID " + server.id());
     server

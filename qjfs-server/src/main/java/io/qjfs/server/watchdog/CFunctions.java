@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Calls C library functions by name, with integer or pointer arguments. Missing ones are 0. */
-final class CFunctions {
+public final class CFunctions {
   static final int ARGUMENT_COUNT = 7;
 
   // These numbers are the same on every architecture.
@@ -49,7 +49,7 @@ final class CFunctions {
     return result;
   }
 
-  static int callFunction(String name, long... arguments) {
+  public static int callFunction(String name, long... arguments) {
     MemorySegment function = findFunction(name);
     try {
       return (int) C_FUNCTION.invokeExact(function, Arrays.copyOf(arguments, ARGUMENT_COUNT));
