@@ -22,11 +22,14 @@ public final class PortRange implements AutoCloseable {
   private static final int DEFAULT_FIRST_PORT = 20_000;
   private static final int FIRST_PORT = chooseFirstPort();
 
+  /** Not 127.0.0.1, on which journal servers receive datagrams. */
+  private static final InetAddress RESERVATION_ADDRESS = InetAddress.ofLiteral("127.255.255.254");
+
   private final DatagramSocket reservation;
   private final int basePort;
 
   private PortRange(int basePort) throws SocketException {
-    this.reservation = new DatagramSocket(basePort, InetAddress.getLoopbackAddress());
+    this.reservation = new DatagramSocket(basePort, RESERVATION_ADDRESS);
     this.basePort = basePort;
   }
 
