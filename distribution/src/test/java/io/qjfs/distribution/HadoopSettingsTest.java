@@ -27,6 +27,22 @@ class HadoopSettingsTest {
         .startsWith("127.0.0.1:");
   }
 
+  @Test
+  void onlyTheClientPortHasTheServiceAddress() {
+    ClusterConfig config =
+        ClusterConfig.parse(
+            """
+            cluster-id: test
+            namespace-servers: [{id: ns1, host: h, bind-host: 0.0.0.0, service-address: 192.0.2.101}]
+            journal-servers: [{id: jn1, host: h}]
+            """,
+            Path.of(""));
+
+    assertThat(HadoopSettings.createDataNodeFiles(config).hdfs())
+        .containsEntry("dfs.namenode.rpc-address.qjfs.ns1", "192.0.2.101:8020")
+        .containsEntry("dfs.namenode.servicerpc-address.qjfs.ns1", "h:8021");
+  }
+
   /** Hadoop 3.3.1 ignores the prefix "env." for a proxy user, as if it were any other. */
   @ParameterizedTest
   @ValueSource(ints = {-1, 0, 45})

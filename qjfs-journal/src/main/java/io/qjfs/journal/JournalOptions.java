@@ -37,6 +37,11 @@ public record JournalOptions(
   private static final int MIN_LEASE_MILLIS = 20;
 
   /**
+   * The part of a lease timeout that covers one TCP retransmission, which a datagram never needs.
+   */
+  private static final long RETRANSMISSION_NANOS = 220_000_000;
+
+  /**
    * Added to the lease timeout of a holder that sends machine heartbeats. After a burst of packet
    * loss, TCP retransmits after 200 ms, and again 400 ms later.
    */
@@ -96,7 +101,7 @@ public record JournalOptions(
 
   /** Returns the silence of a holder's machine that ends its lease: 180 ms by default. */
   public static long computeMachineTimeoutNanos(long leaseTimeoutNanos) {
-    return leaseTimeoutNanos / 20 * 9;
+    return Math.max(leaseTimeoutNanos - RETRANSMISSION_NANOS, leaseTimeoutNanos / 20 * 9);
   }
 
   /** Returns the period at which timeouts are checked: 10 ms by default. */

@@ -122,6 +122,23 @@ class ClusterConfigTest {
         .hasMessageStartingWith("--set: " + override.substring(0, override.indexOf('=')) + ": ");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "clients.example, 0.0.0.0, expected an IPv4 address",
+    "192.0.2.1, 0.0.0.0, already used by jn1",
+    "192.0.2.101, a.example, needs a bind-host of 0.0.0.0"
+  })
+  void rejectsUnusableServiceAddress(String address, String bindHost, String expectedMessage) {
+    assertThatThrownBy(
+            () ->
+                loadConfig(
+                    MINIMAL,
+                    "journal-servers.jn1.host=192.0.2.1",
+                    "namespace-servers.ns1.service-address=" + address,
+                    "namespace-servers.ns1.bind-host=" + bindHost))
+        .hasMessageContainingAll("namespace-servers.ns1.service-address", expectedMessage);
+  }
+
   @Test
   void rejectsPortThatTwoServersUse() {
     assertThatThrownBy(() -> loadConfig(MINIMAL.replace("id: jn1,", "id: jn1, http-port: 8020,")))

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.qjfs.bench.scenario.Scenario;
 import io.qjfs.harness.LoopbackFaults;
+import io.qjfs.harness.LossBursts;
 import io.qjfs.harness.TopologyOptions;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -166,6 +167,9 @@ final class ClusterOptions {
     } else if (scenario.isGrayFailure() && isQjfs() && !LoopbackFaults.isSupported()) {
       throw new IllegalArgumentException(
           scenario + " needs iproute2 and the right to create a network namespace with unshare");
+    }
+    if (scenario == Scenario.SOAK && LoopbackFaults.isSupported() && !LossBursts.isInstalled()) {
+      throw new IllegalArgumentException("soak needs nft, from the package nftables");
     }
     if (scenario.getRequirement().needsQjfs() && !isQjfs()) {
       throw new IllegalArgumentException(

@@ -31,6 +31,10 @@ public final class LossBursts implements AutoCloseable {
             .formatted(TABLE));
   }
 
+  public static boolean isInstalled() {
+    return Commands.runCommand(List.of("sh", "-c", "command -v nft"), Map.of()).exitCode() == 0;
+  }
+
   /** Starts to drop the packets from and to {@code ports}. */
   public void dropPorts(Collection<LoopbackFaults.Port> ports, Duration duration) {
     addElements(

@@ -119,6 +119,24 @@ class WatchdogTest {
   }
 
   @Test
+  void journalServersMissTheMachineHeartbeatsOfAPausedMachine() {
+    cluster.freezeNode(activeId);
+    try {
+      Pattern expiry =
+          Pattern.compile(
+              "expired: holderId=%s, .* machineSilenceMillis=[1-9]".formatted(activeId));
+      for (String id : cluster.getJournalIds()) {
+        Polling.waitUntil(
+            "the expiry on " + id,
+            TIMEOUT,
+            () -> expiry.matcher(cluster.getProcesses().readLog(id)).find());
+      }
+    } finally {
+      cluster.removeFaults();
+    }
+  }
+
+  @Test
   void stoppedChildrenExitWithTheServer() {
     long pid = cluster.getProcesses().getPid(standbyId);
     List<ProcessHandle> children = ProcessHandle.of(pid).orElseThrow().children().toList();
