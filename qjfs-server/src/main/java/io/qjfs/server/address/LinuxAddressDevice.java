@@ -161,7 +161,11 @@ final class LinuxAddressDevice implements AddressDevice {
   private static boolean sendPacket(int socket, byte[] packet, ByteBuffer target) {
     try (Arena arena = Arena.ofConfined()) {
       long packetAddress = arena.allocateFrom(JAVA_BYTE, packet).address();
-      long targetAddress = arena.allocateFrom(JAVA_BYTE, target.array()).address();
+      long targetAddress =
+          arena
+              .allocate(target.capacity())
+              .copyFrom(MemorySegment.ofBuffer(target.clear()))
+              .address();
       return callFunction(
               "sendto",
               socket,
