@@ -59,32 +59,46 @@ def record_fault(label):
         print(f"{time.time():.3f} {label}", file=faults)
 
 
-def drop_journal_packets(index):
-    millis = (20, 60, 100, 130, 180, 250)[index % 6]
-    run_command("ip link add drop up type veth peer name drop2")
-    run_command("ip link set drop2 up")
-    run_command("tc qdisc add dev lo ingress")
-    pid = get_pid(wait_for_server("active"))
-    bypass = "dev lo ingress protocol ip priority 1"
-    add_bypass = f"filter add {bypass} u32 match u32 0 0 classid 1:1"
-    run_command(f"tc {add_bypass}")
-    for journal_port in get_ports("journal"):
-        sockets = run_command(f"ss -Htnp state established dport = :{journal_port}")
-        for port in re.findall(rf":(\d+) .*:{journal_port} .*pid={pid},", sockets):
-            for source, target in ((port, journal_port), (journal_port, port)):
-                run_command(
-                    f"tc filter add dev lo ingress protocol ip priority 2 u32 match ip sport {source}"
-                    f" 0xffff match ip dport {target} 0xffff action mirred egress redirect dev drop"
-                )
-    with subprocess.Popen(["tc", "-batch", "-"], stdin=subprocess.PIPE, text=True) as tc:
-        time.sleep(0.1)
-        record_fault(f"{millis:03}ms")
-        print(f"filter delete {bypass}", file=tc.stdin, flush=True)
-        time.sleep(millis / 1000)
-        print(add_bypass, file=tc.stdin, flush=True)
-    run_command("tc filter delete dev lo ingress protocol ip priority 2")
-    run_command("tc filter delete dev lo ingress")
-    time.sleep(1.3)
+def list_processes(node):
+    """Returns the server last, so that its watchdog cannot react to a signal to it."""
+    return [*map(int, run_command(f"pgrep -P {get_pid(node)}").split()), get_pid(node)]
+
+
+def drop_elements(set_name, elements, millis):
+    """The kernel ends the burst, however busy the machine is."""
+    element_list = ", ".join(f"{element} timeout {millis}ms" for element in elements)
+    subprocess.run(["nft", NFT_TABLE + f"add element inet t {set_name} {{ {element_list} }}"], check=True)
+
+
+def drop_active_packets(node, millis):
+    pids = "|".join(map(str, list_processes(node)))
+    ports = set(re.findall(rf"\d]?:(\d+) .*pid=(?:{pids}),", run_command("ss -Htuanp")))
+    ports |= set(re.findall(rf"\*:(\d+) .*pid=(?:{pids}),", run_command("ss -Huanp")))
+    drop_elements("ports", ports, millis)
+
+
+def drop_all_packets(node, millis):
+    drop_elements("protocols", ["tcp", "udp"], millis)
+
+
+def pause_processes(pids, millis):
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    time.sleep(millis / 1000)
+    for pid in reversed(pids):
+        os.kill(pid, signal.SIGCONT)
+
+
+def pause_machine(node, millis):
+    pause_processes(list_processes(node), millis)
+
+
+def sample_curve(index):
+    name, disturbance, millis = CURVE_POINTS[index % len(CURVE_POINTS)]
+    node = wait_for_server("active")
+    record_fault(f"{name}-{millis:04}ms")
+    disturbance(node, millis)
+    time.sleep(millis / 1000 + 1.2)
 
 
 def pause_storage_nodes(index):
@@ -96,11 +110,26 @@ def pause_storage_nodes(index):
     time.sleep(11)
 
 
-disturb = {"packets": drop_journal_packets, "storage": pause_storage_nodes}[mode]
+NFT_TABLE = """table inet t {
+  set ports { type inet_service; flags timeout; }
+  set protocols { type inet_proto; flags timeout; }
+  chain c { type filter hook prerouting priority 0; }
+}
+flush chain inet t c
+add rule inet t c th sport @ports drop
+add rule inet t c th dport @ports drop
+add rule inet t c meta l4proto @protocols drop
+"""
+CURVE_POINTS = [
+    *(("loss", drop_active_packets, millis) for millis in (100, 140, 170, 200, 250, 300, 450)),
+    *(("steal", pause_machine, millis) for millis in (100, 140, 170, 200, 300, 450)),
+    *(("outage", drop_all_packets, millis) for millis in (150, 250, 500, 900)),
+]
+disturb = {"curve": sample_curve, "storage": pause_storage_nodes}[mode]
 directory.mkdir(parents=True)
 log_file = directory / "bench.log"
 bench = subprocess.Popen(
-    ["bin/qjfs", "bench", "observe", "--json", f"--seconds={seconds}", f"--dir={cluster}"]
+    [os.environ.get("QJFS_LAUNCHER", "bin/qjfs"), "bench", "observe", "--json", f"--seconds={seconds}", f"--dir={cluster}"]
     + [f"--fault-times={fault_file}", f"--output-dir={directory}", *sys.argv[4:]],
     stdout=(directory / "result.json").open("w"),
     stderr=log_file.open("w"),
