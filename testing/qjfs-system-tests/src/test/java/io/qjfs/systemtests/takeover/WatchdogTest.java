@@ -125,12 +125,15 @@ class WatchdogTest {
       Pattern expiry =
           Pattern.compile(
               "expired: holderId=%s, .* machineSilenceMillis=[1-9]".formatted(activeId));
-      for (String id : cluster.getJournalIds()) {
-        Polling.waitUntil(
-            "the expiry on " + id,
-            TIMEOUT,
-            () -> expiry.matcher(cluster.getProcesses().readLog(id)).find());
-      }
+      // The successor's claim can reach the third server before the expiry.
+      Polling.waitUntil(
+          "the expiry on a majority",
+          TIMEOUT,
+          () ->
+              cluster.getJournalIds().stream()
+                      .filter(id -> expiry.matcher(cluster.getProcesses().readLog(id)).find())
+                      .count()
+                  >= 2);
     } finally {
       cluster.removeFaults();
     }
