@@ -8,6 +8,7 @@ import io.qjfs.journal.JournalStatus;
 import io.qjfs.server.dispatch.ServerRole;
 import io.qjfs.server.dispatch.TaskScheduler;
 import io.qjfs.server.failover.HandoverPolicy;
+import io.qjfs.server.state.StateVersion;
 import io.qjfs.server.status.Failover;
 import io.qjfs.server.status.NamespaceServerStatus.ClientPhases;
 import io.qjfs.server.status.NamespaceServerStatus.Takeover;
@@ -80,8 +81,8 @@ public final class TakeoverHistory {
   }
 
   public synchronized void recordRoleChange(
-      ServerRole newRole, Map<JournalEvent, Long> eventCounts) {
-    LOG.info("Changed the role to {}", newRole);
+      ServerRole newRole, StateVersion version, Map<JournalEvent, Long> eventCounts) {
+    LOG.info("Changed the role to {} at {}", newRole, version);
     STEP_DOWN_REASONS.forEach(
         (event, reason) -> {
           if (eventCounts.getOrDefault(event, 0L)

@@ -363,7 +363,8 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
     }
     state.getStore().pauseScans(RECONNECTION_DURATION);
     long timeMillis = System.currentTimeMillis();
-    maintenanceThread.execute(() -> recordRoleChange(newRole, timeMillis));
+    StateVersion version = state.getCommittedVersion();
+    maintenanceThread.execute(() -> recordRoleChange(newRole, version, timeMillis));
   }
 
   @Override
@@ -438,9 +439,9 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
     return clientServer.getStatistics().openConnections();
   }
 
-  private void recordRoleChange(ServerRole newRole, long timeMillis) {
+  private void recordRoleChange(ServerRole newRole, StateVersion version, long timeMillis) {
     JournalStatus journalStatus = journal.callClient(journal::refreshStatus);
-    context.takeovers().recordRoleChange(newRole, journalStatus.eventCounts());
+    context.takeovers().recordRoleChange(newRole, version, journalStatus.eventCounts());
     if (newRole instanceof ServerRole.Active) {
       context
           .takeovers()

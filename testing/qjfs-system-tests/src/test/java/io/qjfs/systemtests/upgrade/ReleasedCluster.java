@@ -30,9 +30,12 @@ final class ReleasedCluster implements AutoCloseable {
     archive.editFile(
         "qjfs.yaml",
         yaml -> yaml.replace("storage: {", "storage: {stale-timeout: 1s, dead-timeout: 1s, "));
+    // A listing reads each file, which must not change the access times for the next one.
     archive.editFile(
         "qjfs.yaml",
-        yaml -> ClusterConfig.applyOverrides(yaml, List.of(TestClusters.LEASE_SETTING)));
+        yaml ->
+            ClusterConfig.applyOverrides(
+                yaml, List.of(TestClusters.LEASE_SETTING, "namespace.access-time-precision=0s")));
     // The first step of the upgrade of a Kerberos site. New block token keys would change the
     // digest.
     archive.editFile(

@@ -3,8 +3,6 @@ package io.qjfs.systemtests.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.common.PrivateFiles;
-import io.qjfs.common.config.ClusterConfig;
-import io.qjfs.faulttests.faults.ClusterProbe;
 import io.qjfs.harness.LocalCluster;
 import io.qjfs.harness.Polling;
 import java.io.IOException;
@@ -12,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
 import org.apache.hadoop.fs.FileUtil;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -36,6 +36,8 @@ import org.junit.jupiter.params.provider.FieldSource;
 @Timeout(300)
 class ReleasedDataTest {
   static final List<String> RELEASES = List.of("0.1.0", "0.2.0", "988b1ed", "0.3.0");
+  private static final Pattern PROMOTION =
+      Pattern.compile("Changed the role to Active.* digest=(-?\\d+)]");
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   private static Path baseDirectory;
@@ -66,19 +68,20 @@ class ReleasedDataTest {
     }
   }
 
-  /** Returns the digest. It would include the feature level, which rises once all servers run. */
+  /** Returns the digest at the promotion. The feature level rises only with the standby. */
   private static long startWithoutStandby() throws IOException {
     for (String id : List.of("jn1", "jn2", "jn3", "ns1")) {
       LocalCluster.runQjfs("cluster", "start-node", "--dir=" + directory, id).getOutputOrThrow();
     }
-    var probe = new ClusterProbe(ClusterConfig.load(directory.resolve("qjfs.yaml")));
+    // The status would soon show the active's own changes.
+    Path log = directory.resolve("ns1/server.log");
     return Polling.waitForValue(
             "an active",
             Duration.ofMinutes(2),
-            () -> probe.getStatus("ns1"),
-            status -> status.path("state").asString().equalsIgnoreCase("active"))
-        .requiredAt("/namespace/digest")
-        .asLong();
+            () -> PROMOTION.matcher(Files.readString(log)).results().findFirst(),
+            Optional::isPresent)
+        .map(match -> Long.parseLong(match.group(1)))
+        .orElseThrow();
   }
 
   @Test
