@@ -4,7 +4,6 @@ import io.qjfs.blocks.config.ServiceClock;
 import io.qjfs.blocks.copy.CopyVerifier;
 import io.qjfs.blocks.event.IndexUpdateQueue;
 import io.qjfs.blocks.health.LocationCoverage;
-import io.qjfs.blocks.health.LossCounter;
 import io.qjfs.blocks.health.ScanRequests;
 import io.qjfs.blocks.index.BlockIndex;
 import io.qjfs.blocks.index.IndexLifecycle;
@@ -33,7 +32,6 @@ final class BlockMaintenance {
   private final ReportScheduler reportScheduler;
   private final CopyVerifier copyVerifier;
   private final IndexScanner scanner;
-  private final LossCounter lossCounter;
   private final Supplier<@Nullable ActiveEpoch> activeEpoch;
   private long nextNodeCheckMillis;
   private long nextPoolRefreshMillis;
@@ -52,7 +50,6 @@ final class BlockMaintenance {
       ReportScheduler reportScheduler,
       CopyVerifier copyVerifier,
       IndexScanner scanner,
-      LossCounter lossCounter,
       Supplier<@Nullable ActiveEpoch> activeEpoch) {
     this.clock = clock;
     this.registry = registry;
@@ -65,7 +62,6 @@ final class BlockMaintenance {
     this.reportScheduler = reportScheduler;
     this.copyVerifier = copyVerifier;
     this.scanner = scanner;
-    this.lossCounter = lossCounter;
     this.activeEpoch = activeEpoch;
   }
 
@@ -90,9 +86,6 @@ final class BlockMaintenance {
     if (active != null) {
       active.repairs().setEnabled(coverage.hasInitialReports());
       active.repairs().runStep();
-    }
-    if (coverage.hasInitialReports()) {
-      lossCounter.runStep();
     }
     scanner.runStep(coverage.hasInitialReports(), hasOmittedReplicas);
   }

@@ -17,7 +17,6 @@ import io.qjfs.blocks.format.GenerationStamps;
 import io.qjfs.blocks.health.BlockStatistics;
 import io.qjfs.blocks.health.FailedAppends;
 import io.qjfs.blocks.health.LocationCoverage;
-import io.qjfs.blocks.health.LossCounter;
 import io.qjfs.blocks.health.ScanRequests;
 import io.qjfs.blocks.health.StorageReach;
 import io.qjfs.blocks.health.UnhealthyBlockCounts;
@@ -45,6 +44,7 @@ import io.qjfs.blocks.query.StorageTotals;
 import io.qjfs.blocks.recovery.BlockRecoveries;
 import io.qjfs.blocks.recovery.PendingRecoveries;
 import io.qjfs.blocks.repair.ActiveEpoch;
+import io.qjfs.blocks.repair.BlockVisitor;
 import io.qjfs.blocks.repair.CorruptReplicas;
 import io.qjfs.blocks.repair.DrainMonitor;
 import io.qjfs.blocks.repair.EpochConfirmer;
@@ -136,7 +136,7 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
   /**
    * Creates a manager without threads. The caller invokes {@link #runMaintenance}.
    *
-   * @param workers runs block reports
+   * @param workers runs block reports and index scans
    * @param randomSource returns the generator for the calling thread
    */
   public BlockManager(
@@ -209,6 +209,9 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
 
     corruptReplicas = new CorruptReplicas(currentIndex, registry, exclusions, scans);
     var drainMonitor = new DrainMonitor(registry, deletionPolicy);
+    var visitor =
+        new BlockVisitor(
+            options, clock, index, placement, counts, scans, drainMonitor, this::findActiveEpoch);
     scanner =
         new IndexScanner(
             options,
@@ -220,6 +223,8 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
             counts,
             scans,
             drainMonitor,
+            visitor,
+            task -> workers.execute(() -> lifecycle.runGuarded(task)),
             this::findActiveEpoch);
     nodeAdministration =
         new NodeAdministration(
@@ -283,7 +288,6 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
         reportScheduler,
         new CopyVerifier(registry, options.heartbeatIntervalMillis()),
         scanner,
-        new LossCounter(clock, options.heartbeatIntervalMillis(), registry, index, counts),
         this::findActiveEpoch);
   }
 

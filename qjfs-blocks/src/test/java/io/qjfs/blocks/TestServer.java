@@ -115,8 +115,12 @@ public final class TestServer implements AutoCloseable {
     for (int i = 0; i < 2 * seconds; i++) {
       timeNanos += TimeUnit.MILLISECONDS.toNanos(500);
       manager.runMaintenance();
-      journal.commitChanges(manager);
+      commitExclusions();
     }
+  }
+
+  public void commitExclusions() {
+    journal.commitChanges(manager);
   }
 
   public void addCompleteBlock(long blockId, int replication) {

@@ -40,6 +40,11 @@ public final class ThreadScheduling {
   private static final int BACKGROUND_NICE_INCREMENT =
       Runtime.getRuntime().availableProcessors() > 8 ? 10 : 5;
 
+  private static final long YIELD_INTERVAL_NANOS = 100_000;
+
+  /** The time of the last yield. Only background threads have one. */
+  private static final ThreadLocal<long[]> YIELD_NANOS = new ThreadLocal<>();
+
   private static final MethodHandle SYSCALL =
       Libc.linkFunction(
           "syscall",
@@ -72,6 +77,7 @@ public final class ThreadScheduling {
    * starts inherit the priority. A lock that a request needs may be held only briefly.
    */
   public static void setBackgroundPolicy() {
+    YIELD_NANOS.set(new long[] {System.nanoTime()});
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
       if (readAttributes(ProcessHandle.current().pid(), attributes)) {
@@ -81,6 +87,20 @@ public final class ThreadScheduling {
         attributes.set(JAVA_LONG, SLICE_OFFSET, 0);
         invokeSystemCall(SYS_SCHED_SETATTR, 0, attributes.address(), 0);
       }
+    }
+  }
+
+  /**
+   * Lets the threads that wait for this CPU run, if the current one is a background thread. Without
+   * it, they wait for the next timer tick. Call it every few microseconds, holding no lock that a
+   * request needs.
+   */
+  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the yield.
+  public static void yieldPeriodically() {
+    long[] yieldNanos = YIELD_NANOS.get();
+    if (yieldNanos != null && System.nanoTime() - yieldNanos[0] > YIELD_INTERVAL_NANOS) {
+      Thread.yield();
+      yieldNanos[0] = System.nanoTime();
     }
   }
 

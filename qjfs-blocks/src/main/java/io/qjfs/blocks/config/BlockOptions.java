@@ -14,6 +14,7 @@ import java.util.function.Predicate;
  * @param deadTimeoutMillis silence after which a node's replicas are replaced
  * @param transferTimeoutMillis time after which an unfinished re-replication is issued again
  * @param maxTransfersPerNode concurrent re-replications from one node
+ * @param blocksPerScanThread blocks for each further report thread that an index scan uses
  * @param maxReportLeases full reports admitted concurrently
  * @param maxQueuedReportBytes size of queued reports above which further reports are refused
  * @param maxSortedReportBytes off-heap memory in which full reports are sorted
@@ -33,6 +34,7 @@ public record BlockOptions(
     long transferTimeoutMillis,
     int maxTransfersPerNode,
     int reportThreadCount,
+    long blocksPerScanThread,
     int maxReportLeases,
     long maxQueuedReportBytes,
     long maxSortedReportBytes,
@@ -60,6 +62,7 @@ public record BlockOptions(
     private Duration transferTimeout = Duration.ofMinutes(2);
     private int maxTransfersPerNode = 8;
     private int reportThreadCount = 1;
+    private long blocksPerScanThread = 1 << 28;
     private int maxReportLeases = 32;
     private long maxQueuedReportBytes = 512L << 20;
     private long maxDeferredReplicas =
@@ -103,6 +106,11 @@ public record BlockOptions(
 
     public Builder setReportThreadCount(int reportThreadCount) {
       this.reportThreadCount = reportThreadCount;
+      return this;
+    }
+
+    public Builder setBlocksPerScanThread(long blocksPerScanThread) {
+      this.blocksPerScanThread = blocksPerScanThread;
       return this;
     }
 
@@ -169,6 +177,7 @@ public record BlockOptions(
           transferTimeout.toMillis(),
           maxTransfersPerNode,
           reportThreadCount,
+          blocksPerScanThread,
           maxReportLeases,
           maxQueuedReportBytes,
           maxSortedReportBytes,

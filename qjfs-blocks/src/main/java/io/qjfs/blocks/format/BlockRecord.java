@@ -172,7 +172,7 @@ public final class BlockRecord {
 
   /** Returns whether the replica is listed first. */
   public boolean isPreferred(Replica replica) {
-    return replica.node.isResponsive() && (replica.node.isInService() || !isComplete());
+    return replica.node.hasTimelyHeartbeats() && (replica.node.isInService() || !isComplete());
   }
 
   /** Returns whether a complete block has too few, too many or invalid replicas. */

@@ -130,6 +130,11 @@ public final class RowFormat {
     return (int) (word >>> REPLICATION_SHIFT) & 3;
   }
 
+  /** Returns the replication, plus 4 if the block is under construction. */
+  public static int getReplicationAndConstruction(long word) {
+    return (int) (word >>> REPLICATION_SHIFT) & 7;
+  }
+
   public static long getLowWrapCount(long word) {
     return (word >>> WRAP_COUNT_SHIFT) & WRAP_COUNT_MASK;
   }

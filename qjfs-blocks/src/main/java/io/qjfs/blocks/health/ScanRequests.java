@@ -76,6 +76,10 @@ public final class ScanRequests {
     }
   }
 
+  public boolean mayCountUnhealthyBlocks() {
+    return mayCountUnhealthyBlocks;
+  }
+
   public void setMayCountUnhealthyBlocks(boolean mayCountUnhealthyBlocks) {
     this.mayCountUnhealthyBlocks = mayCountUnhealthyBlocks;
   }

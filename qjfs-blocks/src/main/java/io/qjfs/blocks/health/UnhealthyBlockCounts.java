@@ -1,8 +1,12 @@
 package io.qjfs.blocks.health;
 
+import static io.qjfs.blocks.health.BlockStatistics.UNKNOWN_COUNT;
+
 import io.qjfs.blocks.format.BlockRecord;
 import io.qjfs.blocks.format.Replica;
 import io.qjfs.blocks.node.NodeRegistry;
+import io.qjfs.blocks.node.StorageNode;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 
@@ -15,21 +19,29 @@ public final class UnhealthyBlockCounts {
   public record Snapshot(
       long missingCount, long underReplicatedCount, long corruptCount, boolean isExact) {}
 
-  private record Pass(
-      long number,
-      long missingCount,
-      long underReplicatedCount,
-      long corruptCount,
-      long declaredDeadCount) {}
+  /** Counts of complete blocks. Not thread-safe. */
+  public static final class Tally {
+    private long missingCount;
+    private long underReplicatedCount;
+    private long unreachableCount;
+    private long corruptCount;
 
-  /** The result of a pass of the {@link LossCounter}, and the registry's counters at its start. */
-  record Losses(
-      long passNumber,
-      long missingCount,
-      long underReplicatedCount,
-      long unreachableCount,
-      long declaredDeadCount,
-      long declaredStaleCount) {}
+    /** Adds blocks whose replicas are all valid. */
+    public void addBlocks(long blockCount, int replication, int liveCount, int responsiveCount) {
+      missingCount += liveCount == 0 ? blockCount : 0;
+      underReplicatedCount += liveCount < replication ? blockCount : 0;
+      unreachableCount += liveCount > 0 && responsiveCount == 0 ? blockCount : 0;
+    }
+
+    private int getFlags() {
+      return (missingCount > 0 ? MISSING : 0)
+          | (underReplicatedCount > 0 ? UNDER_REPLICATED : 0)
+          | (corruptCount > 0 ? CORRUPT : 0);
+    }
+  }
+
+  /** The counts of a pass, and the registry's counters at its start. */
+  private record Pass(Tally tally, long declaredDeadCount, long declaredStaleCount) {}
 
   // Each of the first three flags means that some block has been in that condition.
   private static final int MISSING = 1;
@@ -45,9 +57,7 @@ public final class UnhealthyBlockCounts {
   /** The changes since the last finished pass began, and above them since the running one began. */
   private final AtomicInteger changeFlags = new AtomicInteger(ALL_FLAGS);
 
-  private volatile Pass finishedPass = new Pass(0, 0, 0, 0, 0);
-  private volatile Losses losses = new Losses(0, 0, 0, 0, 0, 0);
-  private long lastPassNumber;
+  private volatile Pass finishedPass = new Pass(new Tally(), 0, 0);
   private Pass runningPass = finishedPass;
 
   public UnhealthyBlockCounts(
@@ -80,43 +90,53 @@ public final class UnhealthyBlockCounts {
     }
   }
 
-  /** Orders the starts of the passes of both scans. */
-  long allocatePassNumber() {
-    return ++lastPassNumber;
+  /** Returns whether a node has become stale or dead since the last pass began. */
+  public boolean hasNewAbsence() {
+    return runningPass.declaredDeadCount != registry.getDeclaredDeadCount()
+        || runningPass.declaredStaleCount != registry.getDeclaredStaleCount();
   }
 
-  /** Returns whether the repair scan is running, and has no result that is newer than a pass. */
-  boolean hasRunningPassSince(long passNumber) {
-    return runningPass.number > finishedPass.number && finishedPass.number < passNumber;
-  }
-
-  void setLosses(Losses losses) {
-    this.losses = losses;
+  /** Returns whether the last pass has a count that the return of a stale node would change. */
+  public boolean hasUnreachableBlocks() {
+    return finishedPass.tally.unreachableCount > 0;
   }
 
   /** Returns the count of blocks whose live replicas are all on stale nodes. */
   public long getUnreachableCount() {
-    Losses last = losses;
+    Pass last = finishedPass;
     if (registry.getNodes().stream().allMatch(node -> node.isResponsive() || !node.isLive())) {
       return 0;
     }
-    return last.unreachableCount > 0 || last.declaredStaleCount == registry.getDeclaredStaleCount()
-        ? last.unreachableCount
-        : BlockStatistics.UNKNOWN_COUNT;
+    return last.tally.unreachableCount > 0
+            || last.declaredStaleCount == registry.getDeclaredStaleCount()
+        ? last.tally.unreachableCount
+        : UNKNOWN_COUNT;
   }
 
   public void beginPass() {
     changeFlags.updateAndGet(flags -> flags & ALL_FLAGS);
-    runningPass = new Pass(allocatePassNumber(), 0, 0, 0, registry.getDeclaredDeadCount());
+    runningPass =
+        new Pass(new Tally(), registry.getDeclaredDeadCount(), registry.getDeclaredStaleCount());
   }
 
-  /** Call it before the running pass removes omitted replicas of a block that it will count. */
+  /** Call it, on any thread, before the running pass removes omitted replicas of a block. */
   public void previewBlock(BlockRecord block) {
     setBits(classifyBlock(block) & getZeroCountFlags(finishedPass));
   }
 
   public void countBlock(BlockRecord block) {
     countFlags(classifyBlock(block));
+    List<StorageNode> holders = block.selectNodes(block::isReadable);
+    if (!holders.isEmpty() && holders.stream().noneMatch(StorageNode::isResponsive)) {
+      runningPass.tally.unreachableCount++;
+    }
+  }
+
+  public void addTally(Tally tally) {
+    setBits(tally.getFlags() & getZeroCountFlags(finishedPass));
+    runningPass.tally.missingCount += tally.missingCount;
+    runningPass.tally.underReplicatedCount += tally.underReplicatedCount;
+    runningPass.tally.unreachableCount += tally.unreachableCount;
   }
 
   /** Call it once per pass for each block with a journaled deletion, whose row may look healthy. */
@@ -126,20 +146,16 @@ public final class UnhealthyBlockCounts {
 
   private void countFlags(int flags) {
     setBits(flags & getZeroCountFlags(finishedPass));
-    runningPass =
-        new Pass(
-            runningPass.number,
-            runningPass.missingCount + Integer.bitCount(flags & MISSING),
-            runningPass.underReplicatedCount + Integer.bitCount(flags & UNDER_REPLICATED),
-            runningPass.corruptCount + Integer.bitCount(flags & CORRUPT),
-            runningPass.declaredDeadCount);
+    runningPass.tally.missingCount += Integer.bitCount(flags & MISSING);
+    runningPass.tally.underReplicatedCount += Integer.bitCount(flags & UNDER_REPLICATED);
+    runningPass.tally.corruptCount += Integer.bitCount(flags & CORRUPT);
   }
 
   /** Returns whether the pass has counted a block. */
   public boolean finishPass() {
     finishedPass = runningPass;
     changeFlags.updateAndGet(flags -> flags >> RUNNING_PASS_SHIFT);
-    return runningPass.underReplicatedCount + runningPass.corruptCount > 0;
+    return runningPass.tally.getFlags() != 0;
   }
 
   /** Takes time proportional to the number of storage nodes. */
@@ -149,44 +165,23 @@ public final class UnhealthyBlockCounts {
         registry.getNodes().stream().anyMatch(node -> node.getOmittedReplicaCount() > 0);
     int flags = changeFlags.get();
     Pass pass = finishedPass;
-    if (!hasInitialReports
-        || hasOmittedReplicas
-        || pass.declaredDeadCount != registry.getDeclaredDeadCount()) {
+    boolean predatesDeath = pass.declaredDeadCount != registry.getDeclaredDeadCount();
+    if (!hasInitialReports || hasOmittedReplicas || predatesDeath) {
       flags = ALL_FLAGS;
     }
     int unknownFlags = flags & getZeroCountFlags(pass);
-    long missingCount =
-        (unknownFlags & MISSING) == 0 ? pass.missingCount : BlockStatistics.UNKNOWN_COUNT;
-    long underReplicatedCount =
-        (unknownFlags & UNDER_REPLICATED) == 0
-            ? pass.underReplicatedCount
-            : BlockStatistics.UNKNOWN_COUNT;
-    Losses last = losses;
-    if (Math.max(pass.declaredDeadCount, last.declaredDeadCount)
-        != registry.getDeclaredDeadCount()) {
-      // Both passes began before the last death, so they may have counted a fraction of the blocks.
-      missingCount = BlockStatistics.UNKNOWN_COUNT;
-      underReplicatedCount = BlockStatistics.UNKNOWN_COUNT;
-    } else if (flags != 0 && hasInitialReports && last.passNumber > pass.number) {
-      missingCount = updateCount(missingCount, last.missingCount);
-      underReplicatedCount = updateCount(underReplicatedCount, last.underReplicatedCount);
-    }
+    // A pass that began before the last death may have counted a fraction of the blocks.
+    int hiddenFlags = unknownFlags | (predatesDeath ? MISSING | UNDER_REPLICATED : 0);
+    Tally tally = pass.tally;
     return new Snapshot(
-        missingCount,
-        underReplicatedCount,
-        (unknownFlags & CORRUPT) == 0 ? pass.corruptCount : BlockStatistics.UNKNOWN_COUNT,
-        pass.underReplicatedCount + pass.corruptCount > 0 ? flags == 0 : unknownFlags == 0);
-  }
-
-  /** Only the repair scan can prove a count of 0. */
-  private static long updateCount(long scannedCount, long newerCount) {
-    return newerCount > 0 ? newerCount : scannedCount == 0 ? 0 : BlockStatistics.UNKNOWN_COUNT;
+        (hiddenFlags & MISSING) == 0 ? tally.missingCount : UNKNOWN_COUNT,
+        (hiddenFlags & UNDER_REPLICATED) == 0 ? tally.underReplicatedCount : UNKNOWN_COUNT,
+        (hiddenFlags & CORRUPT) == 0 ? tally.corruptCount : UNKNOWN_COUNT,
+        tally.getFlags() != 0 ? flags == 0 : unknownFlags == 0);
   }
 
   private static int getZeroCountFlags(Pass pass) {
-    return (pass.missingCount == 0 ? MISSING : 0)
-        | (pass.underReplicatedCount == 0 ? UNDER_REPLICATED : 0)
-        | (pass.corruptCount == 0 ? CORRUPT : 0);
+    return (MISSING | UNDER_REPLICATED | CORRUPT) & ~pass.tally.getFlags();
   }
 
   private static int classifyBlock(BlockRecord block) {

@@ -10,10 +10,7 @@ import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.agrona.collections.LongArrayList;
 
-/**
- * A resumable pass over the index. It examines each block that exists throughout the pass exactly
- * once. Not thread-safe.
- */
+/** Examines the {@link IndexChunks} of a pass over the index. Not thread-safe. */
 public final class IndexCursor {
   // In units of one row of the block table.
   private static final int SPARSE_ROW_COST = 2;
@@ -25,46 +22,36 @@ public final class IndexCursor {
   private final BlockPrefetcher prefetcher = new BlockPrefetcher();
   private final long[] batchIds = new long[ReplicaBatch.CAPACITY];
   private final Row row = new Row();
-  private long nextSlot;
-  private int sparseTableIndex;
-  private int nextSegment;
 
   public IndexCursor(BlockIndex index) {
     this.index = index;
     table = index.getTable();
   }
 
-  public void restartPass() {
-    nextSlot = 0;
-    sparseTableIndex = 0;
-    nextSegment = 0;
-  }
-
-  public boolean hasNextRows() {
-    while (sparseTableIndex < index.getSparseTables().size()
-        && (nextSegment == SparseSegments.SEGMENT_COUNT
-            || !index.getSparseTables().get(sparseTableIndex).mayHaveRows())) {
-      sparseTableIndex++;
-      nextSegment = 0;
-    }
-    return nextSlot < table.getSlotLimit() || sparseTableIndex < index.getSparseTables().size();
-  }
-
   /**
-   * Examines the next page or segment, after {@link #hasNextRows}, and returns the cost.
+   * Examines one chunk, and returns the cost.
    *
    * @param wordFilter selects among the words of rows without a record; rejects 0
    * @param recordFilter selects among the rows with a plain record
    * @param blockIds receives the selected blocks and all with a detailed record
    */
-  public int selectBlocks(
-      LongPredicate wordFilter, Predicate<Row> recordFilter, LongArrayList blockIds) {
+  public int selectChunk(
+      IndexChunks chunks,
+      long chunkIndex,
+      LongPredicate wordFilter,
+      Predicate<Row> recordFilter,
+      LongArrayList blockIds) {
     blockIds.clear();
     recordBlockIds.clear();
+    int segmentNumber = (int) (chunkIndex - chunks.pageCount());
     int cost =
-        nextSlot < table.getSlotLimit()
-            ? selectFromPage(wordFilter, blockIds)
-            : selectFromSegment(wordFilter, blockIds);
+        chunkIndex < chunks.pageCount()
+            ? selectFromPage(chunkIndex * BlockTable.PAGE_SLOTS, wordFilter, blockIds)
+            : selectFromSegment(
+                chunks.sparseTables().get(segmentNumber / SparseSegments.SEGMENT_COUNT),
+                segmentNumber % SparseSegments.SEGMENT_COUNT,
+                wordFilter,
+                blockIds);
     for (int startIndex = 0; startIndex < recordBlockIds.size(); startIndex += batchIds.length) {
       int count = Math.min(batchIds.length, recordBlockIds.size() - startIndex);
       for (int i = 0; i < count; i++) {
@@ -80,9 +67,7 @@ public final class IndexCursor {
     return cost + RECORD_COST * recordBlockIds.size();
   }
 
-  private int selectFromPage(LongPredicate wordFilter, LongArrayList blockIds) {
-    long firstSlot = nextSlot;
-    nextSlot += BlockTable.PAGE_SLOTS;
+  private int selectFromPage(long firstSlot, LongPredicate wordFilter, LongArrayList blockIds) {
     for (int i = 0; i < BlockTable.PAGE_SLOTS; i++) {
       long word = BlockTable.getWord(table.getRowAddress(firstSlot + i));
       if (RecordFormat.hasRecord(word)) {
@@ -94,11 +79,11 @@ public final class IndexCursor {
     return BlockTable.PAGE_SLOTS;
   }
 
-  private int selectFromSegment(LongPredicate wordFilter, LongArrayList blockIds) {
-    SparseTable sparseTable = index.getSparseTables().get(sparseTableIndex);
+  private int selectFromSegment(
+      SparseTable sparseTable, int segment, LongPredicate wordFilter, LongArrayList blockIds) {
     int positionCount =
         sparseTable.visitSegment(
-            nextSegment++,
+            segment,
             (blockId, word) -> {
               if (RecordFormat.hasRecord(word)) {
                 recordBlockIds.addLong(blockId);

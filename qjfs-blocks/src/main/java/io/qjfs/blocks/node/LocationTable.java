@@ -11,8 +11,8 @@ public final class LocationTable {
   private static final int CAPACITY = StorageNode.MAX_INDEX + 1;
 
   /**
-   * A position of {@link NearestLocations}. Bit m: the node is responsive and in service, and
-   * parity m is not omitted.
+   * A position of {@link NearestLocations}. Bit m: the node has timely heartbeats and is in
+   * service, and parity m is not omitted.
    */
   private final AtomicLongArray states = new AtomicLongArray(CAPACITY);
 
@@ -22,7 +22,7 @@ public final class LocationTable {
   void updateNode(StorageNode node) {
 
     long state = 0;
-    if (node.isResponsive() && node.isInService()) {
+    if (node.hasTimelyHeartbeats() && node.isInService()) {
       NodeLocation location = node.getLocation();
       encodedInfos.set(node.getIndex(), location.encodedInfo());
       state =
@@ -34,8 +34,8 @@ public final class LocationTable {
   }
 
   /**
-   * Adds a replica's node. Returns false unless the node is responsive and in service, and the
-   * replica is not omitted.
+   * Adds a replica's node. Returns false unless the node has timely heartbeats and is in service,
+   * and the replica is not omitted.
    */
   public boolean tryAddLocation(int nodeIndex, int reportParity, NearestLocations locations) {
     long state = states.get(nodeIndex);

@@ -256,6 +256,7 @@ public final class NodeRegistry {
     node.resolveDomain(roster, location.rack());
     node.setLocation(location);
     node.setLastContactMillis(clock.getTimeMillis());
+    node.setSilent(false);
     node.setLiveness(StorageNode.Liveness.LIVE);
     nodesByUuid.put(id.getDatanodeUuid(), node);
     if (!isUnchanged) {
@@ -321,26 +322,35 @@ public final class NodeRegistry {
 
   public void recordContact(StorageNode node) {
     node.setLastContactMillis(clock.getTimeMillis());
-    if (!node.isResponsive()) {
+    if (!node.hasTimelyHeartbeats()) {
       updateLiveness(node);
     }
   }
 
-  /** Declares silent nodes stale or dead. */
+  /** Declares nodes silent, stale or dead. */
   public void expireNodes() {
     long deadlineMillis =
         clock.getTimeMillis() - Math.min(options.staleTimeoutMillis(), options.deadTimeoutMillis());
     for (StorageNode node : getNodes()) {
-      if (node.isLive() && node.getLastContactMillis() < deadlineMillis) {
+      if (node.isLive()
+          && (node.getLastContactMillis() < deadlineMillis
+              || node.hasTimelyHeartbeats() == hasMissedTwoHeartbeats(node))) {
         updateLiveness(node);
       }
     }
+  }
+
+  private boolean hasMissedTwoHeartbeats(StorageNode node) {
+    long intervalMillis = options.heartbeatIntervalMillis();
+    return clock.getTimeMillis() - node.getLastContactMillis() > 2 * intervalMillis
+        && node.getHeartbeats().isOverdue(clock.getTimeMillis() - intervalMillis);
   }
 
   private synchronized void updateLiveness(StorageNode node) {
     if (!node.isLive()) {
       return;
     }
+    node.setSilent(hasMissedTwoHeartbeats(node));
     long silenceMillis = clock.getTimeMillis() - node.getLastContactMillis();
     // A node in maintenance stays stale, so that its blocks are not copied.
     // So does one that sends only lifelines: it serves its replicas, but its reports are late.

@@ -68,6 +68,7 @@ public final class StorageNode {
   private volatile long transferIdleMillis;
   private volatile AdminState adminState = AdminState.NORMAL;
   private volatile boolean isForgotten;
+  private volatile boolean isSilent;
 
   public StorageNode(
       int index, long key, AtomicLongArray entryCounts, LocationTable locationTable) {
@@ -151,6 +152,21 @@ public final class StorageNode {
   /** Returns whether the node is live and not stale. */
   public boolean isResponsive() {
     return liveness == Liveness.LIVE;
+  }
+
+  /**
+   * Returns whether the node is responsive and has not missed two heartbeats. Clients are sent to
+   * such nodes first. No other decision depends on it, so it may change long before staleness.
+   */
+  public boolean hasTimelyHeartbeats() {
+    return isResponsive() && !isSilent;
+  }
+
+  void setSilent(boolean isSilent) {
+    if (this.isSilent != isSilent) {
+      this.isSilent = isSilent;
+      publishState();
+    }
   }
 
   /** Returns whether the node is live, but stale or due to send a full report. */

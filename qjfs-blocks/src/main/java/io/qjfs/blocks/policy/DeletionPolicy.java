@@ -12,11 +12,13 @@ import io.qjfs.blocks.policy.ExclusionTable.State;
 import io.qjfs.blocks.policy.ReplicaExclusion.Reason;
 import io.qjfs.blocks.wire.ReplicaState;
 import io.qjfs.common.memory.HeapShare;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 
 /**
  * Decides whether a replica of a live block may be deleted. Thread-safe.
@@ -237,10 +239,27 @@ public final class DeletionPolicy {
   public boolean isSurvivor(BlockRecord block, Replica replica, long epoch) {
     // The order matters: a report omits replicas before it sets the verification.
     return replica.state == ReplicaState.FINALIZED
-        && replica.node.getReports().isVerifiedIn(epoch)
-        && replica.node.isResponsive()
+        && canHoldSurvivor(replica.node, epoch)
         && isCountedInService(block, replica)
         && !hasOutstandingDeletion(block, replica.node);
+  }
+
+  /** The part of {@link #isSurvivor} that concerns the node's reports and heartbeats. */
+  public static boolean canHoldSurvivor(StorageNode node, long epoch) {
+    return node.getReports().isVerifiedIn(epoch) && node.isResponsive();
+  }
+
+  /** Returns the blocks for which a replica's index entry does not tell whether it survives. */
+  public long[] collectBlocksWithDeletions() {
+    List<ReplicaId> replicaIds;
+    synchronized (this) {
+      replicaIds = new ArrayList<>(history.keySet());
+    }
+    replicaIds.addAll(outstanding.keySet());
+    return LongStream.concat(
+            replicaIds.stream().mapToLong(ReplicaId::blockId),
+            exclusions.getExclusions().stream().mapToLong(ReplicaExclusion::blockId))
+        .toArray();
   }
 
   /** Returns whether the replica counts toward the block's replication. */

@@ -100,6 +100,11 @@ public final class ExclusionTable {
     return getCount(reason) >= MAX_COUNT_PER_REASON / 2;
   }
 
+  /** Returns how many more exclusions fit, apart from a reserve for damaged replicas. */
+  public synchronized int getFreeCount(Reason reason) {
+    return MAX_COUNT_PER_REASON - MAX_COUNT_PER_NODE - getCount(reason);
+  }
+
   /** Has no effect if the exclusion exists in any state or a limit is reached. */
   public synchronized void requestAddition(ReplicaExclusion exclusion) {
     if (!states.containsKey(exclusion)

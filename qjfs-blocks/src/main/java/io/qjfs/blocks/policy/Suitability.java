@@ -15,6 +15,7 @@ enum Suitability {
   /** Its free space suffices only if its scheduled blocks stay small. */
   OVERCOMMITTED,
 
+  /** It is stale, or has missed two heartbeats. */
   STALE,
 
   /** It takes the replica only if it is configured with less than the default reserve. */
@@ -35,11 +36,11 @@ enum Suitability {
     }
     long scheduledBytes = node.getScheduledBytes().getBytes();
     if (!usage.hasSpaceAboveReserve(type, sizeBytes)) {
-      return node.isResponsive() && usage.hasSpaceAfter(type, sizeBytes, scheduledBytes, 0)
+      return node.hasTimelyHeartbeats() && usage.hasSpaceAfter(type, sizeBytes, scheduledBytes, 0)
           ? IN_RESERVE
           : LAST_RESORT;
     }
-    if (!node.isResponsive()) {
+    if (!node.hasTimelyHeartbeats()) {
       return STALE;
     }
     if (!usage.hasSpaceAfter(type, sizeBytes, scheduledBytes, NodeUsage.RESERVE_BYTES)) {

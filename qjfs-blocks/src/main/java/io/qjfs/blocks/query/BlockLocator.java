@@ -320,7 +320,7 @@ public final class BlockLocator {
   }
 
   /**
-   * Returns false unless the row has exactly its replication, on responsive nodes. Takes no lock.
+   * Returns false unless the row has exactly its replication, on preferred nodes. Takes no lock.
    */
   private boolean tryLocateHealthyBlock(
       long blockId, long generationStamp, Row row, NearestLocations locations) {

@@ -2,6 +2,8 @@ package io.qjfs.blocks.repair;
 
 import io.qjfs.blocks.format.BlockRecord;
 import io.qjfs.blocks.format.Replica;
+import io.qjfs.blocks.format.Row;
+import io.qjfs.blocks.format.RowFormat;
 import io.qjfs.blocks.node.NodeRegistry;
 import io.qjfs.blocks.node.NodeRoster;
 import io.qjfs.blocks.node.StorageNode;
@@ -11,11 +13,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides from the passes of the index scan which out-of-service nodes are drained, which means
- * that they may be stopped. Maintenance thread only, except {@link #getCompletedRuleIds}.
+ * that they may be stopped. Maintenance thread only, except {@link #getCompletedRuleIds} and {@link
+ * #needsCheck}.
  */
 public final class DrainMonitor {
   private static final int MAX_UNCONFIRMED_BLOCKS = 1 << 16;
@@ -31,6 +35,10 @@ public final class DrainMonitor {
       this.wasCompleted = wasCompleted;
       this.wasLive = wasLive;
     }
+
+    int getRequiredCount(int replication) {
+      return rule.isMaintenance() ? 1 : replication;
+    }
   }
 
   private record Result(long epoch, Map<Long, Long> completedRuleIds) {}
@@ -38,6 +46,9 @@ public final class DrainMonitor {
   private final NodeRegistry registry;
   private final DeletionPolicy deletionPolicy;
   private final Map<Long, Progress> progressByKey = new HashMap<>();
+
+  /** The same values, by node index, for the nodes that had one when the pass began. */
+  private final Int2ObjectHashMap<Progress> progressByIndex = new Int2ObjectHashMap<>();
 
   /** The rule ID of each node that the previous pass found drained. */
   private Map<Long, Long> drainedRuleIds = Map.of();
@@ -74,6 +85,7 @@ public final class DrainMonitor {
     previousUnconfirmedBlockIds = unconfirmedBlockIds;
     unconfirmedBlockIds = new HashSet<>();
     progressByKey.clear();
+    progressByIndex.clear();
     NodeRoster roster = registry.getRoster();
     if (epoch == StorageNode.NO_EPOCH || roster.rules().isEmpty()) {
       return;
@@ -90,6 +102,41 @@ public final class DrainMonitor {
                         registry.findNode(key), rule, known.completedRuleId() == rule.id()));
               }
             });
+    for (StorageNode node : registry.getNodes()) {
+      Progress progress = progressByKey.get(node.getKey());
+      if (progress != null) {
+        progressByIndex.put(node.getIndex(), progress);
+      }
+    }
+  }
+
+  /** Returns the blocks for which {@link #needsCheck} is not sufficient in this pass. */
+  long[] collectExceptionalBlocks() {
+    return progressByKey.isEmpty() ? new long[0] : deletionPolicy.collectBlocksWithDeletions();
+  }
+
+  /**
+   * Returns whether {@link #checkBlock} may find a plain row with finalized replicas not redundant.
+   * Any thread may call it while the maintenance thread calls no other method.
+   *
+   * @param includesBlockedNodes false to ignore the nodes that are known to be undrained
+   */
+  boolean needsCheck(Row row, int inServiceCount, int survivorCount, boolean includesBlockedNodes) {
+    for (int position = 0, code; (code = row.getCode(position)) != 0; position++) {
+      Progress progress = progressByIndex.get(RowFormat.getNodeIndex(code));
+      if (progress != null
+          && (includesBlockedNodes || !progress.isBlocked)
+          && (progress.wasCompleted ? inServiceCount : survivorCount)
+              < progress.getRequiredCount(row.getReplication())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Stands for {@link #checkBlock} of a block that has too few replicas in service. */
+  void recordUnderReplicatedBlock() {
+    hasUnderReplicatedBlock = true;
   }
 
   private Progress createProgress(
@@ -159,7 +206,7 @@ public final class DrainMonitor {
           || (progress.rule.isMaintenance()
               && block.countReplicas(other -> isWrittenInService(block, other)) > 0);
     }
-    int requiredCount = progress.rule.isMaintenance() ? 1 : block.replication;
+    int requiredCount = progress.getRequiredCount(block.replication);
     // Only a lost replica revokes a completion; a failover or a restarted node does not.
     if (progress.wasCompleted) {
       return liveCount >= requiredCount;

@@ -2,49 +2,67 @@ package io.qjfs.blocks.repair;
 
 import io.qjfs.blocks.config.BlockOptions;
 import io.qjfs.blocks.config.ServiceClock;
-import io.qjfs.blocks.format.BlockRecord;
-import io.qjfs.blocks.format.Replica;
-import io.qjfs.blocks.format.Row;
-import io.qjfs.blocks.format.RowFormat;
 import io.qjfs.blocks.health.ScanRequests;
 import io.qjfs.blocks.health.UnhealthyBlockCounts;
 import io.qjfs.blocks.index.BlockIndex;
-import io.qjfs.blocks.index.IndexCursor;
+import io.qjfs.blocks.index.IndexChunks;
 import io.qjfs.blocks.node.FaultDomain.Spread;
 import io.qjfs.blocks.node.NodeRegistry;
-import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.policy.ExclusionTable;
 import io.qjfs.blocks.policy.ReplicaExclusion;
 import io.qjfs.blocks.policy.ReplicaPlacement;
-import io.qjfs.blocks.wire.ReplicaState;
-import java.util.Arrays;
-import java.util.HashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.function.LongPredicate;
-import java.util.function.Predicate;
+import java.util.PrimitiveIterator;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.agrona.collections.LongArrayList;
+import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Paced sequential scan of the block index. One pass serves all nodes: it removes omitted replicas
- * and those of dead nodes, counts unhealthy blocks and proposes them for repair. Maintenance thread
- * only, except {@link #requestImmediatePass}.
+ * Scans the block index. One pass serves all nodes: it removes omitted replicas, counts unhealthy
+ * blocks and proposes them for repair. Maintenance thread only, except {@link
+ * #requestImmediatePass}. See journal/parallel-scan.md.
+ *
+ * <p>A pass consists of rounds. In each, {@link ScanWorker}s examine rows in parallel. The {@link
+ * BlockVisitor} then handles what they have selected, which is little more than the nodes can
+ * repair until the next pass, however many blocks are unhealthy.
  */
 public final class IndexScanner {
+  /** Work per step, in units of one selected block. */
+  private static final int STEP_BUDGET = 1 << 14;
 
-  /** Work per step, in units of one healthy row. */
-  private static final int STEP_BUDGET = 1 << 20;
-
-  private static final int DECODED_BLOCK_COST = 64;
+  private static final int ROUND_COST = STEP_BUDGET / 8;
   private static final int PERIODIC_SCAN_HEARTBEATS = 100;
-  private static final int MAX_TRACKED_EXPECTED_BLOCKS = 1 << 16;
 
-  // The weights of a row's replicas add up to its replication exactly if the block is healthy.
-  private static final byte HEALTHY_WEIGHT = 1;
-  private static final byte UNHEALTHY_WEIGHT = 4;
-  private static final byte PURGEABLE_WEIGHT = 16;
+  /** Limits repeated passes to about half a core. */
+  private static final int BLOCKS_PER_PAUSE_MILLI = 100_000;
+
+  private static final int MAX_PAUSE_HEARTBEATS = 5;
+
+  /** An index of less than this fraction of one thread's share is scanned without a hand-off. */
+  private static final int INLINE_SCAN_DIVISOR = 256;
+
+  // Per pass. They bound the visits of blocks that no command can repair yet.
+  private static final int MAX_TRANSFER_VISITS = 1 << 21;
+  private static final int MAX_EXCESS_VISITS = 1 << 19;
+  private static final int MAX_SAMPLED_DRAIN_VISITS = 1 << 16;
+
+  private static final int EXCESS_VISITS_PER_STEP = 1024;
+
+  /**
+   * Spreads the first chunks of consecutive passes evenly, so that those limits starve no block.
+   */
+  private static final double ROTATION_FRACTION = 0.618;
+
+  private record Visits(PrimitiveIterator.OfLong blockIds, LongConsumer action) {}
 
   private final BlockOptions options;
   private final ServiceClock clock;
@@ -55,23 +73,32 @@ public final class IndexScanner {
   private final UnhealthyBlockCounts counts;
   private final ScanRequests scans;
   private final DrainMonitor drainMonitor;
+  private final BlockVisitor visitor;
+  private final Executor executor;
   private final Supplier<@Nullable ActiveEpoch> activeEpoch;
-  private final IndexCursor cursor;
-  private final LongArrayList selectedBlockIds = new LongArrayList();
-  private final BlockRecord block = new BlockRecord();
 
-  /** When each complete block was first seen with a target that had not reported it. */
-  private Map<Long, Long> expectedSinceMillis = new HashMap<>();
+  private final List<ScanWorker> workers = new ArrayList<>();
+  private final AtomicInteger runningWorkerCount = new AtomicInteger();
+  private final AtomicLong claimedChunkCount = new AtomicLong();
+  private final Queue<Visits> pendingVisits = new ArrayDeque<>();
 
-  private Map<Long, Long> previousExpectedSinceMillis = new HashMap<>();
+  /** They wait for a free entry in the {@link ExclusionTable}, also between two passes. */
+  private final LongArrayQueue excessBlockIds = new LongArrayQueue();
+
+  private IndexChunks chunks = new IndexChunks(0, List.of());
+  private long firstChunk;
+  private int transferVisitCount;
+  private int excessVisitCount;
+  private int drainVisitCount;
   private long nextPassMillis;
+  private long pauseEndMillis;
 
   /** The number of following passes that start after the stale timeout instead of the period. */
   private int earlyPassCount;
 
   private boolean isScanning;
   private boolean isCounting;
-  private boolean hasRepairableBlocks;
+  private boolean needsAnotherPass;
   private volatile boolean isImmediatePassRequested;
 
   public IndexScanner(
@@ -84,6 +111,8 @@ public final class IndexScanner {
       UnhealthyBlockCounts counts,
       ScanRequests scans,
       DrainMonitor drainMonitor,
+      BlockVisitor visitor,
+      Executor executor,
       Supplier<@Nullable ActiveEpoch> activeEpoch) {
     this.options = options;
     this.clock = clock;
@@ -94,221 +123,211 @@ public final class IndexScanner {
     this.counts = counts;
     this.scans = scans;
     this.drainMonitor = drainMonitor;
+    this.visitor = visitor;
+    this.executor = executor;
     this.activeEpoch = activeEpoch;
-    cursor = new IndexCursor(index);
   }
 
   public void requestImmediatePass() {
     isImmediatePassRequested = true;
   }
 
-  /**
-   * Scans the next rows. While {@code hasInitialReports} is false, a pass only removes replicas.
-   */
+  /** Advances the scan. While {@code hasInitialReports} is false, a pass only removes replicas. */
   public void runStep(boolean hasInitialReports, boolean hasOmittedReplicas) {
     if (!hasInitialReports) {
       counts.invalidateCounts();
     }
-    if (!isScanning
-        && !((hasInitialReports || hasOmittedReplicas) && tryBeginPass(hasOmittedReplicas))) {
-      return;
+    if (!isScanning && isPassDue(hasInitialReports, hasOmittedReplicas)) {
+      beginPass();
     }
     isCounting &= hasInitialReports;
-    byte[] weights = computeWeights();
-    Spread spread = placement.getRequiredSpread();
-    boolean checksSpread = isCounting && activeEpoch.get() != null && spread != Spread.NONE;
-    int[] domainHashes = computeDomainHashes(spread);
-    LongPredicate wordFilter =
-        word -> needsVisit(word, weights) || (checksSpread && mayShareDomain(word, domainHashes));
-    Predicate<Row> recordFilter =
-        row -> needsVisit(row, weights) || (checksSpread && mayShareDomain(row, domainHashes));
-    for (int budget = STEP_BUDGET; budget > 0 && cursor.hasNextRows(); ) {
-      budget -= cursor.selectBlocks(wordFilter, recordFilter, selectedBlockIds);
-      budget -= DECODED_BLOCK_COST * selectedBlockIds.size();
-      selectedBlockIds.forEachOrderedLong(this::visitBlock);
-    }
-    if (!cursor.hasNextRows()) {
-      isScanning = false;
-      scheduleNextPass();
-      if (isCounting) {
-        countBlocksWithDeletions();
-        scans.setMayCountUnhealthyBlocks(counts.finishPass());
-        hasRepairableBlocks |= drainMonitor.finishPass();
+    for (int budget = STEP_BUDGET; isScanning && budget > 0 && runningWorkerCount.get() == 0; ) {
+      budget -= workers.stream().mapToInt(worker -> worker.excessIds.size()).sum();
+      collectResults();
+      budget -= runVisits(budget);
+      if (!pendingVisits.isEmpty()) {
+        break;
       }
+      if (claimedChunkCount.get() < chunks.getChunkCount()) {
+        beginRound();
+        budget -= ROUND_COST;
+      } else {
+        finishPass();
+      }
+    }
+    visitExcessBlocks();
+  }
+
+  private boolean isPassDue(boolean hasInitialReports, boolean hasOmittedReplicas) {
+    if (!hasInitialReports && !hasOmittedReplicas) {
+      return false;
+    }
+    long nowMillis = clock.getTimeMillis();
+    // The delay lets one pass serve many requests.
+    long requestedMillis = nowMillis + options.heartbeatIntervalMillis() / 2;
+    if (scans.takeScanRequest() || needsAnotherPass) {
+      nextPassMillis = Math.min(nextPassMillis, Math.max(requestedMillis, pauseEndMillis));
+    }
+    if (hasOmittedReplicas) {
+      nextPassMillis = Math.min(nextPassMillis, requestedMillis);
+    }
+    return nowMillis >= nextPassMillis
+        || isImmediatePassRequested
+        || (hasInitialReports && counts.hasNewAbsence());
+  }
+
+  private void beginPass() {
+    isScanning = true;
+    isCounting = true;
+    isImmediatePassRequested = false;
+    needsAnotherPass = false;
+    chunks = IndexChunks.divideIndex(index);
+    long chunkCount = Math.max(1, chunks.getChunkCount());
+    firstChunk = (firstChunk + (long) (ROTATION_FRACTION * (double) chunkCount)) % chunkCount;
+    claimedChunkCount.set(0);
+    transferVisitCount = 0;
+    excessVisitCount = 0;
+    drainVisitCount = 0;
+    counts.beginPass();
+    visitor.beginPass();
+    drainMonitor.beginPass(ActiveEpoch.getEpoch(activeEpoch.get()));
+    addVisits(
+        LongStream.of(drainMonitor.collectExceptionalBlocks()), visitor::visitExceptionalBlock);
+  }
+
+  private void beginRound() {
+    ActiveEpoch active = activeEpoch.get();
+    Spread spread = placement.getRequiredSpread();
+    var weights =
+        new ReplicaWeights(
+            registry.getNodes(),
+            ActiveEpoch.getEpoch(active),
+            spread,
+            node ->
+                active == null || transferVisitCount >= MAX_TRANSFER_VISITS
+                    ? 0
+                    : active.repairs().getFreePriorities(node));
+    var round =
+        new ScanWorker.Round(
+            weights,
+            isCounting,
+            scans.mayCountUnhealthyBlocks(),
+            active != null && spread != Spread.NONE,
+            active != null && Math.max(excessVisitCount, excessBlockIds.size()) < MAX_EXCESS_VISITS,
+            drainVisitCount < MAX_SAMPLED_DRAIN_VISITS);
+    long blockCount = index.getBlockCount();
+    int workerCount =
+        Math.clamp(
+            Math.ceilDiv(blockCount, options.blocksPerScanThread()),
+            1,
+            options.reportThreadCount());
+    Executor roundExecutor =
+        blockCount < options.blocksPerScanThread() / INLINE_SCAN_DIVISOR ? Runnable::run : executor;
+    runningWorkerCount.set(workerCount);
+    for (int i = 0; i < workerCount; i++) {
+      var worker = new ScanWorker(index, counts, drainMonitor, round);
+      workers.add(worker);
+      roundExecutor.execute(
+          () -> {
+            worker.scanChunks(chunks, this::claimChunk);
+            runningWorkerCount.decrementAndGet();
+          });
     }
   }
 
-  private void countBlocksWithDeletions() {
-    exclusions.getExclusions().stream()
-        .filter(exclusion -> exclusion.reason() == ReplicaExclusion.Reason.DELETION)
-        .mapToLong(ReplicaExclusion::blockId)
-        .distinct()
-        .forEach(
-            blockId -> {
-              if (index.snapshotBlock(blockId, block)) {
-                counts.countBlockWithDeletion(block);
-                // Its row may look healthy, although it depends on an absent node.
-                drainMonitor.checkBlock(block);
-              }
-            });
+  /** Runs on the workers. */
+  private long claimChunk() {
+    long position = claimedChunkCount.getAndIncrement();
+    long chunkCount = chunks.getChunkCount();
+    return position < chunkCount ? (firstChunk + position) % chunkCount : ScanWorker.NO_CHUNK;
+  }
+
+  private void collectResults() {
+    for (ScanWorker worker : workers) {
+      addVisits(worker.uncountedIds, blockId -> visitor.visitUncountedBlock(blockId, isCounting));
+      if (!isCounting) {
+        continue;
+      }
+      counts.addTally(worker.tally);
+      needsAnotherPass |= worker.hasSkippedRepair && activeEpoch.get() != null;
+      needsAnotherPass |= !worker.excessIds.isEmpty();
+      if (worker.hasUnderReplicatedBlock) {
+        drainMonitor.recordUnderReplicatedBlock();
+      }
+      addVisits(worker.transferIds, visitor::visitCountedBlock);
+      addVisits(worker.drainIds, visitor::visitCountedBlock);
+      worker.excessIds.forEachOrderedLong(excessBlockIds::addLong);
+      transferVisitCount += worker.transferIds.size();
+      drainVisitCount += worker.drainIds.size();
+      excessVisitCount += worker.excessIds.size();
+    }
+    workers.clear();
+  }
+
+  private void addVisits(LongArrayList blockIds, LongConsumer action) {
+    if (!blockIds.isEmpty()) {
+      addVisits(LongStream.of(blockIds.toLongArray()), action);
+    }
+  }
+
+  private void addVisits(LongStream blockIds, LongConsumer action) {
+    pendingVisits.add(new Visits(blockIds.iterator(), action));
+  }
+
+  /** Returns the number of visited blocks. */
+  private int runVisits(int maxCount) {
+    int count = 0;
+    for (Visits visits; count < maxCount && (visits = pendingVisits.peek()) != null; ) {
+      if (visits.blockIds().hasNext()) {
+        visits.action().accept(visits.blockIds().nextLong());
+        count++;
+      } else {
+        pendingVisits.remove();
+      }
+    }
+    return count;
+  }
+
+  private void visitExcessBlocks() {
+    if (excessBlockIds.isEmpty()) {
+      return;
+    }
+    int freeCount = exclusions.getFreeCount(ReplicaExclusion.Reason.DELETION);
+    int count = Math.min(Math.min(EXCESS_VISITS_PER_STEP, freeCount), excessBlockIds.size());
+    for (int i = 0; i < count; i++) {
+      visitor.visitExcessBlock(excessBlockIds.pollLong());
+    }
+  }
+
+  private void finishPass() {
+    isScanning = false;
+    if (isCounting) {
+      exclusions.getExclusions().stream()
+          .filter(exclusion -> exclusion.reason() == ReplicaExclusion.Reason.DELETION)
+          .mapToLong(ReplicaExclusion::blockId)
+          .distinct()
+          .forEach(visitor::visitBlockWithDeletion);
+      scans.setMayCountUnhealthyBlocks(counts.finishPass());
+      needsAnotherPass |= drainMonitor.finishPass();
+      needsAnotherPass |= visitor.hasRepairableBlocks || counts.hasUnreachableBlocks();
+    }
+    scheduleNextPass();
   }
 
   private void scheduleNextPass() {
-    long delayMillis = PERIODIC_SCAN_HEARTBEATS * options.heartbeatIntervalMillis();
+    if (visitor.hasUnexpirableTarget) {
+      // Once the node has reported, one pass starts the timeout and the next ends it.
+      earlyPassCount = 2;
+    }
+    long heartbeatMillis = options.heartbeatIntervalMillis();
+    long delayMillis = PERIODIC_SCAN_HEARTBEATS * heartbeatMillis;
     if (earlyPassCount > 0) {
       earlyPassCount--;
       delayMillis = Math.min(delayMillis, options.staleTimeoutMillis() + 1);
     }
+    long pauseMillis = index.getBlockCount() / BLOCKS_PER_PAUSE_MILLI;
     nextPassMillis = clock.getTimeMillis() + delayMillis;
-  }
-
-  private boolean tryBeginPass(boolean hasOmittedReplicas) {
-    long nowMillis = clock.getTimeMillis();
-    if (scans.takeScanRequest() || hasOmittedReplicas || hasRepairableBlocks) {
-      // The delay lets one pass serve many requests.
-      nextPassMillis = Math.min(nextPassMillis, nowMillis + options.heartbeatIntervalMillis() / 2);
-    }
-    if (nowMillis < nextPassMillis && !isImmediatePassRequested) {
-      return false;
-    }
-    isScanning = true;
-    isCounting = true;
-    cursor.restartPass();
-    isImmediatePassRequested = false;
-    hasRepairableBlocks = false;
-    counts.beginPass();
-    drainMonitor.beginPass(ActiveEpoch.getEpoch(activeEpoch.get()));
-    previousExpectedSinceMillis = expectedSinceMillis;
-    expectedSinceMillis = new HashMap<>();
-    return true;
-  }
-
-  /** Returns the weight of each replica code. The last element stands for nodes added later. */
-  private byte[] computeWeights() {
-    List<StorageNode> nodes = registry.getNodes();
-    byte[] weights = new byte[RowFormat.encodeReplica(nodes.size() + 1, 0, true)];
-    Arrays.fill(weights, 1, weights.length, UNHEALTHY_WEIGHT);
-    for (StorageNode node : nodes) {
-      for (int reportParity = 0; reportParity <= 1; reportParity++) {
-        int finalizedCode = RowFormat.encodeReplica(node.getIndex(), reportParity, true);
-        if (node.isDead() || node.isOmittedParity(reportParity)) {
-          weights[finalizedCode] = PURGEABLE_WEIGHT;
-          weights[RowFormat.encodeReplica(node.getIndex(), reportParity, false)] = PURGEABLE_WEIGHT;
-        } else if (node.isLive() && node.isInService()) {
-          weights[finalizedCode] = HEALTHY_WEIGHT;
-        }
-      }
-    }
-    return weights;
-  }
-
-  private boolean needsVisit(long word, byte[] weights) {
-    int weight = 0;
-    for (int position = 0; position < BlockRecord.INLINE_REPLICA_COUNT; position++) {
-      weight += weights[Math.min(RowFormat.getCode(word, position), weights.length - 1)];
-    }
-    return isCounting ? weight != RowFormat.getReplication(word) : weight >= PURGEABLE_WEIGHT;
-  }
-
-  private boolean needsVisit(Row row, byte[] weights) {
-    int replicaCount = 0;
-    int maxWeight = 0;
-    for (int code; (code = row.getCode(replicaCount)) != 0; replicaCount++) {
-      maxWeight = Math.max(maxWeight, weights[Math.min(code, weights.length - 1)]);
-    }
-    return isCounting
-        ? maxWeight != HEALTHY_WEIGHT || replicaCount != row.getReplication()
-        : maxWeight == PURGEABLE_WEIGHT;
-  }
-
-  /** Returns the hash of each node's zone or rack, by node index. */
-  private int[] computeDomainHashes(Spread spread) {
-    int[] domainHashes = new int[StorageNode.MAX_INDEX + 1];
-    for (StorageNode node : registry.getNodes()) {
-      domainHashes[node.getIndex()] =
-          node.hasLocation() ? node.getDomain().getName(spread).hashCode() : 0;
-    }
-    return domainHashes;
-  }
-
-  private static boolean mayShareDomain(long word, int[] domainHashes) {
-    int replication = RowFormat.getReplication(word);
-    if (replication < 2) {
-      return false;
-    }
-    int firstHash = domainHashes[RowFormat.getNodeIndex(RowFormat.getCode(word, 0))];
-    int secondHash = domainHashes[RowFormat.getNodeIndex(RowFormat.getCode(word, 1))];
-    int lastHash = domainHashes[RowFormat.getNodeIndex(RowFormat.getCode(word, replication - 1))];
-    return ((firstHash ^ secondHash) | (firstHash ^ lastHash)) == 0;
-  }
-
-  private static boolean mayShareDomain(Row row, int[] domainHashes) {
-    int firstHash = domainHashes[RowFormat.getNodeIndex(row.getCode(0))];
-    int difference = 0;
-    for (int position = 1; position < row.getReplication(); position++) {
-      difference |= firstHash ^ domainHashes[RowFormat.getNodeIndex(row.getCode(position))];
-    }
-    return row.getReplication() > 1 && difference == 0;
-  }
-
-  private void visitBlock(long blockId) {
-    try {
-      if (!index.lockBlock(blockId, block)) {
-        return;
-      }
-      int replicaCount = block.getReplicaCount();
-      counts.previewBlock(block);
-      block.purgeReplicas();
-      if (isCounting && block.isComplete()) {
-        expireExpectedReplicas();
-      }
-      if (isCounting && block.needsRepair()) {
-        // Under the lock, so that the removal of this block sees it.
-        scans.setMayCountUnhealthyBlocks(true);
-      }
-      if (!block.isComplete() || block.getReplicaCount() != replicaCount) {
-        index.storeAndUnlock(block);
-      }
-    } finally {
-      index.unlockBlock(block);
-    }
-    if (isCounting) {
-      drainMonitor.checkBlock(block);
-    }
-    if (isCounting && block.isComplete()) {
-      counts.countBlock(block);
-      ActiveEpoch active = activeEpoch.get();
-      if (active != null
-          && (block.needsRepair()
-              || block.countReplicas(replica -> !replica.node.isInService()) > 0
-              || placement.needsSecondRack(block, block.selectNodes(block::isReadable)))) {
-        hasRepairableBlocks |= active.repairs().proposeBlock(block);
-      }
-    }
-  }
-
-  private void expireExpectedReplicas() {
-    Predicate<Replica> isExpected =
-        replica -> replica.state == ReplicaState.EXPECTED && block.isValid(replica);
-    Predicate<Replica> canExpire =
-        isExpected.and(replica -> !replica.node.mayHaveUnreportedReplicas());
-    int expiringCount = block.countReplicas(canExpire);
-    if (expiringCount < block.countReplicas(isExpected)) {
-      // Once the node has reported, one pass starts the timeout and the next ends it.
-      earlyPassCount = 2;
-    }
-    if (expiringCount == 0) {
-      return;
-    }
-    long nowMillis = clock.getTimeMillis();
-    long sinceMillis = previousExpectedSinceMillis.getOrDefault(block.blockId, nowMillis);
-    if (nowMillis - sinceMillis > options.staleTimeoutMillis()) {
-      // The source of a copy may not have received the report yet that this server's last process
-      // did.
-      block.selectNodes(canExpire).forEach(node -> node.getReports().requireReportIfCopied());
-      block.removeReplicas(canExpire);
-    } else if (expectedSinceMillis.size() < MAX_TRACKED_EXPECTED_BLOCKS) {
-      expectedSinceMillis.put(block.blockId, sinceMillis);
-    }
+    pauseEndMillis =
+        clock.getTimeMillis() + Math.min(pauseMillis, MAX_PAUSE_HEARTBEATS * heartbeatMillis);
   }
 }

@@ -40,7 +40,7 @@ public final class NodeCommands {
     return !deletions.isReadable() && !recoveries.isReadable() && getTransferCount() == 0;
   }
 
-  int getTransferCount() {
+  private int getTransferCount() {
     return transfers.getBlocksCount();
   }
 

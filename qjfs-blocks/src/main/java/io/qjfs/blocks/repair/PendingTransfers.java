@@ -17,7 +17,10 @@ import java.util.function.Predicate;
  * it. Thread-safe.
  */
 final class PendingTransfers {
-  private static final int CHECKS_PER_STEP = 1024;
+  private static final int MIN_CHECKS_PER_STEP = 1024;
+
+  /** Ended transfers are removed as fast as any number of nodes can add them. */
+  private static final int MAX_STEPS_PER_PASS = 64;
 
   /** The slowest running transfer that is not repeated: about 1 MB/s. */
   private static final long MIN_BYTES_PER_MILLI = 1024;
@@ -49,6 +52,7 @@ final class PendingTransfers {
   private final Map<Long, List<Transfer>> transfersByBlock = new LinkedHashMap<>();
   private final BlockRecord checkedBlock = new BlockRecord();
   private Iterator<Long> pass = Collections.emptyIterator();
+  private int checksPerStep;
 
   PendingTransfers(BlockIndex index, ServiceClock clock, long timeoutMillis) {
     this.index = index;
@@ -81,9 +85,11 @@ final class PendingTransfers {
   /** Removes some ended and overdue transfers. Maintenance thread only. */
   void runStep() {
     if (!pass.hasNext()) {
-      pass = getBlockIds().iterator();
+      List<Long> blockIds = getBlockIds();
+      pass = blockIds.iterator();
+      checksPerStep = Math.max(MIN_CHECKS_PER_STEP, blockIds.size() / MAX_STEPS_PER_PASS);
     }
-    for (int i = 0; i < CHECKS_PER_STEP && pass.hasNext(); i++) {
+    for (int i = 0; i < checksPerStep && pass.hasNext(); i++) {
       checkTransfers(pass.next());
     }
   }

@@ -35,16 +35,9 @@ import org.agrona.collections.LongHashSet;
  * block's state at that time.
  */
 public final class RepairScheduler {
-  private static final int MAX_TRANSFER_CANDIDATES = 128;
   private static final int MAX_DELETION_CANDIDATES = 1024;
 
-  private static final class Candidates {
-    /** Blocks of which the node has the only readable replica. */
-    final LongHashSet urgentTransfers = new LongHashSet();
-
-    final LongHashSet transfers = new LongHashSet();
-    final LongHashSet deletions = new LongHashSet();
-  }
+  private record Candidates(TransferQueue transfers, LongHashSet deletions) {}
 
   private final long epoch;
   private final BlockOptions options;
@@ -191,12 +184,8 @@ public final class RepairScheduler {
     int rotation = randomSource.get().nextInt(holders.size());
     for (int i = 0; i < holders.size(); i++) {
       StorageNode source = holders.get(Math.floorMod(rotation + i, holders.size()));
-      Candidates candidates = getCandidates(source);
-      LongHashSet blockIds =
-          holders.size() == 1 ? candidates.urgentTransfers : candidates.transfers;
       if (source.isResponsive()
-          && blockIds.size() < Math.max(MAX_TRANSFER_CANDIDATES, options.maxTransfersPerNode())) {
-        blockIds.add(block.blockId);
+          && getCandidates(source).transfers.tryAddBlock(block.blockId, holders.size())) {
         return;
       }
     }
@@ -231,48 +220,55 @@ public final class RepairScheduler {
   }
 
   private Candidates getCandidates(StorageNode node) {
-    return candidatesByNode.computeIfAbsent(node, _ -> new Candidates());
+    return candidatesByNode.computeIfAbsent(
+        node,
+        _ -> new Candidates(new TransferQueue(options.maxTransfersPerNode()), new LongHashSet()));
+  }
+
+  /** Returns {@link TransferQueue#getFreePriorities} of the node. */
+  synchronized int getFreePriorities(StorageNode node) {
+    Candidates candidates = candidatesByNode.get(node);
+    return candidates == null
+        ? TransferQueue.ALL_PRIORITIES
+        : candidates.transfers.getFreePriorities();
   }
 
   void collectCommands(StorageNode node, int runningTransferCount, NodeCommands commands) {
     if (isEnabled) {
       orphans.drainReplicas(node, commands::addDeletion);
-      collectRepairs(
-          node, options.maxTransfersPerNode() - Math.max(0, runningTransferCount), commands);
+      collectRepairs(node, runningTransferCount, commands);
     }
   }
 
   private synchronized void collectRepairs(
-      StorageNode node, int maxTransferCount, NodeCommands commands) {
+      StorageNode node, int runningTransferCount, NodeCommands commands) {
     Candidates candidates = candidatesByNode.get(node);
     if (candidates == null) {
       return;
     }
-    for (LongHashSet blockIds : List.of(candidates.urgentTransfers, candidates.transfers)) {
-      LongHashSet.LongIterator iterator = blockIds.iterator();
-      while (iterator.hasNext() && commands.getTransferCount() < maxTransferCount) {
-        addTransfer(node, iterator.nextValue(), commands);
-        iterator.remove();
-      }
-    }
+    candidates.transfers.drainBlocks(
+        runningTransferCount, blockId -> addTransfer(node, blockId, commands));
     candidates.deletions.forEachLong(blockId -> addDeletion(node, blockId, commands));
     candidates.deletions.clear();
-    if (candidates.urgentTransfers.isEmpty() && candidates.transfers.isEmpty()) {
+    if (candidates.transfers.isEmpty()) {
       candidatesByNode.remove(node);
     }
   }
 
-  private void addTransfer(StorageNode source, long blockId, NodeCommands commands) {
+  /** Returns the length of the block, or {@link TransferQueue#NO_TRANSFER}. */
+  private long addTransfer(StorageNode source, long blockId, NodeCommands commands) {
     BlockRecord block = candidateBlock;
     if (!index.snapshotBlock(blockId, block) || !block.isComplete()) {
-      return;
+      return TransferQueue.NO_TRANSFER;
     }
     List<StorageNode> targets =
         block.selectCopySources().contains(source) ? chooseCopyTargets(block) : List.of();
-    if (!targets.isEmpty()) {
-      targets.forEach(target -> transfers.addTransfer(block, source, target));
-      commands.addTransfer(block, requireNonNull(block.findReplica(source)), targets);
+    if (targets.isEmpty()) {
+      return TransferQueue.NO_TRANSFER;
     }
+    targets.forEach(target -> transfers.addTransfer(block, source, target));
+    commands.addTransfer(block, requireNonNull(block.findReplica(source)), targets);
+    return block.length;
   }
 
   private List<StorageNode> chooseCopyTargets(BlockRecord block) {

@@ -47,9 +47,13 @@ final class ReplicaAdmission {
 
   private static boolean isNeeded(BlockRecord block, Replica replica) {
     // Targets do not count: they may never have received the block.
+    // Nor do the replicas that a copy on a node in service replaces.
     return block.isValid(replica)
         && block.countReplicas(
-                other -> other.state != ReplicaState.EXPECTED && block.isReadable(other))
+                other ->
+                    other.state != ReplicaState.EXPECTED
+                        && block.isReadable(other)
+                        && (other.node.isInService() || !replica.node.isInService()))
             <= block.replication;
   }
 }

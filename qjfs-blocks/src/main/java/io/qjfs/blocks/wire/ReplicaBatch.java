@@ -2,6 +2,7 @@ package io.qjfs.blocks.wire;
 
 import static io.qjfs.store.inode.NamespaceView.INITIAL_GENERATION_STAMP;
 
+import io.qjfs.common.ThreadScheduling;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
@@ -53,6 +54,7 @@ public final class ReplicaBatch {
     if (count > 0) {
       sink.accept(this);
       clear();
+      ThreadScheduling.yieldPeriodically();
     }
   }
 

@@ -221,8 +221,10 @@ class IndexModelTest {
     model.forEach((blockId, value) -> assertThat(readBlock(blockId)).isEqualTo(value));
     List<Long> scannedIds = new ArrayList<>();
     LongArrayList selectedIds = new LongArrayList();
-    for (IndexCursor cursor = new IndexCursor(index); cursor.hasNextRows(); ) {
-      cursor.selectBlocks(word -> word != 0, _ -> true, selectedIds);
+    var cursor = new IndexCursor(index);
+    IndexChunks chunks = IndexChunks.divideIndex(index);
+    for (long chunkIndex = 0; chunkIndex < chunks.getChunkCount(); chunkIndex++) {
+      cursor.selectChunk(chunks, chunkIndex, word -> word != 0, _ -> true, selectedIds);
       scannedIds.addAll(selectedIds);
     }
     Collections.sort(scannedIds);
