@@ -6,12 +6,36 @@ import io.qjfs.blocks.table.BlockTable;
 import io.qjfs.blocks.table.SparseSegments;
 import io.qjfs.blocks.table.SparseTable;
 import io.qjfs.blocks.wire.ReplicaBatch;
+import java.util.Arrays;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.agrona.collections.LongArrayList;
 
 /** Examines the {@link IndexChunks} of a pass over the index. Not thread-safe. */
 public final class IndexCursor {
+  /** Examines many words in one loop, which is twice as fast as a call for each. */
+  @FunctionalInterface
+  public interface WordFilter {
+    /**
+     * Stores the indexes of the selected words, and returns their number. It selects every word
+     * with a record, and no zero.
+     */
+    int selectWords(long[] words, int wordCount, int[] indexes);
+
+    /** {@code predicate} selects among the used rows without a record. */
+    static WordFilter fromPredicate(LongPredicate predicate) {
+      return (words, wordCount, indexes) -> {
+        int count = 0;
+        for (int i = 0; i < wordCount; i++) {
+          if (RecordFormat.hasRecord(words[i]) || (words[i] != 0 && predicate.test(words[i]))) {
+            indexes[count++] = i;
+          }
+        }
+        return count;
+      };
+    }
+  }
+
   // In units of one row of the block table.
   private static final int SPARSE_ROW_COST = 2;
   private static final int RECORD_COST = 8;
@@ -22,6 +46,9 @@ public final class IndexCursor {
   private final BlockPrefetcher prefetcher = new BlockPrefetcher();
   private final long[] batchIds = new long[ReplicaBatch.CAPACITY];
   private final Row row = new Row();
+  private final LongArrayList sparseIds = new LongArrayList();
+  private long[] words = new long[BlockTable.PAGE_SLOTS];
+  private int[] indexes = new int[BlockTable.PAGE_SLOTS];
 
   public IndexCursor(BlockIndex index) {
     this.index = index;
@@ -31,14 +58,13 @@ public final class IndexCursor {
   /**
    * Examines one chunk, and returns the cost.
    *
-   * @param wordFilter selects among the words of rows without a record; rejects 0
    * @param recordFilter selects among the rows with a plain record
    * @param blockIds receives the selected blocks and all with a detailed record
    */
   public int selectChunk(
       IndexChunks chunks,
       long chunkIndex,
-      LongPredicate wordFilter,
+      WordFilter wordFilter,
       Predicate<Row> recordFilter,
       LongArrayList blockIds) {
     blockIds.clear();
@@ -67,30 +93,37 @@ public final class IndexCursor {
     return cost + RECORD_COST * recordBlockIds.size();
   }
 
-  private int selectFromPage(long firstSlot, LongPredicate wordFilter, LongArrayList blockIds) {
-    for (int i = 0; i < BlockTable.PAGE_SLOTS; i++) {
-      long word = BlockTable.getWord(table.getRowAddress(firstSlot + i));
-      if (RecordFormat.hasRecord(word)) {
-        recordBlockIds.addLong(table.getBlockId(firstSlot + i, word));
-      } else if (wordFilter.test(word)) {
-        blockIds.addLong(table.getBlockId(firstSlot + i, word));
-      }
+  private int selectFromPage(long firstSlot, WordFilter wordFilter, LongArrayList blockIds) {
+    table.copyWords(firstSlot, words);
+    int count = wordFilter.selectWords(words, BlockTable.PAGE_SLOTS, indexes);
+    for (int i = 0; i < count; i++) {
+      long word = words[indexes[i]];
+      addBlock(table.getBlockId(firstSlot + indexes[i], word), word, blockIds);
     }
     return BlockTable.PAGE_SLOTS;
   }
 
   private int selectFromSegment(
-      SparseTable sparseTable, int segment, LongPredicate wordFilter, LongArrayList blockIds) {
-    int positionCount =
-        sparseTable.visitSegment(
-            segment,
-            (blockId, word) -> {
-              if (RecordFormat.hasRecord(word)) {
-                recordBlockIds.addLong(blockId);
-              } else if (wordFilter.test(word)) {
-                blockIds.addLong(blockId);
-              }
-            });
+      SparseTable sparseTable, int segment, WordFilter wordFilter, LongArrayList blockIds) {
+    sparseIds.clear();
+    int positionCount = sparseTable.visitSegment(segment, this::addSparseRow);
+    int count = wordFilter.selectWords(words, sparseIds.size(), indexes);
+    for (int i = 0; i < count; i++) {
+      addBlock(sparseIds.getLong(indexes[i]), words[indexes[i]], blockIds);
+    }
     return SPARSE_ROW_COST * (positionCount + 1);
+  }
+
+  private void addSparseRow(long blockId, long word) {
+    if (sparseIds.size() == words.length) {
+      words = Arrays.copyOf(words, 2 * words.length);
+      indexes = new int[words.length];
+    }
+    words[sparseIds.size()] = word;
+    sparseIds.addLong(blockId);
+  }
+
+  private void addBlock(long blockId, long word, LongArrayList blockIds) {
+    (RecordFormat.hasRecord(word) ? recordBlockIds : blockIds).addLong(blockId);
   }
 }

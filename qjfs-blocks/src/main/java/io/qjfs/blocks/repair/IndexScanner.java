@@ -8,6 +8,7 @@ import io.qjfs.blocks.index.BlockIndex;
 import io.qjfs.blocks.index.IndexChunks;
 import io.qjfs.blocks.node.FaultDomain.Spread;
 import io.qjfs.blocks.node.NodeRegistry;
+import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.policy.ExclusionTable;
 import io.qjfs.blocks.policy.ReplicaExclusion;
 import io.qjfs.blocks.policy.ReplicaPlacement;
@@ -22,6 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.LongArrayList;
 import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +87,7 @@ public final class IndexScanner {
   /** They wait for a free entry in the {@link ExclusionTable}, also between two passes. */
   private final LongArrayQueue excessBlockIds = new LongArrayQueue();
 
+  private final Int2IntHashMap freePrioritiesByNode = new Int2IntHashMap(-1);
   private IndexChunks chunks = new IndexChunks(0, List.of());
   private long firstChunk;
   private int transferVisitCount;
@@ -185,6 +188,7 @@ public final class IndexScanner {
     long chunkCount = Math.max(1, chunks.getChunkCount());
     firstChunk = (firstChunk + (long) (ROTATION_FRACTION * (double) chunkCount)) % chunkCount;
     claimedChunkCount.set(0);
+    freePrioritiesByNode.clear();
     transferVisitCount = 0;
     excessVisitCount = 0;
     drainVisitCount = 0;
@@ -203,10 +207,7 @@ public final class IndexScanner {
             registry.getNodes(),
             ActiveEpoch.getEpoch(active),
             spread,
-            node ->
-                active == null || transferVisitCount >= MAX_TRANSFER_VISITS
-                    ? 0
-                    : active.repairs().getFreePriorities(node));
+            node -> active == null ? 0 : getFreePriorities(active, node));
     var round =
         new ScanWorker.Round(
             weights,
@@ -233,6 +234,17 @@ public final class IndexScanner {
             runningWorkerCount.decrementAndGet();
           });
     }
+  }
+
+  /** A queue is filled once per pass. Selecting for its few free entries would waste visits. */
+  private int getFreePriorities(ActiveEpoch active, StorageNode node) {
+    if (transferVisitCount >= MAX_TRANSFER_VISITS) {
+      return 0;
+    }
+    int priorities =
+        freePrioritiesByNode.get(node.getIndex()) & active.repairs().getFreePriorities(node);
+    freePrioritiesByNode.put(node.getIndex(), priorities);
+    return priorities;
   }
 
   /** Runs on the workers. */

@@ -94,6 +94,11 @@ final class ReplicaWeights {
         | (DeletionPolicy.canHoldSurvivor(node, epoch) ? 1L << SURVIVING : 0);
   }
 
+  /** Returns the array that {@link #getWeight} reads, for a loop over many rows. */
+  long[] getWeights() {
+    return weights;
+  }
+
   long getWeight(int code) {
     return weights[Math.min(code, weights.length - 1)];
   }

@@ -101,14 +101,21 @@ final class ScanWorker {
     this.drainMonitor = drainMonitor;
     this.round = round;
     weights = round.weights();
-    for (int state = 1 << REPLICATION_SHIFT; state < STATE_COUNT; state++) {
-      flagsByState[state] = round.isCounting() ? computeFlags(state) : OMITTED;
+    for (int state = 0; state < STATE_COUNT; state++) {
+      flagsByState[state] = computeFlags(state);
     }
   }
 
   private long computeFlags(int state) {
     int presentCount = state & FIELD_MASK;
     int replication = (state >>> REPLICATION_SHIFT) & FIELD_MASK;
+    if (replication == 0) {
+      // The row has a record.
+      return ANY;
+    }
+    if (!round.isCounting()) {
+      return OMITTED;
+    }
     long flags = IRREGULAR | OMITTED | DECOMMISSIONING | MAINTENANCE;
     if ((state & CONSTRUCTION_FLAG) != 0 || presentCount > replication) {
       return ANY;
@@ -127,7 +134,7 @@ final class ScanWorker {
     var cursor = new IndexCursor(index);
     var blockIds = new LongArrayList();
     for (long chunk; hasBudget() && (chunk = nextChunk.getAsLong()) != NO_CHUNK; ) {
-      int cost = cursor.selectChunk(chunks, chunk, this::countWord, this::countRecord, blockIds);
+      int cost = cursor.selectChunk(chunks, chunk, this::countWords, this::countRecord, blockIds);
       remainingBudget -= cost + blockIds.size();
       blockIds.forEachOrderedLong(blockId -> examineBlock(blockId, false));
       ThreadScheduling.yieldPeriodically();
@@ -141,34 +148,46 @@ final class ScanWorker {
     return remainingBudget > 0 && selectedCount < MAX_SELECTED_COUNT;
   }
 
-  /** Returns true, and counts nothing, if the row needs more. Has one branch, which is rare. */
-  private boolean countWord(long word) {
-    long first = weights.getWeight(RowFormat.getCode(word, 0));
-    long second = weights.getWeight(RowFormat.getCode(word, 1));
-    long third = weights.getWeight(RowFormat.getCode(word, 2));
-    long sum = first + second + third;
-    long union = first | second | third;
-    int state =
-        getCount(sum, PRESENT)
-            | getCount(sum, RESPONSIVE) << RESPONSIVE_SHIFT
-            | RowFormat.getReplicationAndConstruction(word) << REPLICATION_SHIFT
-            | Long.signum(ReplicaWeights.getDomainDifference(union)) << SPREAD_SHIFT;
-    if ((union & flagsByState[state & (STATE_COUNT - 1)]) != 0) {
-      return true;
+  /** Selects the rows that need more than a count. It has no branch, which a loss would defeat. */
+  private int countWords(long[] words, int wordCount, int[] indexes) {
+    long[] codeWeights = weights.getWeights();
+    long[] stateFlags = flagsByState;
+    int[] stateCounts = histogram;
+    int maxCode = codeWeights.length - 1;
+    int selectedCount = 0;
+    for (int i = 0; i < wordCount; i++) {
+      long word = words[i];
+      long first = codeWeights[Math.min(RowFormat.getCode(word, 0), maxCode)];
+      long second = codeWeights[Math.min(RowFormat.getCode(word, 1), maxCode)];
+      long third = codeWeights[Math.min(RowFormat.getCode(word, 2), maxCode)];
+      long sum = first + second + third;
+      long union = first | second | third;
+      int state =
+          getCount(sum, PRESENT)
+              | getCount(sum, RESPONSIVE) << RESPONSIVE_SHIFT
+              | RowFormat.getReplicationAndConstruction(word) << REPLICATION_SHIFT
+              | getNonZeroBit(ReplicaWeights.getDomainDifference(union)) << SPREAD_SHIFT;
+      int selectedBit = getNonZeroBit(union & stateFlags[state]) & getNonZeroBit(word);
+      stateCounts[state] += 1 - selectedBit;
+      indexes[selectedCount] = i;
+      selectedCount += selectedBit;
     }
-    histogram[state & (STATE_COUNT - 1)]++;
-    return false;
+    return selectedCount;
+  }
+
+  private static int getNonZeroBit(long value) {
+    return (int) ((value | -value) >>> (Long.SIZE - 1));
   }
 
   private void countHistogram() {
-    for (int state = 1 << REPLICATION_SHIFT; state < STATE_COUNT && round.isCounting(); state++) {
+    for (int state = 0; state < STATE_COUNT && round.isCounting(); state++) {
       int presentCount = state & FIELD_MASK;
       int replication = (state >>> REPLICATION_SHIFT) & FIELD_MASK;
       int responsiveCount = (state >>> RESPONSIVE_SHIFT) & FIELD_MASK;
-      tally.addBlocks(histogram[state], replication, presentCount, responsiveCount);
-      if (histogram[state] > 0 && presentCount < replication) {
-        hasUnderReplicatedBlock = true;
-        hasSkippedRepair |= presentCount > 0;
+      if (histogram[state] > 0 && replication > 0) {
+        tally.addBlocks(histogram[state], replication, presentCount, responsiveCount);
+        hasUnderReplicatedBlock |= presentCount < replication;
+        hasSkippedRepair |= presentCount < replication && presentCount > 0;
       }
     }
   }

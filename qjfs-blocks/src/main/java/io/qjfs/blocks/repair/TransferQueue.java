@@ -43,7 +43,10 @@ final class TransferQueue {
             (long) CAPACITY_HEARTBEATS * Math.max(maxTransferCount, lastTransferCount),
             MIN_CAPACITY,
             Math.max(MAX_CAPACITY, maxTransferCount));
-    return blockIdsByPriority.get(priority).size() < capacity;
+    for (int earlierPriority = 0; earlierPriority <= priority; earlierPriority++) {
+      capacity -= blockIdsByPriority.get(earlierPriority).size();
+    }
+    return capacity > 0;
   }
 
   /** Returns one bit for each priority that accepts another block. */

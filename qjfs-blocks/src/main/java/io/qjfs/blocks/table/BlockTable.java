@@ -83,6 +83,17 @@ public final class BlockTable implements RowTable, AutoCloseable {
     return word;
   }
 
+  /** Copies the words of the page that starts at {@code firstSlot}. */
+  public void copyWords(long firstSlot, long[] words) {
+    long address = getRowAddress(firstSlot);
+    for (int i = 0; i < PAGE_SLOTS; i += GROUP_SLOTS, address += GROUP_BYTES) {
+      words[i] = NativeMemory.getLong(address);
+      words[i + 1] = NativeMemory.getLong(address + Long.BYTES);
+      words[i + 2] = NativeMemory.getLong(address + 2 * Long.BYTES);
+    }
+    VarHandle.acquireFence();
+  }
+
   /** Maps no page for a slot beyond the limit. */
   public long getWordOrZero(long slot) {
     return slot < getSlotLimit() ? getWord(getRowAddress(slot)) : 0;

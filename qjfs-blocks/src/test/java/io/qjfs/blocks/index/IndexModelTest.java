@@ -224,7 +224,12 @@ class IndexModelTest {
     var cursor = new IndexCursor(index);
     IndexChunks chunks = IndexChunks.divideIndex(index);
     for (long chunkIndex = 0; chunkIndex < chunks.getChunkCount(); chunkIndex++) {
-      cursor.selectChunk(chunks, chunkIndex, word -> word != 0, _ -> true, selectedIds);
+      cursor.selectChunk(
+          chunks,
+          chunkIndex,
+          IndexCursor.WordFilter.fromPredicate(_ -> true),
+          _ -> true,
+          selectedIds);
       scannedIds.addAll(selectedIds);
     }
     Collections.sort(scannedIds);

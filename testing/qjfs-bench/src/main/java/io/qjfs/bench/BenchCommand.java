@@ -78,7 +78,8 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--site",
       paramLabel = "AGE",
       description =
-          "Variant of the namespace and the traffic: aged, imported or fresh (default: aged).")
+          "Variant of the namespace and the traffic: aged, imported, zoned or fresh (default:"
+              + " aged).")
   SiteAge siteAge = SiteAge.AGED;
 
   @Option(
@@ -211,6 +212,9 @@ public final class BenchCommand implements Callable<Integer> {
     int nodeCount =
         Objects.requireNonNullElse(storageNodeCount, SiteParameters.getDefaultNodeCount(scale));
     boolean qjfs = clusterOptions.isQjfs();
+    if (siteAge == SiteAge.AGED && scenarios.contains(Scenario.ZONE_LOSS)) {
+      siteAge = SiteAge.ZONED;
+    }
     var model =
         new SiteModel(new SiteParameters(scale, seed, nodeCount, emptyFiles || !qjfs, siteAge));
     var namespace = new SiteNamespace(model, (qjfs || generateNamespace) && !writeNamespace);

@@ -10,9 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's deletions, copies and recoveries, in sequence. Confined to its event loop. */
 final class CommandQueue {
+  private record Command(Runnable action, long extraNanos) {}
+
   private final EventLoop eventLoop;
   private final Runnable batchListener;
-  private final Queue<Runnable> commands = new ArrayDeque<>();
+  private final Queue<Command> commands = new ArrayDeque<>();
   private Duration commandTime = Duration.ZERO;
   private @Nullable Future<?> timer;
 
@@ -34,14 +36,20 @@ final class CommandQueue {
 
   /** The caller then calls {@link #startCommands}. */
   void addCommand(Runnable command) {
-    commands.add(command);
+    addCommand(command, 0);
+  }
+
+  /** Adds a command that takes {@code extraNanos} longer than the command time. */
+  void addCommand(Runnable command, long extraNanos) {
+    commands.add(new Command(command, extraNanos));
   }
 
   void startCommands() {
     if (commands.isEmpty() || timer != null) {
       return;
     }
-    if (commandTime.isZero()) {
+    long delayNanos = commandTime.toNanos() + commands.element().extraNanos();
+    if (delayNanos == 0) {
       executeCommands(commands.size());
     } else {
       timer =
@@ -51,7 +59,7 @@ final class CommandQueue {
                 executeCommands(1);
                 startCommands();
               },
-              commandTime.toNanos(),
+              delayNanos,
               TimeUnit.NANOSECONDS);
     }
   }
@@ -64,7 +72,7 @@ final class CommandQueue {
 
   private void executeCommands(int count) {
     for (int index = 0; index < count; index++) {
-      commands.remove().run();
+      commands.remove().action().run();
     }
     batchListener.run();
   }

@@ -117,7 +117,10 @@ final class ControlHandler implements RpcHandler {
     int count = request.readInt();
     var conditions =
         new NodeConditions(
-            request.readVarint(), request.readInt(), Duration.ofNanos(request.readVarint()));
+            request.readVarint(),
+            request.readInt(),
+            Duration.ofNanos(request.readVarint()),
+            request.readVarint());
     return visitRange(firstIndex, count, node -> node.setConditions(conditions));
   }
 
@@ -162,11 +165,13 @@ final class ControlHandler implements RpcHandler {
     var pendingWriteSessionCount = new LongAdder();
     var replicaCount = new LongAdder();
     var queuedCommandCount = new LongAdder();
+    var copyingNodeCount = new LongAdder();
     return visitNodes(
             node -> {
               runningNodeCount.add(node.isRunning() ? 1 : 0);
               replicaCount.add(node.getReplicas().getReplicaCount());
               queuedCommandCount.add(node.getQueuedCommandCount());
+              copyingNodeCount.add(node.getCopyCount() > 0 ? 1 : 0);
               for (ServerSession session : node.getSessions()) {
                 session.collectReply();
                 unreportedSessionCount.add(session.isReported() ? 0 : 1);
@@ -190,6 +195,8 @@ final class ControlHandler implements RpcHandler {
                     context.transferredReplicaCount.sum(),
                     context.recoveredBlockCount.sum(),
                     context.ignoredCommandCount.sum(),
-                    queuedCommandCount.sum()));
+                    queuedCommandCount.sum(),
+                    copyingNodeCount.sum(),
+                    context.addedSiteReplicaCount.sum()));
   }
 }

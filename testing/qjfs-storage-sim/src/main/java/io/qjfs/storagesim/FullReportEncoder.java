@@ -3,6 +3,7 @@ package io.qjfs.storagesim;
 import static org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.StorageBlockReportProto.BLOCKSBUFFERS_FIELD_NUMBER;
 
 import io.netty.buffer.ByteBuf;
+import io.qjfs.common.ThreadScheduling;
 import io.qjfs.protocol.wire.ProtoWriter;
 import io.qjfs.storagesim.site.ReplicaCursor;
 import io.qjfs.storagesim.site.SiteModel;
@@ -96,6 +97,7 @@ final class FullReportEncoder {
     for (int count; (count = generated.readReplicas(blockIds, lengths, stamps)) > 0; ) {
       encodeBatch(count, written);
       replicaCount += count;
+      ThreadScheduling.yieldPeriodically();
     }
     encodeWrittenThrough(Long.MAX_VALUE, written);
     if (chunkLength > 0) {

@@ -67,7 +67,8 @@ final class NodeMessages {
         .build();
   }
 
-  void writeHeartbeat(ByteBuf request, NodeDisks disks, int streamCount, boolean requestLease) {
+  void writeHeartbeat(
+      ByteBuf request, NodeDisks disks, int streamCount, int copyCount, boolean requestLease) {
     StorageLayout layout = disks.getLayout();
     long capacityBytes = disks.getVolumeCapacityBytes();
     long usedBytes = disks.getVolumeUsedBytes();
@@ -82,6 +83,7 @@ final class NodeMessages {
       writeBytesField(request, 7, storages[index]);
       endMessage(request, report);
     }
+    writeVarintField(request, HeartbeatRequestProto.XMITSINPROGRESS_FIELD_NUMBER, copyCount);
     writeVarintField(request, HeartbeatRequestProto.XCEIVERCOUNT_FIELD_NUMBER, streamCount);
     writeVarintField(
         request, HeartbeatRequestProto.FAILEDVOLUMES_FIELD_NUMBER, layout.failedCount());

@@ -304,6 +304,7 @@ final class ServerSession implements ReplyHandler {
         beginCall(HEARTBEAT),
         node.getDisks(),
         node.getStreamCount(),
+        node.getCopyCount(),
         fullReportDue && leaseId == 0 && !precedesRegistration);
     sendCall(
         reply -> {

@@ -30,6 +30,10 @@ final class SimulatedNode {
   private final NodeReplicas replicas;
   private final NodeDisks disks;
   private final CommandQueue commands;
+
+  /** Used only while the rate of copies is limited. */
+  private final CommandQueue copies;
+
   private final DatanodeIDProto nodeId;
 
   /** Empty while the node is stopped. */
@@ -38,6 +42,7 @@ final class SimulatedNode {
   private @Nullable ServerSession activeSession;
   private long lastActiveTxid;
   private int streamCount;
+  private long copyBytesPerSecond = NodeConditions.UNLIMITED;
   private boolean refusesBlocks;
 
   /** A DataNode draws it at its start, and sends it to every server. */
@@ -50,6 +55,7 @@ final class SimulatedNode {
     replicas = new NodeReplicas(index, context.site);
     disks = new NodeDisks(replicas, context.storageLayout);
     commands = new CommandQueue(shard.getRpcClient().getEventLoop(), this::finishCommands);
+    copies = new CommandQueue(shard.getRpcClient().getEventLoop(), () -> {});
     SimulatorOptions.Addresses addresses = context.options.addresses();
     String ipAddress =
         addresses.distinctSources()
@@ -58,7 +64,7 @@ final class SimulatedNode {
     nodeId =
         DatanodeIDProto.newBuilder()
             .setIpAddr(ipAddress)
-            .setHostName(new NodeTopology(context.options.nodes().totalCount()).getHostName(index))
+            .setHostName(context.topology.getHostName(index))
             .setDatanodeUuid(NodeTopology.getUuid(index))
             .setXferPort(context.dataPort)
             .setInfoPort(context.dataPort)
@@ -91,12 +97,17 @@ final class SimulatedNode {
   }
 
   int getQueuedCommandCount() {
-    return commands.getSize();
+    return commands.getSize() + copies.getSize();
+  }
+
+  int getCopyCount() {
+    return copies.getSize();
   }
 
   void setConditions(NodeConditions conditions) {
     disks.setFreeBytes(conditions.freeBytes());
     streamCount = conditions.streamCount();
+    copyBytesPerSecond = conditions.copyBytesPerSecond();
     commands.setCommandTime(conditions.commandTime());
     updateRefusal();
   }
@@ -159,6 +170,7 @@ final class SimulatedNode {
     sessions.clear();
     activeSession = null;
     commands.dropCommands();
+    copies.dropCommands();
     updateRefusal();
   }
 
@@ -175,6 +187,7 @@ final class SimulatedNode {
   void storeReplica(Replica replica) {
     Replica existing = replicas.findReplica(replica.blockId());
     if (isRunning() && (existing == null || replica.canReplace(existing))) {
+      countSiteReplica(replica.blockId(), existing == null ? 1 : 0);
       replicas.putReplica(replica);
       shard.getLog().appendPut(index, replica);
       boolean finalized = replica.state() == ReplicaState.FINALIZED;
@@ -214,6 +227,7 @@ final class SimulatedNode {
       }
     }
     commands.startCommands();
+    copies.startCommands();
   }
 
   private void queueBlockCommands(BlockCommandProto command) {
@@ -223,7 +237,14 @@ final class SimulatedNode {
         case INVALIDATE -> commands.addCommand(() -> deleteReplica(block));
         case TRANSFER -> {
           DatanodeInfosProto targets = command.getTargets(position);
-          commands.addCommand(() -> transferReplica(block, targets));
+          Runnable transfer = () -> transferReplica(block, targets);
+          if (copyBytesPerSecond == NodeConditions.UNLIMITED) {
+            commands.addCommand(transfer);
+          } else {
+            copies.addCommand(
+                transfer,
+                1 + (long) (1e9 * (double) block.getNumBytes() / (double) copyBytesPerSecond));
+          }
         }
         case SHUTDOWN -> {} // A stock DataNode does not implement it either.
       }
@@ -260,6 +281,13 @@ final class SimulatedNode {
   private void removeReplica(long blockId) {
     replicas.removeReplica(blockId);
     shard.getLog().appendRemove(index, blockId);
+    countSiteReplica(blockId, -1);
+  }
+
+  private void countSiteReplica(long blockId, int delta) {
+    if (context.site != null && context.site.getBlocks().findRank(blockId) >= 0) {
+      context.addedSiteReplicaCount.add(delta);
+    }
   }
 
   private void transferReplica(BlockProto block, DatanodeInfosProto targetInfos) {

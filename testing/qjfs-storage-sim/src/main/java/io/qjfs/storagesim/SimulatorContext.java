@@ -5,6 +5,7 @@ import io.netty.channel.EventLoopGroup;
 import io.qjfs.common.ThreadScheduling;
 import io.qjfs.common.net.Transport;
 import io.qjfs.protocol.client.RpcClient;
+import io.qjfs.storagesim.site.NodeTopology;
 import io.qjfs.storagesim.site.SiteModel;
 import io.qjfs.storagesim.site.SiteParameters;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ final class SimulatorContext implements AutoCloseable {
 
   final SimulatorOptions options;
   final @Nullable SiteModel site;
+  final NodeTopology topology;
   final ClusterIdFile clusterIdFile;
   final StorageLayout storageLayout;
   final int dataPort;
@@ -42,6 +44,7 @@ final class SimulatorContext implements AutoCloseable {
   final LongAdder incrementalReportCount = new LongAdder();
   final LongAdder deletedReplicaCount = new LongAdder();
   final LongAdder transferredReplicaCount = new LongAdder();
+  final LongAdder addedSiteReplicaCount = new LongAdder();
   final LongAdder recoveredBlockCount = new LongAdder();
   final LongAdder ignoredCommandCount = new LongAdder();
   volatile int incrementalReportIntervalMillis;
@@ -52,6 +55,9 @@ final class SimulatorContext implements AutoCloseable {
     clusterIdFile = new ClusterIdFile(options.dataDirectory());
     SiteParameters parameters = options.site();
     site = parameters == null ? null : new SiteModel(parameters);
+    topology =
+        new NodeTopology(
+            options.nodes().totalCount(), parameters == null ? 1 : parameters.age().getZoneCount());
     storageLayout = new StorageLayout(site);
     maximumPendingChangesPerSession = MAXIMUM_PENDING_CHANGES / options.nodes().hostedCount();
     reportBufferPools =

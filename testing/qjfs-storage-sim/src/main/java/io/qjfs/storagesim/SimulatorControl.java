@@ -79,7 +79,8 @@ public final class SimulatorControl implements AutoCloseable {
         nodeCount,
         conditions.freeBytes(),
         conditions.streamCount(),
-        conditions.commandTime().toNanos());
+        conditions.commandTime().toNanos(),
+        conditions.copyBytesPerSecond());
   }
 
   /** Each node loses one more volume with its replicas. Only the aged site has several. */

@@ -19,6 +19,8 @@ package io.qjfs.storagesim;
  * @param recoveredBlockCount block recoveries that the active accepted
  * @param ignoredCommandCount commands from a server that the node did not regard as active
  * @param queuedCommandCount deletions, copies and recoveries that nodes have yet to execute
+ * @param copyingNodeCount nodes that are sending a copy at their limited rate
+ * @param addedSiteReplicaCount replicas of generated blocks that were stored, less those removed
  */
 public record SimulatorStatistics(
     long runningNodeCount,
@@ -34,7 +36,9 @@ public record SimulatorStatistics(
     long transferredReplicaCount,
     long recoveredBlockCount,
     long ignoredCommandCount,
-    long queuedCommandCount) {
+    long queuedCommandCount,
+    long copyingNodeCount,
+    long addedSiteReplicaCount) {
 
   SimulatorStatistics addStatistics(SimulatorStatistics other) {
     return new SimulatorStatistics(
@@ -51,6 +55,8 @@ public record SimulatorStatistics(
         transferredReplicaCount + other.transferredReplicaCount,
         recoveredBlockCount + other.recoveredBlockCount,
         ignoredCommandCount + other.ignoredCommandCount,
-        queuedCommandCount + other.queuedCommandCount);
+        queuedCommandCount + other.queuedCommandCount,
+        copyingNodeCount + other.copyingNodeCount,
+        addedSiteReplicaCount + other.addedSiteReplicaCount);
   }
 }

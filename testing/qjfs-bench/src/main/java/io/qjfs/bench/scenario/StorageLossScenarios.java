@@ -8,11 +8,15 @@ import io.qjfs.blocks.health.BlockStatistics;
 import io.qjfs.common.config.StorageConfig;
 import io.qjfs.harness.ClusterStatus;
 import io.qjfs.harness.Polling;
+import io.qjfs.storagesim.NodeConditions;
 import io.qjfs.storagesim.SimulatorControl;
+import io.qjfs.storagesim.SimulatorStatistics;
+import io.qjfs.storagesim.site.NodeTopology;
 import io.qjfs.storagesim.site.SiteModel;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
@@ -25,10 +29,24 @@ final class StorageLossScenarios {
 
   private static final int SAMPLED_BLOCK_COUNT = 1_000_000;
 
-  /** Allows for the error of the sample. */
-  private static final double MINIMUM_MISSING_SHARE = 0.9;
+  /** The sample's error is far smaller, unless a count is only a few blocks. */
+  private static final double COUNT_TOLERANCE = 0.1;
 
   private static final int QUIET_HEARTBEAT_COUNT = 3;
+
+  /** A fifth of a link of 10 Gbit/s. */
+  private static final long COPY_BYTES_PER_SECOND = 250_000_000;
+
+  private static final Duration DELETION_TIME = Duration.ofMillis(1);
+
+  /** One node in this many is full, and as many are busy. */
+  private static final int IMPAIRED_NODE_INTERVAL = 50;
+
+  private static final int BUSY_STREAM_COUNT = 100;
+  private static final double SAMPLE_INTERVAL_SECONDS = 0.7;
+
+  /** The generated blocks that have lost all their replicas, and those that have lost any. */
+  private record Losses(long missingCount, long underReplicatedCount) {}
 
   private StorageLossScenarios() {}
 
@@ -36,36 +54,111 @@ final class StorageLossScenarios {
     ScenarioResult result = run.getResult();
     SimulatorControl simulator = run.getCluster().getSimulator();
     int lostCount = getLostNodeCount(run);
-    long missingCount = estimateMissingBlocks(run.getLoad().getNamespace().getModel(), lostCount);
-    result.putValue("expectedMissingBlocks", missingCount);
+    Losses losses = estimateLosses(run.getLoad().getNamespace().getModel(), lostCount);
+    long siteReplicaCount = simulator.getStatistics().addedSiteReplicaCount();
+    limitNodes(run);
     run.markFault("Silencing %d storage nodes".formatted(lostCount));
     try {
       silenceNodes(run);
       waitForBlocks(run, "dead nodes", blocks -> blocks.deadNodeCount() >= lostCount);
-      long deadNanos = System.nanoTime();
-      long copyCount = simulator.getStatistics().transferredReplicaCount();
       result.putFigure("deadSeconds", ScenarioRun.getSecondsSince(run.getFaultNanos()));
-      BlockStatistics counted =
-          waitForBlocks(
-              run,
-              "a count of about %d missing blocks".formatted(missingCount),
-              blocks ->
-                  blocks.missingBlockCount() >= MINIMUM_MISSING_SHARE * (double) missingCount);
-      result.putFigure("countSeconds", ScenarioRun.getSecondsSince(deadNanos));
-      result.putValue("missingBlocks", counted.missingBlockCount());
-      ScenarioRun.sleepSeconds(run.getSeconds());
-      copyCount = simulator.getStatistics().transferredReplicaCount() - copyCount;
-      result.putFigure(
-          "copiesPerSecond", (double) copyCount / ScenarioRun.getSecondsSince(deadNanos));
+      checkCounts(run, losses);
+      measureCopies(run);
     } finally {
       restoreNodes(run);
     }
     long returnNanos = System.nanoTime();
     waitForReplicas(run);
     result.putFigure("returnSeconds", ScenarioRun.getSecondsSince(returnNanos));
+    measureDeletions(run, siteReplicaCount);
     LoadSample sample = run.finishLoad();
+    simulator.setConditions(0, Integer.MAX_VALUE, NodeConditions.IDEAL);
     finishRepair(run);
     return sample;
+  }
+
+  /** Limits the rate of every node's commands, and makes the last nodes full or busy. */
+  private static void limitNodes(ScenarioRun run) throws IOException {
+    SimulatorControl simulator = run.getCluster().getSimulator();
+    int nodeCount = getTopology(run).nodeCount();
+    int impairedCount = nodeCount / IMPAIRED_NODE_INTERVAL;
+    simulator.setConditions(0, nodeCount, createConditions(NodeConditions.UNLIMITED, 0));
+    simulator.setConditions(nodeCount - impairedCount, impairedCount, createConditions(0, 0));
+    simulator.setConditions(
+        nodeCount - 2 * impairedCount,
+        impairedCount,
+        createConditions(NodeConditions.UNLIMITED, BUSY_STREAM_COUNT));
+  }
+
+  private static NodeConditions createConditions(long freeBytes, int streamCount) {
+    return new NodeConditions(freeBytes, streamCount, DELETION_TIME, COPY_BYTES_PER_SECOND);
+  }
+
+  /** The first counts that the active shows after the last death must be right. */
+  private static void checkCounts(ScenarioRun run, Losses expected) throws IOException {
+    long deadNanos = System.nanoTime();
+    BlockStatistics counted =
+        waitForBlocks(
+            run,
+            "a count of the missing and under-replicated blocks",
+            blocks -> blocks.missingBlockCount() >= 0 && blocks.underReplicatedBlockCount() >= 0);
+    ScenarioResult result = run.getResult();
+    result.putFigure("countSeconds", ScenarioRun.getSecondsSince(deadNanos));
+    result.putValue("expectedMissingBlocks", expected.missingCount());
+    result.putValue("missingBlocks", counted.missingBlockCount());
+    result.putValue("expectedUnderReplicatedBlocks", expected.underReplicatedCount());
+    result.putValue("underReplicatedBlocks", counted.underReplicatedBlockCount());
+    // The driver's blocks add to both counts, and each copy may have repaired one.
+    long copyCount = run.getCluster().getSimulator().getStatistics().transferredReplicaCount();
+    double minimumShare = 1 - COUNT_TOLERANCE;
+    if ((double) (counted.missingBlockCount() + copyCount)
+            < minimumShare * (double) expected.missingCount()
+        || (double) (counted.underReplicatedBlockCount() + copyCount)
+            < minimumShare * (double) expected.underReplicatedCount()) {
+      run.getLoad()
+          .recordWrongAnswer("Block counts: expected=%s, actual=%s".formatted(expected, counted));
+    }
+  }
+
+  private static void measureCopies(ScenarioRun run) throws IOException {
+    run.printEvent("Measuring the repair");
+    SimulatorControl simulator = run.getCluster().getSimulator();
+    long startCount = simulator.getStatistics().transferredReplicaCount();
+    long startNanos = System.nanoTime();
+    var copyingShares = new DoubleSummaryStatistics();
+    SimulatorStatistics statistics;
+    do {
+      ScenarioRun.sleepSeconds(SAMPLE_INTERVAL_SECONDS);
+      statistics = simulator.getStatistics();
+      copyingShares.accept(
+          (double) statistics.copyingNodeCount() / (double) statistics.runningNodeCount());
+    } while (ScenarioRun.getSecondsSince(startNanos) < run.getSeconds());
+    double copyCount = (double) (statistics.transferredReplicaCount() - startCount);
+    run.getResult()
+        .putFigure("copiesPerSecond", copyCount / ScenarioRun.getSecondsSince(startNanos));
+    run.getResult().putFigure("copyingNodeShare", copyingShares.getAverage());
+  }
+
+  /** Waits until the generated blocks have exactly as many replicas as before the loss. */
+  private static void measureDeletions(ScenarioRun run, long expectedCount) throws IOException {
+    run.printEvent("Measuring the deletion of excess replicas");
+    SimulatorControl simulator = run.getCluster().getSimulator();
+    long startNanos = System.nanoTime();
+    long excessCount = simulator.getStatistics().addedSiteReplicaCount() - expectedCount;
+    long count =
+        Polling.waitForValue(
+                "the deletion of excess replicas",
+                TargetCluster.TIMEOUT,
+                simulator::getStatistics,
+                statistics -> statistics.addedSiteReplicaCount() <= expectedCount)
+            .addedSiteReplicaCount();
+    double seconds = ScenarioRun.getSecondsSince(startNanos);
+    run.getResult().putFigure("excessSeconds", seconds);
+    run.getResult().putFigure("deletionsPerSecond", (double) excessCount / seconds);
+    if (count < expectedCount) {
+      run.getLoad()
+          .recordWrongAnswer("Needed replicas were deleted: count=" + (expectedCount - count));
+    }
   }
 
   /** The active and a journal server fall silent with the storage nodes. */
@@ -95,26 +188,36 @@ final class StorageLossScenarios {
     return sample;
   }
 
-  private static int getLostNodeCount(ScenarioRun run) {
-    return run.getLoad().getNamespace().getModel().getParameters().nodeCount() / 3;
+  private static NodeTopology getTopology(ScenarioRun run) {
+    return run.getLoad().getNamespace().getModel().getTopology();
   }
 
-  /** Returns the generated blocks that only the first {@code nodeCount} nodes hold. */
-  private static long estimateMissingBlocks(SiteModel model, int nodeCount) {
+  private static int getLostNodeCount(ScenarioRun run) {
+    NodeTopology topology = getTopology(run);
+    return topology.zoneCount() > 1 ? topology.getNodesPerZone() : topology.nodeCount() / 3;
+  }
+
+  /** Returns the effect of losing the first {@code nodeCount} nodes. */
+  private static Losses estimateLosses(SiteModel model, int nodeCount) {
     long blockCount = model.getBlockCount();
     LongStream ranks =
         blockCount <= SAMPLED_BLOCK_COUNT
             ? LongStream.range(0, blockCount)
             : new SplittableRandom(1).longs(SAMPLED_BLOCK_COUNT, 0, blockCount);
     int[] nodes = new int[SiteModel.MAXIMUM_REPLICATION];
-    long missingCount =
-        ranks
-            .filter(
-                rank ->
-                    Arrays.stream(nodes, 0, model.getBlocks().getReplicaNodes(rank, nodes))
-                        .allMatch(node -> node < nodeCount))
-            .count();
-    return missingCount * Math.max(blockCount, SAMPLED_BLOCK_COUNT) / SAMPLED_BLOCK_COUNT;
+    long missingCount = 0;
+    long underReplicatedCount = 0;
+    for (long rank : ranks.toArray()) {
+      int replicaCount = model.getBlocks().getReplicaNodes(rank, nodes);
+      long lostCount =
+          Arrays.stream(nodes, 0, replicaCount).filter(node -> node < nodeCount).count();
+      missingCount += lostCount == replicaCount ? 1 : 0;
+      underReplicatedCount += lostCount > 0 ? 1 : 0;
+    }
+    long scaledCount = Math.max(blockCount, SAMPLED_BLOCK_COUNT);
+    return new Losses(
+        missingCount * scaledCount / SAMPLED_BLOCK_COUNT,
+        underReplicatedCount * scaledCount / SAMPLED_BLOCK_COUNT);
   }
 
   private static void silenceNodes(ScenarioRun run) throws IOException {

@@ -30,20 +30,33 @@ record NodeRing(NodeTopology topology) {
 
   /**
    * Fills a range of {@code positions} for one block. After any rotation of the ring, they are on
-   * different nodes, and the first two are in different racks.
+   * different nodes, and the first two are in different racks, or zones if there are any. With
+   * zones, the third is within one rack size of the second.
    */
   void choosePositions(int[] positions, int start, int end, SplittableRandom random) {
     int size = getSize();
     int nodeDistance = hasLargeNodes() ? 2 : 1;
-    int rackDistance = getFirstPosition(topology.getNodesPerRack()) + nodeDistance - 1;
+    int domainSize =
+        topology.zoneCount() == 1 ? topology.getNodesPerRack() : topology.getNodesPerZone();
+    int domainDistance = getFirstPosition(domainSize) + nodeDistance - 1;
+    if (2 * domainDistance > size) {
+      throw new IllegalArgumentException(
+          "A zone would have more than half of the storage nodes: nodeCount="
+              + topology.nodeCount());
+    }
     for (int index = start; index < end; ) {
       positions[index] = random.nextInt(size);
+      if (topology.zoneCount() > 1 && index == start + 2) {
+        int maximumOffset = Math.max(nodeDistance, topology.getNodesPerRack() / 2);
+        int offset = random.nextInt(-maximumOffset, maximumOffset + 1);
+        positions[index] = Math.floorMod(positions[index - 1] + offset, size);
+      }
       int minimumDistance = size;
       for (int earlierIndex = start; earlierIndex < index; earlierIndex++) {
         int distance = Math.abs(positions[index] - positions[earlierIndex]);
         minimumDistance = Math.min(minimumDistance, Math.min(distance, size - distance));
       }
-      if (minimumDistance >= (index == start + 1 ? rackDistance : nodeDistance)) {
+      if (minimumDistance >= (index == start + 1 ? domainDistance : nodeDistance)) {
         index++;
       }
     }

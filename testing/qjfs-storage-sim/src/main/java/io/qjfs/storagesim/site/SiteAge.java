@@ -9,14 +9,23 @@ public enum SiteAge {
 
   /** The aged site as Apache HDFS leaves it: sparse block IDs, and one stamp for each block. */
   IMPORTED,
+
+  /** The aged site in three zones. Every block has replicas in two of them. */
+  ZONED,
+
   /** Dense IDs, uniform blocks, no access restrictions and sorted reports. */
   FRESH;
 
   private static final int AGED_STORAGE_COUNT = 12;
+  private static final int ZONE_COUNT = 3;
 
   /** Returns the number of storages of each node. */
   public int getStorageCount() {
     return this == FRESH ? 1 : AGED_STORAGE_COUNT;
+  }
+
+  public int getZoneCount() {
+    return this == ZONED ? ZONE_COUNT : 1;
   }
 
   /** Returns the name on the command line. */

@@ -96,7 +96,7 @@ public final class SiteModel {
   }
 
   public NodeTopology getTopology() {
-    return new NodeTopology(parameters.nodeCount());
+    return new NodeTopology(parameters.nodeCount(), parameters.age().getZoneCount());
   }
 
   public long getInodeCount() {

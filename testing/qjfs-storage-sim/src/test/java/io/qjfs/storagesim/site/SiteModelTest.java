@@ -231,6 +231,8 @@ class SiteModelTest {
         Set<Integer> nodes = getNodes(model, rank);
         assertThat(nodes.stream().map(model.getTopology()::getRackIndex).distinct().count())
             .isGreaterThan(1);
+        assertThat(nodes.stream().map(model.getTopology()::getZoneIndex).distinct().count() > 1)
+            .isEqualTo(age == SiteAge.ZONED);
         assertThat(model.getBlocks().findReplicaPosition(nodeCount - 1, rank) >= 0)
             .isEqualTo(nodes.contains(nodeCount - 1));
         for (int node : nodes) {
