@@ -1,5 +1,6 @@
 package io.qjfs.protocol.server;
 
+import io.qjfs.protocol.wire.FrameArrayPool;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
@@ -11,12 +12,15 @@ final class LargeFrameBudget {
   /** Above the largest Kerberos ticket, so also the limit for frames before authentication. */
   static final int MAX_SMALL_FRAME_BYTES = 96 << 10;
 
+  final FrameArrayPool arrays;
+
   private final long budgetBytes;
   private final SequencedSet<ServerConnection> waitingConnections = new LinkedHashSet<>();
   private long reservedBytes;
 
   LargeFrameBudget(long budgetBytes) {
     this.budgetBytes = budgetBytes;
+    arrays = new FrameArrayPool(budgetBytes);
   }
 
   /** Reserves the bytes, or else queues the connection and resumes it when it may try again. */

@@ -92,7 +92,7 @@ final class ServerLoop {
     acceptPacer = new AcceptPacer(eventLoop);
     encoder = new ReplyEncoder(eventLoop);
     this.largeFrames = largeFrames;
-    frameArrays = new FrameArrayPool(limits.maxLargeFrameBytes() / loopCount);
+    frameArrays = largeFrames.arrays;
     long shortestTimeout =
         Math.min(limits.idleTimeout().toMillis(), limits.stallTimeout().toMillis());
     tickMillis = Math.clamp(shortestTimeout / 4, 1, MAX_TICK_MILLIS);
@@ -270,7 +270,7 @@ final class ServerLoop {
   }
 
   private void handleTick() {
-    frameArrays.handleTick(tickMillis);
+    frameArrays.handleTick(timeMillis);
     timeMillis += tickMillis;
     warningCount = 0;
     checkConnections(new ArrayList<>(connections).iterator());

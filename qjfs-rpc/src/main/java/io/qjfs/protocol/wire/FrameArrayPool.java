@@ -1,11 +1,13 @@
 package io.qjfs.protocol.wire;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 
 /**
- * Reuses the arrays of very large frames on one event loop. Allocating one per block report makes
- * the garbage collector run continuously and grows the heap by gigabytes.
+ * Reuses the arrays of very large frames on one port. Allocating one per block report makes the
+ * garbage collector run continuously, and so do the idle arrays of a pool for each event loop.
+ * Thread-safe.
  */
 public final class FrameArrayPool {
   /** Smaller frames are not pooled. */
@@ -16,7 +18,8 @@ public final class FrameArrayPool {
   private final long maxPooledBytes;
   private final ArrayDeque<byte[]> arrays = new ArrayDeque<>();
   private long pooledBytes;
-  private long idleMillis;
+  private long timeMillis;
+  private long lastUseMillis;
 
   public FrameArrayPool(long maxPooledBytes) {
     this.maxPooledBytes = maxPooledBytes;
@@ -27,7 +30,12 @@ public final class FrameArrayPool {
     if (minLength < MIN_FRAME_BYTES) {
       return new byte[minLength];
     }
-    idleMillis = 0;
+    byte[] array = removeArray(minLength);
+    return array != null ? array : new byte[minLength + minLength / 16];
+  }
+
+  private synchronized byte @Nullable [] removeArray(int minLength) {
+    lastUseMillis = timeMillis;
     for (Iterator<byte[]> iterator = arrays.descendingIterator(); iterator.hasNext(); ) {
       byte[] array = iterator.next();
       if (array.length >= minLength && array.length / 2 <= minLength) {
@@ -36,10 +44,10 @@ public final class FrameArrayPool {
         return array;
       }
     }
-    return new byte[minLength + minLength / 16];
+    return null;
   }
 
-  void releaseArray(byte[] array) {
+  synchronized void releaseArray(byte[] array) {
     arrays.addLast(array);
     pooledBytes += array.length;
     while (pooledBytes > maxPooledBytes) {
@@ -47,9 +55,10 @@ public final class FrameArrayPool {
     }
   }
 
-  public void handleTick(long elapsedMillis) {
-    idleMillis += elapsedMillis;
-    if (idleMillis > IDLE_TIMEOUT_MILLIS) {
+  /** {@code loopTimeMillis} is the time since the start of the calling event loop. */
+  public synchronized void handleTick(long loopTimeMillis) {
+    timeMillis = Math.max(timeMillis, loopTimeMillis);
+    if (timeMillis - lastUseMillis > IDLE_TIMEOUT_MILLIS) {
       arrays.clear();
       pooledBytes = 0;
     }
