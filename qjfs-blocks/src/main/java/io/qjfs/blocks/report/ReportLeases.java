@@ -1,5 +1,6 @@
 package io.qjfs.blocks.report;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.qjfs.blocks.config.BlockOptions;
 import io.qjfs.blocks.config.ServiceClock;
 import io.qjfs.blocks.node.StorageNode;
@@ -11,7 +12,11 @@ import java.util.random.RandomGenerator;
 /** Limits the number of concurrent full reports, and the rate of requests for them. Thread-safe. */
 public final class ReportLeases {
   private static final int LEASE_TIMEOUT_HEARTBEATS = 5;
-  private static final int REQUESTS_PER_HEARTBEAT_INTERVAL = 16;
+  
+  /** Permitted even if no node answers. */
+  private static final int MIN_REQUESTS_PER_INTERVAL = 16;
+
+  private static final int REQUEST_TIMEOUT_HEARTBEATS = 20;
 
   /** Longer than the interval at which a waiting call is attempted. */
   private static final long PRIORITY_MILLIS = 200;
@@ -33,6 +38,12 @@ public final class ReportLeases {
   private final ServiceClock clock;
   private final Supplier<RandomGenerator> randomSource;
   private final Map<StorageNode, Lease> leases = new ConcurrentHashMap<>();
+
+  /** The deadline of each request that no full report has answered. */
+  private final Map<StorageNode, Long> openRequests = new ConcurrentHashMap<>();
+
+  private final AtomicInteger reportCount = new AtomicInteger();
+  private int previousReportCount;
   private long requestIntervalEndMillis;
   private int requestCount;
   private long admittedReplicaCount;
@@ -103,21 +114,37 @@ public final class ReportLeases {
 
   /** Runs on a low-priority report thread, so it avoids the monitor, which heartbeats need. */
   void releaseLease(StorageNode node, long leaseId) {
+    openRequests.remove(node);
+    reportCount.incrementAndGet();
     Lease lease = leases.get(node);
     if (lease != null && lease.leaseId() == leaseId) {
       leases.remove(node, lease);
     }
   }
 
-  /** Returns whether the node may be asked for an unscheduled report now. */
+  /**
+   * Returns whether the node may be asked for an unscheduled report now. The open requests are
+   * limited to what the server can apply in about one heartbeat interval.
+   */
   public synchronized boolean tryRequestReport(StorageNode node) {
     if (isPrioritized(node)) {
       return true;
     }
-    if (clock.getTimeMillis() >= requestIntervalEndMillis) {
-      requestIntervalEndMillis = clock.getTimeMillis() + options.heartbeatIntervalMillis();
+    long nowMillis = clock.getTimeMillis();
+    if (nowMillis >= requestIntervalEndMillis) {
+      boolean isConsecutive = requestCount > 0 && nowMillis < requestIntervalEndMillis + options.heartbeatIntervalMillis();
+      int count = reportCount.getAndSet(0);
+      previousReportCount = isConsecutive ? count : 0;
+      requestIntervalEndMillis = nowMillis + options.heartbeatIntervalMillis();
       requestCount = 0;
+      openRequests.values().removeIf(deadlineMillis -> deadlineMillis < nowMillis);
     }
-    return requestCount++ < REQUESTS_PER_HEARTBEAT_INTERVAL;
+    if (requestCount >= MIN_REQUESTS_PER_INTERVAL
+        && openRequests.size() >= options.maxReportLeases() + previousReportCount) {
+      return false;
+    }
+    requestCount++;
+    openRequests.put(node, nowMillis + REQUEST_TIMEOUT_HEARTBEATS * options.heartbeatIntervalMillis());
+    return true;
   }
 }

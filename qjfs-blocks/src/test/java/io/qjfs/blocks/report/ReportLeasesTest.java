@@ -69,6 +69,25 @@ class ReportLeasesTest {
     assertThat(server.requestLease(holder)).isNotZero();
   }
 
+  @Test
+  void requestsReportsAsFastAsTheyAreApplied() {
+    List<TestNode> nodes = TestNode.createNodes(500, 1);
+    server.joinNodes(nodes);
+    nodes.forEach(node -> server.registry.findNode(node.key).getReports().requireReport());
+    List<TestNode> askedNodes = nodes.stream().filter(this::isAskedToReport).toList();
+    assertThat(askedNodes).as("while no node answers").hasSize(32);
+
+    server.joinNodes(askedNodes);
+    for (TestNode node : nodes.subList(askedNodes.size(), nodes.size())) {
+      assertThat(isAskedToReport(node)).isTrue();
+      server.joinNodes(List.of(node));
+    }
+  }
+
+  private boolean isAskedToReport(TestNode node) {
+    return server.sendHeartbeat(node, false).getCmdsCount() > 0;
+  }
+
   private List<TestNode> registerLargeNodes() {
     List<TestNode> nodes = TestNode.createNodes(2, 1);
     nodes.forEach(server::registerNode);
