@@ -1,18 +1,18 @@
 package io.qjfs.blocks.report;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import io.qjfs.blocks.config.BlockOptions;
 import io.qjfs.blocks.config.ServiceClock;
 import io.qjfs.blocks.node.StorageNode;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** Limits the number of concurrent full reports, and the rate of requests for them. Thread-safe. */
 public final class ReportLeases {
   private static final int LEASE_TIMEOUT_HEARTBEATS = 5;
-  
+
   /** Permitted even if no node answers. */
   private static final int MIN_REQUESTS_PER_INTERVAL = 16;
 
@@ -132,7 +132,9 @@ public final class ReportLeases {
     }
     long nowMillis = clock.getTimeMillis();
     if (nowMillis >= requestIntervalEndMillis) {
-      boolean isConsecutive = requestCount > 0 && nowMillis < requestIntervalEndMillis + options.heartbeatIntervalMillis();
+      boolean isConsecutive =
+          requestCount > 0
+              && nowMillis < requestIntervalEndMillis + options.heartbeatIntervalMillis();
       int count = reportCount.getAndSet(0);
       previousReportCount = isConsecutive ? count : 0;
       requestIntervalEndMillis = nowMillis + options.heartbeatIntervalMillis();
@@ -144,7 +146,8 @@ public final class ReportLeases {
       return false;
     }
     requestCount++;
-    openRequests.put(node, nowMillis + REQUEST_TIMEOUT_HEARTBEATS * options.heartbeatIntervalMillis());
+    openRequests.put(
+        node, nowMillis + REQUEST_TIMEOUT_HEARTBEATS * options.heartbeatIntervalMillis());
     return true;
   }
 }

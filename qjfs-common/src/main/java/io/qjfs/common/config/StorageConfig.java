@@ -9,7 +9,7 @@ import java.util.Optional;
  * The {@code storage} section.
  *
  * @param heartbeatInterval the storage nodes' {@code dfs.heartbeat.interval}
- * @param staleTimeout time without a heartbeat after which reads and writes avoid a node
+ * @param staleTimeout time without a heartbeat after which a node is stale
  * @param deadTimeout time without a heartbeat after which a node's blocks are re-replicated
  * @param transferTimeout time after which an unfinished re-replication is issued again
  * @param maxTransfersPerNode concurrent re-replications from one node

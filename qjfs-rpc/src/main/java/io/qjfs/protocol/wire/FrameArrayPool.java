@@ -1,8 +1,8 @@
 package io.qjfs.protocol.wire;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reuses the arrays of very large frames on one port. Allocating one per block report makes the

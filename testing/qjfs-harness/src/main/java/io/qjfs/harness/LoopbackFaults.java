@@ -83,11 +83,16 @@ public final class LoopbackFaults {
 
   /** Returns a step that starts to delay every packet from one of {@code ports}. */
   public Runnable prepareDelay(Collection<Port> ports, Duration delay) {
+    addDelay(ports, delay);
+    return prepareActivation();
+  }
+
+  /** Like {@link #prepareDelay}, but the delay starts with the next prepared fault. */
+  public void addDelay(Collection<Port> ports, Duration delay) {
     checkSupport();
     delayDevice = new DelayDevice(DELAY_DEVICE, delay);
     runCommand("ip link set %s up mtu 65535 txqueuelen 30000".formatted(DELAY_DEVICE));
     redirectPackets("sport", "dst", ports, List.of(ALL_PEERS), DELAY_DEVICE);
-    return prepareActivation();
   }
 
   /** Ends every fault. Packets that are being delayed are still delivered. */

@@ -61,6 +61,16 @@ final class LocalFaults implements ServerFaults {
     };
   }
 
+  /** Lengthens the round trip to journal servers, from the next packet fault until its end. */
+  void addJournalDelay(List<String> journalIds, Duration delay) {
+    network.addDelay(
+        cluster.getAdmin().getConfig().journalServers().stream()
+            .filter(server -> journalIds.contains(server.id()))
+            .map(server -> new Port(server.journalPort()))
+            .toList(),
+        delay);
+  }
+
   private void startNodes(String id) {
     local.waitForExit(id);
     cluster.getColocatedIds(id).stream()

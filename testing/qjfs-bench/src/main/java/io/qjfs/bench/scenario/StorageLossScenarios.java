@@ -42,6 +42,7 @@ final class StorageLossScenarios {
   /** One node in this many is full, and as many are busy. */
   private static final int IMPAIRED_NODE_INTERVAL = 50;
 
+  private static final Duration ZONE_ROUND_TRIP = Duration.ofMillis(2);
   private static final int BUSY_STREAM_COUNT = 100;
   private static final double SAMPLE_INTERVAL_SECONDS = 0.7;
 
@@ -164,20 +165,27 @@ final class StorageLossScenarios {
   /** The active and a journal server fall silent with the storage nodes. */
   static LoadSample runZoneLoss(ScenarioRun run) throws IOException {
     String activeId = run.findActive();
-    String journalId = run.getCluster().getNodeIds(ClusterStatus.JOURNAL_ROLE).getFirst();
+    List<String> journalIds = run.getCluster().getNodeIds(ClusterStatus.JOURNAL_ROLE);
+    String journalId = journalIds.getFirst();
+    if (run.getCluster().dropsPackets()
+        && run.getCluster().getFaults() instanceof LocalFaults faults) {
+      faults.addJournalDelay(journalIds.subList(1, journalIds.size()), ZONE_ROUND_TRIP);
+    }
     run.getResult().putValue("packetsDropped", run.getCluster().dropsPackets());
     Runnable silence = run.getCluster().getFaults().prepareAction(Action.SILENCE, activeId);
     var failover = FailoverMeter.measureHealthyPeriod(run, activeId);
     run.getCluster().recordFinalFigures(List.of(activeId));
     failover.startTakeover();
     run.markFault(
-        "Silencing %s, %s and a third of the storage nodes".formatted(activeId, journalId));
+        "Silencing %s, %s and %d storage nodes"
+            .formatted(activeId, journalId, getLostNodeCount(run)));
     try {
       run.getLocal().freezeJvm(journalId);
       silence.run();
       silenceNodes(run);
       failover.measureFault(run.getSeconds());
       failover.waitForSuccessor();
+      checkReadability(run);
     } finally {
       run.getLocal().resumeNode(journalId);
       restoreNodes(run);
@@ -186,6 +194,27 @@ final class StorageLossScenarios {
     LoadSample sample = failover.finishFailover();
     finishRepair(run);
     return sample;
+  }
+
+  /** With zones, every block must have a replica on a node that is not stale. */
+  private static void checkReadability(ScenarioRun run) throws IOException {
+    if (getTopology(run).zoneCount() == 1) {
+      return;
+    }
+    int lostCount = getLostNodeCount(run);
+    BlockStatistics counted =
+        waitForBlocks(
+            run,
+            "a count of the unreadable blocks",
+            blocks ->
+                blocks.staleNodeCount() + blocks.deadNodeCount() >= lostCount
+                    && blocks.missingBlockCount() >= 0
+                    && blocks.unreachableBlockCount() >= 0);
+    long count = counted.missingBlockCount() + counted.unreachableBlockCount();
+    run.getResult().putValue("unreadableBlocks", count);
+    if (count > 0) {
+      run.getLoad().recordWrongAnswer("Blocks are only in the lost zone: count=" + count);
+    }
   }
 
   private static NodeTopology getTopology(ScenarioRun run) {
