@@ -208,7 +208,7 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
     reportScheduler = createReportScheduler(workers);
 
     corruptReplicas = new CorruptReplicas(currentIndex, registry, exclusions, scans);
-    var drainMonitor = new DrainMonitor(registry, deletionPolicy);
+    var drainMonitor = new DrainMonitor(registry, deletionPolicy, placement);
     var visitor =
         new BlockVisitor(
             options, clock, index, placement, counts, scans, drainMonitor, this::findActiveEpoch);

@@ -129,9 +129,10 @@ class ReplicaSafetyTest {
       double changeRate = rates.nextDouble(2);
       double faultRate = rates.nextDouble() * rates.nextDouble(12);
       double failoverRate = rates.nextBoolean() ? 0 : rates.nextDouble(0.3);
+      double calmRate = rates.nextBoolean() ? 0 : rates.nextDouble(0.5);
       scenario.runWithoutFaults(2, false);
       for (int round = 0; round < 40; round++) {
-        repeatAtRate(rates, round == 0 ? 8 : changeRate, scenario::changeNamespace);
+        repeatAtRate(rates, round == 0 ? 16 : changeRate, scenario::changeNamespace);
         repeatAtRate(
             rates,
             faultRate,
@@ -141,8 +142,13 @@ class ReplicaSafetyTest {
             failoverRate,
             () -> scenario.promoteServer(scenario.chooseElement(scenario.servers)));
         repeatAtRate(rates, ruleRate, operator::changeRandomRule);
-        scenario.runFaults(50);
-        scenario.active.process.advanceSeconds(1);
+        if (rates.nextDouble() < calmRate
+            && scenario.nodes.stream().noneMatch(node -> node.isStopped)) {
+          scenario.runWithoutFaults(1, rates.nextBoolean());
+        } else {
+          scenario.runFaults(50);
+          scenario.active.process.advanceSeconds(1);
+        }
         if (ruleRate > 0) {
           operator.stopDrainedNodes();
         }

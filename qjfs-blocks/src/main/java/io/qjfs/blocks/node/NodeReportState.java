@@ -39,6 +39,8 @@ public final class NodeReportState {
   private volatile boolean isReportRequired;
   private volatile boolean isRegistrationCopied;
   private volatile boolean isCopyUsable;
+  private volatile boolean hasExpiredTarget;
+  private boolean isLeaseAfterExpiry;
 
   /** {@code listener} precedes each change that no incremental report describes. Set it first. */
   void setInvalidationListener(Runnable listener) {
@@ -157,6 +159,20 @@ public final class NodeReportState {
     }
   }
 
+  /** Call it before the index forgets that this node was a target of a block. */
+  public synchronized void recordExpiredTarget() {
+    hasExpiredTarget = true;
+    isLeaseAfterExpiry = false;
+    // The source of a copy may not have received the report yet that this server's last process
+    // did.
+    requireReportIfCopied();
+  }
+
+  /** Returns whether the node may hold a replica whose report is late, and that has no entry. */
+  public boolean hasExpiredTarget() {
+    return hasExpiredTarget;
+  }
+
   /** Discards what earlier reports and leases proved: the node may have lost replicas since. */
   synchronized void revokeVerification() {
     invalidationListener.run();
@@ -221,6 +237,7 @@ public final class NodeReportState {
   public synchronized void recordLease(long newLeaseId, long epoch) {
     leaseId = newLeaseId;
     leaseEpoch = epoch;
+    isLeaseAfterExpiry = true;
   }
 
   /** Starts one RPC of a full report. Returns whether it is the first RPC of that report. */
@@ -272,6 +289,7 @@ public final class NodeReportState {
     node.omitUnreportedReplicas();
     if (leaseId != 0 && leaseId == header.leaseId()) {
       verifiedEpoch = isExact ? leaseEpoch : StorageNode.NO_EPOCH;
+      hasExpiredTarget &= !isLeaseAfterExpiry;
       leaseId = 0;
     }
     hasReported = true;

@@ -160,9 +160,7 @@ public final class BlockVisitor {
     long nowMillis = clock.getTimeMillis();
     long sinceMillis = previousExpectedSinceMillis.getOrDefault(block.blockId, nowMillis);
     if (nowMillis - sinceMillis > options.staleTimeoutMillis()) {
-      // The source of a copy may not have received the report yet that this server's last process
-      // did.
-      block.selectNodes(canExpire).forEach(node -> node.getReports().requireReportIfCopied());
+      block.selectNodes(canExpire).forEach(node -> node.getReports().recordExpiredTarget());
       block.removeReplicas(canExpire);
     } else if (expectedSinceMillis.size() < MAX_TRACKED_EXPECTED_BLOCKS) {
       expectedSinceMillis.put(block.blockId, sinceMillis);

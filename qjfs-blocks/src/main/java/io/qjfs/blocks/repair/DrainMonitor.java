@@ -5,12 +5,15 @@ import io.qjfs.blocks.format.Replica;
 import io.qjfs.blocks.format.Row;
 import io.qjfs.blocks.format.RowFormat;
 import io.qjfs.blocks.node.NodeRegistry;
+import io.qjfs.blocks.node.NodeReportState;
 import io.qjfs.blocks.node.NodeRoster;
 import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.policy.DeletionPolicy;
+import io.qjfs.blocks.policy.ReplicaPlacement;
 import io.qjfs.blocks.wire.ReplicaState;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -45,6 +48,7 @@ public final class DrainMonitor {
 
   private final NodeRegistry registry;
   private final DeletionPolicy deletionPolicy;
+  private final ReplicaPlacement placement;
   private final Map<Long, Progress> progressByKey = new HashMap<>();
 
   /** The same values, by node index, for the nodes that had one when the pass began. */
@@ -63,7 +67,9 @@ public final class DrainMonitor {
   private Set<Long> previousUnconfirmedBlockIds = Set.of();
   private volatile Result result = new Result(StorageNode.NO_EPOCH, Map.of());
 
-  public DrainMonitor(NodeRegistry registry, DeletionPolicy deletionPolicy) {
+  public DrainMonitor(
+      NodeRegistry registry, DeletionPolicy deletionPolicy, ReplicaPlacement placement) {
+    this.placement = placement;
     this.registry = registry;
     this.deletionPolicy = deletionPolicy;
   }
@@ -142,13 +148,13 @@ public final class DrainMonitor {
   private Progress createProgress(
       @Nullable StorageNode node, NodeRoster.Rule rule, boolean isCompleted) {
     var progress = new Progress(rule, isCompleted, node != null && node.isLive());
-    if (node != null
-        && progress.wasLive
-        && !isCompleted
-        && !node.getReports().isVerifiedIn(epoch)) {
+    if (node != null && progress.wasLive && !isCompleted) {
+      NodeReportState reports = node.getReports();
       // The index may lack some of the node's replicas.
-      progress.isBlocked = true;
-      DeletionPolicy.requestVerification(node, epoch);
+      progress.isBlocked = !reports.isVerifiedIn(epoch) || reports.hasExpiredTarget();
+      if (progress.isBlocked && reports.isTracked()) {
+        reports.requireReport();
+      }
     }
     if (!progress.wasLive && !isCompleted) {
       // Any outdated location may conceal that the absent node has a block's only replica.
@@ -211,6 +217,9 @@ public final class DrainMonitor {
     if (progress.wasCompleted) {
       return liveCount >= requiredCount;
     }
+    if (!progress.rule.isMaintenance() && isNeededForSpread(block, replica)) {
+      return false;
+    }
     // A repeated command for an earlier copy may still delete a replica.
     if (block.countReplicas(
             other ->
@@ -223,6 +232,17 @@ public final class DrainMonitor {
         .selectNodes(block::isReadable)
         .forEach(node -> DeletionPolicy.requestVerification(node, epoch));
     return false;
+  }
+
+  /** Returns whether the block spans two zones or racks only with {@code leaving}. */
+  private boolean isNeededForSpread(BlockRecord block, Replica leaving) {
+    List<StorageNode> holders =
+        block.selectNodes(replica -> deletionPolicy.isCountedInService(block, replica));
+    if (!block.isReadable(leaving) || !placement.needsSecondRack(block, holders)) {
+      return false;
+    }
+    holders.add(leaving.node);
+    return !placement.needsSecondRack(block, holders);
   }
 
   /**

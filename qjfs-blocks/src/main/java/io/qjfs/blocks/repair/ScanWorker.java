@@ -253,14 +253,16 @@ final class ScanWorker {
     }
     tally.addBlocks(1, replication, presentCount, getCount(sum, RESPONSIVE));
     hasUnderReplicatedBlock |= inServiceCount < replication;
-    if (presentCount > 0 && mayNeedCopy(replication, sum, union)) {
+    boolean mayNeedCopy = mayNeedCopy(replication, sum, union);
+    if (presentCount > 0 && mayNeedCopy) {
       selectRepair(transferIds, current, (union & ReplicaWeights.getSourceFlag(presentCount)) != 0);
     } else if (inServiceCount > replication) {
       selectRepair(excessIds, current, round.selectsExcess());
     }
+    // Enough replicas that may need a copy lack a second zone or rack.
+    int survivorCount = mayNeedCopy && inServiceCount >= replication ? 0 : getCount(sum, SURVIVING);
     if (inServiceCount < presentCount
-        && drainMonitor.needsCheck(
-            current, inServiceCount, getCount(sum, SURVIVING), round.samplesDrains())) {
+        && drainMonitor.needsCheck(current, inServiceCount, survivorCount, round.samplesDrains())) {
       drainIds.addLong(current.blockId);
     }
   }

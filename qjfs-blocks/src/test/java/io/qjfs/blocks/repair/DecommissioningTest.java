@@ -42,7 +42,7 @@ class DecommissioningTest {
   private static final long MAINTENANCE_END = Long.MAX_VALUE;
 
   private TestServer server = createServer();
-  private final List<TestNode> nodes = TestNode.createNodes(4, 1);
+  private final List<TestNode> nodes = new ArrayList<>(TestNode.createNodes(4, 1));
   private final List<TestNode> runningNodes = new ArrayList<>(nodes);
   private final TestNode excluded = nodes.getFirst();
   private NodeRoster roster = NodeRoster.EMPTY;
@@ -153,6 +153,42 @@ class DecommissioningTest {
     server.journal = journal;
     server.manager.getNodeAdministration().setRoster(roster);
     addBlock(replication);
+  }
+
+  @Test
+  void nodeWhoseReportOfTheOnlyReplicaIsLateIsNotDecommissioned() {
+    server.becomeActive(1);
+    server.joinNodes(nodes);
+    runNodes(2);
+    server.addOpenBlock(BLOCK, List.of(excluded));
+    server.completeBlock(BLOCK, 1);
+    excluded.storeReplica(BLOCK);
+    runNodes(900);
+    assertThat(server.getLocations(BLOCK)).as("locations after the target has expired").isEmpty();
+
+    excludeNode(excluded, NodeRoster.NO_END);
+    runNodes(60);
+    assertThat(getState(excluded)).isEqualTo(AdminState.DECOMMISSIONED);
+    assertThat(findHolders()).hasSize(2);
+  }
+
+  @Test
+  void onlyHolderInASecondRackStaysUntilThatRackHasACopy() {
+    nodes.set(1, new TestNode(1, 1));
+    nodes.set(2, new TestNode(2, 1));
+    runningNodes.clear();
+    runningNodes.addAll(nodes);
+    executesTransfers = false;
+    executesDeletions = false;
+    excludeNode(excluded, NodeRoster.NO_END);
+    addBlock(2, 0, 1, 2);
+    runNodes(60);
+    assertThat(getState(excluded)).isEqualTo(AdminState.DECOMMISSION_INPROGRESS);
+
+    executesTransfers = true;
+    runNodes(120);
+    assertThat(getState(excluded)).isEqualTo(AdminState.DECOMMISSIONED);
+    assertThat(findHolders()).contains(nodes.get(3));
   }
 
   @Test

@@ -17,6 +17,7 @@ import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.server.dispatch.ActionObserver.PendingAction;
 import io.qjfs.server.dispatch.CallObserver;
 import io.qjfs.server.dispatch.ObservedChange;
+import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
@@ -24,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -352,8 +354,8 @@ public final class AuditLog implements AutoCloseable {
         saveState(false);
         writeUntilClosed();
         saveState(true);
-        Files.deleteIfExists(getPendingFile());
-        Files.deleteIfExists(bufferFile);
+        // Without a usable tmpfs, they do not exist.
+        Stream.of(getPendingFile(), bufferFile).map(Path::toFile).forEach(File::delete);
         return;
       } catch (IOException | RuntimeException e) {
         if (!isFailing) {
