@@ -76,3 +76,22 @@ targets in two consecutive passes.
 Before that fix, the nine other configurations of `ReplicaSafetyTest`, among them the two with zones, passed these 600 seeds. They took 19 minutes of CPU
 time, so the 500,000 seeds that a change of the deletion rule calls for would take about 260 hours of it. **They were not run.** Two losses within 750
 seeds suggest that the decommissioning model holds more.
+
+## Short runs with random rates, and a third loss
+
+A run of the fixed configurations costs 0.11 to 0.30 s, and its profile is flat: no method has more than 4%. Another 9,000 of them found nothing.
+They all have the same rates, and never combine zones with an operator. `neverDeletesRequiredReplicaAtRandomRates` draws the features and the
+rates of faults, failovers, changes and rules per seed. It takes about 2,000 steps instead of 20,000, checks no convergence, and costs 25 ms.
+
+Nine of its first 12,000 seeds failed. A node's report of a new block was late by more than the stale timeout, so the scan dropped its entry as a
+target. The node was live and had sent a full report earlier, so it counted as drained, in some seeds with the block's only replica.
+
+| Option | Assessment |
+|---|---|
+| Never drop the entry of an out-of-service node | The rule can arrive after the entry has gone. |
+| Revoke the node's verification | A restarted server drops replayed targets on every node, and excess deletions would then ask all of them for another report. |
+| A flag that only a later full report clears, and only a drain reads | Chosen |
+
+Wrong guess: ten further seeds seemed to show a deletion that lost the second zone. The model's operator had journaled the active's random
+topology, which the checker did not follow. Reading the code for them did show that a decommissioning ignored the spread, unlike HDFS. It now waits
+while the leaving node alone gives a block its second zone or rack. `DecommissioningTest` has both cases.
