@@ -30,10 +30,13 @@ twice that. We did not find out why the two paced runs differ.
 On starved processors, with a p99 above 50 ms throughout, a copy of 41 MB ran at 30 to 280 KB/s and took 71 s. The first second had set the
 highest rate, and a paced transfer cannot measure a higher one. The rate now has a floor of 16 MB/s, two thirds of the link above.
 
+The floor was not enough. At scale 1, after `machine-loss`, the active was still recomputing its digest, so its p99 stayed high. The index arrived at
+72 MB/s over loopback, and the copy took **170 s** instead of 30. While the latency stays high at the lowered rate, the third interval now runs unpaced, then
+the fifth, the ninth and so on; a higher measurement restarts that sequence. If pacing does lower the latency, no probe runs.
+
 ## Open
 
-- Above that floor, a slow first second still limits the rate for as long as the p99 stays high. Unpaced probes would correct it, at the cost of latency.
-- The server-side latency misses the time before a call is read, so pacing may not react when only processors are short. Scale 1 was not measured with pacing.
+- The server-side latency misses the time before a call is read, so pacing may not react when only processors are short. 
 - Without pacing, one run at scale 1 had a single stall of 2 s, 1 to 3 s before the end of the copy. Its cause is unknown. The release of the
   snapshot is incremental, and the source's code is nearly that of runs without the stall. Log ZGC's stalls and the kernel's compaction next.
 - Checkpoint transfers are not paced. Right after the copy, the active sends its checkpoint to the empty disk while that server writes its

@@ -86,8 +86,6 @@ With 12 threads (88fdd6a), the takeover's slowest call was 152 ms. The warm-up e
 | Tables: retry table 1.3 s, store 2.7 s and index 6.3 s in parallel; undo log and reports 0.4 s | 7.3 | 3.5/17/55 | 10/0.5/2.2 | 4.1/3/3.3 | 5.8 |
 | Replay | 1.4 | 6.1/43/186 | 8.3/1.5/7.7 | 4.5/3.1/5.5 | 5.7 |
 
-The next steps toward 8 s: give the store's threads to the index when they have finished, and shorten the 3.3 s before the first pass.
-
 Restart points cost the tail. `steady` at scale 1, one run each on the same machine:
 
 | `resources.retain-memory` | Read p99; p99.9, ms | Change p99; p99.9, ms | µs per operation |
@@ -95,4 +93,36 @@ Restart points cost the tail. `steady` at scale 1, one run each on the same mach
 | `false` | 4.7; 7.5 | 6.5; 11.2 | 113 |
 | `true` | 4.6; 15 | 6.1; 15.5 | 109 |
 
-The probable cause, which was not isolated: the sequencer lists 50,000 open files for each point.
+The sequencer listed 50,000 open files and 4,000 nodes for each point. The thread that writes the point now does, under a reader's slot. The next run had
+a read p99.9 of 7.1 ms and a slowest read of 14; the two lists were moved together.
+
+## More threads do not reach 8 s
+
+**Wrong guess:** that the return had idle cores to spend. Three changes were measured together: the adoption starts 0.9 s sooner, beside the TLS setup;
+`cluster start-node` has a class data archive (1.22 to 0.97 s); and [several scratch clusters](../experiments/parallel-warm-up/README.md) warm up at once.
+Four kills in one run at scale 1, on a quiet host:
+
+| Threads: index, store, warm-up | Index; store; warm-up, s | Warm, s | Slowest call of the return, ms | Idle cores; threads waiting for a CPU |
+|---|---|---|---|---|
+| 12, 6, 3 | 5.6; 5.8; 9.7 | 12.3 | 905 | 2.9; 30 |
+| 12, 6, 1 | 5.6; 5.5; 13.3 | 16.2 | 1,005 | 2.7; 33 |
+| 16, 8, 3 | 5.7; 6.5; 12.5 | 15.2 | 2,983 | 1.7; 39 |
+| 9, 4, 2 | 7.4; 5.8; 12.3 | 15.1 | 1,663 | 2.4; 36 |
+
+- In the last three rows, the active had restarted 20 s earlier and was recomputing its digest on 7 cores. That verification now has a quarter of the threads.
+- The load leaves 12 of the 32 virtual cores idle, and the return uses about 130 core-seconds: 40 to 60 for the index, 16 to 30 for the store, 25 to 30 for the
+  compilers, and the rest for the start, the warm-up's calls and the replay. **On this shared machine that is at least 11 s, whatever the threads.** Only
+  the clients' latency changed, so the thread counts are back at 6, 6 and 1.
+- The index's profile is flat, at about 30 ns per row: hashing, counting and mispredicted branches.
+
+So the return must do less. Neither design is built:
+
+| Design | Leaves the critical path | Obstacle |
+|---|---|---|
+| Run both passes after the server is ready. A page is adopted before its first change, and new nodes and records come from above the old top. | 56 to 90 core-seconds, and all growth with the size | Hooks in every row lock; reports and scans must wait for the counts. The warm-up then remains: about 7 s. |
+| A warm spare JVM | About 55 core-seconds | The started process would not be the one that serves, so signals, output and the process ID need a proxy. The passes remain: about 6.5 s. |
+
+## Under systemd
+
+With the shipped unit and systemd as the first process of private namespaces, the server took over its memory after a SIGKILL and after
+`systemctl restart`. After a stop, the keeper ended within 3 s of the data directory's deletion.

@@ -3,7 +3,7 @@
 **Problem.** When every server has lost its memory, the aged site took 150 s to start: 80 s to decode a checkpoint, and the rest for 3.3 billion
 reported replicas. The target is 45 s until reads name real holders. On a slow link, the same checkpoint load bounds a reboot.
 
-**Roofline.** A checkpoint costs about 700 core-seconds, so no disk makes it fast. The tables are 27 GB with a packed index, or 14 to 19 s at the
+**Roofline.** A checkpoint costs about 700 core-seconds, so no disk makes it fast. An image has 32.5 GB (we had estimated 27), or 17 to 23 s at the
 1.4 to 1.9 GB/s of our disk. The replay of 10 million edits adds about 10 s.
 
 ## Decisions

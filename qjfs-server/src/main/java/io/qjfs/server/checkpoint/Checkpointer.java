@@ -38,6 +38,9 @@ public final class Checkpointer {
   /** Long enough for the purge that follows a small checkpoint. */
   private static final long URGENT_INTERVAL_MILLIS = 3_000;
 
+  /** Nothing waits for the verification of a copy, and the server may be the active by then. */
+  private static final int VERIFICATION_THREAD_DIVISOR = 4;
+
   private final CheckpointPeers peers;
   private final int threadCount;
   private final AtomicReference<@Nullable CompletableFuture<CheckpointInfo>> queuedRequest =
@@ -185,14 +188,22 @@ public final class Checkpointer {
   }
 
   /** Recomputes the digest from every record, without writing a file. */
-  public synchronized VerifyReply verifyState(SnapshotSource snapshots) throws IOException {
-    return snapshots.readSnapshot(snapshot -> writeChunks(snapshots, snapshot, (_, _) -> {}));
+  public VerifyReply verifyState(SnapshotSource snapshots) throws IOException {
+    return recomputeDigest(snapshots, threadCount);
+  }
+
+  private synchronized VerifyReply recomputeDigest(SnapshotSource snapshots, int scanThreadCount)
+      throws IOException {
+    return snapshots.readSnapshot(
+        snapshot -> writeChunks(snapshots, snapshot, (_, _) -> {}, scanThreadCount));
   }
 
   /** A memory image carries its digest, so only this shows that its records match the journal. */
   private void verifyCopy(SnapshotSource snapshots, CheckpointInfo unreadCheckpoint)
       throws IOException {
-    LOG.info("Recomputed the digest of the copied namespace: {}", verifyState(snapshots));
+    LOG.info(
+        "Recomputed the digest of the copied namespace: {}",
+        recomputeDigest(snapshots, Math.max(2, threadCount / VERIFICATION_THREAD_DIVISOR)));
     peers.repository().verifyCheckpoint(unreadCheckpoint.txid());
   }
 
@@ -209,7 +220,7 @@ public final class Checkpointer {
                 snapshot.journaledVersion().txid(),
                 snapshots.getIdentity(),
                 DiskPriority.BACKGROUND)) {
-      VerifyReply digests = writeChunks(snapshots, snapshot, writer);
+      VerifyReply digests = writeChunks(snapshots, snapshot, writer, threadCount);
       if (digests.recomputedDigest() != digests.journaledDigest()) {
         throw new IOException("Discarded a checkpoint whose digest differs: " + digests);
       }
@@ -218,10 +229,11 @@ public final class Checkpointer {
     }
   }
 
-  private VerifyReply writeChunks(SnapshotSource snapshots, StateSnapshot snapshot, ChunkSink sink)
+  private VerifyReply writeChunks(
+      SnapshotSource snapshots, StateSnapshot snapshot, ChunkSink sink, int scanThreadCount)
       throws IOException {
     StateVersion journaled = snapshot.journaledVersion();
-    long recomputedDigest = snapshot.writeChunks(sink, threadCount);
+    long recomputedDigest = snapshot.writeChunks(sink, scanThreadCount);
     isCopyUnverified = false;
     if (recomputedDigest != journaled.digest()) {
       snapshots.reportDigestMismatch(new StateVersion(journaled.txid(), recomputedDigest));

@@ -25,12 +25,13 @@ final class CopyPacer {
   /** The latency may have another cause, and the cluster lacks a standby until the copy ends. */
   private static final double MIN_RATE_FRACTION = 2.0 / 3;
 
-  /**
-   * A paced transfer cannot correct a measurement that cold code or busy processors have lowered.
-   */
+  /** Bounds the effect of a measurement on starved processors. */
   private static final double MIN_BYTES_PER_SECOND = 16e6;
 
   private static final double RATE_INCREASE_FACTOR = 1.03;
+
+  /** A rate of this multiple shows that the capacity was underestimated. */
+  private static final double CAPACITY_MARGIN = 1.2;
 
   /** The interval at which the latency is measured. */
   private static final long INTERVAL_NANOS = SECONDS.toNanos(1);
@@ -46,6 +47,11 @@ final class CopyPacer {
   private final long latencyLimitMicros;
   private final LinkMeter link;
   private double bytesPerSecond = Double.POSITIVE_INFINITY;
+
+  /** The highest rate when the latency last exceeded its limit. */
+  private double capacityBytesPerSecond;
+
+  private int slowIntervalCount;
   private long adjustmentNanos;
   private long nextSendNanos;
 
@@ -87,13 +93,31 @@ final class CopyPacer {
     link.addReceivedBytes(sizeBytes);
     if (nowNanos - adjustmentNanos >= INTERVAL_NANOS) {
       adjustmentNanos = nowNanos;
-      bytesPerSecond =
-          p99Micros.getAsLong() > latencyLimitMicros
-              ? Math.max(MIN_BYTES_PER_SECOND, MIN_RATE_FRACTION * link.getBytesPerSecond())
-              : RATE_INCREASE_FACTOR * bytesPerSecond;
+      bytesPerSecond = p99Micros.getAsLong() > latencyLimitMicros ? lowerRate() : raiseRate();
     }
     long delayNanos = Math.max(-MAX_CREDIT_NANOS, nextSendNanos - nowNanos);
     nextSendNanos = nowNanos + delayNanos + (long) (sizeBytes * 1e9 / bytesPerSecond);
     return Math.max(0, delayNanos);
+  }
+
+  /**
+   * The highest rate may be that of cold code, and a paced transfer cannot measure a higher one. So
+   * while pacing does not help, ever rarer intervals run unpaced.
+   */
+  private double lowerRate() {
+    if (link.getBytesPerSecond() > CAPACITY_MARGIN * capacityBytesPerSecond) {
+      slowIntervalCount = 0;
+    }
+    capacityBytesPerSecond = link.getBytesPerSecond();
+    slowIntervalCount++;
+    return slowIntervalCount > 2 && Integer.bitCount(slowIntervalCount - 1) == 1
+        ? Double.POSITIVE_INFINITY
+        : Math.max(MIN_BYTES_PER_SECOND, MIN_RATE_FRACTION * capacityBytesPerSecond);
+  }
+
+  private double raiseRate() {
+    slowIntervalCount = 0;
+    return bytesPerSecond
+        * (bytesPerSecond > CAPACITY_MARGIN * capacityBytesPerSecond ? 2 : RATE_INCREASE_FACTOR);
   }
 }

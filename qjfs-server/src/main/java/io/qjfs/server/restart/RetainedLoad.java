@@ -34,8 +34,8 @@ final class RetainedLoad implements AutoCloseable {
   private static final int MAX_UNVERIFIED_RESTARTS = 3;
 
   /**
-   * The store's pass gets this share of the load's threads, and the index's twice as many. The
-   * warm-up beside them needs cores too (journal/retained-memory.md).
+   * Each of the two parallel passes gets this share of the load's threads. More would delay the
+   * clients of a server on the same machine, and the warm-up (journal/retained-memory.md).
    */
   private static final int THREAD_DIVISOR = 6;
 
@@ -140,7 +140,7 @@ final class RetainedLoad implements AutoCloseable {
               });
       CopyThreads.runTasks(
           "retained-load",
-          () -> runStep("block index", () -> index.adoptRows(2 * threadCount)),
+          () -> runStep("block index", () -> index.adoptRows(threadCount)),
           () -> runStep("retry table", () -> loader.buildRetryTable(retryLimits)),
           () ->
               runStep(

@@ -38,10 +38,6 @@ public final class WarmUp implements AutoCloseable {
   /** Not a duration, which on a busy machine could leave no time for calls. */
   private static final int CALLS_PER_HANDOVER = 1000;
 
-  /** With many cores, one thread's calls would take longer than their compilation. */
-  private static final int FULL_CLUSTER_COUNT =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 3);
-
   private static final long POLL_INTERVAL_MILLIS = 20;
 
   /** A minute, not counting pauses of the process. */
@@ -113,7 +109,7 @@ public final class WarmUp implements AutoCloseable {
   }
 
   private void runScratchCluster() {
-    try (var cluster = new ScratchClusters()) {
+    try (var cluster = new ScratchCluster()) {
       hasRunSucceeded = runCalls(cluster);
     } catch (IOException e) {
       LOG.error(
@@ -124,8 +120,8 @@ public final class WarmUp implements AutoCloseable {
   }
 
   /** Returns false after a timeout. */
-  private boolean runCalls(ScratchClusters cluster) throws IOException, InterruptedException {
-    cluster.startCluster();
+  private boolean runCalls(ScratchCluster cluster) throws IOException, InterruptedException {
+    cluster.start();
     preloadClasses();
     var backlog = CompilerBacklog.createForThisJvm();
     int earlierCallCount = callCount;
@@ -135,11 +131,7 @@ public final class WarmUp implements AutoCloseable {
         return false;
       }
       Thread.sleep(POLL_INTERVAL_MILLIS);
-      if (cluster.getClusterCount() < FULL_CLUSTER_COUNT
-          && targetCallCount.getAsInt() == FULL_CALL_COUNT
-          && callCount > earlierCallCount) {
-        cluster.startCluster();
-      }
+
       callCount = earlierCallCount + cluster.getCallCount();
       boolean isCompiling = backlog.pollBacklog() && callCount < MAX_CALL_COUNT;
       reachedCallCount = isCompiling ? Math.min(callCount, FULL_CALL_COUNT - 1) : callCount;

@@ -15,6 +15,7 @@ class CopyPacerTest {
   private static final double LINK_BYTES_PER_SECOND = 60e6;
   private static final int WRITE_BYTES = 60_000;
 
+  private double linkBytesPerSecond = LINK_BYTES_PER_SECOND;
   private long p99Micros;
   private long timeNanos;
 
@@ -54,6 +55,16 @@ class CopyPacerTest {
   }
 
   @Test
+  void coldStartDoesNotLimitTheRateWhileTheLatencyHasAnotherCause() {
+    CopyPacer pacer = createPacer(200_000);
+    measureRate(pacer, 2);
+    linkBytesPerSecond = 1500e6;
+    measureRate(pacer, 3);
+
+    assertThat(measureRate(pacer, 10)).isGreaterThan(950e6);
+  }
+
+  @Test
   void streamWritesEverySliceInOrder() throws IOException {
     byte[] bytes = new byte[200_000];
     new Random(1).nextBytes(bytes);
@@ -72,7 +83,7 @@ class CopyPacerTest {
     long sentBytes = 0;
     for (; timeNanos < endNanos; sentBytes += WRITE_BYTES) {
       long delayNanos = pacer.reserveBytes(WRITE_BYTES);
-      timeNanos += delayNanos + (long) (WRITE_BYTES * 1e9 / LINK_BYTES_PER_SECOND);
+      timeNanos += delayNanos + (long) (WRITE_BYTES * 1e9 / linkBytesPerSecond);
     }
     return (double) sentBytes / seconds;
   }

@@ -41,7 +41,7 @@ record DiskBudget(long checkpointBytes, int checkpointCount, long logBytes) {
       checkpointCount++;
     }
     if (scenarios.stream().anyMatch(Scenario::storesImage)) {
-      // An image has one and a half times the size, and no purge needs room beside it.
+      // An image has nearly twice the size, and no purge needs room beside it.
       checkpointCount++;
     }
     int bytesPerInode =
