@@ -49,6 +49,7 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 - [Replicas that reports show but that must not count](replica-exclusions.md)
 - [Block recovery](block-recovery.md)
 - [Decommissioning, known nodes and fsck](node-administration.md)
+- [Balancing under the deletion rule](balancer.md)
 
 ## Failover
 

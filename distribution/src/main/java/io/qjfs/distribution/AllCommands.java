@@ -53,6 +53,7 @@ public final class AllCommands {
         StorageSimCommand.class,
         HadoopToolCommand.DfsAdmin.class,
         HadoopToolCommand.Fsck.class,
+        HadoopToolCommand.Balancer.class,
         HadoopToolCommand.HaAdmin.class,
         BenchCommand.class,
         FaultTestCommand.class,

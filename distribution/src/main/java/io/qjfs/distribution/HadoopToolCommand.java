@@ -19,6 +19,7 @@ import org.apache.hadoop.hdfs.tools.DFSAdmin;
 import org.apache.hadoop.hdfs.tools.DFSHAAdmin;
 import org.apache.hadoop.hdfs.tools.DFSck;
 import org.apache.hadoop.security.UserGroupInformation;
+import org.apache.hadoop.util.ReflectionUtils;
 import org.apache.hadoop.util.Tool;
 import org.apache.hadoop.util.ToolRunner;
 import picocli.CommandLine.Command;
@@ -38,7 +39,7 @@ public abstract class HadoopToolCommand implements Callable<Integer> {
       description = "Arguments of the Hadoop tool; -help lists them.")
   private List<String> arguments = new ArrayList<>();
 
-  abstract Tool createTool(Configuration configuration) throws IOException;
+  abstract Tool createTool(Configuration configuration) throws IOException, ClassNotFoundException;
 
   @Override
   public Integer call() throws Exception {
@@ -113,6 +114,21 @@ public abstract class HadoopToolCommand implements Callable<Integer> {
     @Override
     Tool createTool(Configuration configuration) throws IOException {
       return new DFSck(configuration);
+    }
+  }
+
+  @Command(
+      name = "balancer",
+      description = "Run Hadoop's balancer.",
+      footer = "%nExample:%n  qjfs balancer -threshold 5")
+  public static final class Balancer extends HadoopToolCommand {
+    /** The class is not public. */
+    private static final String TOOL_CLASS = "org.apache.hadoop.hdfs.server.balancer.Balancer$Cli";
+
+    @Override
+    Tool createTool(Configuration configuration) throws ClassNotFoundException {
+      return ReflectionUtils.newInstance(
+          Class.forName(TOOL_CLASS).asSubclass(Tool.class), configuration);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.qjfs.blocks;
 
+import io.qjfs.blocks.balance.MovableBlocks;
 import io.qjfs.blocks.config.BlockOptions;
 import io.qjfs.blocks.config.BlockPool;
 import io.qjfs.blocks.config.ServiceClock;
@@ -498,6 +499,18 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
     if (!lifecycle.runGuarded(() -> datanodeService.handleCall(call, eventLoop))) {
       call.closeConnection();
     }
+  }
+
+  public DatanodeService getDatanodeService() {
+    return datanodeService;
+  }
+
+  public MovableBlocks createMovableBlocks() {
+    return new MovableBlocks(index, lifecycle, registry, deletionPolicy);
+  }
+
+  public void setBalancerBandwidth(long bytesPerSecond) {
+    pool.getBalancerBandwidth().setBytesPerSecond(bytesPerSecond);
   }
 
   /** Lets the storage nodes of {@code identity} register. Must precede the first promotion. */

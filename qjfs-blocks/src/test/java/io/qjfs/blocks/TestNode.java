@@ -51,6 +51,7 @@ public final class TestNode {
   public int storageCount = 1;
   public int runningTransferCount;
   public StorageTypeProto storageType = StorageTypeProto.DISK;
+  public long capacityBytes;
   public long remainingBytes = 1L << 40;
   public int streamCount;
   public int failedVolumeCount;
@@ -129,6 +130,7 @@ public final class TestNode {
       request
           .addReportsBuilder()
           .setStorageUuid("")
+          .setCapacity(capacityBytes)
           .setRemaining(remainingBytes)
           .getStorageBuilder()
           .setStorageType(storageType)

@@ -35,6 +35,7 @@ import io.qjfs.namespace.status.CorruptFileListing;
 import io.qjfs.namespace.status.OpenFileListing;
 import io.qjfs.namespace.status.SafeModeMethods;
 import io.qjfs.namespace.status.StatusMethods;
+import io.qjfs.namespace.storage.BalancerMethods;
 import io.qjfs.namespace.storage.ExclusionRecords;
 import io.qjfs.namespace.storage.NodeAddressExpiry;
 import io.qjfs.namespace.storage.ProcessRecordExpiry;
@@ -95,6 +96,7 @@ public final class ClientMethods extends MethodTable {
     registerRead("listOpenFiles", new OpenFileListing(blocks));
     XattrMethods.registerMethods(this);
     FeatureQueries.registerMethods(this);
+    BalancerMethods.registerMethods(this);
     SafeModeMethods.registerMethods(this, saveCheckpoint);
 
     addBackgroundTask(replicaWaits);

@@ -8,8 +8,9 @@ import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
 import org.jspecify.annotations.Nullable;
 
-/** The identity and the token keys that the storage nodes adopt. Thread-safe. */
+/** The identity, the token keys and the bandwidth that the storage nodes adopt. Thread-safe. */
 public final class BlockPool {
+  private final BalancerBandwidth balancerBandwidth = new BalancerBandwidth();
   private volatile @Nullable StorageIdentity identity;
   private volatile String id = "";
   private volatile byte[] encodedId = new byte[0];
@@ -39,6 +40,10 @@ public final class BlockPool {
 
   public byte[] getEncodedId() {
     return encodedId;
+  }
+
+  public BalancerBandwidth getBalancerBandwidth() {
+    return balancerBandwidth;
   }
 
   public void setTokens(BlockTokens tokens) {

@@ -137,7 +137,8 @@ public final class DatanodeService {
     return ProtoMessages.parseMessage(parser, call.getRequest());
   }
 
-  private void handleVersionRequest(RpcCall call) throws RemoteError {
+  /** Serves any host, because the balancer asks the client port for the block pool ID. */
+  public void handleVersionRequest(RpcCall call) throws RemoteError {
     StorageIdentity identity = pool.getIdentity();
     StorageInfoProto.Builder storage =
         StorageInfoProto.newBuilder()

@@ -105,6 +105,8 @@ public final class HeartbeatHandler {
     if (active != null) {
       index.applyQueuedChanges();
       active.collectCommands(node, request.getXmitsInProgress(), commands);
+      commands.setBalancerBandwidth(
+          pool.getBalancerBandwidth().takeUpdate(call.getConnection(), epoch));
     }
     if (active == null || commands.isEmpty()) {
       sendHeartbeatReply(call, txid, leaseId, _ -> {});

@@ -28,7 +28,7 @@ public record FaultDomain(String zone, String rack) {
     return new FaultDomain("", rack);
   }
 
-  private static Spread computeSpread(List<StorageNode> nodes) {
+  public static Spread computeSpread(List<StorageNode> nodes) {
     Spread widest = Spread.NONE;
     for (int i = 1; i < nodes.size() && widest != Spread.ZONES; i++) {
       Spread spread = nodes.getFirst().getDomain().computeSpreadTo(nodes.get(i).getDomain());

@@ -147,6 +147,11 @@ public record NodeUsage(
     return Math.max(maxDiskBytes, maxArchiveBytes) != NO_STORAGE;
   }
 
+  /** Returns the type that is assumed for the node's replicas. */
+  public StorageTypeProto getMainStorageType() {
+    return maxDiskBytes == NO_STORAGE ? StorageTypeProto.ARCHIVE : StorageTypeProto.DISK;
+  }
+
   /** Returns whether a storage of {@code previous} has failed or has been removed. */
   public boolean hasLostStorage(NodeUsage previous) {
     Set<String> storageIds = new HashSet<>();

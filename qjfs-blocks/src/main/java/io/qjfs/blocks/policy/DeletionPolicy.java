@@ -200,6 +200,24 @@ public final class DeletionPolicy {
         || (higherRanked.size() >= block.replication && spread.isReachedBy(higherRanked));
   }
 
+  /**
+   * Returns whether the block is healthy and {@code holder} ranks lowest among its holders, so that
+   * a further replica with a higher rank can make this one deletable.
+   */
+  public boolean isNextExcessReplica(BlockRecord block, StorageNode holder) {
+    return block.isComplete()
+        && block.getReplicaCount() == block.replication
+        && block.findReplica(holder) != null
+        && block.countReplicas(replica -> hasHigherRank(block, holder, replica.node)) == 0
+        && !retainedBlocks.isRetained(block.blockId)
+        && block.getReplicas().stream()
+            .allMatch(
+                replica ->
+                    replica.state == ReplicaState.FINALIZED
+                        && replica.node.isResponsive()
+                        && isCountedInService(block, replica));
+  }
+
   private static boolean hasHigherRank(BlockRecord block, StorageNode node, StorageNode other) {
     return computeRank(block.blockId, node.getKey()) > computeRank(block.blockId, other.getKey());
   }

@@ -12,6 +12,7 @@ import io.qjfs.protocol.wire.ProtoWriter;
 import io.qjfs.store.inode.BlockConstruction;
 import java.util.Collections;
 import java.util.List;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BalancerBandwidthCommandProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockCommandProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockRecoveryCommandProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeCommandProto;
@@ -31,13 +32,22 @@ public final class NodeCommands {
   private final ByteBuf deletions = Unpooled.buffer(0);
   private final ByteBuf recoveries = Unpooled.buffer(0);
   private final BlockCommandProto.Builder transfers = BlockCommandProto.newBuilder();
+  private long balancerBytesPerSecond;
 
   public NodeCommands(BlockPool pool) {
     this.pool = pool;
   }
 
   public boolean isEmpty() {
-    return !deletions.isReadable() && !recoveries.isReadable() && getTransferCount() == 0;
+    return !deletions.isReadable()
+        && !recoveries.isReadable()
+        && getTransferCount() == 0
+        && balancerBytesPerSecond == 0;
+  }
+
+  /** Adds no command if {@code bytesPerSecond} is 0. */
+  public void setBalancerBandwidth(long bytesPerSecond) {
+    balancerBytesPerSecond = bytesPerSecond;
   }
 
   private int getTransferCount() {
@@ -124,6 +134,14 @@ public final class NodeCommands {
     }
     if (deletions.isReadable()) {
       writeBlockCommand(output, BlockCommandProto.Action.INVALIDATE, deletions);
+    }
+    if (balancerBytesPerSecond != 0) {
+      var command = BalancerBandwidthCommandProto.newBuilder().setBandwidth(balancerBytesPerSecond);
+      writeCommand(
+          output,
+          DatanodeCommandProto.Type.BalancerBandwidthCommand,
+          DatanodeCommandProto.BALANCERCMD_FIELD_NUMBER,
+          Unpooled.wrappedBuffer(command.build().toByteArray()));
     }
   }
 

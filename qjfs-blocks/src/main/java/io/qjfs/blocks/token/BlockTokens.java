@@ -33,6 +33,15 @@ import org.jspecify.annotations.Nullable;
 public final class BlockTokens {
   public static final String MAC_ALGORITHM = "HmacSHA1";
 
+  /** The export of a cluster without block tokens. */
+  public static final ExportedBlockKeysProto NO_KEYS =
+      ExportedBlockKeysProto.newBuilder()
+          .setIsBlockTokenEnabled(false)
+          .setKeyUpdateInterval(0)
+          .setTokenLifeTime(0)
+          .setCurrentKey(BlockKeyProto.newBuilder().setKeyId(0).setExpiryDate(0))
+          .build();
+
   private static final ByteString TOKEN_KIND = ByteString.copyFromUtf8("HDFS_BLOCK_TOKEN");
 
   /** Shorter than any token identifier, so an encryption key is never the password of a token. */

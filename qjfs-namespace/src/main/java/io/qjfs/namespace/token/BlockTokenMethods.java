@@ -21,6 +21,7 @@ import io.qjfs.namespace.lease.LeaseHolder;
 import io.qjfs.namespace.metadata.XattrMethods;
 import io.qjfs.namespace.request.MessageFields;
 import io.qjfs.namespace.request.Outcomes;
+import io.qjfs.namespace.storage.BalancerMethods;
 import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.wire.Protocols;
 import io.qjfs.protocol.wire.RemoteError;
@@ -89,6 +90,7 @@ public final class BlockTokenMethods {
         AccessModeProto.READ,
         List.of(Set.of(GetBlockLocationsResponseProto.LOCATIONS_FIELD_NUMBER), BLOCK_LIST_FIELDS));
     wrapLocatedFileInfo();
+    BalancerMethods.registerKeyExport(methods, tokens);
     if (tokens.isTransferEncrypted()) {
       enableTransferEncryption();
     }

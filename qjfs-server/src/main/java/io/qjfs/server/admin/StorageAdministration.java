@@ -3,6 +3,7 @@ package io.qjfs.server.admin;
 import io.qjfs.blocks.BlockManager;
 import io.qjfs.blocks.BlockService;
 import io.qjfs.blocks.node.NodeAdministration;
+import io.qjfs.blocks.balance.MovableBlocks;
 import io.qjfs.blocks.recovery.BlockRecoveries;
 import io.qjfs.common.Failures;
 import io.qjfs.common.ThreadScheduling;
@@ -10,13 +11,16 @@ import io.qjfs.common.admin.AdminException;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.StorageConfig;
 import io.qjfs.namespace.ClientMethods;
+import io.qjfs.namespace.call.AsyncMethod;
 import io.qjfs.namespace.call.ReadMethod;
 import io.qjfs.namespace.fsck.FileSystemCheck;
 import io.qjfs.namespace.lease.BlockedRecovery;
 import io.qjfs.namespace.request.ChangeDescription;
+import io.qjfs.namespace.storage.BalancerMethods;
 import io.qjfs.namespace.storage.RosterUpdater;
 import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.wire.ErrorType;
+import io.qjfs.protocol.wire.ProtoMessages;
 import io.qjfs.protocol.wire.Protocols;
 import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.server.audit.AuditLog;
@@ -27,6 +31,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -35,8 +40,13 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.apache.hadoop.hdfs.protocol.proto.NamenodeProtocolProtos.GetBlocksRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.NamenodeProtocolProtos.GetBlocksResponseProto;
 
-/** Runs {@code fsck}, {@code listOpenFiles}, {@code refreshNodes} and {@code force-recovery}. */
+/**
+ * Runs {@code fsck}, {@code listOpenFiles}, {@code refreshNodes}, {@code force-recovery} and the
+ * balancer's {@code getBlocks}.
+ */
 public final class StorageAdministration implements AutoCloseable {
   private final NamespaceStore store;
   private final BlockService blocks;
@@ -49,6 +59,9 @@ public final class StorageAdministration implements AutoCloseable {
   /** Separate from {@link #reader}, because name resolution may block for long. */
   private final ExecutorService fileThread =
       Executors.newSingleThreadExecutor(ThreadScheduling.newAuxiliaryFactory("exclude-file"));
+
+  private final ExecutorService balancerThread =
+      Executors.newSingleThreadExecutor(ThreadScheduling.newAuxiliaryFactory("balancer"));
 
   /** Must precede the start of the pipeline. */
   public StorageAdministration(
@@ -73,6 +86,29 @@ public final class StorageAdministration implements AutoCloseable {
     var listOpenFiles =
         (ReadMethod) Objects.requireNonNull(methods.find(Protocols.CLIENT, "listOpenFiles"));
     methods.register(Protocols.CLIENT, "listOpenFiles", reader.adaptMethod(listOpenFiles));
+    registerBalancerMethods(methods, blocks);
+  }
+
+  private void registerBalancerMethods(ClientMethods methods, BlockManager manager) {
+    MovableBlocks movableBlocks = manager.createMovableBlocks();
+    AsyncMethod getBlocks =
+        (context, caller, bytes) -> {
+          context.checkSuperuser(caller);
+          var request = ProtoMessages.parseMessage(GetBlocksRequestProto.parser(), bytes);
+          return AdminReader.callAsync(
+              () ->
+                  GetBlocksResponseProto.newBuilder()
+                      .setBlocks(movableBlocks.selectBlocks(request))
+                      .build()
+                      .toByteArray(),
+              balancerThread);
+        };
+    methods.register(Protocols.NAMENODE, "getBlocks", getBlocks);
+    methods.addBackgroundTask(
+        (context, _) -> {
+          manager.setBalancerBandwidth(BalancerMethods.readBandwidth(context.getView()));
+          return List.of();
+        });
   }
 
   private static Map<String, Long> readExcludeFile(
@@ -137,6 +173,7 @@ public final class StorageAdministration implements AutoCloseable {
   @Override
   public void close() {
     fileThread.shutdownNow();
+    balancerThread.shutdown();
     reader.close();
   }
 }

@@ -27,9 +27,8 @@ record ClientPortHandler(
     try {
       if (call.getProtocol().equals(Protocols.NAMENODE)
           && call.getMethod().equals("versionRequest")) {
-        // NNThroughputBenchmark asks the client port for the block pool ID.
-        blocks.handleCall(call, eventLoop);
-      } else if (StoragePortHandler.servesProtocol(call.getProtocol())) {
+        blocks.getDatanodeService().handleVersionRequest(call);
+      } else if (StoragePortHandler.isDatanodeProtocol(call.getProtocol())) {
         StoragePortHandler.refuseProtocol(call, "client");
       } else if (call.getProtocol().equals(Protocols.HA_SERVICE)) {
         haService.handleCall(call, eventLoop);

@@ -25,10 +25,8 @@ record StoragePortHandler(
     NamespaceReader reader,
     AuditLog auditLog)
     implements RpcHandler {
-  static boolean servesProtocol(String protocol) {
-    return protocol.equals(Protocols.DATANODE)
-        || protocol.equals(Protocols.DATANODE_LIFELINE)
-        || protocol.equals(Protocols.NAMENODE);
+  static boolean isDatanodeProtocol(String protocol) {
+    return protocol.equals(Protocols.DATANODE) || protocol.equals(Protocols.DATANODE_LIFELINE);
   }
 
   static void refuseProtocol(RpcCall call, String portName) {
@@ -40,7 +38,7 @@ record StoragePortHandler(
 
   @Override
   public void handleCall(RpcCall call) {
-    if (servesProtocol(call.getProtocol())) {
+    if (isDatanodeProtocol(call.getProtocol()) || call.getProtocol().equals(Protocols.NAMENODE)) {
       blocks.handleCall(call, eventLoop);
     } else if (call.getProtocol().equals(Protocols.HA_SERVICE)
         && call.getMethod().equals("getServiceStatus")) {

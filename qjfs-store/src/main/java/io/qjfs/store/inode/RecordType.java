@@ -4,7 +4,9 @@ import io.qjfs.common.FeatureLevel;
 
 /** Every type of generic record. The codes are stored, so they are never changed or reused. */
 public enum RecordType {
-  /** One value per named key: "safeMode", "featureLevel", "nodeRoster" and "import". */
+  /**
+   * One value per named key, such as "safeMode". A server ignores the keys that it does not know.
+   */
   SETTING(0),
   DELEGATION_TOKEN(1),
   NODE_ADDRESS(2),

@@ -182,6 +182,11 @@ public final class LocalCluster implements AutoCloseable {
     runLauncher("start", startArguments).getOutputOrThrow();
   }
 
+  /** Raises the number of Apache DataNodes, and starts every stopped node. */
+  public void setDataNodeCount(int count) {
+    runLauncher("start", List.of("--data-nodes=" + count)).getOutputOrThrow();
+  }
+
   /** Stops every node and keeps the data. */
   public void stopAllNodes() {
     runLauncher("stop", List.of()).getOutputOrThrow();

@@ -35,7 +35,7 @@ public final class ClusterCommand {
       name = "start",
       description = {
         "Start each node that is not running, and wait until an active serves requests.",
-        "A new DIR is formatted. An existing one keeps its data and its topology."
+        "A new DIR is formatted. An existing one keeps its data and its servers."
       },
       footer = "%nExample:%n  qjfs cluster start --dir /tmp/cluster --generate-scale 0.001")
   void startCluster(@Mixin DirectoryOption option, @Mixin StartOptions options)
@@ -48,6 +48,7 @@ public final class ClusterCommand {
         ClusterFormatter.formatCluster(directory, options);
       } else {
         directory.upgradeConfig();
+        options.addDataNodes(directory.getSettingsFile());
         if (!options.topology.overrides.isEmpty()) {
           directory.writeConfig(
               Files.readString(directory.getConfigFile()), options.topology.overrides);

@@ -47,7 +47,7 @@ final class ClusterFormatter {
           directory,
           config.namespaceServers(),
           "import-hdfs",
-          List.of(nameDirectory.toAbsolutePath().toString()));
+          options.importOptions.getImportArguments());
       options.importOptions.linkDataNodeDirectories(directory);
     } else if (settings.site() != null) {
       initializeServers(

@@ -42,6 +42,12 @@ public final class DataNodeCommand implements Callable<Integer> {
       description = "Output directory of 'qjfs data-node-config'.")
   private Path configDirectory = Path.of("");
 
+  @Option(
+      names = "--capacity-mib",
+      paramLabel = "N",
+      description = "Capacity in MiB (default: that of the disk).")
+  private int capacityMebibytes;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     // The DataNode's threads would keep the process alive after an Error in this one.
@@ -78,6 +84,9 @@ public final class DataNodeCommand implements Callable<Integer> {
     configuration.set(
         "hadoop.http.temp.dir",
         configDirectory.resolveSibling("jetty").toAbsolutePath().toString());
+    if (capacityMebibytes > 0) {
+      LimitedDatasetFactory.limitCapacity(configuration, (long) capacityMebibytes << 20);
+    }
     return configuration;
   }
 

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -20,14 +21,20 @@ final class ImportOptions {
   @Nullable Path nameDirectory;
 
   @Option(
+      names = "--edits-directory",
+      paramLabel = "DIR",
+      description = "The NameNode's or a JournalNode's edit log (default: NAME_DIRECTORY).")
+  @Nullable Path editsDirectory;
+
+  @Option(
       names = "--import-data-node",
       paramLabel = "DATA_DIRECTORY",
       description = "A stopped DataNode's directory, which is used in place. Once for each node.")
   List<Path> dataNodeDirectories = new ArrayList<>();
 
   void checkOptions(LauncherSettings settings) {
-    if (nameDirectory == null && !dataNodeDirectories.isEmpty()) {
-      throw new ConfigException("--import-data-node requires --import-hdfs");
+    if (nameDirectory == null && (editsDirectory != null || !dataNodeDirectories.isEmpty())) {
+      throw new ConfigException("--edits-directory and --import-data-node require --import-hdfs");
     }
     if (nameDirectory != null && settings.site() != null) {
       throw new ConfigException("--import-hdfs cannot be combined with --generate-scale");
@@ -43,6 +50,13 @@ final class ImportOptions {
             directory + " is not a DataNode's directory: current/VERSION is missing");
       }
     }
+  }
+
+  /** Returns the arguments of {@code qjfs import-hdfs}. */
+  List<String> getImportArguments() {
+    Path name = Objects.requireNonNull(nameDirectory).toAbsolutePath();
+    Path edits = Objects.requireNonNullElse(editsDirectory, name).toAbsolutePath();
+    return List.of("--edits-directory=" + edits, name.toString());
   }
 
   void linkDataNodeDirectories(ClusterDirectory cluster) throws IOException {

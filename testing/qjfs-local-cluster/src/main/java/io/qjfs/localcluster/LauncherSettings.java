@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The part of a local cluster's topology that servers never see.
  *
  * @param simulatorCount the number of processes that share the simulated storage nodes
+ * @param dataNodeMebibytes the capacity of each DataNode, or 0 for that of the disk
  * @param site the generated namespace, or null if the cluster started empty
  */
 record LauncherSettings(
@@ -23,6 +24,7 @@ record LauncherSettings(
     int storageNodeCount,
     int simulatorCount,
     int dataNodeCount,
+    int dataNodeMebibytes,
     @Nullable SiteParameters site) {
   private static final String FORMAT_VERSION = "1";
 
@@ -38,6 +40,7 @@ record LauncherSettings(
         nodeCount,
         Integer.parseInt(properties.getProperty("simulators")),
         Integer.parseInt(properties.getProperty("data-nodes", "0")),
+        Integer.parseInt(properties.getProperty("data-node-mib", "0")),
         scale == null
             ? null
             : new SiteParameters(
@@ -53,12 +56,18 @@ record LauncherSettings(
     String text =
         "format-version=%s\nbase-port=%d\nstorage-nodes=%d\nsimulators=%d\ndata-nodes=%d\n"
             .formatted(FORMAT_VERSION, basePort, storageNodeCount, simulatorCount, dataNodeCount);
+    text += "data-node-mib=%d\n".formatted(dataNodeMebibytes);
     if (site != null) {
       text +=
           "scale=%s\nseed=%d\nempty-files=%s\nsite=%s\n"
               .formatted(site.scale(), site.seed(), site.emptyFiles(), site.age().name());
     }
     PrivateFiles.writeFile(file, text);
+  }
+
+  LauncherSettings withDataNodeCount(int count) {
+    return new LauncherSettings(
+        basePort, storageNodeCount, simulatorCount, count, dataNodeMebibytes, site);
   }
 
   /** Returns the options that describe the site to the generator and to the simulator. */

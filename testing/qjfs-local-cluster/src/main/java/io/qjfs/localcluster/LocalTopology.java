@@ -77,6 +77,9 @@ final class LocalTopology {
     String id = "dn" + (index + 1);
     int port = new LocalPorts(settings.basePort()).getDataNodePort(index);
     List<String> arguments = new ArrayList<>(List.of("data-node", "--port=" + port));
+    if (settings.dataNodeMebibytes() > 0) {
+      arguments.add("--capacity-mib=" + settings.dataNodeMebibytes());
+    }
     arguments.addAll(getStorageArguments(id));
     return new LocalNode(
         id,

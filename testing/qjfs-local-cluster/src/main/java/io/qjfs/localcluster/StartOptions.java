@@ -4,12 +4,17 @@ import io.qjfs.common.config.ConfigException;
 import io.qjfs.harness.TopologyOptions;
 import io.qjfs.storagesim.site.SiteAge;
 import io.qjfs.storagesim.site.SiteParameters;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The options of {@code qjfs cluster start}. Only {@code --set} affects an existing cluster. */
+/**
+ * The options of {@code qjfs cluster start}. Only {@code --set} and {@code --data-nodes} affect an
+ * existing cluster.
+ */
 final class StartOptions {
   @Option(
       names = "--base-port",
@@ -30,8 +35,16 @@ final class StartOptions {
   @Option(
       names = "--data-nodes",
       paramLabel = "N",
-      description = "Run N Apache DataNodes, which store file data, instead of simulated nodes.")
+      description =
+          "Run N Apache DataNodes, which store file data, instead of simulated nodes. A higher N"
+              + " adds nodes to an existing cluster.")
   int dataNodeCount;
+
+  @Option(
+      names = "--data-node-mib",
+      paramLabel = "N",
+      description = "Capacity of each DataNode in MiB (default: that of the disk).")
+  int dataNodeMebibytes;
 
   @Option(
       names = "--generate-scale",
@@ -71,6 +84,7 @@ final class StartOptions {
         Objects.requireNonNullElse(
             storageNodeCount, dataNodeCount > 0 ? 0 : SiteParameters.getDefaultNodeCount(scale));
     checkRange("--data-nodes", dataNodeCount, 0, LocalPorts.MAX_DATA_NODES);
+    checkRange("--data-node-mib", dataNodeMebibytes, 0, Integer.MAX_VALUE);
     if (dataNodeCount > 0 && (nodeCount > 0 || scale > 0)) {
       throw new ConfigException(
           "--data-nodes cannot be combined with --storage-nodes or --generate-scale");
@@ -92,7 +106,21 @@ final class StartOptions {
         nodeCount,
         Math.ceilDiv(nodeCount, nodesPerProcess),
         dataNodeCount,
+        dataNodeMebibytes,
         scale == 0 ? null : new SiteParameters(scale, seed, nodeCount, emptyFiles, siteAge));
+  }
+
+  /** Stores a higher {@code --data-nodes} in the settings of an existing cluster. */
+  void addDataNodes(Path settingsFile) throws IOException {
+    LauncherSettings settings = LauncherSettings.readFile(settingsFile);
+    if (dataNodeCount <= settings.dataNodeCount()) {
+      return;
+    }
+    checkRange("--data-nodes", dataNodeCount, 0, LocalPorts.MAX_DATA_NODES);
+    if (settings.storageNodeCount() > 0) {
+      throw new ConfigException("--data-nodes cannot be added to simulated storage nodes");
+    }
+    settings.withDataNodeCount(dataNodeCount).writeFile(settingsFile);
   }
 
   private static void checkRange(String option, int value, int minimum, int maximum) {

@@ -19,7 +19,7 @@ class LocalTopologyTest {
         namespace-servers: [{id: ns1, host: "::1", http-port: 9001}]
         journal-servers: [{id: jn1, host: 127.0.0.2, http-port: 9002}]
         """);
-    new LauncherSettings(9000, 0, 0, 0, null).writeFile(directory.getSettingsFile());
+    new LauncherSettings(9000, 0, 0, 0, 0, null).writeFile(directory.getSettingsFile());
 
     assertThat(LocalTopology.loadNodes(directory))
         .extracting(LocalNode::getHttpAddress)
