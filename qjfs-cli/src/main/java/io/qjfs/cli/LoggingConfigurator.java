@@ -43,6 +43,8 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     root.setLevel(level.isGreaterOrEqual(Level.INFO) ? level : Level.INFO);
     loggerContext.getLogger("io.qjfs").setLevel(level);
     loggerContext.getLogger("org.apache.hadoop.util.NativeCodeLoader").setLevel(Level.ERROR);
+    // The balancer registers the same bean in each iteration.
+    loggerContext.getLogger("org.apache.hadoop.metrics2.util.MBeans").setLevel(Level.ERROR);
     // Warns about every retry of a client that several threads share.
     loggerContext
         .getLogger("org.apache.hadoop.io.retry.RetryInvocationHandler")

@@ -102,7 +102,7 @@ class DeepNestingTest {
   @Test
   void fsckCountsEveryInodeOnce() throws Exception {
     nestDamagedFiles();
-    var check = new FileSystemCheck(NamespaceFixture.ROOT, "/", Set.of());
+    var check = new FileSystemCheck(NamespaceFixture.ROOT, "/", Set.of(), 1);
     var output = new StringBuilder();
     while (!check.isFinished()) {
       output.append(namespace.runCheckSlice(check));
@@ -110,6 +110,14 @@ class DeepNestingTest {
 
     assertThat(output.substring(output.length() - 600))
         .contains("/last: MISSING", "Total dirs:\t16622\n", "Corrupt files:\t81\n");
+
+    var splitCheck = new FileSystemCheck(NamespaceFixture.ROOT, "/", Set.of(), 4);
+    var splitOutput = new StringBuilder();
+    while (!splitCheck.isFinished()) {
+      splitOutput.append(namespace.runCheckSlice(splitCheck));
+    }
+    assertThat(splitOutput.substring(splitOutput.indexOf("Status:")))
+        .isEqualTo(output.substring(output.indexOf("Status:")));
   }
 
   @Test

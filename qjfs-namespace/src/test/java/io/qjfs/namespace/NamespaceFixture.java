@@ -270,7 +270,8 @@ public final class NamespaceFixture implements AutoCloseable {
 
   public String runCheckSlice(FileSystemCheck check) throws RemoteError {
     try {
-      return check.runSlice(context.reset(reader.begin(), false), blocks);
+      check.tryRunSlice(context.reset(reader.begin(), false), blocks);
+      return check.takeOutput();
     } finally {
       reader.end();
     }

@@ -284,7 +284,7 @@ public final class NamespaceServer implements MonitoredServer, AutoCloseable {
         context.recorders().auditLog(),
         check -> {
           try {
-            return supervisor.getService().runCheckSlice(check);
+            return supervisor.getService().runCheckRound(check);
           } catch (AdminException e) {
             return CompletableFuture.failedFuture(e);
           }

@@ -1,50 +1,42 @@
 package io.qjfs.namespace.fsck;
 
 import io.qjfs.blocks.BlockService;
-import io.qjfs.blocks.health.BlockHealth;
-import io.qjfs.namespace.access.PathLookup;
-import io.qjfs.namespace.attribute.Permissions;
 import io.qjfs.namespace.call.CallContext;
-import io.qjfs.namespace.storage.ReplicaWaits;
-import io.qjfs.namespace.subtree.SubtreeScan;
-import io.qjfs.namespace.subtree.VisitedDirectory;
 import io.qjfs.protocol.auth.Caller;
-import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
-import io.qjfs.store.inode.Inode;
 import java.util.ArrayDeque;
-import java.util.BitSet;
 import java.util.Queue;
 import java.util.Set;
-import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One run of {@code hdfs fsck}, in slices of bounded work and output. As in HDFS, it fails at the
- * first file or directory that the caller may not read. Not thread-safe.
+ * first file or directory that the caller may not read. Thread-safe.
+ *
+ * <p>Large subtrees become separate parts, whose slices may run in parallel. A run that lists files
+ * has one part, so that they stay in order.
  */
 public final class FileSystemCheck {
-  private static final int WORK_PER_SLICE = 4096;
-
   private final Caller caller;
   private final String path;
+  private final Set<FsckOption> options;
+  private final int maxPartCount;
+
+  /** The text and the totals that the parts have delivered. */
   private final FsckReport report;
-  private final SubtreeScan scan = new SubtreeScan("");
-  private final Queue<FsckEntry> pendingEntries = new ArrayDeque<>();
 
-  /** By position among the blocks of the entries that were collected last. */
-  private BitSet healthyBlocks = new BitSet();
+  /** The parts of which no slice is running. */
+  private final Queue<SubtreeCheck> idleParts = new ArrayDeque<>();
 
-  private int firstBlockPosition;
-  private int nextBlockIndex;
-  private long rootInodeId;
-  private boolean isScanFinished;
-  private @Nullable RemoteError accessError;
+  private int partCount = 1;
 
-  public FileSystemCheck(Caller caller, String path, Set<FsckOption> options) {
+  public FileSystemCheck(Caller caller, String path, Set<FsckOption> options, int maxPartCount) {
     this.caller = caller;
     this.path = path;
+    this.options = options;
     report = new FsckReport(options);
+    this.maxPartCount = report.isOrdered() ? 1 : maxPartCount;
+    idleParts.add(new SubtreeCheck(caller, path, options, true, this::tryAddPart));
   }
 
   /** Returns the last lines of a run that has failed. */
@@ -56,123 +48,48 @@ public final class FileSystemCheck {
         + "' FAILED\n";
   }
 
-  public boolean isFinished() {
-    return isScanFinished && pendingEntries.isEmpty();
+  public synchronized boolean isFinished() {
+    return partCount == 0;
   }
 
-  /** Returns the next output, which may be empty. Requires a committed view of the active. */
-  public String runSlice(CallContext context, BlockService blocks) throws RemoteError {
-    if (pendingEntries.isEmpty()) {
-      collectEntries(context, rootInodeId == 0 && isListingEmpty(context, blocks));
-      healthyBlocks =
-          report.listsHealthyBlocks()
-              ? new BitSet()
-              : blocks.findHealthyBlocks(listPendingBlockIds());
-      firstBlockPosition = 0;
-    }
-    // Read before the blocks, because the last report may arrive in between.
-    boolean wasAwaitingReports = mayLackReports(blocks);
-    for (int work = 0;
-        work < WORK_PER_SLICE && !report.isBufferFull() && !pendingEntries.isEmpty();
-        work++) {
-      checkNextBlock(blocks, wasAwaitingReports);
-    }
-    if (isFinished()) {
-      report.addSummary(path, blocks.getStatistics().liveNodeCount());
-    }
+  /** Returns the output since the previous call, which may be empty. */
+  public synchronized String takeOutput() {
     return report.takeText();
   }
 
-  /** A count of 0 is exact. Another user's run must still fail where it lacks access. */
-  private boolean isListingEmpty(CallContext context, BlockService blocks) {
-    return report.listsOnlyLostBlocks()
-        && context.isSuperuser(caller)
-        && blocks.getStatistics().missingBlockCount() == 0;
-  }
-
-  private long[] listPendingBlockIds() {
-    return pendingEntries.stream()
-        .mapMultiToLong((entry, ids) -> entry.blocks().forEach(block -> ids.accept(block.id())))
-        .toArray();
-  }
-
-  private void collectEntries(CallContext context, boolean skipsSubtree) throws RemoteError {
-    var lookup = new PathLookup(caller, ByteString.copyFromUtf8(path));
-    Inode root = lookup.requireInode(lookup.findInode(context));
-    lookup.checkAccess(root, getRequiredAccess(root));
-    String rootPath = lookup.getPath().toString();
-    if (rootInodeId == 0) {
-      rootInodeId = root.getId();
-      pendingEntries.add(FsckEntry.copyInode(() -> rootPath, root));
-    } else if (rootInodeId != root.getId()) {
-      throw new RemoteError(
-          ErrorType.IO, "The directory was replaced during the check: path=" + path);
+  /**
+   * Returns false without any work if no part is idle, or {@link #takeOutput} is due. Requires a
+   * committed view of the active. An exception ends the run.
+   */
+  public boolean tryRunSlice(CallContext context, BlockService blocks) throws RemoteError {
+    SubtreeCheck part = pollIdlePart();
+    if (part == null) {
+      return false;
     }
-    isScanFinished =
-        skipsSubtree
-            || !root.isDirectory()
-            || scan.scanEntries(
-                context,
-                new VisitedDirectory(null, rootPath, root.getDirectory()),
-                WORK_PER_SLICE,
-                (parent, name, entry) -> checkAccess(context, parent, name, entry),
-                (parent, name, entry) -> {
-                  checkAccess(context, parent, name, entry);
-                  pendingEntries.add(FsckEntry.copyInode(() -> parent.formatPath(name), entry));
-                });
-    if (accessError != null) {
-      throw accessError;
-    }
-  }
-
-  private void checkAccess(CallContext context, VisitedDirectory parent, String name, Inode entry) {
-    int access = getRequiredAccess(entry);
-    if (accessError == null
-        && !context.isSuperuser(caller)
-        && !Permissions.grantsAccess(caller, entry.getAttributes(), entry.getExtension(), access)) {
-      accessError =
-          Permissions.createAccessError(
-              caller, access, parent.formatPath(name), entry.getAttributes(), entry.isDirectory());
-    }
-  }
-
-  private static int getRequiredAccess(Inode inode) {
-    return inode.isDirectory() ? Permissions.READ | Permissions.EXECUTE : Permissions.READ;
-  }
-
-  private void checkNextBlock(BlockService blocks, boolean wasAwaitingReports) throws RemoteError {
-    FsckEntry entry = pendingEntries.element();
-    if (nextBlockIndex == 0 && !report.beginEntry(entry)) {
-      removeEntry();
-      return;
-    }
-    boolean hasBlock = nextBlockIndex < entry.blocks().size();
-    if (hasBlock && healthyBlocks.get(firstBlockPosition + nextBlockIndex)) {
-      report.countHealthyBlock();
-    } else if (hasBlock) {
-      // Null if the block has been deleted since the entry was collected.
-      BlockHealth health = blocks.findBlockHealth(entry.blocks().get(nextBlockIndex).id());
-      if (health != null) {
-        if (FsckReport.isLost(health) && (wasAwaitingReports || mayLackReports(blocks))) {
-          throw ReplicaWaits.createUnknownLocationsError();
-        }
-        report.addBlock(entry, nextBlockIndex, blocks.getBlockPoolId(), health);
+    String text = part.runSlice(context, blocks);
+    synchronized (this) {
+      report.addText(text);
+      if (!part.isFinished()) {
+        idleParts.add(part);
+        return true;
+      }
+      report.addTotals(part.getReport());
+      if (--partCount == 0) {
+        report.addSummary(path, blocks.getStatistics().liveNodeCount());
       }
     }
-    if (++nextBlockIndex >= entry.blocks().size()) {
-      nextBlockIndex = 0;
-      report.finishFile(removeEntry());
+    return true;
+  }
+
+  private synchronized @Nullable SubtreeCheck pollIdlePart() {
+    return report.isBufferFull() ? null : idleParts.poll();
+  }
+
+  private synchronized boolean tryAddPart(String directoryPath) {
+    if (partCount >= maxPartCount) {
+      return false;
     }
-  }
-
-  private FsckEntry removeEntry() {
-    FsckEntry entry = pendingEntries.remove();
-    firstBlockPosition += entry.blocks().size();
-    return entry;
-  }
-
-  /** A server that has just stepped down may lack a report that the new active has received. */
-  private static boolean mayLackReports(BlockService blocks) {
-    return blocks.isAwaitingReports() || blocks.findRecoveries() == null;
+    partCount++;
+    return idleParts.add(new SubtreeCheck(caller, directoryPath, options, false, this::tryAddPart));
   }
 }

@@ -58,6 +58,29 @@ final class FsckReport {
     return listsFiles && options.contains(FsckOption.BLOCKS);
   }
 
+  /** Returns whether a line may span slices, or the order of the lines matters. */
+  boolean isOrdered() {
+    return !listsLostBlocks && (listsFiles || options.contains(FsckOption.OPEN_FOR_WRITE));
+  }
+
+  void addText(String partText) {
+    text.append(partText);
+  }
+
+  void addTotals(FsckReport part) {
+    directoryCount += part.directoryCount;
+    fileCount += part.fileCount;
+    skippedFileCount += part.skippedFileCount;
+    totalBytes += part.totalBytes;
+    blockCount += part.blockCount;
+    underReplicatedCount += part.underReplicatedCount;
+    overReplicatedCount += part.overReplicatedCount;
+    misreplicatedCount += part.misreplicatedCount;
+    missingCount += part.missingCount;
+    corruptCount += part.corruptCount;
+    corruptFileCount += part.corruptFileCount;
+  }
+
   boolean listsOnlyLostBlocks() {
     return listsLostBlocks;
   }

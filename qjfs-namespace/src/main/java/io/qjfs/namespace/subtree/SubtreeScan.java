@@ -51,6 +51,7 @@ public final class SubtreeScan {
   private String cookie;
 
   private int remainingWork;
+  private boolean skipsDirectory;
 
   private final int maxPathLength;
 
@@ -70,6 +71,11 @@ public final class SubtreeScan {
 
   public String getCookie() {
     return cookie;
+  }
+
+  /** Makes the scan omit the children of the directory that the visitor is receiving. */
+  public void skipDirectory() {
+    skipsDirectory = true;
   }
 
   /**
@@ -103,7 +109,9 @@ public final class SubtreeScan {
                 return remainingWork > 0 && !entry.isDirectory();
               });
       if (remainingWork < initialWork) {
-        advancePositions(positions, entry.getName(), entry.isDirectory() ? entry : null);
+        advancePositions(
+            positions, entry.getName(), entry.isDirectory() && !skipsDirectory ? entry : null);
+        skipsDirectory = false;
       } else if (positions.size() > 1) {
         leaveDirectory(context, positions, ancestorVisitor);
       } else {

@@ -19,7 +19,7 @@ class FileSystemCheckTest {
   @AutoClose private final NamespaceFixture namespace = new NamespaceFixture();
 
   private String runCheck(Caller caller, String path, FsckOption... options) throws RemoteError {
-    return finishCheck(new FileSystemCheck(caller, path, Set.of(options)));
+    return finishCheck(new FileSystemCheck(caller, path, Set.of(options), 4));
   }
 
   private String finishCheck(FileSystemCheck check) throws RemoteError {
@@ -65,7 +65,7 @@ class FileSystemCheckTest {
     for (int index = 0; index < 5000; index++) {
       namespace.makeDirectory(ROOT, "/a/" + index, 0755);
     }
-    var check = new FileSystemCheck(ROOT, "/", Set.of(FsckOption.LIST_CORRUPT_FILE_BLOCKS));
+    var check = new FileSystemCheck(ROOT, "/", Set.of(FsckOption.LIST_CORRUPT_FILE_BLOCKS), 4);
     assertThat(namespace.runCheckSlice(check)).endsWith("has no more CORRUPT files\n");
   }
 
@@ -108,9 +108,58 @@ class FileSystemCheckTest {
     }
     assertThat(runCheck(ALICE, "/", FsckOption.FILES, FsckOption.BLOCKS, FsckOption.LOCATIONS))
         .contains("Total dirs:\t10002\n", "Total blocks (validated):\t4000\n", "\n3999. ");
-    var check = new FileSystemCheck(ALICE, "/", Set.of());
+    var check = new FileSystemCheck(ALICE, "/", Set.of(), 1);
     namespace.runCheckSlice(check);
     namespace.callMethod(ROOT, "setPermission", "src: '/a' permission { perm: 0700 }");
+    NamespaceFixture.assertError(ErrorType.ACCESS_CONTROL, () -> finishCheck(check));
+  }
+
+  /** Each of the directories /0/large to /2/large is large enough to become a part. */
+  private void createLargeSubtrees() throws Exception {
+    for (int subtree = 0; subtree < 3; subtree++) {
+      for (int index = 0; index < 5000; index++) {
+        namespace.makeDirectory(ROOT, "/%d/large/%d".formatted(subtree, index), 0755);
+      }
+      for (String name : new String[] {"large/77/f", "large/z", "z"}) {
+        String path = "/%d/%s".formatted(subtree, name);
+        namespace.blocks.badBlockIds.add(namespace.writeFile(ROOT, path, 5, 7).getBlockId());
+      }
+    }
+  }
+
+  @Test
+  void partsPrintTheSameLinesAsASingleScan() throws Exception {
+    createLargeSubtrees();
+    String expected = finishCheck(new FileSystemCheck(ROOT, "/", Set.of(), 1));
+
+    String actual = runCheck(ROOT, "/");
+
+    assertThat(expected).contains("Total dirs:\t15007\n", "Corrupt files:\t9\n");
+    assertThat(actual).isNotEqualTo(expected).endsWith("is CORRUPT\n");
+    assertThat(actual.lines()).containsExactlyInAnyOrderElementsOf(expected.lines().toList());
+  }
+
+  @Test
+  void partEndsWhenItsDirectoryIsDeletedOrReplaced() throws Exception {
+    createLargeSubtrees();
+    var check = new FileSystemCheck(ROOT, "/", Set.of(), 8);
+    for (int slice = 0; slice < 5; slice++) {
+      namespace.runCheckSlice(check);
+    }
+    for (String path : new String[] {"/0", "/1"}) {
+      namespace.callMethod(ROOT, "delete", "src: '%s' recursive: true", path);
+    }
+    namespace.writeFile(ROOT, "/1", 7);
+
+    assertThat(finishCheck(check)).contains("/2/large/z:").doesNotContain("/0/large/z:");
+  }
+
+  @Test
+  void partFailsOnceItsDirectoryIsUnreadable() throws Exception {
+    createLargeSubtrees();
+    var check = new FileSystemCheck(ALICE, "/", Set.of(), 8);
+    namespace.runCheckSlice(check);
+    namespace.callMethod(ROOT, "setPermission", "src: '/2' permission { perm: 0700 }");
     NamespaceFixture.assertError(ErrorType.ACCESS_CONTROL, () -> finishCheck(check));
   }
 }

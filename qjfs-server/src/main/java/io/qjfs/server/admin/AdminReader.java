@@ -3,7 +3,6 @@ package io.qjfs.server.admin;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.qjfs.common.ThreadScheduling;
 import io.qjfs.namespace.call.AsyncMethod;
 import io.qjfs.namespace.call.CallContext;
 import io.qjfs.namespace.call.ReadMethod;
@@ -17,6 +16,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 
 /** Runs the reads of administration commands on one thread, so that they delay no event loop. */
 final class AdminReader implements AutoCloseable {
@@ -26,12 +26,12 @@ final class AdminReader implements AutoCloseable {
     T executeRead(CallContext context) throws RemoteError, NotReadyException;
   }
 
-  private final ExecutorService thread =
-      Executors.newSingleThreadExecutor(ThreadScheduling.newAuxiliaryFactory("admin-reader"));
+  private final ExecutorService thread;
   private final NamespaceReader reader;
   private final CallContext context;
 
-  AdminReader(NamespaceReader reader, CallContext context) {
+  AdminReader(NamespaceReader reader, CallContext context, ThreadFactory threadFactory) {
+    thread = Executors.newSingleThreadExecutor(threadFactory);
     this.reader = reader;
     this.context = context;
   }

@@ -51,6 +51,7 @@ public final class StorageAdministration implements AutoCloseable {
   private final NamespaceStore store;
   private final BlockService blocks;
   private final AdminReader reader;
+  private final FsckRunner fsckRunner;
   private final RosterUpdater rosterUpdater;
   private final Supplier<ClusterConfig> config;
   private final NodeAdministration nodes;
@@ -74,7 +75,12 @@ public final class StorageAdministration implements AutoCloseable {
     this.nodes = blocks.getNodeAdministration();
     this.blocks = blocks;
     this.store = store;
-    reader = new AdminReader(store.newReader(), methods.newContext());
+    reader =
+        new AdminReader(
+            store.newReader(),
+            methods.newContext(),
+            ThreadScheduling.newAuxiliaryFactory("admin-reader"));
+    fsckRunner = new FsckRunner(store, methods, blocks);
     rosterUpdater = new RosterUpdater(blocks.getNodeAdministration(), InstantSource.system());
     rosterUpdater.applyRoster(store.getLatestView());
     methods.addBackgroundTask(rosterUpdater);
@@ -149,8 +155,8 @@ public final class StorageAdministration implements AutoCloseable {
     rosterUpdater.applyRoster(committedView);
   }
 
-  public CompletableFuture<String> runCheckSlice(FileSystemCheck check) {
-    return reader.submitRead(context -> check.runSlice(context, blocks));
+  public CompletableFuture<String> runCheckRound(FileSystemCheck check) {
+    return fsckRunner.runRound(check);
   }
 
   public AdminApi.RecoveryReply forceRecoveries(AdminApi.RecoveryRequest request)
@@ -174,6 +180,7 @@ public final class StorageAdministration implements AutoCloseable {
   public void close() {
     fileThread.shutdownNow();
     balancerThread.shutdown();
+    fsckRunner.close();
     reader.close();
   }
 }

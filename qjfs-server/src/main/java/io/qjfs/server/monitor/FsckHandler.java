@@ -11,6 +11,7 @@ import io.qjfs.namespace.request.ChangeDescription;
 import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.server.admin.FsckRunner;
 import io.qjfs.server.audit.AuditLog;
 import io.qjfs.server.http.HttpAuthenticator;
 import java.io.IOException;
@@ -42,17 +43,17 @@ public final class FsckHandler {
 
   private final HttpAuthenticator authenticator;
   private final AuditLog auditLog;
-  private final Function<FileSystemCheck, CompletableFuture<String>> sliceRunner;
+  private final Function<FileSystemCheck, CompletableFuture<String>> roundRunner;
   private final Semaphore permits = new Semaphore(MAX_CONCURRENT_RUNS);
 
-  /** {@code sliceRunner} runs the next slice after a confirm round. */
+  /** {@code roundRunner} runs the next slices after a confirm round. */
   public FsckHandler(
       HttpAuthenticator authenticator,
       AuditLog auditLog,
-      Function<FileSystemCheck, CompletableFuture<String>> sliceRunner) {
+      Function<FileSystemCheck, CompletableFuture<String>> roundRunner) {
     this.authenticator = authenticator;
     this.auditLog = auditLog;
-    this.sliceRunner = sliceRunner;
+    this.roundRunner = roundRunner;
   }
 
   /** After an exception the connection closes without the final chunk, so the client fails too. */
@@ -132,7 +133,7 @@ public final class FsckHandler {
     var description = new ChangeDescription(path, null, options.toString());
     auditLog.recordCommand(caller, "fsck", description, null);
     try {
-      sendReport(exchange, new FileSystemCheck(caller, path, options));
+      sendReport(exchange, new FileSystemCheck(caller, path, options, FsckRunner.MAX_PART_COUNT));
     } catch (RemoteError e) {
       auditLog.recordCommand(caller, "fsck", description, e);
       throw e;
@@ -143,7 +144,7 @@ public final class FsckHandler {
       throws IOException, RemoteError {
     long lastOutputNanos = System.nanoTime();
     while (!check.isFinished()) {
-      String text = waitForResult(sliceRunner.apply(check));
+      String text = waitForResult(roundRunner.apply(check));
       if (!text.isEmpty() || System.nanoTime() - lastOutputNanos > KEEP_ALIVE_NANOS) {
         sendText(exchange, HttpURLConnection.HTTP_OK, text.isEmpty() ? "\n" : text);
         lastOutputNanos = System.nanoTime();

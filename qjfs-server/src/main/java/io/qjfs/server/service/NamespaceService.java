@@ -319,8 +319,8 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
     return importControl;
   }
 
-  public CompletableFuture<String> runCheckSlice(FileSystemCheck check) {
-    return confirmActive().thenCompose(_ -> storageAdministration.runCheckSlice(check));
+  public CompletableFuture<String> runCheckRound(FileSystemCheck check) {
+    return confirmActive().thenCompose(_ -> storageAdministration.runCheckRound(check));
   }
 
   public StateCopySource getCopySource() throws AdminException {

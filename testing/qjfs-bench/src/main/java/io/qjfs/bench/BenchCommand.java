@@ -423,7 +423,7 @@ public final class BenchCommand implements Callable<Integer> {
     if (scenarios.contains(Scenario.SLOW_JOURNAL) || scenarios.contains(Scenario.JOURNAL_DELAYS)) {
       builder.enableDiskFaults();
     }
-    if (scenarios.contains(Scenario.ADMINISTRATION)) {
+    if (scenarios.contains(Scenario.MAINTENANCE) || scenarios.contains(Scenario.DECOMMISSION)) {
       builder.setEnvironment("QJFS_DISTINCT_ADDRESSES", "true");
       builder.setConfig("storage.exclude-file", directory.toAbsolutePath().resolve("exclude"));
     }

@@ -153,6 +153,13 @@ final class ScenarioRun {
     return load.takeSample();
   }
 
+  /** Adds the p99 and the maximum of a phase to the result, and returns {@code sample}. */
+  LoadSample putLatencies(String phaseName, LoadSample sample) {
+    result.putFigure(phaseName + "P99Ms", sample.site().getP99Millis());
+    result.putFigure(phaseName + "MaxMs", sample.site().getMaximumMillis());
+    return sample;
+  }
+
   /** Stops the load, so that the returned sample includes the calls that are still waiting. */
   LoadSample finishLoad() {
     load.stopLoad();

@@ -142,7 +142,7 @@ class ExternalClientsTest {
                     classpath,
                     ExternalPrograms.getSourcePath("FileLifecycleClient.java")));
 
-    killActiveOnceCreated("/lifecycle/10", client);
+    killActiveOnceCreated(cluster, "/lifecycle/10", client);
 
     assertThat(client.get().getOutputOrThrow()).contains("Hadoop 3.3.6 verified 100 files");
   }
@@ -295,9 +295,9 @@ class ExternalClientsTest {
                     "--add-opens=java.base/sun.nio.ch=ALL-UNNAMED",
                     ExternalPrograms.getSourcePath("ParquetJob.java")));
 
-    killActiveOnceCreated("/parquet/_temporary/0/_temporary", job);
+    killActiveOnceCreated(cluster, "/parquet/_temporary/0/_temporary", job);
     // The job commit creates the first partition directory, and then renames about 350 files.
-    long killTimeMillis = killActiveOnceCreated("/parquet/part=0", job);
+    long killTimeMillis = killActiveOnceCreated(cluster, "/parquet/part=0", job);
 
     assertThat(job.get().getOutputOrThrow()).contains("[200000,19999900000,50]");
     try (var fileSystem = cluster.openFileSystem()) {
@@ -309,7 +309,8 @@ class ExternalClientsTest {
   }
 
   /** Returns the time of the kill. */
-  private static long killActiveOnceCreated(String path, CompletableFuture<Commands.Result> program)
+  static long killActiveOnceCreated(
+      LocalCluster cluster, String path, CompletableFuture<Commands.Result> program)
       throws IOException {
     try (var fileSystem = cluster.openFileSystem()) {
       String active = cluster.waitForActive();

@@ -53,6 +53,12 @@ public final class ExternalPrograms {
 
   /** Runs Java 17, which Hadoop 3.3 needs, with the cluster's client configuration. */
   static Commands.Result runJava(LocalCluster cluster, String classpath, String... arguments) {
+    return Commands.runCommand(
+        createJavaCommand(cluster, classpath, arguments), Map.of("SPARK_LOCAL_IP", "127.0.0.1"));
+  }
+
+  static List<String> createJavaCommand(
+      LocalCluster cluster, String classpath, String... arguments) {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -62,7 +68,7 @@ public final class ExternalPrograms {
                 "-cp",
                 cluster.getDirectory().resolve("client") + ":" + classpath));
     command.addAll(List.of(arguments));
-    return Commands.runCommand(command, Map.of("SPARK_LOCAL_IP", "127.0.0.1"));
+    return command;
   }
 
   /** Compiles a test resource against Debian's Go library, and returns the executable. */

@@ -1,0 +1,188 @@
+package io.qjfs.systemtests.compatibility;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.qjfs.harness.LocalCluster;
+import io.qjfs.harness.Polling;
+import io.qjfs.harness.PortRange;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.util.VersionInfo;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Apache's HttpFS and DistCp, each through a kill of the active. */
+@Timeout(900)
+class ApacheServicesTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
+  private static final int BLOCK_BYTES = 1 << 20;
+  private static final int COPIED_FILE_COUNT = 30;
+  private static final byte[] DATA = new byte[3 * BLOCK_BYTES];
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private static java.nio.file.Path directory;
+
+  @AutoClose private static LocalCluster cluster;
+  private static String classpath;
+  @AutoClose private DistributedFileSystem fileSystem;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    new Random(1).nextBytes(DATA);
+    classpath =
+        ExternalPrograms.resolveClasspath(
+            directory,
+            Arrays.stream(new String[] {"hdfs-httpfs", "distcp", "client"})
+                .map(
+                    name ->
+                        "org.apache.hadoop:hadoop-%s:%s".formatted(name, VersionInfo.getVersion()))
+                .toArray(String[]::new));
+    cluster =
+        LocalCluster.newBuilder(directory.resolve("cluster"))
+            .addArguments("--data-nodes", "1")
+            .setConfig("storage.heartbeat-interval", "1s")
+            .setConfig(
+                "security.proxy-users." + System.getProperty("user.name"),
+                "{users: [alice], networks: [127.0.0.1/32]}")
+            .start();
+  }
+
+  @BeforeEach
+  void restartKilledServer() throws IOException {
+    cluster.startAllNodes();
+    cluster.waitUntilHealthy();
+    fileSystem = cluster.openFileSystem();
+  }
+
+  @Test
+  void httpFsServesAWebHdfsClient() throws Exception {
+    Path home = new Path("/user/alice");
+    Path file = new Path(home, "uploaded");
+    Path renamed = new Path(home, "renamed");
+    fileSystem.mkdirs(home);
+    fileSystem.setOwner(home, "alice", null);
+    try (PortRange ports = PortRange.reserveFreeRange()) {
+      int port = ports.getBasePort();
+      Process server = startHttpFs(port);
+      URI address = URI.create("webhdfs://127.0.0.1:" + port);
+      try (FileSystem web = FileSystem.newInstance(address, new Configuration(), "alice")) {
+        Polling.waitUntil("HttpFS", TIMEOUT, () -> !server.isAlive() || isListening(port));
+        try (var output = web.create(file, false, 4096, (short) 1, BLOCK_BYTES)) {
+          output.write(DATA, 0, BLOCK_BYTES);
+          output.flush();
+          Polling.waitUntil("the start of the upload", TIMEOUT, () -> fileSystem.exists(file));
+          cluster.killNode(cluster.waitForActive());
+          output.write(DATA, BLOCK_BYTES, DATA.length - BLOCK_BYTES);
+        }
+
+        assertThat(web.rename(file, renamed)).isTrue();
+        assertThat(web.listStatus(home)).map(FileStatus::getOwner).containsExactly("alice");
+        assertContent(web, renamed, DATA.length);
+        assertContent(fileSystem, renamed, DATA.length);
+        assertThat(web.delete(renamed, false)).isTrue();
+        assertThat(fileSystem.listStatus(home)).isEmpty();
+      } finally {
+        server.destroyForcibly().waitFor();
+      }
+    }
+  }
+
+  private static Process startHttpFs(int port) throws IOException {
+    var home = Files.createDirectory(directory.resolve("httpfs"));
+    var settings = new Configuration(false);
+    settings.set("httpfs.http.hostname", "127.0.0.1");
+    settings.setInt("httpfs.http.port", port);
+    settings.set("httpfs.hadoop.config.dir", cluster.getDirectory().resolve("client").toString());
+    try (var output = Files.newOutputStream(home.resolve("httpfs-site.xml"))) {
+      settings.writeXml(output);
+    }
+    Files.writeString(home.resolve("httpfs-signature.secret"), "test");
+    return new ProcessBuilder(
+            ExternalPrograms.createJavaCommand(
+                cluster,
+                home + ":" + classpath,
+                "--add-opens=java.base/java.lang=ALL-UNNAMED",
+                "-Dhttpfs.home.dir=" + home,
+                "-Dhttpfs.config.dir=" + home,
+                "-Dhttpfs.log.dir=" + home,
+                "-Dhttpfs.temp.dir=" + home,
+                "org.apache.hadoop.fs.http.server.HttpFSServerWebServer"))
+        .redirectErrorStream(true)
+        .redirectOutput(home.resolve("output.log").toFile())
+        .start();
+  }
+
+  private static boolean isListening(int port) throws IOException {
+    try (var _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      return true;
+    } catch (ConnectException _) {
+      return false;
+    }
+  }
+
+  @Test
+  void distCpCopiesContentAndAttributes() throws Exception {
+    for (int index = 0; index < COPIED_FILE_COUNT; index++) {
+      Path file = new Path("/source/" + index);
+      try (var output = fileSystem.create(file, false, 4096, (short) 1, BLOCK_BYTES)) {
+        output.write(DATA, 0, index * 50_000);
+      }
+      fileSystem.setOwner(file, "alice", "lab");
+      fileSystem.setPermission(file, new FsPermission("640"));
+    }
+    var job =
+        CompletableFuture.supplyAsync(
+            () ->
+                ExternalPrograms.runJava(
+                    cluster,
+                    classpath,
+                    "--add-opens=java.base/java.lang=ALL-UNNAMED",
+                    "org.apache.hadoop.tools.DistCp",
+                    "-Dmapreduce.framework.name=local",
+                    "-Dhadoop.tmp.dir=" + directory.resolve("job"),
+                    "-Dmapreduce.jobtracker.staging.root.dir=" + directory.resolve("staging"),
+                    "-prbugpt",
+                    "/source",
+                    "/target"));
+
+    ExternalClientsTest.killActiveOnceCreated(cluster, "/target", job);
+
+    job.get().getOutputOrThrow();
+    assertThat(fileSystem.listStatus(new Path("/target"))).hasSize(COPIED_FILE_COUNT);
+    for (FileStatus source : fileSystem.listStatus(new Path("/source"))) {
+      Path target = new Path("/target", source.getPath().getName());
+      assertContent(fileSystem, target, (int) source.getLen());
+      assertThat(fileSystem.getFileStatus(target))
+          .returns("alice", FileStatus::getOwner)
+          .returns(source.getPermission(), FileStatus::getPermission)
+          .returns(source.getModificationTime(), FileStatus::getModificationTime);
+    }
+  }
+
+  private static void assertContent(FileSystem reader, Path path, int length) throws IOException {
+    try (var input = reader.open(path)) {
+      assertThat(Arrays.mismatch(input.readAllBytes(), Arrays.copyOf(DATA, length)))
+          .as("first wrong offset of %s", path)
+          .isEqualTo(-1);
+    }
+  }
+}
