@@ -208,7 +208,8 @@ public final class DeletionPolicy {
     return block.isComplete()
         && block.getReplicaCount() == block.replication
         && block.findReplica(holder) != null
-        && block.countReplicas(replica -> hasHigherRank(block, holder, replica.node)) == 0
+        && block.countReplicas(replica -> hasHigherRank(block, replica.node, holder))
+            == block.replication - 1
         && !retainedBlocks.isRetained(block.blockId)
         && block.getReplicas().stream()
             .allMatch(

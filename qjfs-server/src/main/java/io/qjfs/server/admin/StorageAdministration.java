@@ -2,8 +2,8 @@ package io.qjfs.server.admin;
 
 import io.qjfs.blocks.BlockManager;
 import io.qjfs.blocks.BlockService;
-import io.qjfs.blocks.node.NodeAdministration;
 import io.qjfs.blocks.balance.MovableBlocks;
+import io.qjfs.blocks.node.NodeAdministration;
 import io.qjfs.blocks.recovery.BlockRecoveries;
 import io.qjfs.common.Failures;
 import io.qjfs.common.ThreadScheduling;
@@ -39,9 +39,9 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.apache.hadoop.hdfs.protocol.proto.NamenodeProtocolProtos.GetBlocksRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.NamenodeProtocolProtos.GetBlocksResponseProto;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs {@code fsck}, {@code listOpenFiles}, {@code refreshNodes}, {@code force-recovery} and the
