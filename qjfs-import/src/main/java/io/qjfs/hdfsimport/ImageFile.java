@@ -24,7 +24,7 @@ record ImageFile(Path path, FileSummary summary) {
   private static final int BUFFER_BYTES = 1 << 20;
 
   /** Reads the whole file, to compare its checksum with the one that the NameNode has saved. */
-  static ImageFile openAndVerify(Path path) throws IOException {
+  static void verifyChecksum(Path path) throws IOException {
     MD5Hash expected = MD5FileUtils.readStoredMd5ForFile(path.toFile());
     if (expected == null) {
       throw new IOException("The image's checksum file is missing: " + path + ".md5");
@@ -34,6 +34,9 @@ record ImageFile(Path path, FileSummary summary) {
       throw new IOException(
           "%s is damaged: md5=%s, expectedMd5=%s".formatted(path, actual, expected));
     }
+  }
+
+  static ImageFile openImage(Path path) throws IOException {
     try (var file = new RandomAccessFile(path.toFile(), "r")) {
       FileSummary summary =
           FSImageUtil.checkFileFormat(file) ? FSImageUtil.loadSummary(file) : null;

@@ -1,5 +1,7 @@
 package io.qjfs.hdfsimport;
 
+import org.apache.hadoop.util.functional.FutureIO;
+import org.apache.commons.io.function.Uncheck;
 import io.qjfs.common.ChunkSink;
 import io.qjfs.common.Failures;
 import io.qjfs.common.FeatureLevel;
@@ -44,13 +46,35 @@ public record ImageImporter(
   private static final int DIRECTORY_BYTES = 72;
   private static final int BLOCK_BYTES = 19;
 
+  /** The chunks are valid only if this returns, because the image is verified meanwhile. */
   public ImportReport writeChunks(ChunkSink output) throws IOException {
+    Path imagePath = source.findLatestImage();
+    CompletableFuture<Void> verification =
+        CompletableFuture.runAsync(
+            () -> Uncheck.run(() -> ImageFile.verifyChecksum(imagePath)),
+            Thread.ofPlatform().daemon()::start);
+    ImportReport report;
+    try {
+      report = convertImage(ImageFile.openImage(imagePath), output);
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+      // Damage can cause any of these, and is the better explanation.
+      waitForVerification(verification);
+      throw e;
+    }
+    waitForVerification(verification);
+    return report;
+  }
+
+  private void waitForVerification(CompletableFuture<Void> verification) throws IOException {
+    progress.reportProgress("Verifying the image's checksum", 0, 0);
+    FutureIO.awaitFuture(verification);
+  }
+
+  private ImportReport convertImage(ImageFile image, ChunkSink output) throws IOException {
     Refusals refusals = new Refusals();
     if (source.isInUse()) {
       refusals.addText("A running NameNode (stop it)", source.path().toString());
     }
-    progress.reportProgress("Verifying the image's checksum", 0, 0);
-    ImageFile image = ImageFile.openAndVerify(source.findLatestImage());
     NameSystemSection nameSystem =
         image.readHeader(SectionName.NS_INFO, NameSystemSection.parser());
     INodeSection inodes = image.readHeader(SectionName.INODE, INodeSection.parser());
