@@ -64,12 +64,9 @@ final class RackScenarios {
   }
 
   private void maintainRack() throws IOException {
-    String entry =
-        "{\"hostName\": \"%s\", \"adminState\": \"IN_MAINTENANCE\","
-            + " \"maintenanceExpireTimeInMS\": %d}";
     refreshNodes(
         listRackNodes()
-            .map(node -> String.format(entry, node.getIpAddr(), Long.MAX_VALUE))
+            .map(RackScenarios::formatMaintenanceEntry)
             .collect(joining(",", "[", "]")));
     boolean isReached = waitForState(AdminStates.IN_MAINTENANCE);
     replaceActive();
@@ -77,6 +74,13 @@ final class RackScenarios {
       run.getLoad().recordWrongAnswer("The failover has ended the rack's maintenance");
     }
     refreshNodes("");
+  }
+
+  private static String formatMaintenanceEntry(DatanodeInfo node) {
+    return """
+    {"hostName": "%s", "adminState": "IN_MAINTENANCE", "maintenanceExpireTimeInMS": %d}
+    """
+        .formatted(node.getIpAddr(), Long.MAX_VALUE);
   }
 
   private boolean waitForState(AdminStates state) throws IOException {
