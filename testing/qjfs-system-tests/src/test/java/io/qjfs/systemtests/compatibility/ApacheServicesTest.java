@@ -95,7 +95,7 @@ class ApacheServicesTest {
         }
 
         assertThat(web.rename(file, renamed)).isTrue();
-        assertThat(web.listStatus(home)).map(FileStatus::getOwner).containsExactly("alice");
+        assertThat(web.listStatus(home)).extracting(FileStatus::getOwner).containsExactly("alice");
         assertContent(web, renamed, DATA.length);
         assertContent(fileSystem, renamed, DATA.length);
         assertThat(web.delete(renamed, false)).isTrue();
