@@ -1,7 +1,5 @@
 package io.qjfs.hdfsimport;
 
-import org.apache.hadoop.util.functional.FutureIO;
-import org.apache.commons.io.function.Uncheck;
 import io.qjfs.common.ChunkSink;
 import io.qjfs.common.Failures;
 import io.qjfs.common.FeatureLevel;
@@ -25,9 +23,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.Uncheck;
 import org.apache.hadoop.hdfs.server.namenode.FSImageFormatProtobuf.SectionName;
 import org.apache.hadoop.hdfs.server.namenode.FsImageProto.INodeSection;
 import org.apache.hadoop.hdfs.server.namenode.FsImageProto.NameSystemSection;
+import org.apache.hadoop.util.functional.FutureIO;
 
 /**
  * Converts a NameNode's latest image into checkpoint chunks, using every core. See

@@ -65,9 +65,7 @@ final class RackScenarios {
 
   private void maintainRack() throws IOException {
     refreshNodes(
-        listRackNodes()
-            .map(RackScenarios::formatMaintenanceEntry)
-            .collect(joining(",", "[", "]")));
+        listRackNodes().map(RackScenarios::formatMaintenanceEntry).collect(joining(",", "[", "]")));
     boolean isReached = waitForState(AdminStates.IN_MAINTENANCE);
     replaceActive();
     if (isReached && !hasState(AdminStates.IN_MAINTENANCE)) {
