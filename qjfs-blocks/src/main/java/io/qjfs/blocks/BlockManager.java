@@ -509,10 +509,6 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
     return new MovableBlocks(index, lifecycle, registry, deletionPolicy);
   }
 
-  public void setBalancerBandwidth(long bytesPerSecond) {
-    pool.getBalancerBandwidth().setBytesPerSecond(bytesPerSecond);
-  }
-
   /** Lets the storage nodes of {@code identity} register. Must precede the first promotion. */
   public void setStorageIdentity(StorageIdentity identity) {
     pool.setIdentity(identity);

@@ -86,6 +86,11 @@ public final class DatanodeService {
     this.activeEpoch = activeEpoch;
   }
 
+  /** Call it with the committed value. */
+  public void setBalancerBandwidth(long bytesPerSecond) {
+    pool.getBalancerBandwidth().setBytesPerSecond(bytesPerSecond);
+  }
+
   private void checkHostAllowed(RpcCall call) throws RemoteError {
     InetAddress address = call.getCaller().remoteAddress();
     if (!allowedHosts.test(address)) {

@@ -112,7 +112,9 @@ public final class StorageAdministration implements AutoCloseable {
     methods.register(Protocols.NAMENODE, "getBlocks", getBlocks);
     methods.addBackgroundTask(
         (context, _) -> {
-          manager.setBalancerBandwidth(BalancerMethods.readBandwidth(context.getView()));
+          manager
+              .getDatanodeService()
+              .setBalancerBandwidth(BalancerMethods.readBandwidth(context.getView()));
           return List.of();
         });
   }
