@@ -26,7 +26,7 @@ import io.qjfs.blocks.wire.LocatedBlockEncoder;
 import io.qjfs.blocks.wire.ReplicaBatch;
 import io.qjfs.blocks.wire.ReplicaState;
 import java.net.InetAddress;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -254,19 +254,28 @@ public final class BlockLocator {
     BlockIndex current = index.getIndex();
     BlockRecord block = BUFFERS.get().block();
     var prefetcher = new BlockPrefetcher();
-    var indexes = new BitSet();
+    var indexes = new BitSet(blockIds.length);
+    long[] batchIds = new long[ReplicaBatch.CAPACITY];
+    List<StorageNode> holders = new ArrayList<>();
     for (int start = 0; start < blockIds.length; start += ReplicaBatch.CAPACITY) {
       int end = Math.min(blockIds.length, start + ReplicaBatch.CAPACITY);
-      prefetcher.prefetchBlocks(current, Arrays.copyOfRange(blockIds, start, end), end - start);
+      System.arraycopy(blockIds, start, batchIds, 0, end - start);
+      prefetcher.prefetchBlocks(current, batchIds, end - start);
       for (int i = start; i < end; i++) {
-        indexes.set(i, current.readBlock(blockIds[i], block) && isHealthy(block));
+        indexes.set(i, current.readBlock(blockIds[i], block) && isHealthy(block, holders));
       }
     }
     return indexes;
   }
 
-  private boolean isHealthy(BlockRecord block) {
-    List<StorageNode> holders = block.selectNodes(replica -> replica.node.isInService());
+  /** Overwrites {@code holders}, so that a check of all blocks allocates no list for each. */
+  private boolean isHealthy(BlockRecord block, List<StorageNode> holders) {
+    holders.clear();
+    for (int i = 0; i < block.getReplicaCount(); i++) {
+      if (block.getReplica(i).node.isInService()) {
+        holders.add(block.getReplica(i).node);
+      }
+    }
     return block.isComplete()
         && !block.needsRepair()
         && holders.size() == block.replication

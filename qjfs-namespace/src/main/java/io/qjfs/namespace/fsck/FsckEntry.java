@@ -1,7 +1,5 @@
 package io.qjfs.namespace.fsck;
 
-import io.qjfs.store.inode.Inode;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -17,26 +15,6 @@ record FsckEntry(
     long length,
     int replication,
     List<Block> blocks) {
-  record Block(long id, long generationStamp, long length) {}
-
-  static FsckEntry copyInode(Supplier<String> path, Inode inode) {
-    if (inode.isDirectory()) {
-      return new FsckEntry(path, true, false, 0, 0, List.of());
-    }
-    List<Block> blocks = new ArrayList<>(inode.getBlockCount());
-    for (int index = 0; index < inode.getBlockCount(); index++) {
-      blocks.add(
-          new Block(
-              inode.getBlockId(index),
-              inode.getBlockGenerationStamp(index),
-              inode.getBlockLength(index)));
-    }
-    return new FsckEntry(
-        path,
-        false,
-        inode.isOpen(),
-        inode.getLength(),
-        inode.getAttributes().getReplication(),
-        blocks);
-  }
+  /** {@code isHealthy} is false if the block needs a closer look. */
+  record Block(long id, long generationStamp, long length, boolean isHealthy) {}
 }

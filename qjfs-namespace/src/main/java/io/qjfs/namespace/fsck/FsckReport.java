@@ -85,6 +85,16 @@ final class FsckReport {
     return listsLostBlocks;
   }
 
+  void countDirectory() {
+    directoryCount++;
+  }
+
+  void countHealthyFile(long length, int fileBlockCount) {
+    fileCount++;
+    totalBytes += length;
+    blockCount += fileBlockCount;
+  }
+
   void countHealthyBlock() {
     blockCount++;
   }
@@ -150,7 +160,7 @@ final class FsckReport {
     }
     if (listsHealthyBlocks()) {
       blockLines
-          .append("%d. %s len=%d ".formatted(index, formatBlock(poolId, block), block.length()))
+          .append(index + ". " + formatBlock(poolId, block) + " len=" + block.length() + " ")
           .append(isLost(health) ? "MISSING!" : "Live_repl=" + liveCount);
       if (!isLost(health)
           && (options.contains(FsckOption.LOCATIONS) || options.contains(FsckOption.RACKS))) {

@@ -1,5 +1,7 @@
 package io.qjfs.namespace.fsck;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.qjfs.blocks.BlockService;
 import io.qjfs.blocks.health.BlockHealth;
 import io.qjfs.namespace.access.PathLookup;
@@ -36,10 +38,7 @@ final class SubtreeCheck {
   private final SubtreeScan scan = new SubtreeScan("");
   private final Queue<FsckEntry> pendingEntries = new ArrayDeque<>();
 
-  /** By position among the blocks of the entries that were collected last. */
-  private BitSet healthyBlocks = new BitSet();
-
-  private int firstBlockPosition;
+  private @Nullable EntryBatch batch;
   private int nextBlockIndex;
   private long rootInodeId;
   private boolean isScanFinished;
@@ -70,12 +69,7 @@ final class SubtreeCheck {
   /** Returns the next output, which may be empty. Requires a committed view of the active. */
   String runSlice(CallContext context, BlockService blocks) throws RemoteError {
     if (pendingEntries.isEmpty()) {
-      collectEntries(context, rootInodeId == 0 && isListingEmpty(context, blocks));
-      healthyBlocks =
-          report.listsHealthyBlocks()
-              ? new BitSet()
-              : blocks.findHealthyBlocks(listPendingBlockIds());
-      firstBlockPosition = 0;
+      collectEntries(context, blocks);
     }
     // Read before the blocks, because the last report may arrive in between.
     boolean wasAwaitingReports = mayLackReports(blocks);
@@ -94,13 +88,8 @@ final class SubtreeCheck {
         && blocks.getStatistics().missingBlockCount() == 0;
   }
 
-  private long[] listPendingBlockIds() {
-    return pendingEntries.stream()
-        .mapMultiToLong((entry, ids) -> entry.blocks().forEach(block -> ids.accept(block.id())))
-        .toArray();
-  }
-
-  private void collectEntries(CallContext context, boolean skipsSubtree) throws RemoteError {
+  private void collectEntries(CallContext context, BlockService blocks) throws RemoteError {
+    boolean skipsSubtree = rootInodeId == 0 && isListingEmpty(context, blocks);
     var lookup = new PathLookup(caller, ByteString.copyFromUtf8(path));
     Inode root =
         isRequestedPath
@@ -112,9 +101,11 @@ final class SubtreeCheck {
     }
     lookup.checkAccess(root, getRequiredAccess(root));
     String rootPath = lookup.getPath().toString();
+    EntryBatch entries = batch == null ? new EntryBatch(rootPath) : batch;
+    batch = entries;
     if (rootInodeId == 0) {
       rootInodeId = root.getId();
-      pendingEntries.add(FsckEntry.copyInode(() -> rootPath, root));
+      entries.addEntry(null, root);
     } else if (rootInodeId != root.getId()) {
       throw new RemoteError(
           ErrorType.IO, "The directory was replaced during the check: path=" + path);
@@ -122,22 +113,36 @@ final class SubtreeCheck {
     isScanFinished =
         skipsSubtree
             || !root.isDirectory()
-            || scan.scanEntries(
+            || scan.scanInodes(
                 context,
                 new VisitedDirectory(null, rootPath, root.getDirectory()),
                 WORK_PER_SLICE,
-                (parent, name, entry) -> checkAccess(context, parent, name, entry),
                 (parent, name, entry) -> {
-                  checkAccess(context, parent, name, entry);
-                  if (tryCreatePart(context, parent, name, entry)) {
+                  if (!hasAccess(context, entry)) {
+                    denyAccess(parent.formatPath(name), entry);
+                  }
+                },
+                (parent, entry) -> {
+                  if (!hasAccess(context, entry)) {
+                    denyAccess(formatPath(parent, entry), entry);
+                  } else if (tryCreatePart(context, parent, entry)) {
                     scan.skipDirectory();
                   } else {
-                    pendingEntries.add(FsckEntry.copyInode(() -> parent.formatPath(name), entry));
+                    entries.addEntry(parent, entry);
                   }
                 });
     if (accessError != null) {
       throw accessError;
     }
+    BitSet healthyBlocks =
+        report.listsHealthyBlocks()
+            ? new BitSet()
+            : blocks.findHealthyBlocks(entries.getBlockIds());
+    entries.drainEntries(healthyBlocks, report, pendingEntries::add);
+  }
+
+  private static String formatPath(VisitedDirectory parent, Inode entry) {
+    return parent.formatPath(new String(entry.getName(), UTF_8));
   }
 
   /** Returns null if the directory has been deleted or moved, which a single scan skips too. */
@@ -151,24 +156,30 @@ final class SubtreeCheck {
         : null;
   }
 
-  private boolean tryCreatePart(
-      CallContext context, VisitedDirectory parent, String name, Inode entry) {
-    if (!entry.isDirectory() || parent.pathLength() > MAX_PART_PATH_LENGTH || accessError != null) {
+  private boolean tryCreatePart(CallContext context, VisitedDirectory parent, Inode entry) {
+    if (!entry.isDirectory() || parent.pathLength() > MAX_PART_PATH_LENGTH) {
       return false;
     }
     Summary summary = context.getView().getSummary(entry.getDirectory());
     return summary.fileCount() + summary.directoryCount() >= WORK_PER_SLICE
-        && partCreator.test(parent.formatPath(name));
+        && partCreator.test(formatPath(parent, entry));
   }
 
-  private void checkAccess(CallContext context, VisitedDirectory parent, String name, Inode entry) {
-    int access = getRequiredAccess(entry);
-    if (accessError == null
-        && !context.isSuperuser(caller)
-        && !Permissions.grantsAccess(caller, entry.getAttributes(), entry.getExtension(), access)) {
+  private boolean hasAccess(CallContext context, Inode entry) {
+    return context.isSuperuser(caller)
+        || Permissions.grantsAccess(
+            caller, entry.getAttributes(), entry.getExtension(), getRequiredAccess(entry));
+  }
+
+  private void denyAccess(String entryPath, Inode entry) {
+    if (accessError == null) {
       accessError =
           Permissions.createAccessError(
-              caller, access, parent.formatPath(name), entry.getAttributes(), entry.isDirectory());
+              caller,
+              getRequiredAccess(entry),
+              entryPath,
+              entry.getAttributes(),
+              entry.isDirectory());
     }
   }
 
@@ -179,11 +190,11 @@ final class SubtreeCheck {
   private void checkNextBlock(BlockService blocks, boolean wasAwaitingReports) throws RemoteError {
     FsckEntry entry = pendingEntries.element();
     if (nextBlockIndex == 0 && !report.beginEntry(entry)) {
-      removeEntry();
+      pendingEntries.remove();
       return;
     }
     boolean hasBlock = nextBlockIndex < entry.blocks().size();
-    if (hasBlock && healthyBlocks.get(firstBlockPosition + nextBlockIndex)) {
+    if (hasBlock && entry.blocks().get(nextBlockIndex).isHealthy()) {
       report.countHealthyBlock();
     } else if (hasBlock) {
       // Null if the block has been deleted since the entry was collected.
@@ -197,14 +208,8 @@ final class SubtreeCheck {
     }
     if (++nextBlockIndex >= entry.blocks().size()) {
       nextBlockIndex = 0;
-      report.finishFile(removeEntry());
+      report.finishFile(pendingEntries.remove());
     }
-  }
-
-  private FsckEntry removeEntry() {
-    FsckEntry entry = pendingEntries.remove();
-    firstBlockPosition += entry.blocks().size();
-    return entry;
   }
 
   /** A server that has just stepped down may lack a report that the new active has received. */

@@ -8,6 +8,7 @@ import io.qjfs.store.inode.NamespaceView;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -89,6 +90,21 @@ public final class SubtreeScan {
       int workLimit,
       Visitor ancestorVisitor,
       Visitor visitor) {
+    return scanInodes(
+        context,
+        root,
+        workLimit,
+        ancestorVisitor,
+        (parent, entry) -> visitor.visitEntry(parent, new String(entry.getName(), UTF_8), entry));
+  }
+
+  /** Like {@link #scanEntries}, without a string for each name. */
+  public boolean scanInodes(
+      CallContext context,
+      VisitedDirectory root,
+      int workLimit,
+      Visitor ancestorVisitor,
+      BiConsumer<VisitedDirectory, Inode> visitor) {
     Deque<Position> positions = resolveCookie(context, root, ancestorVisitor);
     Inode entry = context.scratchInode;
     remainingWork = workLimit;
@@ -105,7 +121,7 @@ public final class SubtreeScan {
               entry,
               _ -> {
                 remainingWork -= 1 + entry.getBlockCount();
-                visitor.visitEntry(directory, new String(entry.getName(), UTF_8), entry);
+                visitor.accept(directory, entry);
                 return remainingWork > 0 && !entry.isDirectory();
               });
       if (remainingWork < initialWork) {

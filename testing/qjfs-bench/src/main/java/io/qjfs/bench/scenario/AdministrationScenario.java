@@ -54,7 +54,7 @@ final class AdministrationScenario {
 
   private void measureCommands() {
     SiteModel model = run.getLoad().getNamespace().getModel();
-    SiteInode subtree = model.newInode().selectInode(model.getLargeSubtree());
+    SiteInode subtree = model.newInode().selectInode(model.getLargestDirectory());
     run.getResult().putValue("fsckLocationsFiles", subtree.getSummary().fileCount());
     recordSample("healthy", run.measureLoad(10));
     measureCommand("fsck", () -> checkWholeSite(model));

@@ -157,6 +157,9 @@ final class ScenarioRun {
   LoadSample putLatencies(String phaseName, LoadSample sample) {
     result.putFigure(phaseName + "P99Ms", sample.site().getP99Millis());
     result.putFigure(phaseName + "MaxMs", sample.site().getMaximumMillis());
+    printEvent(
+        "End of %s: p99=%.1f ms, maximum=%.0f ms"
+            .formatted(phaseName, sample.site().getP99Millis(), sample.site().getMaximumMillis()));
     return sample;
   }
 
