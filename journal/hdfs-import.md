@@ -43,4 +43,15 @@ A dry run of 100 million inodes without blocks (`peer/ImageGenerator.java`, 9.1 
 | First version | 150 | 39 |
 | Table rows prefetched in groups | 110 | 61 (busier machine) |
 
-The first run peaked at 5.5 GiB. An image of full size with blocks has not been timed.
+The first run peaked at 5.5 GiB.
+
+The whole imported site (`peer/time-import`, 56 GiB) took about 370 s on 32 cores, in one run with the temporary file on tmpfs.
+
+| Phase | Seconds | Bound by |
+|---|---|---|
+| Directories | 50 | One thread, with a cache miss for each inode |
+| Sorting | 225 | Not profiled. The image and the temporary file exceed the page cache, and one thread splits the messages. |
+| Conversion | 90 | All cores |
+
+The checksum used to be a first pass of its own, which at MD5's 600 MB/s would add 100 s (calculated). It now runs beside the others, and its error
+replaces any that the damage has caused. The least time is that of this checksum. We stopped at 3.7 times that, because the target is 900 s.

@@ -35,8 +35,19 @@ A node stays in progress if every other node of the cluster has a pending deleti
 
 ## fsck
 
-It runs in slices on its own thread, with a confirm round before each, and holds no view while it writes to the socket.
-It has not been timed on a large tree.
+It runs in slices, and holds no view while it writes to the socket. The first version had one thread and a confirm round before each
+slice. The whole site has 370,000 slices, so those rounds alone would take minutes.
+
+| Option | Result |
+|---|---|
+| Scan the block index instead of the namespace | Not built: it names no file, and checks no permission. |
+| Split the tree once, at the start | Not built: subtree sizes are heavy-tailed, and the first levels would have to be listed in one view. |
+| A scan passes the next subdirectory to an idle thread | Not built: most directories have a dozen entries, so the others would stay idle. |
+| **The same, only for subtrees of at least 4,096 entries**, which their summaries tell | 182 s at full size on 8 threads, with one confirm round for up to 256 slices |
+
+That version created objects for each entry and block, about 1.4 GB/s (calculated). Healthy files now pass through reusable arrays.
+
+Hadoop's client reads one HTTP response and never reconnects, so no server can make a run survive a kill.
 
 The first SPNEGO version authenticated the client's OPTIONS request and issued a cookie, as Hadoop's server does. The client never got a session from it,
 probably because the JDK's server spells the header `Set-cookie`. The JDK's client answers a challenge to the GET request by itself, which needs no session.
