@@ -10,7 +10,16 @@ probability p, and then the new copy is deleted.
 
 The figures are from `BalancingTest`: 40 nodes in 5 racks, 70% full, and 10 new ones. The threshold is 10. One seed.
 
-ABLATION
+| Offered blocks | Moves, and the share that frees the source: in the same racks | With 2 new racks |
+|---|---|---|
+| Any healthy one | 7,170; 32% | 6,393; 25% |
+| Those whose source ranks lowest | 6,536; 74% | 6,545; 75% |
+| Of eight times as many such blocks, those with the lowest p | 5,831; 85% | 6,129; 83% |
+| Instead, the best by the ranks and zones of the emptier nodes, with half of the weight on the source's rack | Not balanced; 99% | Not balanced; 92% |
+| **The same, with a lower score for each earlier offer** | 5,432; 94% | 5,900; 85% |
+
+We expected the first row not to converge. It does here, because a failed move mostly frees another old node, and all of those are too full.
+That would not help a single full node.
 
 | Other option | Why not |
 |---|---|
@@ -30,7 +39,7 @@ The index has no list per node. Lists would cost 8 bytes for each of 3.3 billion
 seconds and is outdated soon. But a call needs only 2 GB of blocks. So each call continues one circular scan until it has eight times that, and returns the best.
 That reads a number of rows that grows with the nodes, not with the blocks.
 
-The best blocks that remain are soon those whose move has failed, and which the balancer ignores. A bounded count of offers lowers their score.
+The best blocks that remain are soon those whose move has failed, and which the balancer ignores. That stalled the fourth row above.
 
 ## What else was needed
 
