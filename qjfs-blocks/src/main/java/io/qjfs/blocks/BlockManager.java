@@ -102,6 +102,7 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
   final ReportLeases leases;
   final SuspectedReplicas suspects = new SuspectedReplicas();
   public final ReplicaUpdater updater;
+  public final DatanodeService datanodeService;
 
   private final BlockOptions options;
   private final RegionSource regions;
@@ -126,7 +127,6 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
   private final CorruptReplicas corruptReplicas;
   private final IndexScanner scanner;
   private final NodeAdministration nodeAdministration;
-  private final DatanodeService datanodeService;
   private final BlockMaintenance maintenance;
   private final BlockLocator locator;
   private final OpenBlockLocator openBlockLocator;
@@ -499,10 +499,6 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
     if (!lifecycle.runGuarded(() -> datanodeService.handleCall(call, eventLoop))) {
       call.closeConnection();
     }
-  }
-
-  public DatanodeService getDatanodeService() {
-    return datanodeService;
   }
 
   public MovableBlocks createMovableBlocks() {

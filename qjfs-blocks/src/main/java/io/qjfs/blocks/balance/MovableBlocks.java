@@ -4,6 +4,7 @@ import io.qjfs.blocks.format.BlockRecord;
 import io.qjfs.blocks.format.Row;
 import io.qjfs.blocks.format.RowFormat;
 import io.qjfs.blocks.index.BlockIndex;
+import io.qjfs.blocks.index.IndexChunks;
 import io.qjfs.blocks.index.IndexCursor;
 import io.qjfs.blocks.index.IndexLifecycle;
 import io.qjfs.blocks.node.NodeKeys;
@@ -14,9 +15,7 @@ import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayList;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.BlockProto;
@@ -58,6 +57,8 @@ public final class MovableBlocks {
    */
   private final Long2LongHashMap offerCounts = new Long2LongHashMap(0);
 
+  private long chunkIndex;
+
   public MovableBlocks(
       BlockIndex index,
       IndexLifecycle lifecycle,
@@ -82,7 +83,7 @@ public final class MovableBlocks {
       throw new RemoteError(
           ErrorType.ILLEGAL_ARGUMENT, "size must be positive: size=" + request.getSize());
     }
-    Map<Long, Candidate> candidates = new HashMap<>();
+    List<Candidate> candidates = new ArrayList<>();
     if (!request.hasStorageType()
         || request.getStorageType() == source.getUsage().getMainStorageType()) {
       lifecycle.runGuarded(() -> collectCandidates(source, request, candidates));
@@ -91,12 +92,11 @@ public final class MovableBlocks {
       offerCounts.clear();
     }
     var reply = BlocksWithLocationsProto.newBuilder();
-    List<Candidate> sorted = new ArrayList<>(candidates.values());
-    sorted.sort(
+    candidates.sort(
         Comparator.comparingDouble(Candidate::score).reversed().thenComparingLong(Candidate::rank));
     long remainingBytes = request.getSize();
-    for (int i = 0; i < sorted.size() && remainingBytes > 0; i++) {
-      Candidate candidate = sorted.get(i);
+    for (int i = 0; i < candidates.size() && remainingBytes > 0; i++) {
+      Candidate candidate = candidates.get(i);
       reply.addBlocks(encodeCandidate(candidate));
       offerCounts.put(candidate.rank(), offerCounts.get(candidate.rank()) + 1);
       remainingBytes -= candidate.block().getNumBytes();
@@ -105,7 +105,7 @@ public final class MovableBlocks {
   }
 
   private void collectCandidates(
-      StorageNode source, GetBlocksRequestProto request, Map<Long, Candidate> candidates) {
+      StorageNode source, GetBlocksRequestProto request, List<Candidate> candidates) {
     var targets =
         new LikelyTargets(
             source,
@@ -115,27 +115,25 @@ public final class MovableBlocks {
     int nodeIndex = source.getIndex();
     long candidateBytes = 0;
     int budget = MAX_SCAN_COST;
-    // After the second end of the index, the scan has covered all of it.
-    for (int restartCount = 0;
-        restartCount < 2
+    IndexChunks chunks = IndexChunks.divideIndex(index);
+    for (long remainingCount = chunks.getChunkCount();
+        remainingCount > 0
             && budget > 0
             && candidates.size() < MAX_CANDIDATE_COUNT
-            && candidateBytes / OVERSAMPLING_FACTOR < request.getSize(); ) {
-      if (!cursor.hasNextRows()) {
-        cursor.restartPass();
-        restartCount++;
-        continue;
-      }
+            && candidateBytes / OVERSAMPLING_FACTOR < request.getSize();
+        remainingCount--) {
+      chunkIndex = (chunkIndex + 1) % chunks.getChunkCount();
       budget -=
-          cursor.selectBlocks(
-              word -> containsNode(word, nodeIndex),
+          cursor.selectChunk(
+              chunks,
+              chunkIndex,
+              IndexCursor.WordFilter.fromPredicate(word -> containsNode(word, nodeIndex)),
               row -> containsNode(row, nodeIndex),
               selectedBlockIds);
       budget -= DECODED_BLOCK_COST * selectedBlockIds.size();
       for (int i = 0; i < selectedBlockIds.size(); i++) {
         long blockId = selectedBlockIds.getLong(i);
-        if (!candidates.containsKey(blockId)
-            && index.snapshotBlock(blockId, block)
+        if (index.snapshotBlock(blockId, block)
             && block.length >= Math.max(1, request.getMinBlockSize())
             && deletionPolicy.isNextExcessReplica(block, source)
             && tryAddCandidate(source, targets, candidates)) {
@@ -159,7 +157,7 @@ public final class MovableBlocks {
   }
 
   private boolean tryAddCandidate(
-      StorageNode source, LikelyTargets targets, Map<Long, Candidate> candidates) {
+      StorageNode source, LikelyTargets targets, List<Candidate> candidates) {
     List<StorageNode> holders = block.selectNodes(replica -> !replica.node.equals(source));
     double success = targets.estimateSuccess(block.blockId, holders);
     if (success == 0) {
@@ -174,9 +172,7 @@ public final class MovableBlocks {
             .setGenStamp(block.generationStamp)
             .setNumBytes(block.length)
             .build();
-    candidates.put(
-        block.blockId,
-        new Candidate(message, holders, rank, success / (1 + offerCounts.get(rank))));
+    candidates.add(new Candidate(message, holders, rank, success / (1 + offerCounts.get(rank))));
     return true;
   }
 

@@ -112,9 +112,8 @@ public final class StorageAdministration implements AutoCloseable {
     methods.register(Protocols.NAMENODE, "getBlocks", getBlocks);
     methods.addBackgroundTask(
         (context, _) -> {
-          manager
-              .getDatanodeService()
-              .setBalancerBandwidth(BalancerMethods.readBandwidth(context.getView()));
+          manager.datanodeService.setBalancerBandwidth(
+              BalancerMethods.readBandwidth(context.getView()));
           return List.of();
         });
   }

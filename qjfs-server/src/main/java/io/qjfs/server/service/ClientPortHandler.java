@@ -27,7 +27,7 @@ record ClientPortHandler(
     try {
       if (call.getProtocol().equals(Protocols.NAMENODE)
           && call.getMethod().equals("versionRequest")) {
-        blocks.getDatanodeService().handleVersionRequest(call);
+        blocks.datanodeService.handleVersionRequest(call);
       } else if (StoragePortHandler.isDatanodeProtocol(call.getProtocol())) {
         StoragePortHandler.refuseProtocol(call, "client");
       } else if (call.getProtocol().equals(Protocols.HA_SERVICE)) {
