@@ -79,7 +79,7 @@ L is lost data, W a wrong answer, H a hang or outage, X security, K another brok
 | L5 | Old formats share one identity | partly fixed | [legacy-formats-share-identity](bug-legacy-formats-share-identity.md); only journal disks that return after the upgrade are recognized |
 | L6 | The journaled length is no lower bound | partly fixed | [delayed-fsync](bug-delayed-fsync.md) |
 | L7 | Audit entries vanish | partly fixed | [audit-shipping](bug-audit-shipping.md); the loss is now marked, but remains |
-| L8 | Block IDs repeat after two restores | not attempted | [restores-repeat-block-ids](bug-restores-repeat-block-ids.md) names an untried remedy |
+| L8 | Block IDs repeat after two restores | partly | [restores-repeat-block-ids](bug-restores-repeat-block-ids.md): only while the first restore's DataNodes are absent |
 | L9 | A wrong length closes a file | not a bug | It needs a faulty client and `close-waits-for-report: false`, whose purpose is to skip that check. |
 | W1 | A standby tails a foreign disk | fixed | [stale-identity-answer](bug-stale-identity-answer.md) |
 | W2 | A returning standby stays behind | fixed | [forgotten-incarnation](bug-forgotten-incarnation.md); simulated only |

@@ -105,3 +105,8 @@ Permission walks still fail there. Whoever can nest the directories can also mak
   `concat` 57 times, so they are now discarded and kept encoded (`QueuedChangeMemoryTest`). A very deep path still takes
   several times its length.
 - The timer of a lease holder outlives its last file by up to one scan of the open files.
+
+## Heaps below 256 MiB
+
+The shares first came with a minimum of 256 MiB, which refused servers that release 0.3.0 ran with `-Xmx128m`. Below 256 MiB the fixed share now stays, and
+the others shrink in proportion, down to 96 MiB.

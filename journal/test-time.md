@@ -86,5 +86,33 @@ Runs at load averages of 100 to 200 found these dependencies on the machine:
 | `FaultScenariosTest`: no expiry in the log of jn1 | Probably the claim preceded that server's next tick, which logs the expiry. | Any journal server's log may have it. |
 | `PlacementTest`: the nearer replica was listed last | Not proven: probably the zones did not apply yet, so soon after the start. Our first guess, that unreported replicas come last, is wrong. | The test waits until 30 consecutive reads have the order. |
 
-One assertion on duration remains. `LongFailureTest` shows that changes do not wait for a journal server whose syncs take 200 ms, and
-can do that only by their latency. It failed once, while the machine had no free memory. `LoadCostTest` compares two CPU times of one thread.
+Two assertions on duration remained. `LongFailureTest` now blocks a journal server's syncs altogether, so a change that waits for it never ends, and
+`LoadCostTest` counts hash collisions.
+
+## An attempt to cut a third
+
+The CPU time of a server's start is spread thinly: of a journal server's 5 s, the first compiler takes 1.1, the main thread 0.9, answers to
+status requests 0.9 and ZGC 0.7. One start of five servers each, on 3 busy cores, in CPU-seconds:
+
+| Option | Journal server | Namespace server | Decision |
+|---|---|---|---|
+| Class data archive, no optimizing compiler | 5.0 | 8.1 to 8.8 | The baseline |
+| `-XX:+AOTClassLinking` | 5.4 | 8.6 | Rejected. `cluster status` became a third slower with such an archive. |
+| The same with the serial collector and archived objects | 3.8 | 7.4 | Rejected: its pauses would end leases, and production uses ZGC. |
+| No relocation of the archive, no verification, a lease of 5 s | 4.6 | 7.9 | Not worth the diagnostic options |
+| Compilation thresholds six times higher | 5.2 | 9.7 | Rejected |
+| `-Xms160m` and three other collector options | 4.5 | 8.3 | `-Xms` was adopted. |
+
+So we start fewer processes. Tests whose subject is not the journal have one journal server, a release's data is checked on one cluster instead of
+two, and clusters are probed every 250 ms instead of 50. The named fault tests optimize only the classes that share memory without locks.
+
+| Sampled from /proc, on 32 cores beside other work, one run each | Before | After, with new tests of other features |
+|---|---|---|
+| All processes, CPU-seconds | 14,600 | 13,500 |
+| Journal servers: processes; CPU-seconds | 336; 3,400 | 275; 2,590 |
+| Namespace servers: processes; CPU-seconds | 338; 5,870 | 338; 5,430 |
+| `SelfHealingTest`'s cluster | 920 | 680 |
+| `ReleasedDataTest`, the longest class before, s | 630 | 166, and `ReleasedBackupTest` |
+
+**The third was missed.** The first figure is 11,500 on a quiet machine, so load inflates both. The ten busiest clusters take a quarter of the total, under
+workloads that send as fast as they can, and about 600 server starts take over another quarter. Less of either would weaken tests. The run on 2 cores is still untimed.
