@@ -129,9 +129,8 @@ disturb = {"curve": sample_curve, "storage": pause_storage_nodes}[mode]
 directory.mkdir(parents=True)
 log_file = directory / "bench.log"
 bench = subprocess.Popen(
-    [os.environ.get("QJFS_LAUNCHER", "bin/qjfs"), "bench", "observe"]
-    + ["--json", f"--seconds={seconds}", f"--dir={cluster}"]
-    + [f"--fault-times={fault_file}", f"--output-dir={directory}", *sys.argv[4:]],
+    [os.environ.get("QJFS_LAUNCHER", "bin/qjfs"), "bench", "observe", "--json", f"--seconds={seconds}"]
+    + [f"--dir={cluster}", f"--fault-times={fault_file}", f"--output-dir={directory}", *sys.argv[4:]],
     stdout=(directory / "result.json").open("w"),
     stderr=log_file.open("w"),
 )
