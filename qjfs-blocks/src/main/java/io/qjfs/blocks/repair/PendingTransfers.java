@@ -36,11 +36,17 @@ final class PendingTransfers {
     }
   }
 
+  /** {@code relays} are the earlier targets of the same pipeline. */
   private record Transfer(
-      Registration source, Registration target, long generationStamp, long deadlineMillis) {
+      Registration source,
+      List<Registration> relays,
+      Registration target,
+      long generationStamp,
+      long deadlineMillis) {
     boolean maySucceed(BlockRecord block) {
       return generationStamp == block.generationStamp
           && source.isRunning()
+          && relays.stream().allMatch(Registration::isRunning)
           && target.isRunning()
           && block.selectCopySources().contains(source.node());
     }
@@ -60,14 +66,19 @@ final class PendingTransfers {
     this.timeoutMillis = timeoutMillis;
   }
 
-  synchronized void addTransfer(BlockRecord block, StorageNode source, StorageNode target) {
-    var transfer =
-        new Transfer(
-            new Registration(source),
-            new Registration(target),
-            block.generationStamp,
-            clock.getTimeMillis() + timeoutMillis);
-    transfersByBlock.computeIfAbsent(block.blockId, _ -> new ArrayList<>(1)).add(transfer);
+  synchronized void addTransfers(BlockRecord block, StorageNode source, List<StorageNode> targets) {
+    List<Registration> pipeline = targets.stream().map(Registration::new).toList();
+    List<Transfer> transfers =
+        transfersByBlock.computeIfAbsent(block.blockId, _ -> new ArrayList<>(pipeline.size()));
+    for (int position = 0; position < pipeline.size(); position++) {
+      transfers.add(
+          new Transfer(
+              new Registration(source),
+              pipeline.subList(0, position),
+              pipeline.get(position),
+              block.generationStamp,
+              clock.getTimeMillis() + timeoutMillis));
+    }
   }
 
   /** Returns the nodes to which the block is being copied. */

@@ -266,7 +266,7 @@ public final class RepairScheduler {
     if (targets.isEmpty()) {
       return TransferQueue.NO_TRANSFER;
     }
-    targets.forEach(target -> transfers.addTransfer(block, source, target));
+    transfers.addTransfers(block, source, targets);
     commands.addTransfer(block, requireNonNull(block.findReplica(source)), targets);
     return block.length;
   }

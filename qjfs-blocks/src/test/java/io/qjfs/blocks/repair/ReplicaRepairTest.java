@@ -159,6 +159,19 @@ class ReplicaRepairTest {
   }
 
   @Test
+  void copiesAgainAtOnceIfAnEarlierTargetOfThePipelineIsLost() {
+    addBlock(3, 0);
+    server.advanceSeconds(15);
+    BlockCommandProto command =
+        server.sendHeartbeat(nodes.getFirst(), false).getCmds(0).getBlkCmd();
+    String lostUuid = command.getTargets(0).getDatanodes(0).getId().getDatanodeUuid();
+    List<TestNode> runningNodes =
+        nodes.stream().filter(node -> !node.uuid.equals(lostUuid)).toList();
+    runNodes(runningNodes, 30);
+    assertThat(findHolders()).isEqualTo(runningNodes);
+  }
+
+  @Test
   void pendingTransferCountsOnlyItsOwnTargets() {
     dropTransferToOnlySpareNode(3);
     TestNode newNode = TestNode.createNodes(3, 1).getLast();
