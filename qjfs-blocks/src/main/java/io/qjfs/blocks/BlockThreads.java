@@ -1,6 +1,7 @@
 package io.qjfs.blocks;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.qjfs.blocks.report.SpareCores;
 import io.qjfs.common.ThreadScheduling;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -20,7 +21,8 @@ final class BlockThreads implements AutoCloseable {
   private static final long MAINTENANCE_INTERVAL_MILLIS = 20;
   private static final long EDIT_INTERVAL_MILLIS = 10;
   private static final long VERIFICATION_INTERVAL_MILLIS = 100;
-  private static final long CPU_LOAD_INTERVAL_MILLIS = 200;
+  private static final long PROBE_INTERVAL_MILLIS = 10;
+  private static final int PROBES_PER_CPU_LOAD = 20;
 
   private final List<ExecutorService> ownedExecutors = new ArrayList<>();
 
@@ -40,13 +42,31 @@ final class BlockThreads implements AutoCloseable {
     startTimer("block-maintenance", MAINTENANCE_INTERVAL_MILLIS, maintenance);
     startTimer("block-edits", EDIT_INTERVAL_MILLIS, editApplier);
     startTimer("replica-verifier", VERIFICATION_INTERVAL_MILLIS, verifier);
-    OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    startTimer(
-        "cpu-load",
-        CPU_LOAD_INTERVAL_MILLIS,
-        () ->
-            idleCoreListener.accept(
-                system.getAvailableProcessors() * (1 - Math.max(0, system.getCpuLoad()))));
+    startTimer("cpu-load", PROBE_INTERVAL_MILLIS, new CpuProbe(idleCoreListener));
+  }
+
+  /** Measures the machine's idle cores, and the delay of its own wake-ups. */
+  private static final class CpuProbe implements Runnable {
+    private final OperatingSystemMXBean system =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    private final SpareCores spareCores = new SpareCores(system.getAvailableProcessors());
+    private final DoubleConsumer listener;
+    private long dueNanos = System.nanoTime();
+    private long probeCount;
+
+    CpuProbe(DoubleConsumer listener) {
+      this.listener = listener;
+    }
+
+    @Override
+    public void run() {
+      listener.accept(spareCores.recordWakeUp(System.nanoTime() - dueNanos));
+      if (probeCount++ % PROBES_PER_CPU_LOAD == 0) {
+        spareCores.setIdleCores(
+            system.getAvailableProcessors() * (1 - Math.max(0, system.getCpuLoad())));
+      }
+      dueNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(PROBE_INTERVAL_MILLIS);
+    }
   }
 
   private void startTimer(String threadName, long intervalMillis, Runnable task) {

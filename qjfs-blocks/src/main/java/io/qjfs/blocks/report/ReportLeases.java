@@ -27,9 +27,6 @@ public final class ReportLeases {
   /** A third of what a core can apply, so that CPUs stay idle (journal/report-pacing.md). */
   private static final long KNOWN_REPLICAS_PER_IDLE_CORE_MILLI = 10_000;
 
-  /** A saturated server still admits 3 billion replicas within 10 minutes. */
-  private static final double MIN_IDLE_CORES = 0.5;
-
   private static final long MAX_BURST_REPLICAS = 4_000_000;
 
   private record Lease(long leaseId, long deadlineMillis) {}
@@ -92,7 +89,8 @@ public final class ReportLeases {
   /** A token bucket, in which a report costs the replicas that the server already knows. */
   private boolean tryAdmitReplicas(long replicaCount) {
     long nowMillis = clock.getTimeMillis();
-    long rate = (long) (KNOWN_REPLICAS_PER_IDLE_CORE_MILLI * Math.max(MIN_IDLE_CORES, idleCores));
+    long rate =
+        (long) (KNOWN_REPLICAS_PER_IDLE_CORE_MILLI * Math.max(SpareCores.MIN_CORES, idleCores));
     admittedReplicaCount = Math.max(0, admittedReplicaCount - (nowMillis - admissionMillis) * rate);
     admissionMillis = nowMillis;
     if (admittedReplicaCount > MAX_BURST_REPLICAS
