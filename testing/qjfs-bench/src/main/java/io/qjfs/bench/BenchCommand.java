@@ -212,9 +212,6 @@ public final class BenchCommand implements Callable<Integer> {
     int nodeCount =
         Objects.requireNonNullElse(storageNodeCount, SiteParameters.getDefaultNodeCount(scale));
     boolean qjfs = clusterOptions.isQjfs();
-    if (siteAge == SiteAge.AGED && scenarios.contains(Scenario.ZONE_LOSS)) {
-      siteAge = SiteAge.ZONED;
-    }
     var model =
         new SiteModel(new SiteParameters(scale, seed, nodeCount, emptyFiles || !qjfs, siteAge));
     var namespace = new SiteNamespace(model, (qjfs || generateNamespace) && !writeNamespace);

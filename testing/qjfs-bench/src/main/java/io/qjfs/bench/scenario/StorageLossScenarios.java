@@ -167,7 +167,8 @@ final class StorageLossScenarios {
     String activeId = run.findActive();
     List<String> journalIds = run.getCluster().getNodeIds(ClusterStatus.JOURNAL_ROLE);
     String journalId = journalIds.getFirst();
-    if (run.getCluster().dropsPackets()
+    if (getTopology(run).zoneCount() > 1
+        && run.getCluster().dropsPackets()
         && run.getCluster().getFaults() instanceof LocalFaults faults) {
       faults.addJournalDelay(journalIds.subList(1, journalIds.size()), ZONE_ROUND_TRIP);
     }
