@@ -8,6 +8,7 @@ import io.qjfs.common.config.LiveConfig;
 import io.qjfs.common.config.ServerConfig;
 import io.qjfs.common.memory.HeapCommitter;
 import io.qjfs.common.memory.HeapPreallocator;
+import io.qjfs.common.memory.SoftHeapLimit;
 import io.qjfs.server.JournalServerProcess;
 import io.qjfs.server.NamespaceServer;
 import io.qjfs.server.monitor.MonitorServer;
@@ -53,6 +54,7 @@ public abstract class ServerCommand implements Callable<Integer> {
         .start(
             () -> {
               HeapCommitter.commitHeap();
+              SoftHeapLimit.followLiveHeap();
               HeapPreallocator.maintainReserve();
             });
     var hangupTask = new ParallelTask<>(HangupSignal::new);

@@ -1,7 +1,5 @@
 package io.qjfs.common.memory;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
-import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,12 +20,8 @@ public final class HeapCommitter {
    * maximum heap. The margin is for fragmentation.
    */
   public static synchronized void commitHeap() {
-    String softLimit =
-        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-            .getVMOption("SoftMaxHeapSize")
-            .getValue();
     long sizeBytes =
-        Math.min(Long.parseLong(softLimit) / 4 * 5, Runtime.getRuntime().maxMemory() / 2);
+        Math.min(SoftHeapLimit.CONFIGURED_BYTES / 4 * 5, Runtime.getRuntime().maxMemory() / 2);
     if (Runtime.getRuntime().totalMemory() < sizeBytes) {
       allocateUntilCommitted(sizeBytes);
       System.gc();

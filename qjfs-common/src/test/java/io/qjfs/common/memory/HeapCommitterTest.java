@@ -3,6 +3,9 @@ package io.qjfs.common.memory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
 
 class HeapCommitterTest {
@@ -44,8 +47,36 @@ class HeapCommitterTest {
     }
   }
 
+  static final class GrowingProcess {
+    static void main() throws Exception {
+      SoftHeapLimit.followLiveHeap();
+      List<byte[]> arrays = new ArrayList<>();
+      arrays.add(new byte[(int) SOFT_LIMIT_BYTES / 4 * 3]);
+      collectUntil(limitBytes -> limitBytes >= SOFT_LIMIT_BYTES / 2 * 3);
+      assertThat(arrays.removeFirst()).isNotEmpty();
+      collectUntil(limitBytes -> limitBytes == SOFT_LIMIT_BYTES);
+    }
+
+    private static void collectUntil(LongPredicate condition) throws InterruptedException {
+      System.gc();
+      for (int count = 0; count < 600 && !condition.test(SoftHeapLimit.getLimitBytes()); count++) {
+        Thread.sleep(100);
+      }
+      assertThat(SoftHeapLimit.getLimitBytes()).matches(condition::test);
+    }
+  }
+
   @Test
   void softLimitIsCommittedAndAReserveFollowsTheGrowth() throws Exception {
+    runProcess(CommittingProcess.class);
+  }
+
+  @Test
+  void softLimitFollowsTheLiveHeap() throws Exception {
+    runProcess(GrowingProcess.class);
+  }
+
+  private static void runProcess(Class<?> mainClass) throws Exception {
     Process process =
         new ProcessBuilder(
                 ProcessHandle.current().info().command().orElseThrow(),
@@ -56,7 +87,7 @@ class HeapCommitterTest {
                 "-XX:SoftMaxHeapSize=" + SOFT_LIMIT_BYTES,
                 "-cp",
                 System.getProperty("java.class.path"),
-                CommittingProcess.class.getName())
+                mainClass.getName())
             .redirectErrorStream(true)
             .start();
     String output = process.inputReader().readAllAsString();
