@@ -77,6 +77,13 @@ public final class EditApplier {
 
   private void applyCompactedPrimitive(int opcode) {
     switch (opcode) {
+      case Opcode.SET_EARLY_TIMES -> {
+        if (stager.hasEarlyTimes((int) operands.readVarint())) {
+          operands.skipBytes(operands.getRemainingBytes());
+        } else {
+          updateInode(Opcode.SET_TIMES);
+        }
+      }
       case Opcode.MOVE_STAGED -> {
         if (stager.isStaged((int) operands.readVarint())) {
           readSourceAndTarget();

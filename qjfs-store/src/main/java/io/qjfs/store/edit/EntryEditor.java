@@ -83,7 +83,7 @@ public final class EntryEditor {
     setRoot(writer.insertEntry(entry));
   }
 
-  void replaceEntry(Inode entry) {
+  public void replaceEntry(Inode entry) {
     removeCurrentFromTotals();
     addToTotals(entry);
     setRoot(writer.replaceEntry(entry));

@@ -6,6 +6,9 @@ import io.qjfs.store.inode.Inode;
 public interface StagedFileSource {
   boolean isStaged(int fileIndex);
 
+  /** Returns whether a file got these times before the first primitive. */
+  boolean hasEarlyTimes(int updateIndex);
+
   /** Loads all fields of a staged file but its location. */
   void readFile(int fileIndex, Inode result);
 

@@ -38,6 +38,12 @@ public final class NodeHeap implements AutoCloseable {
   /** The heap is fragmented if more than one granule in this many is free. */
   private static final int FRAGMENTATION_DIVISOR = 50;
 
+  /**
+   * When a fragmented heap has to grow, this many frees bypass the stacks. That happens while all
+   * full leaves grow with their access times, so that none fits the extent of another.
+   */
+  private static final int BYPASSES_PER_GROWTH = 4096;
+
   /** Readers load whole words and prefetch beyond the end of a node. */
   private static final int GUARD_BYTES = 4096;
 
@@ -64,6 +70,7 @@ public final class NodeHeap implements AutoCloseable {
   private long topGranule = 1;
   private long usedGranules;
   private int freeCount;
+  private int pendingBypassCount;
 
   public NodeHeap(long capacityBytes) {
     this(capacityBytes, RegionSource.PRIVATE);
@@ -126,7 +133,9 @@ public final class NodeHeap implements AutoCloseable {
     usedGranules -= granules;
     if (granules >= EXACT_BIN_COUNT
         || cachedNodeCounts[granules] == MAX_CACHED_NODES_PER_SIZE
+        || pendingBypassCount > 0
         || (++freeCount % COALESCING_INTERVAL == 0 && isFragmented())) {
+      pendingBypassCount = Math.max(0, pendingBypassCount - 1);
       freeExtent(Integer.toUnsignedLong(node), granules);
       return;
     }
@@ -223,6 +232,9 @@ public final class NodeHeap implements AutoCloseable {
       throw new IllegalStateException(
           "Namespace address space is exhausted; raise the memory limit: capacityBytes=%d"
               .formatted(granuleLimit << GRANULE_SHIFT));
+    }
+    if (isFragmented()) {
+      pendingBypassCount = BYPASSES_PER_GROWTH;
     }
     int node = (int) topGranule;
     topGranule += granules;

@@ -31,6 +31,7 @@ public final class Opcode {
   public static final int SET_FEATURE_LEVEL = 36;
 
   // Local: only EditCompactor writes these, and they are never journaled.
+  public static final int SET_EARLY_TIMES = 250;
   public static final int MOVE_STAGED = 251;
   public static final int REMOVE_STAGED = 252;
   public static final int INSERT_STAGED_FILES = 253;

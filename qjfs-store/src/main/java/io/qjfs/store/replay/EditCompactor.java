@@ -129,14 +129,19 @@ public final class EditCompactor {
     int newOpcode = opcode;
     if (fileIndex != StagedFiles.NO_FILE) {
       newOperands.writeVarint(fileIndex);
-      newOpcode = opcode == Opcode.MOVE ? Opcode.MOVE_STAGED : Opcode.REMOVE_STAGED;
+      newOpcode =
+          switch (opcode) {
+            case Opcode.MOVE -> Opcode.MOVE_STAGED;
+            case Opcode.REMOVE -> Opcode.REMOVE_STAGED;
+            default -> Opcode.SET_EARLY_TIMES;
+          };
     }
     newOperands.writeBytes(
         primitives.getArray(), operandsStart, primitives.getPosition() - operandsStart);
     endPrimitive(newOpcode);
   }
 
-  /** Returns the file index of the entry that the primitive moves or removes, if there is one. */
+  /** Returns the index of the staged file or early update of the primitive, if it has one. */
   private int trackLocations(int opcode) {
     int fileIndex = StagedFiles.NO_FILE;
     switch (opcode) {
@@ -146,7 +151,15 @@ public final class EditCompactor {
         occupyLocation(copyLocation(), fileIndex);
       }
       case Opcode.REMOVE -> fileIndex = result.stagedFiles.vacateLocation(copyLocation());
-      case Opcode.SET_ATTRIBUTES, Opcode.SET_TIMES, Opcode.SET_EXTENSION, Opcode.OPEN_FILE ->
+      case Opcode.SET_TIMES -> {
+        Location location = copyLocation();
+        var update = new StagedFiles.TimeUpdate(operands.readVarint(), operands.readVarint());
+        fileIndex = result.stagedFiles.tryAddEarlyUpdate(location, update);
+        if (fileIndex == StagedFiles.NO_FILE) {
+          unstageLocation(location);
+        }
+      }
+      case Opcode.SET_ATTRIBUTES, Opcode.SET_EXTENSION, Opcode.OPEN_FILE ->
           unstageLocation(copyLocation());
       case Opcode.CONCAT -> {
         unstageLocation(copyLocation());

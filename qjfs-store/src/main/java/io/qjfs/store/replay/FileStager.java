@@ -37,6 +37,7 @@ public final class FileStager implements StagedFileSource {
   void runWithStagedFiles(StagedFiles files, Runnable replay) {
     staged = files;
     try {
+      runTasks(files.earlyUpdates, (worker, task) -> worker.updateTimes(files, task));
       runTasks(files.extractions, (worker, task) -> worker.extractFiles(files, task));
       replay.run();
       runTasks(
@@ -49,6 +50,11 @@ public final class FileStager implements StagedFileSource {
   @Override
   public boolean isStaged(int fileIndex) {
     return staged.values.get(fileIndex) != null;
+  }
+
+  @Override
+  public boolean hasEarlyTimes(int updateIndex) {
+    return staged.timeUpdates.get(updateIndex).isApplied;
   }
 
   @Override

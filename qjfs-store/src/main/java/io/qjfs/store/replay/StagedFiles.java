@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * <p>{@link EditCompactor} reports every location that a primitive names, in order. It cannot know
  * the type of an existing entry: a directory, an open file or a large file gets no value, and stays
  * in its tree.
+ *
+ * <p>A third step precedes both. It sets the times of closed files that no earlier primitive names,
+ * which includes nearly all updates of access times.
  */
 final class StagedFiles {
   /** The file index of an entry that is known to stay in its tree. */
@@ -58,7 +61,19 @@ final class StagedFiles {
     }
   }
 
-  /** The pending extractions or insertions of one directory, with their effect on its summary. */
+  /** New times for the entry that has a location before the edits. */
+  static final class TimeUpdate {
+    final long modificationTime;
+    final long accessTime;
+    boolean isApplied;
+
+    TimeUpdate(long modificationTime, long accessTime) {
+      this.modificationTime = modificationTime;
+      this.accessTime = accessTime;
+    }
+  }
+
+  /** The pending locations of one step in one directory, with their effect on its summary. */
   static final class DirectoryTask {
     final int directory;
     final ArrayDeque<Location> locations = new ArrayDeque<>();
@@ -78,10 +93,15 @@ final class StagedFiles {
   /** By file index: the {@code ValueCodec} encoding without a base, or null if not staged. */
   final List<byte @Nullable []> values = new ArrayList<>();
 
+  /** By the file index of a location in {@link #earlyUpdates}. */
+  final List<TimeUpdate> timeUpdates = new ArrayList<>();
+
   // Set by finishPlan. The largest task is first, because it determines when a step ends.
+  List<DirectoryTask> earlyUpdates = List.of();
   List<DirectoryTask> extractions = List.of();
   List<DirectoryTask> insertions = List.of();
 
+  private final Int2ObjectHashMap<DirectoryTask> updatesByDirectory = new Int2ObjectHashMap<>();
   private final Int2ObjectHashMap<DirectoryTask> extractionsByDirectory = new Int2ObjectHashMap<>();
   private final Int2ObjectHashMap<DirectoryTask> insertionsByDirectory = new Int2ObjectHashMap<>();
   private final Map<Location, Location> occupiedLocations = new HashMap<>();
@@ -123,12 +143,24 @@ final class StagedFiles {
     return occupied != null && occupied.fileIndex != NO_FILE;
   }
 
+  /** Returns the update's index, or {@link #NO_FILE} if it must follow an earlier primitive. */
+  int tryAddEarlyUpdate(Location location, TimeUpdate update) {
+    if (location.name.length == 0 || occupiedLocations.containsKey(location)) {
+      return NO_FILE;
+    }
+    location.fileIndex = timeUpdates.size();
+    timeUpdates.add(update);
+    addToTask(updatesByDirectory, location);
+    return location.fileIndex;
+  }
+
   void finishPlan() {
     for (Location location : targetLocations) {
       if (location.fileIndex != NO_FILE) {
         addToTask(insertionsByDirectory, location);
       }
     }
+    earlyUpdates = sortTasks(updatesByDirectory);
     extractions = sortTasks(extractionsByDirectory);
     insertions = sortTasks(insertionsByDirectory);
   }

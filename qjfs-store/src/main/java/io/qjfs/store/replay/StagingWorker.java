@@ -40,6 +40,19 @@ final class StagingWorker {
     dictionaries = latest.tables.newDictionaryReaders();
   }
 
+  /** Skips an open file, whose close may precede the update. */
+  void updateTimes(StagedFiles staged, DirectoryTask task) {
+    while (!task.locations.isEmpty()) {
+      var update = staged.timeUpdates.get(selectLocation(task.locations.removeFirst()));
+      if (entries.findEntry(file) && file.type == EntryType.FILE) {
+        file.modificationTime = update.modificationTime;
+        file.accessTime = update.accessTime;
+        entries.replaceEntry(file);
+        update.isApplied = true;
+      }
+    }
+  }
+
   /** Removes the small closed files among the task's entries, and stores their values. */
   void extractFiles(StagedFiles staged, DirectoryTask task) {
     while (!task.locations.isEmpty()) {

@@ -37,6 +37,28 @@ class NodeHeapTest {
   }
 
   @Test
+  void reusesFreeExtentsWhileLargeNodesGrowWithEveryChange() {
+    Random random = new Random(1);
+    int[] nodes = new int[60_000];
+    int[] sizes = new int[nodes.length];
+    try (NodeHeap heap = new NodeHeap(1 << 28)) {
+      for (int i = 0; i < nodes.length; i++) {
+        sizes[i] = i % 3 == 0 ? random.nextInt(32, 400) : random.nextInt(896, 930);
+        nodes[i] = heap.allocateBytes(sizes[i]);
+      }
+      for (int step = 0; step < 25 * nodes.length; step++) {
+        int i = random.nextInt(nodes.length);
+        int newSize = sizes[i] < 896 ? sizes[i] : sizes[i] + 2;
+        int copy = heap.allocateBytes(newSize);
+        heap.freeBytes(nodes[i], sizes[i]);
+        nodes[i] = copy;
+        sizes[i] = newSize;
+      }
+      assertThat((double) heap.getResidentBytes()).isLessThan(1.1 * heap.getUsedBytes());
+    }
+  }
+
+  @Test
   void allocationsNeverOverlap() {
     Random random = new Random(1);
     var sizesByNode = new TreeMap<Integer, Integer>();
