@@ -4,6 +4,9 @@ import com.sun.management.GarbageCollectionNotificationInfo;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryUsage;
+import java.util.Map;
+import java.util.Objects;
 import javax.management.Notification;
 import javax.management.NotificationEmitter;
 import javax.management.openmbean.CompositeData;
@@ -39,13 +42,12 @@ public final class SoftHeapLimit {
   }
 
   private static void adjustLimit(Notification notification) {
-    // The young generation is mostly garbage, and grows with the limit.
-    long usedBytes =
+    Map<String, MemoryUsage> usageByPool =
         GarbageCollectionNotificationInfo.from((CompositeData) notification.getUserData())
             .getGcInfo()
-            .getMemoryUsageAfterGc()
-            .get("ZGC Old Generation")
-            .getUsed();
+            .getMemoryUsageAfterGc();
+    // The young generation is mostly garbage, and grows with the limit.
+    long usedBytes = Objects.requireNonNull(usageByPool.get("ZGC Old Generation")).getUsed();
     long limitBytes = Math.min(LIVE_HEAP_FACTOR * usedBytes, Runtime.getRuntime().maxMemory() / 2);
     VM.setVMOption(OPTION_NAME, Long.toString(Math.max(CONFIGURED_BYTES, limitBytes)));
   }
