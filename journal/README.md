@@ -57,7 +57,6 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 - [False failovers](false-failovers.md)
 - [Closing a killed server's sockets at once](kill-detection.md)
 - [Resetting a paused server's connections](pause-detection.md)
-- [Machine heartbeats](machine-heartbeats.md)
 - [How clients leave a frozen server](client-failover.md), superseded in part by [pause-detection](pause-detection.md)
 - [Machine heartbeats](machine-heartbeats.md)
 - [Moving 10,000 connections after a kill](reconnection.md), superseded in part by [planned-handover](planned-handover.md)

@@ -27,6 +27,9 @@ That would not help a single full node.
 | List the lower-ranked nodes as holders, so that the balancer avoids them | It would also copy from them. |
 | Offer blocks of which another full node ranks lowest | It frees a node that the balancer did not choose. It would lift the limit below, and is the next thing to try. |
 
+With Apache's balancer and DataNodes, 30 blocks and one run each, 20 of 20 moves freed their source for 3 + 1 nodes, and 20 of 27 for 3 + 2. The second
+run moved nearly every block, so there was nothing to choose.
+
 **The limit.** A node ranks lowest for a third of its blocks, and a given target frees it for three quarters of those. A quarter more nodes
 need a fifth. The balancer also moves a block only once in 90 minutes, so a short run can end early, and must be repeated.
 
