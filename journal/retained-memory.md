@@ -126,3 +126,8 @@ So the return must do less. Neither design is built:
 
 With the shipped unit and systemd as the first process of private namespaces, the server took over its memory after a SIGKILL and after
 `systemctl restart`. After a stop, the keeper ended within 3 s of the data directory's deletion.
+
+## Memory that an idle server did not free
+
+A released snapshot's nodes were freed 256 at a time, with each publication. Restart points keep a snapshot pinned at all times, so after the deletion of 1.2
+million directories an idle cluster still counted their memory 90 s later. The sequencer's tick now frees up to 8,192 nodes as well.

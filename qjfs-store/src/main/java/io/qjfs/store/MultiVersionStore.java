@@ -31,6 +31,7 @@ import java.util.stream.IntStream;
 
 /** Moves versions through their life cycle: latest, sealed, published, reclaimed. */
 final class MultiVersionStore implements NamespaceStore {
+  private static final int MAX_FREEING_STEPS = 32;
 
   private final Tables tables;
   private final LatestVersion latest;
@@ -123,6 +124,14 @@ final class MultiVersionStore implements NamespaceStore {
       publishVersion(unpublishedVersions.removeFirst());
     }
     reclaimMemory();
+  }
+
+  @Override
+  public void freeRetainedMemory() {
+    for (int step = 0; step < MAX_FREEING_STEPS && retention.hasReleasedSnapshot(); step++) {
+      registry.checkOpen();
+      reclaimMemory();
+    }
   }
 
   @Override

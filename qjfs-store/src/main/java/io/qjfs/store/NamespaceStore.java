@@ -103,6 +103,9 @@ public interface NamespaceStore extends AutoCloseable {
   /** Publishes every sealed version up to {@code txid} and reports their block changes. */
   void publish(long txid);
 
+  /** Spends up to about a millisecond on freeing what released snapshots have retained. */
+  void freeRetainedMemory();
+
   /** Drops every edit after the published version. */
   void rollback();
 

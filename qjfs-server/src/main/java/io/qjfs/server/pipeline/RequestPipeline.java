@@ -322,6 +322,8 @@ public final class RequestPipeline implements JournalListener {
   /** The lease is renewed only while a probe passes through the sequencer and every event loop. */
   private void handleTick() {
     sequencer.addServiceTime(TICK_MILLIS);
+    // Without changes, nothing else would free what restart points and checkpoints have retained.
+    state.getStore().freeRetainedMemory();
     journal.submitCall(activity::reportTo);
     long usedIncarnation = IdFloors.findUsedIncarnation(state.getStore().getLatestView());
     journal.submitCall(client -> client.reportUsedIncarnation(usedIncarnation));

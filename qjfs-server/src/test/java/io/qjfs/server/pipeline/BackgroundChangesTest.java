@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.hadoop.hdfs.protocol.proto.AclProtos.FsPermissionProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AppendRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CreateRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DeleteRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.MkdirsRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.RenewLeaseRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SetTimesRequestProto;
@@ -110,6 +111,36 @@ class BackgroundChangesTest {
     assertThat(getDirectoryCount()).isEqualTo(directoryCount - 1);
     assertThat(active.observedActions)
         .containsExactly(new ServerAction("delete", new ChangeDescription(path, null, "trash")));
+  }
+
+  @Test
+  void idleServerFreesWhatASnapshotHasRetainedOfADeletedTree() {
+    active.becomeActive(1);
+    long emptyBytes = active.state.getStore().getUsedBytes();
+    for (int index = 0; index < 4; index++) {
+      var mkdirs =
+          MkdirsRequestProto.newBuilder()
+              .setSrc("/tree/" + index + "/d".repeat(900))
+              .setCreateParent(true)
+              .setMasked(FsPermissionProto.newBuilder().setPerm(0700));
+      active.sendCall(new FakeCall("mkdirs", index, mkdirs.build().toByteArray()));
+      active.commitAppendedBatches();
+    }
+    long treeBytes = active.state.getStore().getUsedBytes() - emptyBytes;
+    startBackgroundChanges();
+    try (var _ = active.state.pinSnapshot()) {
+      var delete = DeleteRequestProto.newBuilder().setSrc("/tree").setRecursive(true);
+      active.sendCall(new FakeCall("delete", 4, delete.build().toByteArray()));
+      do {
+        active.commitAppendedBatches();
+        active.runTimers();
+      } while (active.state.getStore().getLatestView().hasDetachedDirectories());
+      active.commitAppendedBatches();
+      assertThat(active.state.getStore().getUsedBytes()).isGreaterThan(treeBytes / 10);
+    }
+
+    runTimers(10);
+    assertThat(active.state.getStore().getUsedBytes() - emptyBytes).isLessThan(treeBytes / 100);
   }
 
   private void createFile() {

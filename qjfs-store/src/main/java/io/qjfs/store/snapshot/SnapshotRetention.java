@@ -63,6 +63,11 @@ public final class SnapshotRetention {
     }
   }
 
+  /** Returns whether {@link #drainReleasedSnapshots} has work left. */
+  public boolean hasReleasedSnapshot() {
+    return retainers.stream().anyMatch(retainer -> retainer.snapshot.isReleased());
+  }
+
   private void retainOrFreeNode(int node, int candidateCount) {
     for (int i = candidateCount - 1; i >= 0; i--) {
       Retainer retainer = retainers.get(i);
