@@ -243,6 +243,7 @@ class ClientLimitsTest {
 
     RawClient superuser = connectClient(System.getProperty("user.name"));
     makeChange(superuser, "setQuota", "path: '/owner' namespaceQuota: 1 storagespaceQuota: 1");
+    makeChange(superuser, "setBalancerBandwidth", "bandwidth: 1048576");
     makeChange(superuser, "setSafeMode", "action: SAFEMODE_ENTER");
     makeChange(superuser, "setSafeMode", "action: SAFEMODE_LEAVE");
   }

@@ -64,8 +64,16 @@ class WatchdogTest {
   }
 
   @Test
+  @Timeout(400)
   void defaultClientLeavesAFrozenActiveThatResumesWithoutFullReports() throws IOException {
-    long fullReportCount = getFullReportCount(activeId);
+    // A server that has copied its locations requests the nodes' own reports a minute later.
+    long nodeCount = cluster.getProbe().getStatus(activeId).findValue("liveNodeCount").asLong();
+    long fullReportCount =
+        Polling.waitForValue(
+            "a full report of each node",
+            Duration.ofMinutes(5),
+            () -> getFullReportCount(activeId),
+            count -> count >= nodeCount);
     assertThat(fullReportCount).isPositive();
     try (FileSystem fileSystem = openDefaultClient(activeId, standbyId)) {
       fileSystem.create(new Path("/before"), false).close();
