@@ -194,6 +194,7 @@ final class ControlHandler implements RpcHandler {
                     context.deletedReplicaCount.sum(),
                     context.transferredReplicaCount.sum(),
                     context.recoveredBlockCount.sum(),
+                    context.lateHeartbeatCount.sum(),
                     context.ignoredCommandCount.sum(),
                     queuedCommandCount.sum(),
                     copyingNodeCount.sum(),

@@ -41,6 +41,7 @@ final class ServerSession implements ReplyHandler {
   private static final RpcMethod VERSION = new RpcMethod(Protocols.DATANODE, "versionRequest");
   private static final RpcMethod REGISTER = new RpcMethod(Protocols.DATANODE, "registerDatanode");
   private static final RpcMethod HEARTBEAT = new RpcMethod(Protocols.DATANODE, "sendHeartbeat");
+  private static final long LATE_HEARTBEAT_NANOS = 100_000_000;
 
   private static final RpcMethod INCREMENTAL_REPORT =
       new RpcMethod(Protocols.DATANODE, "blockReceivedAndDeleted");
@@ -300,6 +301,7 @@ final class ServerSession implements ReplyHandler {
   private void sendHeartbeat(NodeMessages registered) {
     heartbeatDue = false;
     boolean precedesRegistration = registrationDue;
+    long lateNanos = System.nanoTime() + LATE_HEARTBEAT_NANOS;
     registered.writeHeartbeat(
         beginCall(HEARTBEAT),
         node.getDisks(),
@@ -308,6 +310,7 @@ final class ServerSession implements ReplyHandler {
         fullReportDue && leaseId == 0 && !precedesRegistration);
     sendCall(
         reply -> {
+          context.lateHeartbeatCount.add(System.nanoTime() - lateNanos > 0 ? 1 : 0);
           HeartbeatResponseProto response = parseReply(HeartbeatResponseProto.parser(), reply);
           if (response.getFullBlockReportLeaseId() != 0) {
             leaseId = response.getFullBlockReportLeaseId();

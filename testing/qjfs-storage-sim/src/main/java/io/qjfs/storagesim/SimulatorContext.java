@@ -47,6 +47,7 @@ final class SimulatorContext implements AutoCloseable {
   final LongAdder addedSiteReplicaCount = new LongAdder();
   final LongAdder recoveredBlockCount = new LongAdder();
   final LongAdder ignoredCommandCount = new LongAdder();
+  final LongAdder lateHeartbeatCount = new LongAdder();
   volatile int incrementalReportIntervalMillis;
 
   SimulatorContext(SimulatorOptions options, int dataPort, int threadCount) {

@@ -17,6 +17,7 @@ package io.qjfs.storagesim;
  * @param deletedReplicaCount replicas deleted on command
  * @param transferredReplicaCount replicas copied on command
  * @param recoveredBlockCount block recoveries that the active accepted
+ * @param lateHeartbeatCount heartbeats whose reply took more than 100 ms
  * @param ignoredCommandCount commands from a server that the node did not regard as active
  * @param queuedCommandCount deletions, copies and recoveries that nodes have yet to execute
  * @param copyingNodeCount nodes that are sending a copy at their limited rate
@@ -35,6 +36,7 @@ public record SimulatorStatistics(
     long deletedReplicaCount,
     long transferredReplicaCount,
     long recoveredBlockCount,
+    long lateHeartbeatCount,
     long ignoredCommandCount,
     long queuedCommandCount,
     long copyingNodeCount,
@@ -54,6 +56,7 @@ public record SimulatorStatistics(
         deletedReplicaCount + other.deletedReplicaCount,
         transferredReplicaCount + other.transferredReplicaCount,
         recoveredBlockCount + other.recoveredBlockCount,
+        lateHeartbeatCount + other.lateHeartbeatCount,
         ignoredCommandCount + other.ignoredCommandCount,
         queuedCommandCount + other.queuedCommandCount,
         copyingNodeCount + other.copyingNodeCount,

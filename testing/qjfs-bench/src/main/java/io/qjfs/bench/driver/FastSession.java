@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.NoRouteToHostException;
+import java.net.SocketTimeoutException;
 import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -199,6 +200,9 @@ final class FastSession implements Session {
 
     @Override
     public void handleConnectionFailure(IOException failure) {
+      if (failure instanceof SocketTimeoutException) {
+        worker.getMeasurement().recordTimeout();
+      }
       boolean countsFailovers =
           failure instanceof ConnectException
               || failure instanceof EOFException

@@ -20,6 +20,7 @@ public final class Measurement {
   private SlowestCall slowestCall = new SlowestCall(CallType.OTHER_READ, 0, 0);
   private long operationCount;
   private long retryCount;
+  private long timeoutCount;
   private long wrongAnswerCount;
   private long failedCallCount;
 
@@ -59,6 +60,10 @@ public final class Measurement {
     retryCount++;
   }
 
+  void recordTimeout() {
+    timeoutCount++;
+  }
+
   public void recordWrongAnswer(String description) {
     wrongAnswerCount++;
     addErrorSample("Wrong answer: " + description);
@@ -87,6 +92,7 @@ public final class Measurement {
     }
     operationCount += other.operationCount;
     retryCount += other.retryCount;
+    timeoutCount += other.timeoutCount;
     addErrors(other);
     return this;
   }
@@ -144,6 +150,11 @@ public final class Measurement {
 
   public long getRetryCount() {
     return retryCount;
+  }
+
+  /** Returns the number of attempts that ended with a read timeout. */
+  public long getTimeoutCount() {
+    return timeoutCount;
   }
 
   public long getWrongAnswerCount() {

@@ -6,6 +6,7 @@ import io.qjfs.bench.report.ScenarioResult;
 import io.qjfs.bench.scenario.ServerFaults.Action;
 import io.qjfs.bench.workload.LoadSample;
 import io.qjfs.bench.workload.SiteLoad;
+import io.qjfs.harness.Polling;
 import io.qjfs.storagesim.site.SiteModel;
 import java.io.IOException;
 import java.time.Duration;
@@ -33,26 +34,20 @@ final class OverloadScenarios {
   private static final double MIN_LIGHT_OPERATIONS_PER_SECOND = 500;
   private static final double CONNECTION_SECONDS = 3;
   private static final double RECOVERY_SECONDS = 2;
-  private static final int FLOOD_DEPTH = 10_000;
-  private static final int LISTING_CLIENT_COUNT = 2000;
-  private static final int SUMMARY_CLIENT_COUNT = 40;
+  private static final Duration PAUSE = Duration.ofSeconds(4);
 
   private OverloadScenarios() {}
 
-  static LoadSample runPipelined(ScenarioRun run) throws IOException {
-    return ThroughputScenarios.runWithPipelining(run, _ -> runOverload(run, true, null));
+  static LoadSample runPipelined(ScenarioRun run, @Nullable Action fault) throws IOException {
+    return ThroughputScenarios.runWithPipelining(run, _ -> runOverload(run, true, fault));
   }
 
-  static LoadSample runUnpipelined(ScenarioRun run) throws IOException {
+  static LoadSample runUnpipelined(ScenarioRun run, @Nullable Action fault) throws IOException {
     try {
-      return runOverload(run, false, null);
+      return runOverload(run, false, fault);
     } finally {
       run.getLoad().setPipelined(false);
     }
-  }
-
-  static LoadSample runWithFault(ScenarioRun run, Action fault) throws IOException {
-    return ThroughputScenarios.runWithPipelining(run, _ -> runOverload(run, true, fault));
   }
 
   /** Returns the calls of the light users, from one second after {@code fault} if there is one. */
@@ -89,16 +84,18 @@ final class OverloadScenarios {
       result.putFigure("lightStallMs", load.takeTaskMeasurement().getMaximumMillis());
     }
     try {
+      var priorityCalls = new PriorityCallMeter(run);
       LoadSample heavy = run.measureLoad(0);
       var lightCalls = new Measurement();
       while (heavy.seconds() < run.getSeconds()) {
         LoadSample period = run.measureLoad(Math.min(1, run.getSeconds()));
         Measurement periodCalls = load.takeTaskMeasurement();
         run.printEvent(
-            "Heavy users: %,.0f calls/s, %,d retries; light users: p99 %.1f ms"
+            "Heavy users: %,.0f calls/s, %,d retries, %,d timeouts; light users: p99 %.1f ms"
                 .formatted(
                     getCallsPerSecond(period),
                     period.site().getRetryCount(),
+                    period.site().getTimeoutCount(),
                     periodCalls.getP99Millis()));
         heavy = heavy.appendSample(period);
         lightCalls.addMeasurement(periodCalls);
@@ -114,7 +111,10 @@ final class OverloadScenarios {
       result.putFigure("loadFactor", LOAD_FACTOR / Math.max(1, servedFraction));
       result.putFigure("lightP99Ms", light.site().getP99Millis());
       result.putValue("heavyRetries", heavy.site().getRetryCount());
+      result.putValue("heavyTimeouts", heavy.site().getTimeoutCount());
+      priorityCalls.putFigures(heavy);
       result.putFigure("recoveryMs", measureRecovery(run, saturationRate / 2));
+      result.putFigure("drainFraction", measureDrain(run) / callsPerOperation / saturationRate);
       return light;
     } finally {
       if (fault != null) {
@@ -150,7 +150,7 @@ final class OverloadScenarios {
     return (double) sample.site().getCallCount() / sample.seconds();
   }
 
-  private static Connections createHeavyClients(int count, boolean pipelined) {
+  static Connections createHeavyClients(int count, boolean pipelined) {
     return new Connections(
         count,
         index -> SiteModel.getOwnerName(FIRST_HEAVY_OWNER + index % HEAVY_OWNER_COUNT),
@@ -183,46 +183,24 @@ final class OverloadScenarios {
    */
   private static double measureRecovery(ScenarioRun run, double rate) {
     SiteLoad load = run.getLoad();
-    load.pauseClients(Duration.ofSeconds((long) (2 * RECOVERY_SECONDS)));
+    long resendNanos = System.nanoTime() + PAUSE.toNanos();
+    load.pauseClients(PAUSE);
     load.startTaskLoad(
         createHeavyClients(SiteLoad.PIPELINED_CONNECTION_COUNT, true), run.getMix(), rate);
     ScenarioRun.sleepSeconds(RECOVERY_SECONDS);
     double millis = load.stopTaskLoad().getMaximumMillis();
-    run.printEvent("The heavy clients resend their pending calls");
-    load.stopLoad();
+    Polling.sleepFor(Duration.ofNanos(Math.max(0, resendNanos - System.nanoTime())));
     return millis;
   }
 
-  /** Returns the calls of the site load. */
-  static LoadSample runFlood(ScenarioRun run) {
-    SiteLoad load = run.getLoad();
-    load.writeLargeFiles();
-    run.resetFaultTime();
-    return measureFlood(run, "calls", () -> load.startFlood(run.getMix(), FLOOD_DEPTH))
-        .appendSample(
-            measureFlood(
-                run,
-                "listings",
-                () -> load.startListingFlood(createHeavyClients(LISTING_CLIENT_COUNT, false))))
-        .appendSample(
-            measureFlood(
-                run,
-                "summaries",
-                () -> load.startSummaryFlood(createHeavyClients(SUMMARY_CLIENT_COUNT, false))));
-  }
-
-  private static LoadSample measureFlood(ScenarioRun run, String name, Runnable starter) {
+  /** Returns the calls per second while the heavy clients resend and finish their backlog. */
+  private static double measureDrain(ScenarioRun run) {
+    run.printEvent("The heavy clients resend their pending calls");
     run.getLoad().takeSample();
-    starter.run();
-    ScenarioRun.sleepSeconds(run.getSeconds());
-    Measurement floodCalls = run.getLoad().stopTaskLoad();
-    LoadSample others = run.getLoad().takeSample();
-    var flood = new LoadSample(others.seconds(), floodCalls);
-    ThroughputScenarios.printSample(run, "Flood of " + name, flood);
-    ThroughputScenarios.printSample(run, "Other clients", others);
-    run.getResult().putFigure(name + "FloodOperationsPerSecond", flood.getOperationsPerSecond());
-    run.getResult().putValue(name + "FloodRetries", floodCalls.getRetryCount());
-    run.getResult().putFigure(name + "OthersP99Ms", others.site().getP99Millis());
-    return others;
+    LoadSample sample = run.finishLoad();
+    run.printEvent(
+        "They have finished %,d calls with %,d timeouts"
+            .formatted(sample.site().getCallCount(), sample.site().getTimeoutCount()));
+    return getCallsPerSecond(sample);
   }
 }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** The scenarios, which docs/testing/benchmarks.md describes. */
 @SuppressWarnings("ImmutableEnumChecker") // The bodies are references to static methods.
@@ -16,11 +17,14 @@ public enum Scenario {
   STOCK_CLIENTS(ThroughputScenarios::runStockClients, 10, 0, Requirement.NONE),
   THROUGHPUT(ThroughputScenarios::runPipelined, 60, 0, Requirement.NONE),
   THROUGHPUT_UNPIPELINED(RateTrials::runSearch, 60, 0, Requirement.NONE),
-  OVERLOAD(OverloadScenarios::runPipelined, 10, 0, Requirement.NONE),
-  OVERLOAD_UNPIPELINED(OverloadScenarios::runUnpipelined, 10, 0, Requirement.NONE),
-  OVERLOAD_KILL(createOverloadBody(Action.KILL), 10, 1, Requirement.FAULTS),
-  OVERLOAD_FREEZE(createOverloadBody(Action.FREEZE), 10, 1, Requirement.QJFS_FAULTS),
-  FLOOD(OverloadScenarios::runFlood, 10, 0, Requirement.NONE),
+  OVERLOAD(createOverloadBody(true, null), 10, 0, Requirement.NONE),
+  OVERLOAD_UNPIPELINED(createOverloadBody(false, null), 10, 0, Requirement.NONE),
+  OVERLOAD_KILL(createOverloadBody(true, Action.KILL), 10, 1, Requirement.FAULTS),
+  OVERLOAD_FREEZE(createOverloadBody(true, Action.FREEZE), 10, 1, Requirement.QJFS_FAULTS),
+  OVERLOAD_UNPIPELINED_KILL(createOverloadBody(false, Action.KILL), 10, 1, Requirement.FAULTS),
+  OVERLOAD_UNPIPELINED_FREEZE(
+      createOverloadBody(false, Action.FREEZE), 10, 1, Requirement.QJFS_FAULTS),
+  FLOOD(FloodScenario::runFlood, 10, 0, Requirement.NONE),
   METHODS(MethodScenario::runMethods, 0, 0, Requirement.NONE),
   OBSERVE(ObserveScenario::runObservation, 60, 0, Requirement.ADMIN),
   FAILOVER_KILL(createRestartBody(Action.KILL), 5, 1, Requirement.FAULTS),
@@ -92,8 +96,10 @@ public enum Scenario {
     return run -> FailoverScenarios.runRestart(run, fault, Action.START);
   }
 
-  private static Body createOverloadBody(Action fault) {
-    return run -> OverloadScenarios.runWithFault(run, fault);
+  private static Body createOverloadBody(boolean isPipelined, @Nullable Action fault) {
+    return isPipelined
+        ? run -> OverloadScenarios.runPipelined(run, fault)
+        : run -> OverloadScenarios.runUnpipelined(run, fault);
   }
 
   private static Body createGrayFailureBody(Action fault) {
@@ -166,10 +172,7 @@ public enum Scenario {
         || this == TENFOLD
         || this == SATURATION
         || this == STOCK_CLIENTS
-        || this == OVERLOAD
-        || this == OVERLOAD_UNPIPELINED
-        || this == OVERLOAD_KILL
-        || this == OVERLOAD_FREEZE
+        || name().startsWith(OVERLOAD.name())
         || this == FLOOD;
   }
 

@@ -159,6 +159,12 @@ final class OperationGenerator {
     return new Reads.GetListing(checker, directory, 0, directory.getChildCount());
   }
 
+  Operation newRandomPage(long directoryIndex) {
+    ModelInode directory = selectInode(directoryIndex);
+    int position = random.nextInt(directory.getChildCount());
+    return new Reads.GetListing(checker, directory, position, position + 1);
+  }
+
   /** Returns the operation that creates or overwrites an inode, or null if it is excluded. */
   @Nullable Operation newInodeWrite(long inodeIndex) {
     ModelInode inode = selectInode(inodeIndex);

@@ -256,20 +256,25 @@ final class ReplyChecker {
     int fileCount = 0;
     while (reply.readTag() >>> 3 == DirectoryListingProto.PARTIALLISTING_FIELD_NUMBER) {
       int listingLimit = reply.beginMessage();
-      seekMessageField(reply, HdfsFileStatusProto.LOCATIONS_FIELD_NUMBER, "locations");
-      int statusLimit = reply.beginMessage();
-      int blockCount = 0;
-      while (reply.hasRemaining()) {
-        int tag = reply.readTag();
-        blockCount += tag >>> 3 == LocatedBlocksProto.BLOCKS_FIELD_NUMBER ? 1 : 0;
-        reply.skipField(tag);
-      }
-      checkValue("blockCount", expectedBlockCount, blockCount);
-      reply.endMessage(statusLimit);
+      checkBlockCount(reply, HdfsFileStatusProto.LOCATIONS_FIELD_NUMBER, expectedBlockCount);
       reply.endMessage(listingLimit);
       fileCount++;
     }
     checkValue("remainingEntries", expectedFileCount - Math.max(1, fileCount), reply.readInt());
+  }
+
+  /** Checks the number of blocks in a field of the type LocatedBlocksProto. */
+  static void checkBlockCount(ProtoReader reply, int fieldNumber, int expectedBlockCount) {
+    seekMessageField(reply, fieldNumber, "locations");
+    int outerLimit = reply.beginMessage();
+    int blockCount = 0;
+    while (reply.hasRemaining()) {
+      int tag = reply.readTag();
+      blockCount += tag >>> 3 == LocatedBlocksProto.BLOCKS_FIELD_NUMBER ? 1 : 0;
+      reply.skipField(tag);
+    }
+    checkValue("blockCount", expectedBlockCount, blockCount);
+    reply.endMessage(outerLimit);
   }
 
   static void checkContentSummary(ProtoReader reply, ExpectedSummary expected) {

@@ -62,8 +62,6 @@ public final class SiteLoad implements AutoCloseable {
   private static final int HOLDER_CONNECTION_COUNT = 32;
   private static final String HOLDER_USER = SiteModel.getOwnerName(SiteModel.OWNER_COUNT - 1);
   private static final int BULK_DEPTH = 8;
-  private static final int LARGE_FILE_COUNT = 4;
-  private static final int LARGE_FILE_BLOCK_COUNT = 800;
   private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration PROGRESS_INTERVAL = Duration.ofMinutes(2);
 
@@ -379,43 +377,32 @@ public final class SiteLoad implements AutoCloseable {
     taskClients.startClosedLoop(mix, depth);
   }
 
-  /** Writes the files that {@link #startListingFlood} lists. */
+  /** Writes the files that {@link #startReadFlood} needs. */
   public void writeLargeFiles() {
     runTask(
         SUPERUSER,
-        LARGE_FILE_COUNT,
+        ExpensiveRead.FILE_COUNT,
         1,
-        LARGE_FILE_COUNT,
+        ExpensiveRead.FILE_COUNT,
         (generator, index) ->
-            generator.newUntrackedWrite(
-                (getLargeFileDirectory() + "/" + index).getBytes(US_ASCII),
-                getLargeFileBlockCount() * SiteModel.BLOCK_SIZE,
-                0644,
-                0644));
+            ExpensiveRead.newFileWrite(
+                generator, namespace.getModel(), getLargeFileDirectory(), index));
   }
 
   private String getLargeFileDirectory() {
     return runDirectory + "/large";
   }
 
-  private int getLargeFileBlockCount() {
-    return namespace.getModel().getParameters().emptyFiles() ? 0 : LARGE_FILE_BLOCK_COUNT;
-  }
-
-  /** Adds clients that each repeat a listing with the locations of a large file. */
-  public void startListingFlood(Connections connections) {
-    var listing =
-        new Reads.GetLocatedListing(
-            getLargeFileDirectory(), LARGE_FILE_COUNT, getLargeFileBlockCount());
-    replaceTaskClients(connections);
-    taskClients.startClosedLoop(_ -> Stream.<Operation>generate(() -> listing).iterator(), 1);
-  }
-
-  /** Adds clients that each repeat content summaries of the root's subdirectories. */
-  public void startSummaryFlood(Connections connections) {
+  /** Adds clients that each repeat {@code read}. */
+  public void startReadFlood(Connections connections, ExpensiveRead read) {
     replaceTaskClients(connections);
     taskClients.startClosedLoop(
-        generator -> Stream.generate(generator::newDepartmentSummary).iterator(), 1);
+        generator ->
+            Stream.generate(
+                    () ->
+                        read.newOperation(generator, namespace.getModel(), getLargeFileDirectory()))
+                .iterator(),
+        1);
   }
 
   /** Adds clients with an open-loop load of their own. */
