@@ -87,7 +87,9 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 - [Fewer hand-offs on the request path](request-path.md)
 - [Reads from standbys](standby-reads.md)
 - [Overload](overload.md)
-- [Feedback loops of an overload](overload-feedback.md)
+- [Feedback loops of an overload](overload-feedback.md), superseded in part by [overload-timeouts](overload-timeouts.md)
+- [Timeouts in an overload](overload-timeouts.md)
+- [Long reads on a worker](long-reads.md)
 - [Retries through Apache's Router](router-retries.md)
 - [Heavy operations beside client calls](heavy-operations.md)
 - [Queues that were bounded by count only](queue-limits.md), superseded in part by [memory-admission](memory-admission.md)

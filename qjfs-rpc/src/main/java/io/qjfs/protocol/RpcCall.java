@@ -83,6 +83,16 @@ public interface RpcCall {
     sendReply();
   }
 
+  /** Completes the call with an encoded response message, and releases it, even on failure. */
+  default void sendEncodedReply(ByteBuf response) {
+    try {
+      beginReply().writeBytes(response);
+    } finally {
+      response.release();
+    }
+    sendReply();
+  }
+
   /** Completes the call with a response message that has no fields. */
   default void sendEmptyReply() {
     beginReply();

@@ -17,6 +17,9 @@ public interface RpcConnection {
     return true;
   }
 
+  /** Announces that a pending call may have a reply of 64 KiB or more. */
+  default void expectLongReply() {}
+
   /** Runs {@code task} on the event loop once the connection is writable or closed. */
   default void runWhenWritable(Runnable task) {
     task.run();

@@ -2,6 +2,7 @@ package io.qjfs.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.internal.ThreadExecutorMap;
@@ -33,6 +34,7 @@ public final class TestServer implements RpcHandler, AutoCloseable {
 
   public final AtomicInteger pingCount = new AtomicInteger();
   public final AtomicInteger largeReplyCount = new AtomicInteger();
+  public volatile boolean isOverloaded;
   public final EventLoopGroup group;
   public final RpcServer server;
   private final BlockingQueue<RpcCall> heldCalls = new LinkedBlockingQueue<>();
@@ -82,6 +84,11 @@ public final class TestServer implements RpcHandler, AutoCloseable {
     }
   }
 
+  @Override
+  public boolean isOverloaded() {
+    return isOverloaded;
+  }
+
   private void sendLargeReply(RpcCall call) {
     if (!call.getConnection().isWritable()) {
       call.getConnection().runWhenWritable(() -> sendLargeReply(call));
@@ -104,7 +111,15 @@ public final class TestServer implements RpcHandler, AutoCloseable {
   }
 
   public void completeCall(RpcCall call) {
-    heldCallLoops.get(call).submit(() -> sendEcho(call)).syncUninterruptibly();
+    completeCall(call, false);
+  }
+
+  public void completeCall(RpcCall call, boolean isEncoded) {
+    Runnable task =
+        isEncoded
+            ? () -> call.sendEncodedReply(Unpooled.directBuffer().writeBytes(call.getRequest()))
+            : () -> sendEcho(call);
+    heldCallLoops.get(call).submit(task).syncUninterruptibly();
   }
 
   /** Counts after enough event loop iterations to have read everything sent so far. */

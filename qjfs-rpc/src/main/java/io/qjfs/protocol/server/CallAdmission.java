@@ -11,7 +11,7 @@ final class CallAdmission {
   /** The loop is congested once it has the outstanding calls of this many users at their limit. */
   private static final int CONGESTION_FACTOR = 16;
 
-  private static final int MIN_CALLS_PER_USER = 8;
+  private static final int MIN_CALLS_PER_USER = 2;
 
   private final Map<String, UserQuota> quotas = new HashMap<>();
   private final int maxCallsPerUser;

@@ -37,8 +37,17 @@ final class ReplyEncoder {
 
   /** Prepends the headers to the body written since {@link #beginBody}. */
   ByteBuf encodeSuccess(int callId) {
-    int endIndex = buffer.writerIndex();
-    int bodyBytes = endIndex - HEADROOM_BYTES;
+    return prependHeaders(callId, buffer.writerIndex() - HEADROOM_BYTES);
+  }
+
+  /** Returns the part of a successful reply that precedes its body. */
+  ByteBuf encodeSuccessHead(int callId, int bodyBytes) {
+    beginBody();
+    return prependHeaders(callId, bodyBytes);
+  }
+
+  private ByteBuf prependHeaders(int callId, int bodyBytes) {
+    int endIndex = HEADROOM_BYTES + bodyBytes;
     long unsignedCallId = Integer.toUnsignedLong(callId);
     int headerBytes = 5 + ProtoWriter.getVarintSize(unsignedCallId);
     int headerIndex = HEADROOM_BYTES - ProtoWriter.getVarintSize(bodyBytes) - headerBytes - 1;

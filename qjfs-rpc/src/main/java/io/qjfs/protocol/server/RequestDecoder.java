@@ -95,6 +95,11 @@ final class RequestDecoder {
     return callId;
   }
 
+  /** Returns the retry count of the frame, which for a relayed call is that of the relay. */
+  int getRetryCount() {
+    return retryCount;
+  }
+
   private void readCallerContext() {
     int headerLimit = reader.beginMessage();
     while (reader.hasRemaining()) {

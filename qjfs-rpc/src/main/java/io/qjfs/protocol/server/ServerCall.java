@@ -121,8 +121,25 @@ final class ServerCall implements RpcCall {
     markCompleted();
     ByteBuf remainder = stopPadding();
     connection.completeCall(
+        callId,
         getRequestLength(),
-        remainder != null ? remainder : connection.getEncoder().encodeSuccess(callId));
+        remainder != null ? remainder : connection.getEncoder().encodeSuccess(callId),
+        0);
+  }
+
+  @Override
+  public void sendEncodedReply(ByteBuf response) {
+    if (paddedReply != null || connection.hasSecurityLayer()) {
+      RpcCall.super.sendEncodedReply(response);
+      return;
+    }
+    markCompleted();
+    ByteBuf head = connection.getEncoder().encodeSuccessHead(callId, response.readableBytes());
+    if (connection.completeCall(callId, getRequestLength(), head, response.readableBytes())) {
+      connection.writeWithoutCopy(response);
+    } else {
+      response.release();
+    }
   }
 
   @Override
@@ -130,7 +147,7 @@ final class ServerCall implements RpcCall {
     markCompleted();
     if (stopPadding() == null) {
       connection.completeCall(
-          getRequestLength(), connection.getEncoder().encodeError(callId, error));
+          callId, getRequestLength(), connection.getEncoder().encodeError(callId, error), 0);
     } else if (connection.isOpen()) {
       connection.abortReply(error);
     }

@@ -37,6 +37,7 @@ final class ServerConnection implements RpcConnection, SocketHandler {
   private static final int MAX_UNSENT_BYTES = 64 << 10;
 
   private static final int MIN_OUTPUT_BYTES = 256;
+  private static final byte[] ZERO_BYTE = {0};
 
   /** By default 10 s, after which Hadoop's client closes an idle connection itself. */
   private static final int EVICTION_TIMEOUT_DIVISOR = 6;
@@ -48,6 +49,7 @@ final class ServerConnection implements RpcConnection, SocketHandler {
   private final TcpSocket socket;
   private final InetSocketAddress remoteAddress;
   private final FrameBuffer input = new FrameBuffer();
+  private final KeepAlive keepAlive = new KeepAlive();
 
   private @Nullable Handshake handshake;
   private @Nullable SaslSecurityLayer securityLayer;
@@ -242,6 +244,7 @@ final class ServerConnection implements RpcConnection, SocketHandler {
       FrameArrayPool pool = isPoolable && frames.tryDisownArray() ? loop.frameArrays : null;
       ServerCall call = loop.decoder.readCall(this, requireNonNull(caller), pool);
       countCall(call.getRequestLength(), 1);
+      keepAlive.recordCall(loop.decoder.getRetryCount());
       loop.dispatchCall(call);
     } else if (callId == RequestDecoder.PING_CALL_ID) {
       loop.dispatchPing(this);
@@ -316,7 +319,7 @@ final class ServerConnection implements RpcConnection, SocketHandler {
 
   /** If exactly one call is outstanding, admits no other until that one completes. */
   boolean tryReserveOutput() {
-    outputReserved = outstandingCalls == 1;
+    outputReserved = outstandingCalls == 1 && !keepAlive.hasPrefix();
     return outputReserved;
   }
 
@@ -326,11 +329,42 @@ final class ServerConnection implements RpcConnection, SocketHandler {
     close();
   }
 
-  void completeCall(int requestBytes, ByteBuf frame) {
+  /** Returns whether {@code frame} was written, so that its {@code tailBytes} must follow. */
+  boolean completeCall(int callId, int requestBytes, ByteBuf frame, int tailBytes) {
     outputReserved = false;
-    if (open) {
-      countCall(requestBytes, -1);
-      writeFrame(frame);
+    if (!open) {
+      return false;
+    }
+    countCall(requestBytes, -1);
+    loop.recordReply();
+    boolean isAdmitted = keepAlive.admitFrame(frame.readableBytes() + tailBytes);
+    writeFrame(isAdmitted ? frame : loop.encoder.encodeError(callId, KeepAlive.createRefusal()));
+    return isAdmitted;
+  }
+
+  boolean hasSecurityLayer() {
+    return securityLayer != null;
+  }
+
+  /** Writes {@code bytes} after the output so far, and releases them. */
+  void writeWithoutCopy(ByteBuf bytes) {
+    flushReplies();
+    unsentBytes += bytes.readableBytes();
+    writeToSocket(bytes);
+  }
+
+  @Override
+  public void expectLongReply() {
+    keepAlive.expectLongFrame();
+  }
+
+  void keepClientAlive() {
+    if (open
+        && outstandingCalls > 0
+        && unsentBytes == 0
+        && !outputReserved
+        && keepAlive.visitConnection()) {
+      appendOutput(ZERO_BYTE, 0, 1);
     }
   }
 
@@ -338,7 +372,11 @@ final class ServerConnection implements RpcConnection, SocketHandler {
   void writeFrame(ByteBuf plainFrame) {
     ByteBuf frame =
         securityLayer == null ? plainFrame : securityLayer.wrapFrame(plainFrame, loop.encoder);
-    int length = frame.readableBytes();
+    int startIndex = keepAlive.skipPrefix(frame);
+    appendOutput(frame.array(), startIndex, frame.writerIndex() - startIndex);
+  }
+
+  private void appendOutput(byte[] array, int offset, int length) {
     if (output == null) {
       output = ByteBufAllocator.DEFAULT.directBuffer(Math.max(outputSizeHint, length));
       loop.scheduleFlush(this);
@@ -346,7 +384,7 @@ final class ServerConnection implements RpcConnection, SocketHandler {
     if (unsentBytes == 0) {
       lastWriteMillis = loop.getTimeMillis();
     }
-    output.writeBytes(frame.array(), frame.readerIndex(), length);
+    output.writeBytes(array, offset, length);
     unsentBytes += length;
     writeCount++;
   }
@@ -359,7 +397,11 @@ final class ServerConnection implements RpcConnection, SocketHandler {
     output = null;
     int length = replies.readableBytes();
     outputSizeHint = Math.clamp(2L * length, MIN_OUTPUT_BYTES, MAX_UNSENT_BYTES / 4);
-    socket.writeBuffer(replies);
+    writeToSocket(replies);
+  }
+
+  private void writeToSocket(ByteBuf bytes) {
+    socket.writeBuffer(bytes);
     if (socket.getUnsentBytes() < unsentBytes) {
       handleOutputProgress();
     } else {

@@ -56,6 +56,7 @@ final class ServerLoop {
   private final ArrayDeque<ServerConnection> resumeQueue = new ArrayDeque<>();
   private final Runnable finishTask = this::finishIteration;
   private final Runnable resumeTask = this::resumeConnections;
+  private final KeepAliveSweep<ServerConnection> keepAlives;
   private final long budgetBytes;
   private final long tickMillis;
   private final ScheduledFuture<?> timer;
@@ -67,6 +68,7 @@ final class ServerLoop {
   private int newCallCount;
   private int warningCount;
   private boolean hasNewInput;
+  private boolean hasNewReply;
   private boolean finishScheduled;
   private boolean resumeScheduled;
   private boolean closed;
@@ -90,6 +92,12 @@ final class ServerLoop {
     this.counters = counters;
     sockets = new SocketLoop(eventLoop);
     acceptPacer = new AcceptPacer(eventLoop);
+    keepAlives =
+        new KeepAliveSweep<>(
+            eventLoop,
+            connections,
+            () -> !closed && (admission.isNearCongestion() || handler.isOverloaded()),
+            ServerConnection::keepClientAlive);
     encoder = new ReplyEncoder(eventLoop);
     this.largeFrames = largeFrames;
     frameArrays = largeFrames.arrays;
@@ -219,6 +227,10 @@ final class ServerLoop {
     handler.handlePing(connection);
   }
 
+  void recordReply() {
+    hasNewReply = true;
+  }
+
   void scheduleFlush(ServerConnection connection) {
     flushQueue.add(connection);
     scheduleFinish();
@@ -244,6 +256,10 @@ final class ServerLoop {
       finishScheduled = false;
       while (!flushQueue.isEmpty()) {
         flushQueue.remove().flushReplies();
+      }
+      if (hasNewReply) {
+        hasNewReply = false;
+        keepAlives.recordProgress();
       }
       while (bufferedBytes > budgetBytes) {
         Collections.max(connections, Comparator.comparingLong(ServerConnection::getBufferedBytes))

@@ -19,6 +19,11 @@ public final class AcceptPacer {
   static final int MIN_ABANDONED_COUNT = 64;
 
   static final int ACCEPTS_PER_POLL = 4;
+  static final int MAX_ACCEPTS_PER_POLL = 64;
+
+  /** A loop that long calls slow down accepts one connection for this much of a poll's interval. */
+  private static final long INTERVAL_NANOS = 500_000;
+
   static final int SHORT_BACKLOG = 128;
   static final long PERIOD_MILLIS = 500;
 
@@ -46,6 +51,7 @@ public final class AcceptPacer {
   private boolean isBacklogShort;
   private boolean isPeriodRunning;
   private boolean isRoundScheduled;
+  private long roundNanos;
 
   // Counts of the current period.
   private int abandonedCount;
@@ -81,7 +87,12 @@ public final class AcceptPacer {
 
   private void runRound() {
     isRoundScheduled = false;
-    for (int cost = 0; cost < ACCEPTS_PER_POLL * ACCEPT_COST && !readyQueues.isEmpty(); ) {
+    long nowNanos = eventLoop.ticker().nanoTime();
+    int acceptLimit =
+        Math.clamp(
+            (nowNanos - roundNanos) / INTERVAL_NANOS, ACCEPTS_PER_POLL, MAX_ACCEPTS_PER_POLL);
+    roundNanos = nowNanos;
+    for (int cost = 0; cost < acceptLimit * ACCEPT_COST && !readyQueues.isEmpty(); ) {
       AcceptQueue queue = readyQueues.getFirst();
       readyQueues.addLast(queue);
       switch (queue.acceptConnection()) {
@@ -102,6 +113,7 @@ public final class AcceptPacer {
 
   private void startPeriod() {
     isPeriodRunning = true;
+    roundNanos = eventLoop.ticker().nanoTime();
     if (!eventLoop.isShuttingDown()) {
       eventLoop.schedule(this::finishPeriod, PERIOD_MILLIS, TimeUnit.MILLISECONDS);
     }

@@ -30,6 +30,9 @@ public final class TcpSocket {
   /** With one read per iteration, a loop that is busy with small calls starves block reports. */
   private static final int MAX_BULK_READS_PER_EVENT = 2;
 
+  /** The rest of a longer buffer waits for the next poll, because a send takes 0.5 ms per MiB. */
+  private static final int MAX_WRITE_BYTES = 512 << 10;
+
   private final SocketLoop loop;
   private final NativeSocket socket;
   private final SocketHandler handler;
@@ -96,7 +99,9 @@ public final class TcpSocket {
     return unsentBytes;
   }
 
-  /** Writes as much as the kernel accepts, queues the rest and finally releases {@code buffer}. */
+  /**
+   * Writes what the kernel accepts at once, queues the rest and finally releases {@code buffer}.
+   */
   public void writeBuffer(ByteBuf buffer) {
     if (!socket.isOpen() || failed) {
       buffer.release();
@@ -172,11 +177,11 @@ public final class TcpSocket {
 
   /** Returns whether the kernel has accepted all of {@code buffer}. */
   private boolean sendBuffer(ByteBuf buffer) throws IOException {
-    while (buffer.isReadable()) {
+    int endIndex = buffer.readerIndex() + Math.min(buffer.readableBytes(), MAX_WRITE_BYTES);
+    while (buffer.readerIndex() < endIndex) {
       int sentBytes;
       if (buffer.hasMemoryAddress()) {
-        sentBytes =
-            socket.sendAddress(buffer.memoryAddress(), buffer.readerIndex(), buffer.writerIndex());
+        sentBytes = socket.sendAddress(buffer.memoryAddress(), buffer.readerIndex(), endIndex);
       } else {
         int length = Math.min(buffer.readableBytes(), SocketLoop.READ_BYTES);
         buffer.getBytes(buffer.readerIndex(), loop.transferBuffer.slice(0, length));
@@ -189,7 +194,7 @@ public final class TcpSocket {
       buffer.skipBytes(sentBytes);
       unsentBytes -= sentBytes;
     }
-    return true;
+    return !buffer.isReadable();
   }
 
   /** Returns whether the input filled the buffer. */

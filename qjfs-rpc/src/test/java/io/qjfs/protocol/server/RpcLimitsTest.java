@@ -67,6 +67,31 @@ class RpcLimitsTest {
   }
 
   @Test
+  void congestedLoopReadsTwoCallsOfEachOfManyUsers() throws Exception {
+    RpcLimits defaults = RpcLimits.DEFAULT;
+    var limits =
+        new RpcLimits(
+            defaults.maxConnections(),
+            defaults.maxRequestBytes(),
+            8,
+            defaults.maxBufferedBytes(),
+            defaults.maxLargeFrameBytes(),
+            defaults.idleTimeout(),
+            defaults.stallTimeout());
+    try (TestServer server = new TestServer(limits)) {
+      for (int index = 0; index < 64; index++) {
+        server.connectAs("user" + index).sendCalls(2, "hold");
+        server.takeHeldCall();
+        server.takeHeldCall();
+      }
+
+      server.connectAs("alice").sendCalls(20, "hold");
+
+      assertThat(server.countHeldCalls()).isEqualTo(2);
+    }
+  }
+
+  @Test
   void defersRepliesUntilASlowClientReads() throws Exception {
     try (TestServer server = new TestServer(RpcLimits.DEFAULT)) {
       TestClient client = server.connectAs("alice").sendCalls(200, "large");

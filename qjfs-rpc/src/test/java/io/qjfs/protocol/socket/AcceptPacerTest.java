@@ -64,6 +64,20 @@ class AcceptPacerTest {
   }
 
   @Test
+  void rarePollsAcceptMore() {
+    assertThat(countAcceptsAfterMillis(3)).isEqualTo(6);
+    assertThat(countAcceptsAfterMillis(100)).isEqualTo(AcceptPacer.MAX_ACCEPTS_PER_POLL);
+  }
+
+  private int countAcceptsAfterMillis(long millis) {
+    channel.advanceTimeBy(millis, TimeUnit.MILLISECONDS);
+    queue.acceptCount = 0;
+    pacer.tryDeferAccept(queue);
+    channel.runPendingTasks();
+    return queue.acceptCount;
+  }
+
+  @Test
   void backlogIsShortFromTheExpiryOfQueuedConnectionsUntilTheQueueDrains() {
     runPeriod(AcceptPacer.Result.ABANDONED);
     runPeriod(AcceptPacer.Result.ACCEPTED);

@@ -1,5 +1,6 @@
 package io.qjfs.server.dispatch;
 
+import io.netty.buffer.ByteBuf;
 import io.qjfs.common.Failures;
 import io.qjfs.namespace.call.AsyncMethod;
 import io.qjfs.namespace.call.CallContext;
@@ -8,6 +9,7 @@ import io.qjfs.namespace.call.ChangeMethod;
 import io.qjfs.namespace.call.ReadMethod;
 import io.qjfs.namespace.request.NotReadyException;
 import io.qjfs.protocol.RpcCall;
+import io.qjfs.protocol.server.ReplyLimitException;
 import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.inode.PathHint;
 import io.qjfs.store.version.NamespaceReader;
@@ -92,6 +94,28 @@ public final class CallExecutor {
     }
   }
 
+  /** Executes a call of a {@link ReadMethod} without replying, so any one thread may do it. */
+  void encodeResponse(ClientCall call, long nowNanos, ByteBuf response)
+      throws NotReadyException, RemoteError {
+    beginRead(call, nowNanos);
+    try {
+      ((ReadMethod) call.method())
+          .execute(context, call.rpc().getCaller(), call.rpc().getRequest(), response);
+    } finally {
+      reader.end();
+    }
+  }
+
+  /** Replies with the result of {@link #encodeResponse}, and releases it. */
+  void sendResponse(ClientCall call, ByteBuf response) {
+    observer.recordCall(call.rpc(), null, null, eventLoop.getTimeNanos() - call.arrivalNanos());
+    try {
+      call.rpc().sendEncodedReply(response);
+    } catch (ReplyLimitException e) {
+      call.rpc().sendError(e.toRemoteError());
+    }
+  }
+
   /** Returns the change for the sequencer, or null after rejecting an invalid request. */
   @Nullable Change prepareChange(ClientCall call, ChangeMethod method, long nowNanos)
       throws NotReadyException {
@@ -165,7 +189,7 @@ public final class CallExecutor {
     call.rpc().sendReply();
   }
 
-  private void sendError(ClientCall call, @Nullable ObservedChange change, Throwable failure) {
+  void sendError(ClientCall call, @Nullable ObservedChange change, Throwable failure) {
     RemoteError error = CallFailures.toRemoteError(failure);
     observer.recordCall(call.rpc(), change, error, eventLoop.getTimeNanos() - call.arrivalNanos());
     call.rpc().sendError(error);

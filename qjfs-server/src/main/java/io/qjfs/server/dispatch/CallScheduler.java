@@ -3,6 +3,8 @@ package io.qjfs.server.dispatch;
 import io.qjfs.common.memory.HeapShare;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.agrona.collections.IntHashSet;
 
 /**
@@ -22,8 +24,14 @@ final class CallScheduler {
    */
   private static final long MAX_DEFICIT_NANOS = 100_000_000;
 
+  /**
+   * This much of a gap for each new call is the socket work of calls. If it counted, longer turns
+   * would cause longer gaps, and those still longer turns.
+   */
+  private static final long SOCKET_NANOS_PER_CALL = 250_000;
+
   /** Short calls come first, but only for this multiple of the time of long calls. */
-  private static final int SHORT_TIME_FACTOR = 3;
+  static final int SHORT_TIME_FACTOR = 3;
 
   static final long TAKEOVER_NANOS = 500_000_000;
   // Beyond both, the calls of a takeover are an overload, in which heavy users have the oldest.
@@ -32,12 +40,6 @@ final class CallScheduler {
 
   private static final long OVERLOAD_NANOS = 100_000_000;
   private static final long SHORT_CALL_NANOS = 10_000;
-
-  /**
-   * How much earlier each retry is assumed to have first arrived: a timeout of a second causes two.
-   * In arrival order, a long backlog would run only calls whose clients are about to time out.
-   */
-  private static final long RETRY_ADVANCE_NANOS = 500_000_000;
 
   /** The RPC server's byte budget does not cover the calls of closed connections. */
   private static final long MAX_ABANDONED_BYTES =
@@ -52,6 +54,9 @@ final class CallScheduler {
 
     /** Unless {@code mayRunLong}, passes a long call to {@link CallScheduler#addLongCall}. */
     void runCall(ClientCall call, boolean mayRunLong, long nowNanos);
+
+    /** Passes a read to the worker, and runs {@code onEnd} once that attempt has ended. */
+    void startOnWorker(ClientCall call, Runnable onEnd);
 
     /** Ends a series of calls. */
     void finishCalls();
@@ -69,6 +74,8 @@ final class CallScheduler {
 
   private final List<FairQueue<QueuedCall>> queues = List.of(renewals, shortCalls, longCalls);
 
+  private final WorkerQueue workerQueue;
+
   /** How long short calls may run before the next long one. */
   private long shortCreditNanos;
 
@@ -79,6 +86,7 @@ final class CallScheduler {
   private boolean isTurnPending;
   private long backlogStartNanos;
   private long turnEndNanos;
+  private int newCallCount;
 
   /** By how much the time between turns has exceeded the time in turns. */
   private long deficitNanos;
@@ -89,6 +97,7 @@ final class CallScheduler {
   CallScheduler(TaskScheduler eventLoop, Runner runner) {
     this.eventLoop = eventLoop;
     this.runner = runner;
+    workerQueue = new WorkerQueue(eventLoop, runner::startOnWorker, this::hasShortBacklog);
   }
 
   boolean hasShortBacklog() {
@@ -100,7 +109,8 @@ final class CallScheduler {
   }
 
   boolean isOverloaded() {
-    return isTurnPending && eventLoop.getTimeNanos() - backlogStartNanos > OVERLOAD_NANOS;
+    return (isTurnPending && eventLoop.getTimeNanos() - backlogStartNanos > OVERLOAD_NANOS)
+        || workerQueue.getBusyNanos() > OVERLOAD_NANOS;
   }
 
   /**
@@ -135,15 +145,25 @@ final class CallScheduler {
     queueCall(longCalls, call, estimatedNanos);
   }
 
+  void addWorkerRead(ClientCall call, long estimatedNanos) {
+    workerQueue.addRead(call, estimatedNanos);
+    countAddedCall(call);
+  }
+
   List<ClientCall> removeAllCalls() {
-    return queues.stream()
-        .flatMap(queue -> queue.removeElements(_ -> true).stream())
-        .map(QueuedCall::call)
-        .toList();
+    return removeCalls(_ -> true);
+  }
+
+  private List<ClientCall> removeCalls(Predicate<ClientCall> filter) {
+    Stream<ClientCall> loopCalls =
+        queues.stream()
+            .flatMap(queue -> queue.removeElements(queued -> filter.test(queued.call())).stream())
+            .map(QueuedCall::call);
+    return Stream.concat(loopCalls, workerQueue.removeReads(filter).stream()).toList();
   }
 
   private void queueCall(FairQueue<QueuedCall> queue, ClientCall call, long estimatedNanos) {
-    int accountId = call.rpc().getCaller().user().hashCode();
+    int accountId = call.getAccountId();
     if (isTakingOver && queue.equals(shortCalls)) {
       takeoverUsers.add(accountId);
       takeoverCallCount++;
@@ -152,22 +172,21 @@ final class CallScheduler {
     queue.addElement(
         new QueuedCall(call, accountId, estimatedNanos),
         accountId,
-        computeRank(call),
+        call.computeRank(),
         estimatedNanos);
     if (tryBeginBacklog()) {
       scheduleTurn();
     }
+    countAddedCall(call);
+  }
+
+  private void countAddedCall(ClientCall call) {
+    newCallCount++;
     addedBytes += call.rpc().getRequest().length + CALL_OVERHEAD_BYTES;
     if (addedBytes > MAX_ABANDONED_BYTES) {
       addedBytes = 0;
-      for (FairQueue<QueuedCall> calls : queues) {
-        calls.removeElements(queued -> !queued.call().rpc().isConnectionOpen());
-      }
+      removeCalls(queued -> !queued.rpc().isConnectionOpen());
     }
-  }
-
-  private static long computeRank(ClientCall call) {
-    return call.arrivalNanos() - Math.max(0, call.rpc().getRetryCount()) * RETRY_ADVANCE_NANOS;
   }
 
   /** A scheduled task, unlike an executed one, waits until the sockets have been polled again. */
@@ -184,6 +203,7 @@ final class CallScheduler {
     backlogStartNanos = eventLoop.getTimeNanos();
     turnEndNanos = backlogStartNanos;
     deficitNanos = 0;
+    newCallCount = 0;
     return true;
   }
 
@@ -207,7 +227,13 @@ final class CallScheduler {
       // Their common account would get only the share of one user.
       shortCalls.removeElements(_ -> true).forEach(queued -> addCall(queued.call()));
     }
-    long gapNanos = Math.min(MAX_DEFICIT_NANOS, nowNanos - turnEndNanos);
+    for (FairQueue<QueuedCall> queue : queues) {
+      queue.recordTime(nowNanos);
+    }
+    long gapNanos =
+        Math.clamp(
+            nowNanos - turnEndNanos - newCallCount * SOCKET_NANOS_PER_CALL, 0, MAX_DEFICIT_NANOS);
+    newCallCount = 0;
     deficitNanos = Math.clamp(deficitNanos + gapNanos, 0, MAX_DEFICIT_NANOS);
     continueTurn(nowNanos + Math.max(TURN_NANOS, deficitNanos == MAX_DEFICIT_NANOS ? gapNanos : 0));
   }
@@ -280,7 +306,7 @@ final class CallScheduler {
         queue.correctCharge(queued.accountId(), nowNanos - expectedEndNanos);
       } else {
         queue.returnElement(
-            queued, queued.accountId(), computeRank(queued.call()), queued.estimatedNanos());
+            queued, queued.accountId(), queued.call().computeRank(), queued.estimatedNanos());
       }
     }
     return nowNanos;

@@ -18,6 +18,9 @@ public final class FairQueue<T> {
   /** Many accounts get shorter quanta, so that each has a reply before its clients time out. */
   private static final long ROUND_NANOS = 100_000_000;
 
+  private static final long MIN_ROUND_NANOS = ROUND_NANOS / 20;
+  private static final long PERIOD_NANOS = ROUND_NANOS / 2;
+
   /** How far an idle account may fall behind the busy ones. */
   private static final long MAX_CREDIT_NANOS = 2 * QUANTUM_NANOS;
 
@@ -50,6 +53,12 @@ public final class FairQueue<T> {
   /** The time that an account would have used if it had always been busy. */
   private long shareNanos;
 
+  /** What the elements are charged while ROUND_NANOS pass on the clock. */
+  private long roundNanos = ROUND_NANOS;
+
+  private boolean hasPeriod;
+  private long periodStartNanos;
+  private long periodChargeNanos;
   private int size;
 
   public boolean isEmpty() {
@@ -73,6 +82,7 @@ public final class FairQueue<T> {
   public void returnElement(T element, long accountId, long rank, long estimatedNanos) {
     Account<T> account = getAccount(accountId);
     account.usedNanos -= estimatedNanos;
+    periodChargeNanos -= estimatedNanos;
     addEntry(account, new Entry<>(element, rank, estimatedNanos));
   }
 
@@ -107,7 +117,25 @@ public final class FairQueue<T> {
   }
 
   private long getNanosPerRound() {
-    return ROUND_NANOS / (busyAccounts.size() + 1);
+    return roundNanos / (busyAccounts.size() + 1);
+  }
+
+  /**
+   * Call it regularly during a backlog. Clients time out by the clock, of which the elements may
+   * get only a small part: sockets, other queues and other threads take the rest.
+   */
+  public void recordTime(long nowNanos) {
+    long elapsedNanos = nowNanos - periodStartNanos;
+    if (hasPeriod) {
+      if (elapsedNanos < PERIOD_NANOS) {
+        return;
+      }
+      long measuredNanos = (long) ((double) periodChargeNanos / elapsedNanos * ROUND_NANOS);
+      roundNanos = Math.clamp(measuredNanos, MIN_ROUND_NANOS, ROUND_NANOS);
+    }
+    hasPeriod = size > 0;
+    periodStartNanos = nowNanos;
+    periodChargeNanos = 0;
   }
 
   /** Also charges the element's estimated time. */
@@ -116,6 +144,7 @@ public final class FairQueue<T> {
     Entry<T> entry = account.entries.remove();
     shareNanos = Math.max(shareNanos, Math.min(account.priorityNanos, account.usedNanos));
     account.usedNanos += entry.estimatedNanos();
+    periodChargeNanos += entry.estimatedNanos();
     if (account.entries.isEmpty()) {
       busyAccounts.remove();
     }
@@ -142,6 +171,7 @@ public final class FairQueue<T> {
     long limitNanos =
         Math.clamp(shareNanos + getNanosPerRound() - account.usedNanos, 0, getNanosPerRound());
     account.usedNanos += Math.min(deltaNanos, limitNanos);
+    periodChargeNanos += Math.min(deltaNanos, limitNanos);
   }
 
   /** Keeps the charges of one backlog from affecting the next. */
@@ -149,6 +179,7 @@ public final class FairQueue<T> {
     if (size == 0 && !accounts.isEmpty()) {
       // Clearing the map would take time in proportion to the largest backlog so far.
       accounts = new Long2ObjectHashMap<>();
+      hasPeriod = false;
     }
   }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.buffer.ByteBuf;
 import io.qjfs.namespace.ClientMethods;
 import io.qjfs.namespace.call.Change;
 import io.qjfs.namespace.call.ChangeMethod;
@@ -15,6 +16,7 @@ import io.qjfs.protocol.RpcConnection;
 import io.qjfs.protocol.RpcHandler;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.server.dispatch.LongReadWorker.Result;
 import io.qjfs.server.retry.ClientKey;
 import io.qjfs.server.retry.RequestStamp;
 import java.util.ArrayList;
@@ -42,6 +44,7 @@ public final class RequestHandler implements RpcHandler, CallScheduler.Runner {
   private final TaskScheduler eventLoop;
   private final ClientMethods methods;
   private final CallExecutor executor;
+  private final LongReadWorker worker;
   private final JournalLink journal;
   private final Consumer<List<PendingChange.FromClient>> changeSubmitter;
   private final ActivityFlags activity;
@@ -58,6 +61,7 @@ public final class RequestHandler implements RpcHandler, CallScheduler.Runner {
       TaskScheduler eventLoop,
       ClientMethods methods,
       CallExecutor executor,
+      LongReadWorker worker,
       JournalLink journal,
       Consumer<List<PendingChange.FromClient>> changeSubmitter,
       ActivityFlags activity,
@@ -66,6 +70,7 @@ public final class RequestHandler implements RpcHandler, CallScheduler.Runner {
     this.eventLoop = eventLoop;
     this.methods = methods;
     this.executor = executor;
+    this.worker = worker;
     this.journal = journal;
     this.changeSubmitter = changeSubmitter;
     this.activity = activity;
@@ -149,6 +154,28 @@ public final class RequestHandler implements RpcHandler, CallScheduler.Runner {
     } catch (NotReadyException e) {
       delayCall(call, e, nowNanos);
     }
+  }
+
+  @Override
+  public void startOnWorker(ClientCall call, Runnable onEnd) {
+    RpcConnection connection = call.rpc().getConnection();
+    if (!connection.isWritable()) {
+      connection.runWhenWritable(() -> scheduler.addCall(call));
+      onEnd.run();
+      return;
+    }
+    worker.submitRead(
+        call,
+        eventLoop,
+        result -> {
+          onEnd.run();
+          switch (result) {
+            case Result.Success(ByteBuf response) -> executor.sendResponse(call, response);
+            case Result.Failure(Exception cause) -> executor.sendError(call, null, cause);
+            case Result.NotReady(NotReadyException reason) ->
+                delayCall(call, reason, eventLoop.getTimeNanos());
+          }
+        });
   }
 
   @Override
@@ -315,9 +342,16 @@ public final class RequestHandler implements RpcHandler, CallScheduler.Runner {
 
   private void delayCall(ClientCall call, NotReadyException reason, long nowNanos) {
     if (reason.hasProgress() && (role instanceof ServerRole.Active || runsOnStandby(call))) {
+      call.rpc().getConnection().expectLongReply();
       // The client is silent until the last slice of its call.
       recordClientContact(call);
-      scheduler.addLongCall(call, reason.getEstimatedNanos());
+      if (role instanceof ServerRole.Active
+          && call.method() instanceof ReadMethod
+          && reason.getEstimatedNanos() >= LongReadWorker.MIN_READ_NANOS) {
+        scheduler.addWorkerRead(call, reason.getEstimatedNanos());
+      } else {
+        scheduler.addLongCall(call, reason.getEstimatedNanos());
+      }
       return;
     }
     if (runsOnStandby(call)) {

@@ -27,7 +27,8 @@ final class ChangeBacklog {
   }
 
   /** Moves changes to {@code batch} until it has {@code changeCount}. */
-  void fillBatch(Deque<PendingChange> batch, int changeCount) {
+  void fillBatch(Deque<PendingChange> batch, int changeCount, long nowNanos) {
+    queue.recordTime(nowNanos);
     while (batch.size() < changeCount && !queue.isEmpty()) {
       batch.add(queue.removeFirst());
     }

@@ -195,7 +195,7 @@ final class ChangeQueue {
     Map<RequestHandler, List<PlannedCall>> calls = new LinkedHashMap<>();
     List<ServerAction> actions = new ArrayList<>();
     int editCount = 0;
-    backlog.fillBatch(queuedChanges, MAX_BATCH_EDITS);
+    backlog.fillBatch(queuedChanges, MAX_BATCH_EDITS, nowNanos);
     long planStartNanos = nowNanos;
     Iterator<PendingChange> prefetchCursor = queuedChanges.iterator();
     for (PendingChange pending : queuedChanges) {

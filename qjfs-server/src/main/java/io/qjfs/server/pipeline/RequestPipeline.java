@@ -16,6 +16,7 @@ import io.qjfs.server.dispatch.CallExecutor;
 import io.qjfs.server.dispatch.CallForwarder;
 import io.qjfs.server.dispatch.CallObserver;
 import io.qjfs.server.dispatch.JournalLink;
+import io.qjfs.server.dispatch.LongReadWorker;
 import io.qjfs.server.dispatch.PendingChange;
 import io.qjfs.server.dispatch.RequestHandler;
 import io.qjfs.server.dispatch.ServerRole;
@@ -94,18 +95,23 @@ public final class RequestPipeline implements JournalListener {
             listener);
   }
 
-  /** Returns the handler for the calls of one event loop. */
+  /** Returns the handler for the calls of one event loop, whose longest reads run on worker. */
   public RpcHandler createHandler(
-      TaskScheduler eventLoop, CallObserver observer, CallForwarder forwarder) {
-    CallExecutor executor =
-        new CallExecutor(eventLoop, state.getStore().newReader(), methods.newContext(), observer);
+      TaskScheduler eventLoop,
+      TaskScheduler worker,
+      CallObserver observer,
+      CallForwarder forwarder) {
+    Function<TaskScheduler, CallExecutor> executorFactory =
+        thread ->
+            new CallExecutor(thread, state.getStore().newReader(), methods.newContext(), observer);
     var standbyReads =
         new StandbyReads(eventLoop, journal, () -> isReadyForStandbyReads, state::isDiverged);
     RequestHandler handler =
         new RequestHandler(
             eventLoop,
             methods,
-            executor,
+            executorFactory.apply(eventLoop),
+            new LongReadWorker(worker, executorFactory.apply(worker)),
             journal,
             this::submitChanges,
             activity,

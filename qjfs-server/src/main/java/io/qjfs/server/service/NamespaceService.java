@@ -75,6 +75,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
   private final MemoryAdmission admission;
   private final EventLoopPool pool = new EventLoopPool("request");
   private final List<EventLoopGroup> loopGroups = new ArrayList<>();
+  private final EventLoopGroup longReadLoops;
   private final NettyScheduler maintenanceThread;
   private final ClientMethods methods;
   private final ServiceCore core;
@@ -160,6 +161,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
             context.liveConfig(),
             context.recorders().auditLog());
     EventLoopGroup clientLoops = addLoops(ServerSettings.getClientThreadCount(config));
+    longReadLoops = addLoops(Math.ceilDiv(ServerSettings.getClientThreadCount(config), 3));
     EventLoopGroup storageLoops = addLoops(ServerSettings.STORAGE_THREAD_COUNT);
     enableTokens();
 
@@ -407,7 +409,10 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
     var scheduler = new NettyScheduler(eventLoop);
     return new ClientPortHandler(
         scheduler,
-        core.createHandler(scheduler, context.recorders().createObserver(context.takeovers())),
+        core.createHandler(
+            scheduler,
+            new NettyScheduler(longReadLoops.next()),
+            context.recorders().createObserver(context.takeovers())),
         createHaService(),
         new UserMappingService(context.security().getClientAuthentication().getGroupResolver()),
         new ReloadService(

@@ -73,9 +73,10 @@ public final class ServiceCore {
   }
 
   /** Returns the handler for the client calls of one event loop. */
-  public RpcHandler createHandler(TaskScheduler eventLoop, CallObserver observer) {
+  public RpcHandler createHandler(
+      TaskScheduler eventLoop, TaskScheduler worker, CallObserver observer) {
     return forwarding.createHandler(
-        eventLoop, forwarder -> pipeline.createHandler(eventLoop, observer, forwarder));
+        eventLoop, forwarder -> pipeline.createHandler(eventLoop, worker, observer, forwarder));
   }
 
   /** The pipeline must be the listener of {@code journal}. */

@@ -10,6 +10,28 @@ class FairQueueTest {
   private final FairQueue<Integer> queue = new FairQueue<>();
 
   @Test
+  void roundTakesLessThanAClientTimeoutAlthoughElementsGetAFifthOfTheTime() {
+    int accountCount = 250;
+    for (int index = 0; index < 50_000; index++) {
+      queue.addElement(index % accountCount, index % accountCount, index, 10_000);
+    }
+    long[] servedNanos = new long[accountCount];
+    long longestGapNanos = 0;
+
+    for (long nowNanos = 0; nowNanos < 2_000_000_000; nowNanos += 50_000) {
+      queue.recordTime(nowNanos);
+      int account = queue.removeFirst();
+      // The first round begins before anything is measured.
+      if (nowNanos > 1_000_000_000) {
+        longestGapNanos = Math.max(longestGapNanos, nowNanos - servedNanos[account]);
+      }
+      servedNanos[account] = nowNanos;
+    }
+
+    assertThat(longestGapNanos).isBetween(50_000_000L, 200_000_000L);
+  }
+
+  @Test
   void groupOfSlowElementsDelaysItsAccountByLessThanAClientTimeout() {
     for (int index = 0; index < 50_000; index++) {
       queue.addElement(index % 250, index % 250, index, ESTIMATED_NANOS);

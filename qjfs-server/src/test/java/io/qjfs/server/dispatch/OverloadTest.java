@@ -118,6 +118,20 @@ class OverloadTest {
   }
 
   @Test
+  void turnsStayShortIfTheTimeBetweenThemIsSpentOnTheirCalls() {
+    sendCalls(createCalls("heavy", "read", 20, 5000));
+    for (int index = 0; index < 500; index++) {
+      servedUsers.clear();
+      runTurns(1);
+      int callCount = servedUsers.size();
+      assertThat(callCount).isBetween(1, 2 * CallScheduler.GROUP_SIZE);
+      // Each reply is written, and its client's next call is read.
+      server.timeNanos += callCount * 60_000L;
+      sendCalls(createCalls("heavy", "read", 20, callCount));
+    }
+  }
+
+  @Test
   void readsOfClosedConnectionsAreNotExecuted() {
     sendCalls(createCalls("alice", "read", 2000, 2000)).forEach(FakeCall::close);
     FakeCall remaining = sendCalls(createCalls("alice", "read", 10, 1)).getFirst();
@@ -301,14 +315,8 @@ class OverloadTest {
     return call;
   }
 
-  /** Delivers the calls in one iteration, and completes their confirm round. */
   private List<FakeCall> sendCalls(List<FakeCall> calls) {
-    calls.forEach(server.handler::handleCall);
-    server.handler.handleReadComplete();
-    server.runTasks();
-    server.pipeline.onConfirm(1, server.lastSequence);
-    server.runTasks();
-    return calls;
+    return server.sendAndConfirmCalls(calls);
   }
 
   private void runTurns(int count) {

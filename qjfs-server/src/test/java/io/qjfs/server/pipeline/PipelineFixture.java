@@ -95,12 +95,19 @@ public final class PipelineFixture implements TaskScheduler, RebuildListener, Au
       forwarding.createHandler(
           this,
           forwarder ->
-              pipeline.createHandler(this, (call, _, _, _) -> observedCalls.add(call), forwarder));
+              pipeline.createHandler(
+                  this, new WorkerThread(), (call, _, _, _) -> observedCalls.add(call), forwarder));
   public final List<EditBatch> appendedBatches = new ArrayList<>();
   public long lastSequence;
   long usedIncarnation;
   long endedEpoch;
   public long timeNanos;
+  public long lastTimerDelayNanos;
+
+  /** Whether the tasks of the long reads' worker wait for {@link #runWorkerTasks}. */
+  public boolean isWorkerPaused;
+
+  private final ArrayDeque<Runnable> workerTasks = new ArrayDeque<>();
 
   /** The time by which the event loop's clock advances whenever it is read. */
   long clockStepNanos;
@@ -158,6 +165,22 @@ public final class PipelineFixture implements TaskScheduler, RebuildListener, Au
     return call;
   }
 
+  /** Delivers the calls in one iteration, and completes their confirm round in epoch 1. */
+  public List<FakeCall> sendAndConfirmCalls(List<FakeCall> calls) {
+    calls.forEach(handler::handleCall);
+    handler.handleReadComplete();
+    runTasks();
+    pipeline.onConfirm(1, lastSequence);
+    runTasks();
+    return calls;
+  }
+
+  public void runWorkerTasks() {
+    tasks.addAll(workerTasks);
+    workerTasks.clear();
+    runTasks();
+  }
+
   public void commitAppendedBatches() {
     pipeline.onCommit(((ServerRole.Active) role).epoch(), appendedBatches.getLast().getLastTxid());
     runTasks();
@@ -205,6 +228,7 @@ public final class PipelineFixture implements TaskScheduler, RebuildListener, Au
 
   @Override
   public void scheduleTask(Runnable task, long delayNanos) {
+    lastTimerDelayNanos = delayNanos;
     timers.add(task);
   }
 
@@ -234,7 +258,14 @@ public final class PipelineFixture implements TaskScheduler, RebuildListener, Au
     blocks.close();
   }
 
-  private final class SequencerThread implements TaskScheduler {
+  private final class WorkerThread extends SequencerThread {
+    @Override
+    public void execute(Runnable task) {
+      (isWorkerPaused ? workerTasks : tasks).add(task);
+    }
+  }
+
+  private class SequencerThread implements TaskScheduler {
     @Override
     public long getTimeNanos() {
       return timeNanos;

@@ -28,10 +28,11 @@ final class OverloadScenarios {
   private static final int HEAVY_OWNER_COUNT = 5000;
   private static final int LIGHT_USER_COUNT = 256;
 
-  /** A light user's rate, as a fraction of the saturation rate divided among the heavy users. */
-  private static final double LIGHT_RATE_FRACTION = 0.05;
+  // A light user's rate, as a fraction of the saturation rate divided among the heavy users.
+  private static final double MIN_LIGHT_FRACTION = 0.05;
+  private static final double MAX_LIGHT_FRACTION = 0.2;
 
-  private static final double MIN_LIGHT_OPERATIONS_PER_SECOND = 500;
+  private static final double PREFERRED_LIGHT_OPERATIONS_PER_SECOND = 500;
   private static final double CONNECTION_SECONDS = 3;
   private static final double RECOVERY_SECONDS = 2;
   private static final Duration PAUSE = Duration.ofSeconds(4);
@@ -69,7 +70,7 @@ final class OverloadScenarios {
 
     load.setClients(heavyClients);
     load.startOpenLoop(run.getMix(), saturationRate / 4);
-    startLightUsers(run, saturationRate / heavyClients.count());
+    startLightUsers(run, saturationRate / Math.min(HEAVY_OWNER_COUNT, heavyClients.count()));
     run.markFault("Offering %d times the saturation rate".formatted(LOAD_FACTOR));
     load.startOpenLoop(run.getMix(), LOAD_FACTOR * saturationRate);
     if (fault != null) {
@@ -87,6 +88,7 @@ final class OverloadScenarios {
       var priorityCalls = new PriorityCallMeter(run);
       LoadSample heavy = run.measureLoad(0);
       var lightCalls = new Measurement();
+      var settledCalls = new Measurement();
       while (heavy.seconds() < run.getSeconds()) {
         LoadSample period = run.measureLoad(Math.min(1, run.getSeconds()));
         Measurement periodCalls = load.takeTaskMeasurement();
@@ -98,6 +100,9 @@ final class OverloadScenarios {
                     period.site().getTimeoutCount(),
                     periodCalls.getP99Millis()));
         heavy = heavy.appendSample(period);
+        if (heavy.seconds() > run.getSeconds() / 2) {
+          settledCalls.addMeasurement(periodCalls);
+        }
         lightCalls.addMeasurement(periodCalls);
       }
       var light = new LoadSample(heavy.seconds(), lightCalls);
@@ -110,6 +115,7 @@ final class OverloadScenarios {
       // A machine can become faster after the measurement of its saturation rate.
       result.putFigure("loadFactor", LOAD_FACTOR / Math.max(1, servedFraction));
       result.putFigure("lightP99Ms", light.site().getP99Millis());
+      result.putFigure("settledLightP99Ms", settledCalls.getP99Millis());
       result.putValue("heavyRetries", heavy.site().getRetryCount());
       result.putValue("heavyTimeouts", heavy.site().getTimeoutCount());
       priorityCalls.putFigures(heavy);
@@ -158,7 +164,7 @@ final class OverloadScenarios {
         0);
   }
 
-  private static void startLightUsers(ScenarioRun run, double ratePerHeavyClient) {
+  private static void startLightUsers(ScenarioRun run, double ratePerHeavyUser) {
     run.getLoad()
         .startTaskLoad(
             new Connections(
@@ -167,9 +173,10 @@ final class OverloadScenarios {
                 false,
                 0),
             run.getMix(),
-            Math.max(
-                MIN_LIGHT_OPERATIONS_PER_SECOND,
-                LIGHT_USER_COUNT * LIGHT_RATE_FRACTION * ratePerHeavyClient));
+            Math.clamp(
+                PREFERRED_LIGHT_OPERATIONS_PER_SECOND,
+                LIGHT_USER_COUNT * MIN_LIGHT_FRACTION * ratePerHeavyUser,
+                LIGHT_USER_COUNT * MAX_LIGHT_FRACTION * ratePerHeavyUser));
     ScenarioRun.sleepSeconds(CONNECTION_SECONDS);
     run.getLoad().takeTaskMeasurement();
     ScenarioRun.sleepSeconds(run.getSeconds() / 4);

@@ -201,7 +201,8 @@ final class PipelineServer implements RebuildListener {
     for (int index = 0; index < EVENT_LOOP_COUNT; index++) {
       SimulatedThread thread = createThread();
       var eventLoop = new ThreadAdapter(thread, () -> {}, slowTasks);
-      loops.add(new ClientLoop(thread, core.createHandler(eventLoop, (_, _, _, _) -> {})));
+      loops.add(
+          new ClientLoop(thread, core.createHandler(eventLoop, eventLoop, (_, _, _, _) -> {})));
     }
     SimulatedThread journalThread = process.createThread();
     core.start(
