@@ -9,6 +9,8 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 - [What we took from production quorum journals](quorum-journal-sources.md)
 - [When a restarted journal server may vote](rejoin.md)
 - [Cluster identity and journal members](cluster-identity.md)
+- [Changing the journal's members](journal-members.md)
+- [Reloading the configuration](reloading.md)
 - [Rollbacks: forced claims and restores](rollback.md)
 - [A rollback lost the synced bytes of an open file](bug-restored-open-file.md)
 - [Speed of the journal](journal-speed.md)

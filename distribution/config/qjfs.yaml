@@ -17,7 +17,7 @@ namespace-servers:
     host: ns2.example.com
     data-directory: /var/lib/qjfs/namespace
 
-# Three tolerate one failure, five tolerate two. The number cannot change later.
+# Three tolerate one failure, five tolerate two. 'qjfs admin journal' changes the members later.
 # Default ports: journal-port 8485, admin-port 8486 and http-port 8480.
 journal-servers:
   - id: jn1

@@ -14,7 +14,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "No standby is ready to take over"}
       - alert: QjfsJournalQuorumAtRisk
-        expr: sum by (cluster_id) (qjfs_journal_voter) - 1 < max by (cluster_id) (qjfs_journal_servers) / 2
+        expr: sum by (cluster_id) (qjfs_journal_voter) - 1 <= max by (cluster_id) (qjfs_journal_servers) / 2
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "Writes cannot survive the loss of another journal server"}

@@ -12,9 +12,12 @@
 #ifndef SERVER_COUNT
 #define SERVER_COUNT 3
 #endif
+#ifndef LIST_COUNT
+#define LIST_COUNT 1
+#endif
 using u8 = uint8_t;
 using u64 = uint64_t;
-constexpr int N = SERVER_COUNT, F = N / 2, MAJORITY = F + 1;
+constexpr int N = SERVER_COUNT, F = N / 2;
 constexpr int MAX_WRITERS = 4, MAX_LOG_LENGTH = 7;
 
 // Bounds and features, then mutations. Each is set on the command line as name=value.
@@ -31,7 +34,10 @@ constexpr int MAX_WRITERS = 4, MAX_LOG_LENGTH = 7;
   X(no_admission_confirm, 0) X(admit_at_commit_txid, 0) X(promise_omits_pending_append, 0) \
   X(claim_from_voters_only, 0) X(claim_from_all_but_one, 0) X(keep_other_connections, 0) \
   X(standby_reads, 0) X(standby_commit_txids, 0) X(standby_minority, 0) X(standby_counts_recovering, 0) \
-  X(standby_lowest_position, 0) X(standby_joins_round, 0) X(active_reads_unpublished, 0)
+  X(standby_lowest_position, 0) X(standby_joins_round, 0) X(active_reads_unpublished, 0) \
+  X(members, N) X(changes, 0) X(change_without_stamp, 0) X(change_before_stored, 0) X(change_before_synced, 0) \
+  X(change_two_servers, 0) X(claim_ignores_newer_list, 0) X(standby_ignores_newer_list, 0) X(mark_without_list, 0) \
+  X(admit_without_list, 0) X(count_other_servers, 0) X(claim_ignores_data_lost, 0)
 #define DECLARE_OPTION(name, value) int name = value;
 struct Options { OPTIONS(DECLARE_OPTION) } options;
 
@@ -44,35 +50,39 @@ const char* INVARIANT_NAMES[] = {"P1", "P2_UNIQUE_EPOCH", "P2_FENCING", "P3", "S
   X(CONFIRM_READ) X(COPY_DISK) X(RESTART_INTACT) X(RESTART_OLD) X(REBOOT_INTACT) X(REBOOT_OLD) \
   X(REBOOT_EMPTY) X(QUERY_PEER) X(RAISE_INCARNATION) X(COPY_PEER_LOG) X(BECOME_VOTER) \
   X(START_ADMISSION) X(CONFIRM_ADMISSION) X(POWER_LOSS) X(START_SYNC) X(FINISH_SYNC) \
-  X(PUBLISH) X(START_STANDBY_READ) X(REPORT_POSITION)
+  X(PUBLISH) X(START_STANDBY_READ) X(REPORT_POSITION) X(STAMP_LIST) X(CHANGE_LIST) X(STORE_LIST) X(ACKNOWLEDGE_LIST)
 #define DECLARE_ACTION(name) name,
 #define NAME_ACTION(name) #name,
 enum ActionType { ACTIONS(DECLARE_ACTION) ACTION_COUNT };
 const char* ACTION_NAMES[] = {ACTIONS(NAME_ACTION)};
-struct Action { ActionType type; int writer = -1, server = -1, peer = -1; };
+struct Action { ActionType type; int writer = -1, server = -1, peer = -1, list = -1; };
 
 // A record is 1 + 2 * writer index for an epoch start and 2 + 2 * writer index for an edit.
 struct Log { u8 length, records[MAX_LOG_LENGTH]; };
-struct Disk { u8 promised; Log log; };
-enum Reply : u8 { NO_REPLY, FROM_RECOVERING, FROM_VOTER };
+// A member list is an index into Global::lists. Server::is_member holds its members.
+struct ListVersion { u8 epoch, sequence; };
+struct Disk { u8 promised; Log log; u8 list, data_lost; };
+enum Reply : u8 { NO_REPLY, FROM_RECOVERING, FROM_VOTER, FROM_DATA_LOST };
 enum Admission : u8 { NOT_REQUESTED, PENDING, APPROVED };
 enum Phase : u8 { IDLE, CLAIMING, CONFIRMING_CLAIM, WRITING };
 // One writer's state about one server.
-struct Link { u8 promise, same_connection, confirmed, read_confirmed, acknowledged, incarnation, admission, admission_txid; Log log; };
+struct Link { u8 promise, same_connection, confirmed, read_confirmed, acknowledged, incarnation, admission, admission_txid, admission_list, list_stored; Log log; };
 struct Server {
   Disk disk, old_disk, peer_best;
-  u8 voter, stale, has_old_disk, copying, commit_txid, finalized_txid, pending_txid, position_reported;
+  u8 voter, stale, has_old_disk, copying, commit_txid, finalized_txid, pending_txid, position_reported, is_member[LIST_COUNT];
   Link links[MAX_WRITERS];
 };
 // pairs[j][p] is server j's state about server p.
 struct Pair { u8 incarnation, old_incarnation, reported_incarnation, reply; };
-struct Writer { u8 phase, epoch, start_txid, commit_txid, serving, first_fenced_txid, reading, read_min_txid; Log log; u8 published_txid, read_wait_txid; };
+struct Writer { u8 phase, epoch, start_txid, commit_txid, serving, first_fenced_txid, reading, read_min_txid; Log log; u8 published_txid, read_wait_txid, list, list_txid, list_committed; };
 struct Global {
   Writer writers[MAX_WRITERS];
   Log committed, observed;
   u8 edit_count, restart_count, copy_count, read_count, power_loss_count;
   // visible_txid is the last edit that an active has published or a standby may have received.
   u8 visible_txid, standby_read_count, standby_reading, standby_min_txid, target_epoch, target_txid;
+  ListVersion lists[LIST_COUNT];
+  u8 last_list, committed_list, change_count, standby_list;
 };
 struct State { Global global; Server servers[N]; Pair pairs[N][N]; u8 violations; };
 
@@ -102,7 +112,30 @@ template <class Predicate> int count_servers(Predicate predicate) {
   return count;
 }
 
-// P1: any majority of voters, and the set of all servers, recovers every committed edit.
+template <class Predicate> int count_members(const State& s, int list, Predicate predicate) {
+  return count_servers([&](int j) { return s.servers[j].is_member[list] && predicate(j); });
+}
+int get_size(const State& s, int list) { return count_members(s, list, [](int) { return true; }); }
+int get_majority(const State& s, int list) { return get_size(s, list) / 2 + 1; }
+template <class Predicate> bool is_majority(const State& s, int list, Predicate predicate) {
+  return (options.count_other_servers ? count_servers(predicate) : count_members(s, list, predicate)) >= get_majority(s, list);
+}
+bool is_newer(const State& s, int list, int other) {
+  auto get_order = [&](int index) { return s.global.lists[index].epoch * 16 + s.global.lists[index].sequence; };
+  return get_order(list) > get_order(other);
+}
+
+// At most f members of each list have lost data. Any number of the members of a superseded list may have an empty disk.
+bool is_within_fault_bound(const State& s) {
+  for (int list = 0; list <= s.global.last_list && options.changes; list++) {
+    if (count_members(s, list, [&](int j) { return s.servers[j].stale; }) <= get_size(s, list) - get_majority(s, list)) continue;
+    if (!is_newer(s, s.global.committed_list, list)) return false;
+    if (count_members(s, list, [&](int j) { return s.servers[j].stale && !s.servers[j].disk.data_lost; })) return false;
+  }
+  return true;
+}
+
+// P1: for each list, any majority of voters, and the set of all servers, recovers every committed edit.
 void check_state(State& s) {
   const Log& committed = s.global.committed;
   int edit_txid = get_last_edit_txid(committed);
@@ -110,9 +143,16 @@ void check_state(State& s) {
     const Log& log = server.disk.log;
     if (!has_prefix(committed, log, std::min(server.commit_txid, log.length))) flag_violation(s, STANDBY);
     if (has_prefix(log, committed, edit_txid)) continue;
-    auto is_not_better = [&](int p) { return get_rank(s, s.servers[p].disk.log) <= get_rank(s, log); };
-    int voter_count = count_servers([&](int p) { return s.servers[p].voter && is_not_better(p); });
-    if ((server.voter && voter_count >= MAJORITY) || count_servers(is_not_better) == N) flag_violation(s, P1);
+    for (int list = 0; list <= s.global.last_list; list++) {
+      auto is_not_better = [&](int p) {
+        const Disk& disk = s.servers[p].disk;
+        return get_rank(s, disk.log) <= get_rank(s, log) && (options.claim_ignores_newer_list || !is_newer(s, disk.list, list));
+      };
+      bool has_voters = server.voter && is_majority(s, list, [&](int p) { return s.servers[p].voter && is_not_better(p); });
+      bool has_all = count_members(s, list, is_not_better) == get_size(s, list) &&
+                     (options.claim_ignores_data_lost || is_majority(s, list, [&](int p) { return !s.servers[p].disk.data_lost; }));
+      if (has_voters || has_all) flag_violation(s, P1);
+    }
   }
   if (!has_prefix(committed, s.global.observed, std::min(committed.length, s.global.observed.length))) flag_violation(s, P3);
 }
@@ -142,8 +182,9 @@ void finish_claim(State& s, int w) {
     Link previous = server.links[w], &link = server.links[w];
     link = {};
     link.incarnation = previous.incarnation;
-    if (previous.promise == FROM_RECOVERING && previous.same_connection && !server.voter) {
+    if (previous.promise && previous.promise != FROM_VOTER && previous.same_connection && !server.voter) {
       link.admission = APPROVED;
+      link.admission_list = writer.list;
       link.admission_txid = writer.log.length;
     }
   }
@@ -152,7 +193,7 @@ void finish_claim(State& s, int w) {
 void advance_commit(State& s, int w) {
   Writer& writer = s.global.writers[w];
   for (int txid = writer.log.length; txid > writer.commit_txid && txid >= writer.start_txid; txid--) {
-    if (count_servers([&](int j) { return s.servers[j].links[w].acknowledged >= txid; }) < MAJORITY) continue;
+    if (!is_majority(s, writer.list, [&](int j) { return s.servers[j].links[w].acknowledged >= txid; })) continue;
     writer.commit_txid = txid;
     writer.serving = 1;
     Log& committed = s.global.committed;
@@ -189,11 +230,11 @@ void report_position(State& s, int j) {
   target = options.standby_lowest_position && count > 1 ? std::min(target, rank) : std::max(target, rank);
   global.target_epoch = target / 16;
   global.target_txid = target % 16;
-  if (count < MAJORITY - options.standby_minority) return;
+  if (count < get_majority(s, global.standby_list) - options.standby_minority) return;
   Log prefix = global.committed;
   truncate_log(prefix, std::max(0, (options.standby_joins_round ? global.visible_txid : global.standby_min_txid) - 1));
   if (prefix.length && get_rank(s, prefix) >= target) flag_violation(s, P3);
-  global.standby_reading = global.standby_min_txid = global.target_epoch = global.target_txid = 0;
+  global.standby_reading = global.standby_list = global.standby_min_txid = global.target_epoch = global.target_txid = 0;
   for (Server& server : s.servers) server.position_reported = 0;
 }
 
@@ -206,8 +247,8 @@ void clear_peer_replies(State& s, int j) {
 void make_voter(State& s, int j) {
   clear_peer_replies(s, j);
   s.servers[j].voter = 1;
-  s.servers[j].stale = 0;
-  for (Link& link : s.servers[j].links) link.admission = link.admission_txid = 0;
+  s.servers[j].stale = s.servers[j].disk.data_lost = 0;
+  for (Link& link : s.servers[j].links) link.admission = link.admission_txid = link.admission_list = 0;
 }
 
 // A server has one writer connection. Without this rule, two candidates can win the same epoch.
@@ -223,7 +264,7 @@ void restart_server(State& s, int j, ActionType type) {
   bool has_mark = (type == RESTART_INTACT || type == RESTART_OLD) && (server.voter || options.mark_while_recovering);
   bool vector_changed = false;
   if (type != RESTART_INTACT && type != REBOOT_INTACT) {
-    server.disk = type == REBOOT_EMPTY ? Disk{} : server.old_disk;
+    server.disk = type == REBOOT_EMPTY ? Disk{0, {}, 0, options.changes > 0} : server.old_disk;
     for (Pair& pair : s.pairs[j]) {
       u8 restored = type == REBOOT_EMPTY ? 0 : pair.old_incarnation;
       vector_changed |= restored != pair.incarnation;
@@ -234,12 +275,13 @@ void restart_server(State& s, int j, ActionType type) {
   bool log_reached = options.mark_txid_only ? server.disk.log.length >= mark.log.length
                                             : get_match_txid(s, server.disk.log, mark.log) == mark.log.length;
   server.voter = options.vote_at_once || (has_mark && log_reached && server.disk.promised >= mark.promised &&
+                                          !server.disk.data_lost && (options.mark_without_list || !is_newer(s, mark.list, server.disk.list)) &&
                                           (!vector_changed || options.mark_without_vector));
   if (server.voter && !options.vote_at_once) server.stale = 0;
   server.commit_txid = server.pending_txid = 0;
   clear_peer_replies(s, j);
   // Replies that writers have already counted stay counted: writers do not observe the restart.
-  for (Link& link : server.links) link.same_connection = link.admission = link.admission_txid = 0;
+  for (Link& link : server.links) link.same_connection = link.admission = link.admission_txid = link.admission_list = 0;
   if (!server.voter && !options.writer_admission && !options.no_incarnations) s.pairs[j][j].incarnation++;
 }
 
@@ -266,13 +308,54 @@ void query_peer(State& s, int j, int p) {
     if (get_rank(s, disk.log) > get_rank(s, server.peer_best.log)) server.peer_best.log = disk.log;
   };
   merge_disk(s.servers[p].disk);
-  bool has_voters = count_servers([&](int q) { return s.pairs[j][q].reply == FROM_VOTER; }) >= MAJORITY;
+  bool has_voters = is_majority(s, 0, [&](int q) { return s.pairs[j][q].reply == FROM_VOTER; });
   bool has_all = !options.rejoin_from_voters_only && count_servers([&](int q) { return s.pairs[j][q].reply; }) == N - 1;
   if (!has_voters && !has_all) return;
   if (!options.ignore_own_disk) merge_disk(server.disk);
   server.disk.promised = server.peer_best.promised;
   server.copying = 1;
   for (Pair& pair : s.pairs[j]) pair.reply = pair.reported_incarnation = 0;
+}
+
+// Issues the writer's next list, which differs from its current one in the servers j and p, if they are not -1.
+void issue_list(State& s, int w, int j, int p) {
+  Writer& writer = s.global.writers[w];
+  const ListVersion previous = s.global.lists[writer.list];
+  int list = ++s.global.last_list;
+  s.global.lists[list] = {writer.epoch, u8(previous.epoch == writer.epoch ? previous.sequence + 1 : 0)};
+  for (int q = 0; q < N; q++) {
+    s.servers[q].is_member[list] = s.servers[q].is_member[writer.list] != (q == j || q == p);
+    s.servers[q].links[w].list_stored = 0;
+  }
+  s.global.change_count += j >= 0;
+  writer.list = list;
+  writer.list_txid = std::max(writer.commit_txid, writer.start_txid);
+  writer.list_committed = 0;
+}
+
+void acknowledge_list(State& s, int w, int j) {
+  Writer& writer = s.global.writers[w];
+  s.servers[j].links[w].list_stored = 1;
+  if (!is_majority(s, writer.list, [&](int p) { return s.servers[p].links[w].list_stored; })) return;
+  for (Server& server : s.servers) server.links[w].list_stored = 0;
+  writer.list_txid = 0;
+  writer.list_committed = 1;
+  if (is_newer(s, writer.list, s.global.committed_list)) s.global.committed_list = writer.list;
+}
+
+// A writer changes only a list that it has issued in its own epoch and committed.
+template <class Visitor> void visit_list_actions(const State& s, int w, Visitor& visit) {
+  const Writer& writer = s.global.writers[w];
+  if (writer.phase != WRITING || s.global.change_count == options.changes || s.global.last_list + 1 == LIST_COUNT) return;
+  bool is_stamped = writer.list_txid || writer.list_committed;
+  if (!is_stamped && !options.change_without_stamp) visit({STAMP_LIST, w}, [&](State& t) { issue_list(t, w, -1, -1); });
+  if (!writer.list_committed && (is_stamped || !options.change_without_stamp || !writer.serving)) return;
+  for (int j = 0; j < N; j++)
+    for (int p = -1; p < (options.change_two_servers ? j : 0); p++) {
+      State next = s;
+      issue_list(next, w, j, p);
+      if (get_size(next, next.global.last_list) && is_within_fault_bound(next)) visit({CHANGE_LIST, w, j, p}, [&](State& t) { t = next; });
+    }
 }
 
 // visit(action, effect) is called for each enabled action; effect(t) changes a copy t of s.
@@ -283,15 +366,17 @@ template <class Visitor> void visit_link_actions(const State& s, int w, int j, V
   if (writer.epoch < server.disk.promised || (!server.voter && !options.writer_admission)) return;
   if (writer.epoch > server.disk.promised) {
     visit({PROMISE_REPLY_LOST, w, j}, [&](State& t) { t.servers[j].disk.promised = writer.epoch; });
-    if (writer.phase == CLAIMING) visit({PROMISE, w, j}, [&](State& t) {
+    bool is_counted = server.is_member[writer.list] && (options.claim_ignores_newer_list || !is_newer(s, server.disk.list, writer.list));
+    if (writer.phase == CLAIMING && is_counted) visit({PROMISE, w, j}, [&](State& t) {
       t.servers[j].disk.promised = writer.epoch;
       if (!merge_incarnations(t, w, j)) return;
       Link& next = t.servers[j].links[w];
-      next.promise = server.voter ? FROM_VOTER : FROM_RECOVERING;
+      next.promise = server.voter ? FROM_VOTER : server.disk.data_lost ? FROM_DATA_LOST : FROM_RECOVERING;
       next.same_connection = options.writer_admission;
       next.log = server.disk.log;
-      bool has_voters = count_servers([&](int p) { return t.servers[p].links[w].promise == FROM_VOTER; }) >= MAJORITY;
-      bool has_all = count_servers([&](int p) { return t.servers[p].links[w].promise; }) >= N - options.claim_from_all_but_one;
+      bool has_voters = is_majority(t, writer.list, [&](int p) { return t.servers[p].links[w].promise == FROM_VOTER; });
+      bool has_all = count_servers([&](int p) { return t.servers[p].links[w].promise; }) >= get_size(t, writer.list) - options.claim_from_all_but_one &&
+                     (options.claim_ignores_data_lost || is_majority(t, writer.list, [&](int p) { return t.servers[p].links[w].promise != FROM_DATA_LOST; }));
       if (!has_voters && (!has_all || options.claim_from_voters_only)) return;
       if (options.writer_admission && !options.no_claim_confirm) t.global.writers[w].phase = CONFIRMING_CLAIM;
       else finish_claim(t, w);
@@ -305,17 +390,18 @@ template <class Visitor> void visit_link_actions(const State& s, int w, int j, V
   if (server.voter && writer.reading && !link.read_confirmed) visit({CONFIRM_READ, w, j}, [&](State& t) {
     if (!merge_incarnations(t, w, j)) return;
     t.servers[j].links[w].read_confirmed = 1;
-    if (count_servers([&](int p) { return t.servers[p].links[w].read_confirmed; }) >= MAJORITY) finish_read(t, w);
+    if (is_majority(t, writer.list, [&](int p) { return t.servers[p].links[w].read_confirmed; })) finish_read(t, w);
   });
   if (!server.voter && link.admission == NOT_REQUESTED) visit({START_ADMISSION, w, j}, [&](State& t) {
     for (Server& other : t.servers) other.links[w].confirmed = 0;
     t.servers[j].links[w].admission = options.no_admission_confirm ? APPROVED : PENDING;
+    t.servers[j].links[w].admission_list = writer.list;
     t.servers[j].links[w].admission_txid = options.admit_at_commit_txid ? std::max(writer.commit_txid, writer.start_txid) : writer.log.length;
   });
   if (server.voter && !link.confirmed && count_servers([&](int p) { return s.servers[p].links[w].admission == PENDING; }))
     visit({CONFIRM_ADMISSION, w, j}, [&](State& t) {
       t.servers[j].links[w].confirmed = 1;
-      if (count_servers([&](int p) { return t.servers[p].links[w].confirmed; }) < MAJORITY) return;
+      if (!is_majority(t, writer.list, [&](int p) { return t.servers[p].links[w].confirmed; })) return;
       for (Server& other : t.servers) {
         other.links[w].confirmed = 0;
         if (other.links[w].admission == PENDING) other.links[w].admission = APPROVED;
@@ -336,8 +422,13 @@ template <class Visitor> void visit_link_actions(const State& s, int w, int j, V
   });
   if (options.delayed_truncate && w > 0 && match >= writer.start_txid)
     visit({DELAYED_TRUNCATE, w, j}, [&](State& t) { truncate_log(t.servers[j].disk.log, writer.start_txid - 1); });
+  if (is_newer(s, writer.list, server.disk.list))
+    visit({STORE_LIST, w, j}, [&](State& t) { t.servers[j].disk.list = writer.list; close_other_connections(t, w, j); });
+  if (writer.list_txid && !link.list_stored && server.is_member[writer.list] && server.voter &&
+      (server.disk.list == writer.list || options.change_before_stored) && (match >= writer.list_txid || options.change_before_synced))
+    visit({ACKNOWLEDGE_LIST, w, j}, [&](State& t) { acknowledge_list(t, w, j); });
   if (!server.voter) {
-    if (link.admission == APPROVED && match >= link.admission_txid)
+    if (link.admission == APPROVED && match >= link.admission_txid && (options.admit_without_list || !is_newer(s, link.admission_list, server.disk.list)))
       visit({BECOME_VOTER, w, j}, [&](State& t) { make_voter(t, j); close_other_connections(t, w, j); });
     return;
   }
@@ -376,11 +467,16 @@ template <class Visitor> void visit_server_actions(const State& s, int j, Visito
       for (Pair& pair : t.pairs[j]) pair.old_incarnation = pair.incarnation;
       t.global.copy_count++;
     });
-    bool may_lose_state = count_servers([&](int p) { return p != j && s.servers[p].stale; }) < options.max_stale_servers;
+    bool may_lose_state = options.changes || count_servers([&](int p) { return p != j && s.servers[p].stale; }) < options.max_stale_servers;
     for (ActionType type : {RESTART_INTACT, RESTART_OLD, REBOOT_INTACT, REBOOT_OLD, REBOOT_EMPTY}) {
       if (options.empty_disks_only && type != REBOOT_EMPTY) continue;
       bool uses_old_disk = type == RESTART_OLD || type == REBOOT_OLD;
       if ((uses_old_disk && !server.has_old_disk) || ((uses_old_disk || type == REBOOT_EMPTY) && !may_lose_state)) continue;
+      if (options.changes && (uses_old_disk || type == REBOOT_EMPTY)) {
+        State next = s;
+        restart_server(next, j, type);
+        if (!is_within_fault_bound(next)) continue;
+      }
       visit({type, -1, j}, [&](State& t) {
         restart_server(t, j, type);
         if (++t.global.restart_count < options.restarts) return;
@@ -391,7 +487,8 @@ template <class Visitor> void visit_server_actions(const State& s, int j, Visito
       });
     }
   }
-  if (s.global.standby_reading && !server.position_reported && (server.voter || options.standby_counts_recovering))
+  if (s.global.standby_reading && !server.position_reported && (server.voter || options.standby_counts_recovering) &&
+      server.is_member[s.global.standby_list] && (options.standby_ignores_newer_list || !is_newer(s, server.disk.list, s.global.standby_list)))
     visit({REPORT_POSITION, -1, j}, [&](State& t) { report_position(t, j); });
   if (server.voter || options.writer_admission) return;
   if (server.copying) {
@@ -421,8 +518,14 @@ template <class Visitor> void visit_actions(const State& s, Visitor visit) {
     const Writer& writer = s.global.writers[w];
     if (writer.phase == IDLE) {
       // Probe replies may be arbitrarily old, so a candidate may choose an epoch that is in use.
+      // It may know any list that was ever issued.
       for (int epoch = 2; epoch <= max_epoch + 1; epoch++)
-        visit({START_CLAIM, w}, [&](State& t) { t.global.writers[w].phase = CLAIMING; t.global.writers[w].epoch = epoch; });
+        for (int list = 0; list <= s.global.last_list; list++)
+          visit({START_CLAIM, w, -1, -1, options.changes ? list : -1}, [&](State& t) {
+            t.global.writers[w].phase = CLAIMING;
+            t.global.writers[w].epoch = epoch;
+            t.global.writers[w].list = list;
+          });
       break;
     }
     if (writer.serving && s.global.edit_count < options.edits) visit({CREATE_EDIT, w}, [&](State& t) {
@@ -442,9 +545,12 @@ template <class Visitor> void visit_actions(const State& s, Visitor visit) {
       t.global.writers[w].published_txid = writer.commit_txid;
       make_visible(t, writer.log, writer.commit_txid);
     });
+    visit_list_actions(s, w, visit);
     for (int j = 0; j < N; j++) visit_link_actions(s, w, j, visit);
   }
-  if (!s.global.standby_reading && s.global.standby_read_count < options.standby_reads) visit({START_STANDBY_READ}, [&](State& t) {
+  bool may_read = !s.global.standby_reading && s.global.standby_read_count < options.standby_reads;
+  for (int list = 0; may_read && list <= s.global.last_list; list++) visit({START_STANDBY_READ, -1, -1, -1, options.changes ? list : -1}, [&](State& t) {
+    t.global.standby_list = list;
     t.global.standby_reading = 1;
     t.global.standby_min_txid = s.global.visible_txid;
     t.global.standby_read_count++;
@@ -459,7 +565,11 @@ State create_initial_state() {
   Log log{1, {1}};
   s.global.writers[0] = {WRITING, 1, 1, 1, 1, 0, 0, 0, log};
   s.global.committed = log;
-  for (Server& server : s.servers) { server.disk = {1, log}; server.voter = 1; }
+  for (int j = 0; j < N; j++) {
+    Server& server = s.servers[j];
+    server.voter = server.is_member[0] = j < options.members;
+    server.disk = server.voter ? Disk{1, log} : Disk{0, {}, 0, 1};
+  }
   return s;
 }
 
@@ -478,6 +588,7 @@ std::string format_action(const Action& action) {
   std::string label = ACTION_NAMES[action.type];
   if (action.writer >= 0) label += ":W" + std::to_string(action.writer + 1);
   for (int j : {action.server, action.peer}) if (j >= 0) label += ":J" + std::to_string(j + 1);
+  if (action.list >= 0) label += ":L" + std::to_string(action.list);
   return label;
 }
 
@@ -491,6 +602,7 @@ void print_trace(int invariant, const std::vector<int>& action_indexes) {
       for (int i = 0; i < server.disk.log.length; i++)
         printf("%c%d", server.disk.log.records[i] % 2 ? 's' : 'x', get_epoch(s, server.disk.log.records[i]));
       printf("]");
+      if (options.changes) printf("L%d", server.disk.list);
     }
     printf(" commit=%d\n", s.global.committed.length);
   }
@@ -613,7 +725,7 @@ int run_random_walks() {
   std::mt19937_64 generator(options.seed);
   std::vector<int> shortest[INVARIANT_COUNT], trace;
   std::vector<u64> cumulative_weights;
-  u64 step_count = 0, failed_walk_count = 0, takeover_count = 0, rejoin_count = 0, recovery_count = 0;
+  u64 step_count = 0, failed_walk_count = 0, takeover_count = 0, change_count = 0, rejoin_count = 0, recovery_count = 0;
   for (int walk = 0; walk < options.walks; walk++) {
     u64 type_weights[ACTION_COUNT], connection_weights[MAX_WRITERS + N + 1][N + 1];
     for (u64& weight : type_weights) weight = 8ULL << generator() % 5;
@@ -636,6 +748,7 @@ int run_random_walks() {
       step_count++;
     }
     for (int w = 1; w < MAX_WRITERS; w++) takeover_count += s.global.writers[w].serving;
+    change_count += s.global.change_count;
     bool recovered = options.check_recovery && !s.violations && recover_from_power_loss(s);
     recovery_count += recovered;
     failed_walk_count += s.violations || (options.check_recovery && !recovered);
@@ -644,7 +757,7 @@ int run_random_walks() {
   }
   for (int invariant = 0; invariant < INVARIANT_COUNT; invariant++)
     if (!shortest[invariant].empty()) print_trace(invariant, shortest[invariant]);
-  printf("RESULT walks=%d steps=%lu takeovers=%lu rejoins=%lu recoveries=%lu failed_walks=%lu %s\n", options.walks, step_count, takeover_count,
+  printf("RESULT walks=%d steps=%lu takeovers=%lu changes=%lu rejoins=%lu recoveries=%lu failed_walks=%lu %s\n", options.walks, step_count, takeover_count, change_count,
          rejoin_count, recovery_count, failed_walk_count, failed_walk_count ? "FAIL" : "NO_VIOLATION");
   return failed_walk_count != 0;
 }
@@ -682,6 +795,10 @@ int main(int argc, char** argv) {
   }
   if (options.check_recovery && (!options.writer_admission || options.writers >= MAX_WRITERS || options.writers + options.edits >= MAX_LOG_LENGTH)) {
     fprintf(stderr, "check_recovery requires writer_admission, writers < %d and writers + edits < %d\n", MAX_WRITERS, MAX_LOG_LENGTH);
+    return 2;
+  }
+  if (options.changes && (!options.writer_admission || options.check_recovery || LIST_COUNT == 1 || LIST_COUNT > 15)) {
+    fprintf(stderr, "changes requires writer_admission and 1 < LIST_COUNT <= 15, and excludes check_recovery\n");
     return 2;
   }
   return (options.replay ? run_replay() : options.walks ? run_random_walks() : run_breadth_first_search()) != 0;

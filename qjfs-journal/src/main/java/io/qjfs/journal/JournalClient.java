@@ -88,6 +88,28 @@ public interface JournalClient {
    */
   void purge(long txid);
 
+  /** Does nothing unless the members are still those whose checkpoint copies were counted. */
+  default void purge(long txid, List<String> memberIds) {
+    if (getStatus().getMembership().memberIds().equals(memberIds)) {
+      purge(txid);
+    }
+  }
+
+  /** Sets the configured journal servers, to which this client connects. No member changes. */
+  void setServerIds(List<String> serverIds);
+
+  /** Lets this client, as an active, journal the member list. Every server must support that. */
+  void enableMemberChanges();
+
+  /**
+   * Takes the next step of {@code change} on the active. Repeat the call until it returns null,
+   * after a failover on the new active.
+   *
+   * @param checkpoint must cover the purged edits, on a majority of the resulting members
+   * @return what the change waits for, or null once it is committed
+   */
+  @Nullable String changeMembers(MemberChange change, StoredCheckpoint checkpoint);
+
   /**
    * Operator override: lets the next claim succeed on journal servers that are recovering or have
    * lost data. It adopts their best log and starts an incarnation. Acknowledged edits may be lost.

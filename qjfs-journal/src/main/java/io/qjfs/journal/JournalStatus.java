@@ -3,11 +3,12 @@ package io.qjfs.journal;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.qjfs.common.Epochs;
 import io.qjfs.common.JournalId;
-import io.qjfs.common.Majority;
 import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.LogPosition;
+import io.qjfs.journal.protocol.Membership;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,10 +22,11 @@ import org.jspecify.annotations.Nullable;
  * @param appliedEpoch epoch of the last edit that was received or written here
  * @param leaseHolderId namespace server that holds the lease on a majority, or null
  * @param claimObstacle what a claim would wait for if the lease were free, or null if nothing
- * @param servers every configured journal server, in configuration order
+ * @param servers the members of the journal, in configuration order
  * @param standbys other namespace servers that are ready to take over
  * @param lastTakeover phases of this client's most recent successful claim, or null
  * @param eventCounts occurrences of each {@link JournalEvent} since the process started
+ * @param otherServers the configured journal servers that are no members
  */
 public record JournalStatus(
     JournalId journalId,
@@ -38,14 +40,30 @@ public record JournalStatus(
     List<Server> servers,
     List<JournalServerStatus.Standby> standbys,
     @Nullable Takeover lastTakeover,
-    Map<JournalEvent, Long> eventCounts) {
+    Map<JournalEvent, Long> eventCounts,
+    List<Server> otherServers) {
+
+  /** The status of release 0.3.0 has no other servers. */
+  public JournalStatus {
+    otherServers = Objects.requireNonNullElse(otherServers, List.of());
+  }
+
+  /** Returns the members, without their version. */
+  @JsonIgnore
+  public Membership getMembership() {
+    return Membership.createConfigured(servers.stream().map(Server::id).toList());
+  }
+
+  public boolean containsOtherServer(String serverId) {
+    return otherServers.stream().anyMatch(server -> server.id().equals(serverId));
+  }
 
   @JsonIgnore
   public LogPosition getAppliedPosition() {
     return new LogPosition(appliedEpoch, appliedTxid);
   }
 
-  /** Returns whether {@code serverId} is one of the configured journal servers. */
+  /** Returns whether {@code serverId} is a member of the journal. */
   public boolean containsServer(String serverId) {
     return servers.stream().anyMatch(server -> server.id().equals(serverId));
   }
@@ -63,7 +81,7 @@ public record JournalStatus(
                         && status.voter()
                         && Epochs.getIncarnation(status.promisedEpoch()) == incarnation)
             .count();
-    return voterCount >= Majority.computeSize(servers.size());
+    return voterCount >= getMembership().getMajority();
   }
 
   /** Roles in the order of a takeover. */

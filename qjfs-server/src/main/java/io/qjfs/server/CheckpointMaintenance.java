@@ -42,7 +42,8 @@ record CheckpointMaintenance(
   void maintainCopies(NamespaceService current) {
     if (!current.hasDigestMismatch()) {
       try {
-        replicator.maintainCopies(current.getJournalStatus(), current::purgeJournal);
+        JournalStatus journal = current.getJournalStatus();
+        replicator.maintainCopies(journal, txid -> current.purgeJournal(txid, journal));
       } catch (RejectedExecutionException e) {
         LOG.info("The purge is postponed, because the namespace is closing");
       }

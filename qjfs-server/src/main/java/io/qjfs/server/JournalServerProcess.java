@@ -3,6 +3,7 @@ package io.qjfs.server;
 import io.qjfs.common.DataDirectory;
 import io.qjfs.common.JournalId;
 import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.ConfigException;
 import io.qjfs.common.config.JournalServerConfig;
 import io.qjfs.common.config.LiveConfig;
 import io.qjfs.common.tls.TlsIdentity;
@@ -16,6 +17,7 @@ import io.qjfs.journal.storage.PersistentState;
 import io.qjfs.server.checkpoint.JournalCoverage;
 import io.qjfs.server.report.ClusterReporter;
 import io.qjfs.server.report.JournalProgress;
+import io.qjfs.server.report.ServerReport;
 import io.qjfs.server.runtime.FatalErrors;
 import io.qjfs.server.status.AdminApi;
 import io.qjfs.server.status.JournalProcessStatus;
@@ -58,10 +60,7 @@ public final class JournalServerProcess implements AutoCloseable {
     try {
       runtime =
           JournalServerRuntime.start(
-              new JournalMember(
-                  config.clusterId(),
-                  id,
-                  config.journalServers().stream().map(JournalServerConfig::id).toList()),
+              new JournalMember(config.clusterId(), id, config.getJournalServerIds()),
               server.getBindAddress(server.journalPort()),
               server.dataDirectory().resolve(JOURNAL_DIRECTORY),
               config.journal().markDirectory(),
@@ -73,6 +72,14 @@ public final class JournalServerProcess implements AutoCloseable {
       resources.close();
       throw e;
     }
+    liveConfig.addListener(
+        next -> {
+          if (!next.getJournalServer(id).equals(server)) {
+            throw new ConfigException(
+                "journal-servers.%s: a change needs a restart of this server".formatted(id));
+          }
+          return () -> {};
+        });
     resources.checkpoints().transfer().setJournalFilter(this::belongsToJournal);
     resources.checkpoints().transfer().setLegacyListingCondition(progress::hasUpgradeNonceOfPeers);
     resources.adminServer().addHandler(AdminApi.STATUS_PATH, this::getStatus);
@@ -98,6 +105,7 @@ public final class JournalServerProcess implements AutoCloseable {
 
   private static void createDirectory(ClusterConfig config, String id, PersistentState state)
       throws IOException {
+    config.checkNewJournal();
     try (DataDirectory directory =
         DataDirectory.format(config.getJournalServer(id).dataDirectory(), config.clusterId(), id)) {
       JournalFormatter.format(
@@ -122,7 +130,10 @@ public final class JournalServerProcess implements AutoCloseable {
 
   private void monitorProgress(ClusterReporter reporter) {
     while (!isClosed) {
-      progress.updateProgress(reporter.collectJournalServers(), getStatus(), System.nanoTime());
+      progress.updateProgress(
+          ServerReport.selectMembers(reporter.collectJournalServers()),
+          getStatus(),
+          System.nanoTime());
       boolean isReady = progress.findObstacle(runtime.getEventCounts()) == null;
       LockSupport.parkNanos((isReady ? READY_POLL_INTERVAL : RECOVERING_POLL_INTERVAL).toNanos());
     }

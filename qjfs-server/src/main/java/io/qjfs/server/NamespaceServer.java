@@ -13,6 +13,7 @@ import io.qjfs.common.config.LiveConfig;
 import io.qjfs.common.config.NamespaceServerConfig;
 import io.qjfs.common.memory.HeapShare;
 import io.qjfs.journal.JournalStatus;
+import io.qjfs.journal.MemberChange;
 import io.qjfs.protocol.auth.GroupResolver;
 import io.qjfs.server.accesstime.AccessTimeService;
 import io.qjfs.server.accesstime.AccessTimeUpdater;
@@ -33,6 +34,7 @@ import io.qjfs.server.restart.MemoryRetention;
 import io.qjfs.server.runtime.FatalErrors;
 import io.qjfs.server.runtime.ServerSettings;
 import io.qjfs.server.service.ForcedClaims;
+import io.qjfs.server.service.MemberControl;
 import io.qjfs.server.service.NamespaceService;
 import io.qjfs.server.service.ServerContext;
 import io.qjfs.server.status.AdminApi;
@@ -70,6 +72,7 @@ public final class NamespaceServer implements MonitoredServer, AutoCloseable {
   private final ServiceSupervisor supervisor;
   private final Checkpointer checkpointer;
   private final ImageMaintenance images;
+  private final CheckpointReplicator replicator;
   private final WarmUp warmUp;
   private final ClusterReporter reporter;
   private final FailoverHistory failoverHistory;
@@ -113,13 +116,17 @@ public final class NamespaceServer implements MonitoredServer, AutoCloseable {
             preparation,
             watchdog,
             backgroundThreads);
+    replicator =
+        new CheckpointReplicator(
+            resources.checkpoints(), config.checkpoint().retainedEdits(), System::nanoTime);
+    liveConfig.addListener(
+        next -> {
+          Optional.ofNullable(supervisor.findService())
+              .ifPresent(service -> MemberControl.checkReload(service, liveConfig.get(), next));
+          return () -> {};
+        });
     var checkpointMaintenance =
-        new CheckpointMaintenance(
-            checkpointer,
-            supervisor.getLoader(),
-            journalIdFile,
-            new CheckpointReplicator(
-                resources.checkpoints(), config.checkpoint().retainedEdits(), System::nanoTime));
+        new CheckpointMaintenance(checkpointer, supervisor.getLoader(), journalIdFile, replicator);
     warmUp.setTarget(() -> preparation.getWarmUpTarget(supervisor.findService()));
     reporter = new ClusterReporter(liveConfig, resources.adminClient());
     failoverHistory =
@@ -362,6 +369,10 @@ public final class NamespaceServer implements MonitoredServer, AutoCloseable {
         () -> checkpointer.writeCheckpoint(supervisor.getService().getSnapshots()));
     admin.addHandler(
         AdminApi.IMAGE_PATH, () -> images.storeImage(supervisor.getService().getCopySource()));
+    admin.addHandler(
+        AdminApi.MEMBERS_PATH,
+        MemberChange.class,
+        change -> MemberControl.advanceChange(supervisor.getService(), replicator, change));
     admin.addHandler(
         AdminApi.FORCE_RECOVERY_PATH,
         AdminApi.RecoveryRequest.class,

@@ -39,7 +39,8 @@ public final class JournalStatuses {
         servers,
         standbys,
         null,
-        Map.of());
+        Map.of(),
+        List.of());
   }
 
   public static JournalStatus createPurgedStatus(long purgedTxid) {

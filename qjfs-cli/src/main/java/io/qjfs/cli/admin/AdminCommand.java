@@ -30,6 +30,7 @@ import picocli.CommandLine.Option;
     description = "Show the status of a running cluster, and control it.",
     footer = "%nExample:%n  qjfs admin status",
     subcommands = {
+      JournalCommand.class,
       ReloadCommand.class,
       TopCommand.class,
       VerifyCommand.class,

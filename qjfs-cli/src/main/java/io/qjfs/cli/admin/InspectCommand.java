@@ -13,6 +13,7 @@ import io.qjfs.common.Failures;
 import io.qjfs.common.JournalId;
 import io.qjfs.journal.protocol.Batch;
 import io.qjfs.journal.protocol.JournalIdentity;
+import io.qjfs.journal.protocol.Membership;
 import io.qjfs.journal.runtime.SegmentInspector;
 import io.qjfs.server.JournalServerProcess;
 import io.qjfs.server.checkpoint.JournalIdFile;
@@ -175,13 +176,17 @@ public final class InspectCommand implements Callable<Integer> {
           segment.condition());
     }
     JournalIdentity identity = journal.state().identity();
+    Membership membership = journal.state().supersessions().membership();
     return "Journal: promised epoch %d, purged through txid %d%n  %s%n%s"
         .formatted(
             journal.state().promisedEpoch(),
             journal.state().purgedTxid(),
             identity == null
                 ? "no journal ID yet"
-                : "journal ID %s, members %s".formatted(identity.journalId(), identity.memberIds()),
+                : "journal ID %s, members %s"
+                    .formatted(
+                        identity.journalId(),
+                        membership.isJournaled() ? membership.memberIds() : identity.memberIds()),
             table);
   }
 

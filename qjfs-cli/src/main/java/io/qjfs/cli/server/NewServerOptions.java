@@ -48,6 +48,7 @@ public final class NewServerOptions {
    */
   public List<ServerConfig> selectNewServers(ClusterConfig config, long originTxid)
       throws IOException {
+    config.checkNewJournal();
     List<ServerConfig> servers = serverIds.stream().map(config::getServer).toList();
     for (ServerConfig server : servers) {
       DataDirectory.checkEmpty(server.dataDirectory());

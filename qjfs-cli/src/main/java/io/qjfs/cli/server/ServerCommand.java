@@ -116,7 +116,7 @@ public abstract class ServerCommand implements Callable<Integer> {
               liveConfig,
               id,
               WarmUp.start(TokenWarmUp.createTask(config, id)),
-              Watchdog.start(config, id));
+              Watchdog.start(liveConfig, id));
       MonitorServer.startForNamespaceServer(
           config, id, server, server.createFsckHandler(), server.getReporter());
       return new RunningServer(server::close, server::reloadFiles);

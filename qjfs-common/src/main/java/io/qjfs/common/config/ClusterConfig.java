@@ -28,7 +28,7 @@ public record ClusterConfig(
     String clusterId,
     @Default("qjfs") String nameservice,
     List<NamespaceServerConfig> namespaceServers,
-    List<JournalServerConfig> journalServers,
+    @Reloadable List<JournalServerConfig> journalServers,
     @Reloadable TlsConfig tls,
     SecurityConfig security,
     AuditConfig audit,
@@ -49,9 +49,8 @@ public record ClusterConfig(
     if (namespaceServers.isEmpty()) {
       throw new InvalidValueException("namespace-servers", "expected at least one server");
     }
-    if (journalServers.size() % 2 == 0) {
-      throw new InvalidValueException(
-          "journal-servers", "expected an odd number of servers, found " + journalServers.size());
+    if (journalServers.isEmpty()) {
+      throw new InvalidValueException("journal-servers", "expected at least one server");
     }
     Map<String, String> owners =
         new HashMap<>(
@@ -123,6 +122,20 @@ public record ClusterConfig(
   /** Returns the namespace servers followed by the journal servers. */
   public List<ServerConfig> getServers() {
     return Stream.<ServerConfig>concat(namespaceServers.stream(), journalServers.stream()).toList();
+  }
+
+  /** Returns the configured servers, of which the journal's members are a subset. */
+  public List<String> getJournalServerIds() {
+    return journalServers.stream().map(JournalServerConfig::id).toList();
+  }
+
+  /** Throws unless the journal servers suit a new cluster, all of whose servers are members. */
+  public void checkNewJournal() {
+    if (journalServers.size() % 2 == 0) {
+      throw new ConfigException(
+          "journal-servers: expected an odd number of servers for a new cluster, found "
+              + journalServers.size());
+    }
   }
 
   /** Returns the names that need a certificate: every server ID and {@link #ADMIN_NAME}. */

@@ -51,6 +51,14 @@ class ClusterConfigTest {
   }
 
   @Test
+  void refusesAnEvenNumberOfJournalServersOnlyForANewCluster() throws IOException {
+    ClusterConfig config = loadConfig(MINIMAL + "  - {id: jn2, host: b}");
+    assertThatThrownBy(config::checkNewJournal)
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("journal-servers: expected an odd number");
+  }
+
+  @Test
   void appliesOverrides() throws IOException {
     ClusterConfig config =
         loadConfig(
@@ -86,7 +94,6 @@ class ClusterConfigTest {
         "security: {authentication: yes}|expected simple or kerberos",
         "security: {trusted-networks: [10.1/16]}|line 8: security.trusted-networks: invalid value",
         "  - {id: jn2}|line 8: journal-servers.host: this key is required",
-        "  - {id: jn2, host: b}|line 7: journal-servers: expected an odd number",
       })
   void namesKeyAndLineInErrors(String extraLine, String expectedMessage) {
     assertThatThrownBy(() -> loadConfig(MINIMAL + extraLine))

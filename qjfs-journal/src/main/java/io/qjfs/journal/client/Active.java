@@ -2,6 +2,8 @@ package io.qjfs.journal.client;
 
 import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.JournalStatus;
+import io.qjfs.journal.MemberChange;
+import io.qjfs.journal.StoredCheckpoint;
 import io.qjfs.journal.protocol.Batch;
 import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.LogPosition;
@@ -21,6 +23,7 @@ final class Active implements ClientRole {
   private final ClientContext context;
   private final QuorumWriter writer;
   private final JournalStatus.Takeover takeover;
+  private final long startNanos;
   private long reportedCommitTxid;
   private long reportedSequence = ConfirmRounds.NO_SEQUENCE;
 
@@ -34,6 +37,7 @@ final class Active implements ClientRole {
     this.context = context;
     this.writer = writer;
     this.takeover = takeover;
+    this.startNanos = context.clock().getNanos();
     this.reportedCommitTxid = writer.getCommitTxid();
     context.countEvent(JournalEvent.TAKEOVER_COMPLETED);
     context.tailer().stop();
@@ -77,6 +81,20 @@ final class Active implements ClientRole {
       successorId = best.id();
     }
     return best != null;
+  }
+
+  /** Issues the member list in this epoch, once its syncs cannot prolong the takeover. */
+  void renewMemberList() {
+    if (!isDraining()
+        && context.clock().hasElapsed(startNanos, context.getOptions().leaseTimeout())) {
+      writer.getMemberChanges().renewList();
+    }
+  }
+
+  @Nullable String changeMembers(MemberChange change, StoredCheckpoint checkpoint) {
+    return isDraining()
+        ? "the active is stepping down"
+        : writer.getMemberChanges().advanceChange(change, checkpoint);
   }
 
   private boolean isDraining() {

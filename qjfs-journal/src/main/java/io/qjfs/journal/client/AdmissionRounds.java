@@ -1,6 +1,7 @@
 package io.qjfs.journal.client;
 
 import io.qjfs.journal.protocol.Admission;
+import io.qjfs.journal.protocol.Membership;
 import io.qjfs.journal.protocol.Message;
 import io.qjfs.journal.protocol.Supersessions;
 import java.util.LinkedHashMap;
@@ -26,7 +27,7 @@ final class AdmissionRounds {
 
   private final WriterLog log;
   private final Quorums quorums;
-  private final Set<ServerLink> claimMembers;
+  private Set<ServerLink> claimMembers;
   private final Map<ServerLink, Member> members = new LinkedHashMap<>();
   private Supersessions supersessions;
   private long lastSequence;
@@ -71,6 +72,24 @@ final class AdmissionRounds {
     members.forEach(this::sendAdmissions);
   }
 
+  /** Sends {@code membership} to every stream, and returns the sequence of that request. */
+  long storeMembership(Membership membership) {
+    supersessions = supersessions.withMembership(membership);
+    lastSequence++;
+    members.forEach(this::sendAdmissions);
+    return lastSequence;
+  }
+
+  boolean hasStoredAsVoter(ServerLink link, long sequence) {
+    Member member = members.get(link);
+    return member != null && member.votedSequence >= sequence;
+  }
+
+  /** After changes of the members, the claim's quorum need not intersect a majority. */
+  void forgetClaimQuorum() {
+    claimMembers = Set.of();
+  }
+
   private void sendAdmissions(ServerLink link, Member member) {
     if (member.sentSequence < lastSequence) {
       member.sentSequence = lastSequence;
@@ -100,7 +119,9 @@ final class AdmissionRounds {
 
   private boolean isStoredOnQuorum(ServerLink link, long sequence) {
     long voterCount =
-        members.values().stream().filter(member -> member.votedSequence >= sequence).count();
+        members.keySet().stream()
+            .filter(other -> other.isMember() && hasStoredAsVoter(other, sequence))
+            .count();
     return voterCount >= quorums.getMajority()
         || (claimMembers.contains(link)
             && claimMembers.stream().allMatch(other -> hasStored(other, sequence)));

@@ -41,6 +41,10 @@ final class Candidate implements ClientRole {
   private long deadlineNanos;
   private long splitVoteDeadlineNanos = Long.MAX_VALUE;
   private long epoch;
+
+  /** The members that were asked for a promise. */
+  private List<String> memberIds = List.of();
+
   private boolean memberLost;
 
   /** Decided with the epoch, so that only a new incarnation can lose edits. */
@@ -92,6 +96,8 @@ final class Candidate implements ClientRole {
   @Override
   public ClientRole advance() {
     if (memberLost
+        || (phase != Phase.PROBING
+            && !memberIds.equals(context.links().getMembership().memberIds()))
         || !context.claimPolicy().isEligible()
         || context.clock().getNanos() >= deadlineNanos) {
       return abandon();
@@ -126,6 +132,7 @@ final class Candidate implements ClientRole {
     }
     // A promise needs a sync, which may take as long as that of a commit.
     deadlineNanos = context.clock().getNanos() + context.getOptions().getSyncTimeoutNanos();
+    memberIds = context.links().getMembership().memberIds();
     startPhase(Phase.PROMISING, context.links().getOpenLinks(), new Message.NewEpoch(epoch));
     return this;
   }

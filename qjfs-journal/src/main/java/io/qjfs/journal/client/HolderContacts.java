@@ -1,17 +1,16 @@
 package io.qjfs.journal.client;
 
-import io.qjfs.common.Majority;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 
 /** Remembers when each journal server last heard from a lease holder, also across its restarts. */
 final class HolderContacts {
-  private final int majority;
+  private final Quorums quorums;
   private final Map<String, Long> contactNanosByServer = new HashMap<>();
 
-  HolderContacts(int serverCount) {
-    majority = Majority.computeSize(serverCount);
+  HolderContacts(Quorums quorums) {
+    this.quorums = quorums;
   }
 
   /** Without a holder, a server may be reporting the time since its own start. */
@@ -27,7 +26,7 @@ final class HolderContacts {
   long getMajorityContactNanos() {
     return contactNanosByServer.values().stream()
         .sorted(Comparator.reverseOrder())
-        .skip(majority - 1)
+        .skip(quorums.getMajority() - 1L)
         .findFirst()
         .orElse(0L);
   }

@@ -35,9 +35,9 @@ final class JournalIdSelector {
   }
 
   /** Adopts the ID on which the servers' {@code answers} agree. Returns whether the ID changed. */
-  boolean adoptAgreedId(List<JournalId> answers) {
+  boolean adoptAgreedId(List<JournalId> answers, int serverCount) {
     Optional<JournalId> agreedId =
-        JournalId.findAgreedId(answers, identity.memberIds().size())
+        JournalId.findAgreedId(answers, serverCount)
             .filter(id -> !isFinal && !id.equals(identity.journalId()))
             .filter(binding.journalId()::isCompatibleWith);
     agreedId.ifPresent(this::setJournalId);

@@ -5,7 +5,9 @@ import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalListener;
 import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.JournalStatus;
+import io.qjfs.journal.MemberChange;
 import io.qjfs.journal.PeerView;
+import io.qjfs.journal.StoredCheckpoint;
 import io.qjfs.journal.io.TickClock;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Message;
@@ -29,6 +31,7 @@ public final class QuorumJournalClient implements JournalClient {
 
   private ClientRole role;
   private boolean connected;
+  private boolean areMemberChangesEnabled;
   private boolean advancing;
   private boolean reportedTakeoverExpected;
   private boolean advertisedEligible;
@@ -43,12 +46,12 @@ public final class QuorumJournalClient implements JournalClient {
       JournalListener listener) {
     JournalOptions options = environment.options();
     TickClock clock = new TickClock(environment.scheduler(), options.getTickNanos());
-    Quorums quorums = new Quorums(serverIds.size());
     var contactMonitor =
         new ClientContactMonitor(
             clock, options.clientContactTimeout(), options.leaseTimeout().toNanos());
     this.listener = listener;
     links = new ServerLinks(binding, clientId, serverIds, environment, clock, new LinkListener());
+    Quorums quorums = links.getQuorums();
     tailer = new Tailer(links, quorums, clock, environment, listener);
     policy = new ClaimPolicy(clientId, links, tailer, quorums, clock, environment);
     context =
@@ -164,6 +167,27 @@ public final class QuorumJournalClient implements JournalClient {
   }
 
   @Override
+  public void setServerIds(List<String> serverIds) {
+    links.setServerIds(serverIds);
+  }
+
+  @Override
+  public void enableMemberChanges() {
+    areMemberChangesEnabled = true;
+  }
+
+  @Override
+  public @Nullable String changeMembers(MemberChange change, StoredCheckpoint checkpoint) {
+    return role instanceof Active active && mayIssueList()
+        ? active.changeMembers(change, checkpoint)
+        : "the server is not active, or member changes are not yet enabled";
+  }
+
+  private boolean mayIssueList() {
+    return areMemberChangesEnabled || links.getMembership().isJournaled();
+  }
+
+  @Override
   public boolean forceClaim(Set<String> excludedIds, long checkpointTxid) {
     return role instanceof Standby
         && findLeaseHolder() == null
@@ -182,6 +206,9 @@ public final class QuorumJournalClient implements JournalClient {
 
   private void handleTick() {
     links.handleTick();
+    if (role instanceof Active active && mayIssueList()) {
+      active.renewMemberList();
+    }
     role.handleTick();
     standbyRounds.handleTick();
     // An active that has decided to claim again reports that before it steps down.
@@ -257,7 +284,8 @@ public final class QuorumJournalClient implements JournalClient {
         links.getServerStatuses(),
         policy.getOtherStandbys(),
         lastTakeover,
-        context.environment().counters().getCounts());
+        context.environment().counters().getCounts(),
+        links.getOtherStatuses());
   }
 
   /** A server that refuses this client explains the wait better than its absence does. */
@@ -294,7 +322,7 @@ public final class QuorumJournalClient implements JournalClient {
         context.peers().handleAnswer(link, published);
       } else if (message instanceof Message.RolledBack(Rollback rollback)) {
         tailer.handleRolledBack(link, rollback);
-      } else {
+      } else if (link.isMember() || role instanceof Active) {
         role.handleMessage(link, message);
       }
       advanceRole();
@@ -306,6 +334,11 @@ public final class QuorumJournalClient implements JournalClient {
       context.peers().handleLinkClosed(link);
       role.handleLinkClosed(link);
       advanceRole();
+    }
+
+    @Override
+    public void handleMembersChanged() {
+      purgeTxid = 0;
     }
 
     @Override

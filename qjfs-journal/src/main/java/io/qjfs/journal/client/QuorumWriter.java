@@ -3,6 +3,7 @@ package io.qjfs.journal.client;
 import io.qjfs.common.JournalId;
 import io.qjfs.journal.io.TickClock;
 import io.qjfs.journal.protocol.Batch;
+import io.qjfs.journal.protocol.Membership;
 import io.qjfs.journal.protocol.Message;
 import io.qjfs.journal.protocol.Supersessions;
 import java.util.ArrayList;
@@ -23,10 +24,11 @@ final class QuorumWriter {
   private final AdmissionRounds admissions;
   private final List<ServerStream> streams = new ArrayList<>();
   private final Map<Long, Long> lineageRounds = new HashMap<>();
-  private final long[] serverValues;
+  private final MemberChanges memberChanges;
   private final boolean isNonceAgreed;
   private final long epochStartTxid;
 
+  private long[] serverValues = {};
   private long announcedCommitTxid;
   private long roundStartNanos;
   private long confirmNanos;
@@ -39,15 +41,17 @@ final class QuorumWriter {
     this.context = context;
     clock = context.clock();
     log = new WriterLog(epoch, adopted);
+    Membership membership = context.links().getMembership();
     admissions =
         new AdmissionRounds(
             log,
             context.quorums(),
             claimMembers,
-            assignUpgradeNonce(context, adopted.supersessions()));
+            assignUpgradeNonce(context, adopted.supersessions())
+                .withMembership(membership.isJournaled() ? membership : Membership.NONE));
+    memberChanges = new MemberChanges(context, log, admissions, rounds, streams);
     isNonceAgreed = adopted.isNonceAgreed();
     epochStartTxid = log.getLastTxid();
-    serverValues = new long[context.quorums().serverCount()];
     streamProgressNanos = clock.getNanos();
     context.links().assignJournalId();
     context.links().getOpenLinks().forEach(this::openStream);
@@ -115,7 +119,9 @@ final class QuorumWriter {
   void handleMessage(ServerLink link, Message message) {
     ServerStream stream = findStream(link);
     if (stream == null) {
-      openStream(link);
+      if (memberChanges.needsStream(link)) {
+        openStream(link);
+      }
     } else if (message instanceof Message.WriterReply reply && reply.epoch() == log.getEpoch()) {
       handleReply(stream, reply);
       startRoundIfDue();
@@ -130,7 +136,12 @@ final class QuorumWriter {
         advanceConfirmedRound();
       }
       case Message.Synced synced -> handleSynced(stream, synced);
-      case Message.AdmissionsStored stored -> admissions.handleStored(stream.link, stored);
+      case Message.AdmissionsStored stored -> {
+        admissions.handleStored(stream.link, stored);
+        // The earlier replies may be a majority of a new member list.
+        advanceCommit();
+        advanceConfirmedRound();
+      }
       case Message.Fetched fetched -> {
         for (ServerStream target : streams) {
           target.handleFetched(stream, fetched);
@@ -147,15 +158,19 @@ final class QuorumWriter {
     log.advancePurgePoint(synced.purgedTxid());
     stream.handleSynced(synced);
     admissions.handleSynced(stream.link, synced.voter());
+    advanceCommit();
+    stream.sendConfirm(rounds.getLastRound());
+    stream.sendBatches();
+    evictBatches();
+  }
+
+  private void advanceCommit() {
     if (log.advanceCommit(findMajorityValue(ServerStream::getVotedTxid))) {
       commitNanos = clock.getNanos();
       if (context.peers().hasReadingPeer()) {
         rounds.requestRound();
       }
     }
-    stream.sendConfirm(rounds.getLastRound());
-    stream.sendBatches();
-    evictBatches();
   }
 
   private void advanceConfirmedRound() {
@@ -167,9 +182,15 @@ final class QuorumWriter {
   }
 
   private long findMajorityValue(ToLongFunction<ServerStream> getValue) {
+    if (serverValues.length != context.quorums().getMemberCount()) {
+      serverValues = new long[context.quorums().getMemberCount()];
+    }
     Arrays.fill(serverValues, 0);
-    for (int index = 0; index < streams.size(); index++) {
-      serverValues[index] = getValue.applyAsLong(streams.get(index));
+    int valueCount = 0;
+    for (ServerStream stream : streams) {
+      if (stream.link.isMember()) {
+        serverValues[valueCount++] = getValue.applyAsLong(stream);
+      }
     }
     return context.quorums().findMajorityValue(serverValues);
   }
@@ -206,6 +227,7 @@ final class QuorumWriter {
 
   /** Commit txids travel with appends and rounds; only an idle writer sends a round for them. */
   void handleTick() {
+    memberChanges.handleTick();
     if (log.getCommitTxid() > announcedCommitTxid
         || clock.hasElapsed(roundStartNanos, context.getOptions().getHeartbeatNanos())) {
       rounds.requestRound();
@@ -234,11 +256,15 @@ final class QuorumWriter {
   }
 
   boolean isFenced() {
-    return countHigherPromises() >= context.quorums().getMajority();
+    int count = 0;
+    for (ServerLink link : context.links().getOpenLinks()) {
+      count += link.getStatus().promisedEpoch() > log.getEpoch() ? 1 : 0;
+    }
+    return count >= context.quorums().getBlockingCount();
   }
 
   boolean hasVoterMajority() {
-    return streams.stream().filter(ServerStream::isVoter).count()
+    return streams.stream().filter(stream -> stream.link.isMember() && stream.isVoter()).count()
         >= context.quorums().getMajority();
   }
 
@@ -258,6 +284,10 @@ final class QuorumWriter {
   /** Returns whether no server has acknowledged anything for a sync timeout. */
   boolean isStalled() {
     return clock.hasElapsed(streamProgressNanos, context.getOptions().getSyncTimeoutNanos());
+  }
+
+  MemberChanges getMemberChanges() {
+    return memberChanges;
   }
 
   long getEpoch() {

@@ -1,9 +1,9 @@
 package io.qjfs.journal.client;
 
-import io.qjfs.common.Majority;
 import io.qjfs.journal.Lineage;
 import io.qjfs.journal.protocol.Admission;
 import io.qjfs.journal.protocol.JournalServerStatus;
+import io.qjfs.journal.protocol.Membership;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -11,11 +11,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 
-/** The sets of journal servers that may decide. A majority is one of all configured servers. */
-record Quorums(int serverCount) {
+/** The sets of journal servers that may decide. A majority is one of all current members. */
+record Quorums(Supplier<Membership> membership) {
+  int getMemberCount() {
+    return membership.get().memberIds().size();
+  }
+
   int getMajority() {
-    return Majority.computeSize(serverCount);
+    return membership.get().getMajority();
+  }
+
+  /** Returns the fewest members without which the others are no majority. */
+  int getBlockingCount() {
+    return getMemberCount() - getMajority() + 1;
   }
 
   /** Returns the statuses, without the vote of a disk that another member knows to be replaced. */
@@ -81,7 +91,7 @@ record Quorums(int serverCount) {
             .filter(member -> lineage.includesLog(member) && !member.dataLost())
             .toList();
     return hasVoterMajority(intact)
-        || (members.size() == serverCount && intact.size() >= getMajority());
+        || (members.size() == getMemberCount() && intact.size() >= getMajority());
   }
 
   /**
@@ -93,7 +103,7 @@ record Quorums(int serverCount) {
     for (JournalServerStatus server : servers) {
       // Such a server is the permitted bad disk, so one without the nonce has only missed the
       // upgrade.
-      if (server.dataLost() && servers.size() == serverCount) {
+      if (server.dataLost() && servers.size() == getMemberCount()) {
         continue;
       }
       long nonce = server.supersessions().upgradeNonce();
@@ -101,11 +111,11 @@ record Quorums(int serverCount) {
         return OptionalLong.of(nonce);
       }
     }
-    return servers.size() == serverCount ? OptionalLong.of(0) : OptionalLong.empty();
+    return servers.size() == getMemberCount() ? OptionalLong.of(0) : OptionalLong.empty();
   }
 
   boolean hasLostMajority(List<JournalServerStatus> members) {
-    return members.stream().filter(JournalServerStatus::dataLost).count() >= getMajority();
+    return members.stream().filter(JournalServerStatus::dataLost).count() >= getBlockingCount();
   }
 
   /**
@@ -113,6 +123,6 @@ record Quorums(int serverCount) {
    */
   long findMajorityValue(long[] values) {
     Arrays.sort(values);
-    return values[serverCount - getMajority()];
+    return values[getMemberCount() - getMajority()];
   }
 }

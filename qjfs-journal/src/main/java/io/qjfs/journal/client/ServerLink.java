@@ -3,6 +3,7 @@ package io.qjfs.journal.client;
 import io.qjfs.common.Epochs;
 import io.qjfs.journal.io.Connection;
 import io.qjfs.journal.protocol.JournalServerStatus;
+import io.qjfs.journal.protocol.Membership;
 import io.qjfs.journal.protocol.Message;
 
 /**
@@ -17,6 +18,7 @@ final class ServerLink {
   private long statusNanos;
   private long commitTxid;
   private boolean hasSeenHolder;
+  private boolean isMember;
 
   ServerLink(
       String serverId,
@@ -49,6 +51,20 @@ final class ServerLink {
 
   long getCommitTxid() {
     return commitTxid;
+  }
+
+  /** Returns whether the client's member list has this server. */
+  boolean isMember() {
+    return isMember;
+  }
+
+  void setMember(boolean newIsMember) {
+    isMember = newIsMember;
+  }
+
+  /** Returns the list that the server has reported. */
+  Membership getMembership() {
+    return getStatus().supersessions().membership();
   }
 
   JournalServerStatus getStatus() {

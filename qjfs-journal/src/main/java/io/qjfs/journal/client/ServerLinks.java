@@ -11,6 +11,7 @@ import io.qjfs.journal.io.Connector;
 import io.qjfs.journal.io.TickClock;
 import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.journal.protocol.JournalServerStatus;
+import io.qjfs.journal.protocol.Membership;
 import io.qjfs.journal.protocol.Message;
 import io.qjfs.journal.protocol.MessageCodec;
 import java.util.ArrayList;
@@ -20,13 +21,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a connection open to every journal server. A link exists from its first status on, and only
- * to a server that has this client's journal ID or none yet.
+ * Keeps a connection open to every configured journal server, and knows which are members. A link
+ * exists from its first status on, and only to a server that has this client's journal ID or none
+ * yet.
  */
 final class ServerLinks {
   private static final Logger LOG = LoggerFactory.getLogger(ServerLinks.class);
@@ -39,6 +42,9 @@ final class ServerLinks {
 
     /** Returns the heartbeat to send now. */
     Message.Probe createProbe(long probeId);
+
+    /** Called when the members change, before any server learns that this client knows them. */
+    void handleMembersChanged();
 
     /** Returns whether this client has won an epoch and not yet left it. */
     boolean isWriting();
@@ -54,6 +60,8 @@ final class ServerLinks {
   private final Listener listener;
   private final HolderContacts holderContacts;
   private final List<Endpoint> endpoints = new ArrayList<>();
+  private final Quorums quorums = new Quorums(this::getMembership);
+  private Membership membership;
   private List<ServerLink> openLinks = List.of();
   private long probeId;
   private long probeNanos;
@@ -76,22 +84,91 @@ final class ServerLinks {
     this.options = environment.options();
     this.clock = clock;
     this.listener = listener;
-    this.holderContacts = new HolderContacts(serverIds.size());
+    this.membership = Membership.createConfigured(serverIds);
+    this.holderContacts = new HolderContacts(quorums);
     for (String serverId : serverIds) {
       endpoints.add(new Endpoint(serverId));
     }
   }
 
-  /** Returns an immutable list of the established links. */
+  Quorums getQuorums() {
+    return quorums;
+  }
+
+  Membership getMembership() {
+    return membership;
+  }
+
+  /** Replaces the list. The link of a former member closes, which ends all state about it. */
+  void setMembership(Membership next) {
+    if (!next.memberIds().equals(membership.memberIds())) {
+      listener.handleMembersChanged();
+    }
+    membership = next;
+    List<ServerLink> previousLinks = openLinks;
+    updateOpenLinks();
+    endpoints.forEach(Endpoint::announceMembership);
+    previousLinks.stream()
+        .filter(link -> !link.isMember() && link.equals(findLink(link.serverId)))
+        .forEach(link -> reconnectServer(link.serverId));
+  }
+
+  /** Follows the configuration, which gives addresses and does not change the members. */
+  void setServerIds(List<String> serverIds) {
+    for (Endpoint endpoint : List.copyOf(endpoints)) {
+      if (!serverIds.contains(endpoint.serverId)) {
+        endpoints.remove(endpoint);
+        endpoint.discardConnection();
+      }
+    }
+    serverIds.stream()
+        .filter(id -> findEndpoint(id).isEmpty())
+        .forEach(id -> endpoints.add(new Endpoint(id)));
+  }
+
+  private Optional<Endpoint> findEndpoint(String serverId) {
+    return endpoints.stream().filter(endpoint -> endpoint.serverId.equals(serverId)).findAny();
+  }
+
+  /** Also finds the link of a server that is no member. */
+  @Nullable ServerLink findLink(String serverId) {
+    return findEndpoint(serverId).map(endpoint -> endpoint.link).orElse(null);
+  }
+
+  /** Returns why {@link #findLink} finds nothing. */
+  String describeAbsence(String serverId) {
+    return findEndpoint(serverId)
+        .map(
+            endpoint ->
+                Objects.requireNonNullElse(
+                    endpoint.describeConflict(), serverId + " is unreachable"))
+        .orElse("journal-servers of %s lacks %s".formatted(clientId, serverId));
+  }
+
+  void reconnectServer(String serverId) {
+    findEndpoint(serverId)
+        .filter(endpoint -> endpoint.link != null)
+        .ifPresent(Endpoint::closeConnection);
+  }
+
+  private JournalIdentity getIdentity() {
+    return selector.getIdentity().omitMembersIfJournaled(membership);
+  }
+
+  /** Returns an immutable list of the members' established links. */
   List<ServerLink> getOpenLinks() {
     return openLinks;
   }
 
-  /** Returns the latest status of each link that has answered {@code minProbeId}. */
+  /**
+   * Returns the latest status of each member that has answered {@code minProbeId}, unless it has a
+   * newer list, which a writer does not adopt.
+   */
   Map<ServerLink, JournalServerStatus> getLinkStatuses(long minProbeId) {
     Map<ServerLink, JournalServerStatus> statuses = new LinkedHashMap<>();
     for (ServerLink link : openLinks) {
-      if (link.getAnsweredProbeId() >= minProbeId) {
+      if (link.getAnsweredProbeId() >= minProbeId
+          && !link.getMembership().isNewerThan(membership)) {
         statuses.put(link, link.getStatus());
       }
     }
@@ -110,17 +187,33 @@ final class ServerLinks {
     return selector.getIdentity().journalId();
   }
 
+  /** Returns the members in configuration order, followed by those without an address. */
   List<JournalStatus.Server> getServerStatuses() {
-    List<JournalStatus.Server> servers = new ArrayList<>();
-    for (Endpoint endpoint : endpoints) {
-      ServerLink link = endpoint.link;
-      servers.add(
-          new JournalStatus.Server(
-              endpoint.serverId,
-              link == null ? null : link.getStatus(),
-              endpoint.describeConflict()));
-    }
-    return List.copyOf(servers);
+    return Stream.concat(
+            streamStatuses(true),
+            membership.memberIds().stream()
+                .filter(id -> findEndpoint(id).isEmpty())
+                .map(
+                    id ->
+                        new JournalStatus.Server(
+                            id, null, describeAbsence(id) + ", which is a member")))
+        .toList();
+  }
+
+  /** Returns the configured servers that are no members. */
+  List<JournalStatus.Server> getOtherStatuses() {
+    return streamStatuses(false).toList();
+  }
+
+  private Stream<JournalStatus.Server> streamStatuses(boolean areMembers) {
+    return endpoints.stream()
+        .filter(endpoint -> membership.containsServer(endpoint.serverId) == areMembers)
+        .map(
+            endpoint ->
+                new JournalStatus.Server(
+                    endpoint.serverId,
+                    endpoint.link == null ? null : endpoint.link.getStatus(),
+                    endpoint.describeConflict()));
   }
 
   long getLastProbeId() {
@@ -162,9 +255,7 @@ final class ServerLinks {
   private boolean isIdAgreed() {
     long serverCount =
         endpoints.stream()
-            .filter(
-                endpoint ->
-                    endpoint.hasAnswered && selector.getIdentity().equals(endpoint.identity))
+            .filter(endpoint -> endpoint.hasAnswered && endpoint.hasClientIdentity())
             .count();
     return selector.hasNonce() && serverCount >= Majority.computeSize(endpoints.size());
   }
@@ -172,7 +263,7 @@ final class ServerLinks {
   private void announceIdentity() {
     for (Endpoint endpoint : endpoints) {
       if (endpoint.connection != null) {
-        endpoint.connection.send(new Message.Identity(selector.getIdentity()));
+        endpoint.connection.send(new Message.Identity(getIdentity()));
       }
     }
   }
@@ -181,9 +272,11 @@ final class ServerLinks {
     List<JournalId> answers =
         endpoints.stream().flatMap(endpoint -> endpoint.findCurrentId().stream()).toList();
     boolean hadNonce = selector.hasNonce();
-    if (listener.isWriting() || !selector.adoptAgreedId(answers)) {
+    if (listener.isWriting() || !selector.adoptAgreedId(answers, endpoints.size())) {
       return;
     }
+    // The list of another journal says nothing about this one.
+    setMembership(Membership.createConfigured(selector.getIdentity().memberIds()));
     announceIdentity();
     if (hadNonce) {
       reconnectAll();
@@ -203,8 +296,12 @@ final class ServerLinks {
   private void updateOpenLinks() {
     List<ServerLink> links = new ArrayList<>();
     for (Endpoint endpoint : endpoints) {
-      if (endpoint.link != null) {
-        links.add(endpoint.link);
+      ServerLink link = endpoint.link;
+      if (link != null) {
+        link.setMember(membership.containsServer(link.serverId));
+        if (link.isMember()) {
+          links.add(link);
+        }
       }
     }
     openLinks = List.copyOf(links);
@@ -252,10 +349,38 @@ final class ServerLinks {
               clusterId,
               serverId,
               clientId,
-              selector.getIdentity(),
+              getIdentity(),
               isIdAgreed(),
               options.leaseTimeout().toNanos()));
       connection.send(listener.createProbe(probeId));
+    }
+
+    /** Closes the connection of a server that has left the configuration. */
+    void discardConnection() {
+      ServerLink closed = link;
+      if (connection != null) {
+        connection.close();
+      }
+      connection = null;
+      link = null;
+      if (closed != null) {
+        updateOpenLinks();
+        listener.handleLinkClosed(closed);
+      }
+    }
+
+    void announceMembership() {
+      if (connection != null
+          && membership.isJournaled()
+          && protocolVersion > MessageCodec.MIN_VERSION) {
+        connection.send(new Message.KnownMembership(membership.version()));
+      }
+    }
+
+    boolean hasClientIdentity() {
+      return identity != null
+          && identity.journalId().equals(getJournalId())
+          && identity.hasSameMembers(getIdentity());
     }
 
     void closeConnection() {
@@ -289,9 +414,7 @@ final class ServerLinks {
     }
 
     @Nullable String describeConflict() {
-      return identity == null
-          ? null
-          : identity.describeConflict(serverId, clientId, selector.getIdentity());
+      return identity == null ? null : identity.describeConflict(serverId, clientId, getIdentity());
     }
 
     private void handleIdentity(JournalIdentity answer) {
@@ -312,6 +435,7 @@ final class ServerLinks {
     private boolean isUsable() {
       return hasAnswered
           && identity != null
+          && (protocolVersion > MessageCodec.MIN_VERSION || !membership.isJournaled())
           && (!identity.journalId().hasNonce()
               || identity.journalId().equals(selector.getIdentity().journalId()));
     }
@@ -325,6 +449,7 @@ final class ServerLinks {
       if (message instanceof Message.Version offer) {
         protocolVersion = Math.min(offer.version(), MessageCodec.VERSION);
         source.send(new Message.Version(protocolVersion));
+        announceMembership();
         return;
       }
       if (message instanceof Message.Identity answer) {
@@ -345,9 +470,12 @@ final class ServerLinks {
           link = new ServerLink(serverId, source, protocolVersion, status, lastEventNanos);
           updateOpenLinks();
         }
-        if (link != null) {
+        if (link != null && link.isMember()) {
           holderContacts.recordStatus(link);
         }
+        adoptNewerList(status.server());
+      } else if (message instanceof Message.Promise promise) {
+        adoptNewerList(promise.server());
       } else if (link != null
           && message instanceof Message.Edits edits
           && !edits.batches().isEmpty()) {
@@ -355,6 +483,14 @@ final class ServerLinks {
       }
       if (link != null) {
         listener.handleMessage(link, message);
+      }
+    }
+
+    /** A writer keeps the list of its claim, and its own changes. */
+    private void adoptNewerList(JournalServerStatus server) {
+      Membership reported = server.supersessions().membership();
+      if (link != null && reported.isNewerThan(membership) && !listener.isWriting()) {
+        setMembership(reported);
       }
     }
 

@@ -128,6 +128,11 @@ final class ServerStream {
     return voter;
   }
 
+  /** Returns whether the server votes, and lags by at most one window. */
+  boolean isCurrentVoter() {
+    return voter && sentTxid == log.getLastTxid();
+  }
+
   /** Returns the txid through which this server counts toward a commit. */
   long getVotedTxid() {
     return voter ? syncedTxid : 0;

@@ -9,6 +9,8 @@ import io.qjfs.journal.protocol.BatchCache;
 import io.qjfs.journal.protocol.EpochHistory;
 import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.journal.protocol.LogPosition;
+import io.qjfs.journal.protocol.Membership;
+import io.qjfs.journal.protocol.MembershipVersion;
 import io.qjfs.journal.protocol.Supersessions;
 import io.qjfs.journal.storage.LogFiles;
 import io.qjfs.journal.storage.PersistentState;
@@ -50,6 +52,7 @@ public final class JournalLog {
   private @Nullable JournalIdentity identity;
   private long promisedEpoch;
   private long syncedPromisedEpoch;
+  private MembershipVersion syncedMembershipVersion;
   private Supersessions supersessions;
   private boolean dataLost;
   private EpochHistory history;
@@ -93,6 +96,7 @@ public final class JournalLog {
     // The log is ahead of the promise if the newer state file was damaged.
     promisedEpoch = Math.max(state.promisedEpoch(), syncedPosition.epoch());
     syncedPromisedEpoch = promisedEpoch;
+    syncedMembershipVersion = supersessions.membership().version();
     repairer = new SegmentRepairer(this, tasks, options, counters);
   }
 
@@ -117,7 +121,8 @@ public final class JournalLog {
         new Supersessions(
             supersessions.mergeWith(writer).incarnations(),
             writer.admissions(),
-            supersessions.upgradeNonce());
+            supersessions.upgradeNonce(),
+            supersessions.membership().selectNewer(writer.membership()));
     setSupersessions(adopted, onDurable);
   }
 
@@ -359,6 +364,7 @@ public final class JournalLog {
         files -> files.writeState(state),
         () -> {
           syncedPromisedEpoch = state.promisedEpoch();
+          syncedMembershipVersion = state.supersessions().membership().version();
           onDurable.run();
         });
   }
@@ -478,6 +484,14 @@ public final class JournalLog {
 
   public long getSyncedPromisedEpoch() {
     return syncedPromisedEpoch;
+  }
+
+  public Membership getMembership() {
+    return supersessions.membership();
+  }
+
+  public MembershipVersion getSyncedMembershipVersion() {
+    return syncedMembershipVersion;
   }
 
   public boolean isDataLost() {

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What both ends of a journal connection must agree on.
  *
- * @param memberIds the IDs of all journal servers, sorted; empty if unknown, as in release 0.2.0
+ * @param memberIds the IDs of all journal servers, sorted; empty if a journaled {@link Membership}
+ *     replaces them, and in release 0.2.0
  */
 public record JournalIdentity(JournalId journalId, List<String> memberIds) {
   /** The identity in state files and connections of format version 1. */
@@ -17,6 +18,11 @@ public record JournalIdentity(JournalId journalId, List<String> memberIds) {
 
   public JournalIdentity {
     memberIds = memberIds.stream().sorted().toList();
+  }
+
+  /** Returns what an end that knows {@code membership} compares. */
+  public JournalIdentity omitMembersIfJournaled(Membership membership) {
+    return membership.isJournaled() ? new JournalIdentity(journalId, List.of()) : this;
   }
 
   /** Returns whether both identities have the same majorities. */
@@ -32,7 +38,7 @@ public record JournalIdentity(JournalId journalId, List<String> memberIds) {
           .formatted(serverId, clientId, serverId, journalId, clientId, client.journalId);
     }
     if (!hasSameMembers(client)) {
-      return "%s refuses %s, because the set of journal servers cannot change: %s has %s, %s is configured with %s"
+      return "%s refuses %s, because the set of journal servers cannot change before feature level 1: %s has %s, %s is configured with %s"
           .formatted(serverId, clientId, serverId, memberIds, clientId, client.memberIds);
     }
     return null;

@@ -63,6 +63,9 @@ public sealed interface Message {
   record Status(long probeId, long holderSilenceNanos, JournalServerStatus server)
       implements Message {}
 
+  /** Names the member list by which the client counts the copies that permit its purges. */
+  record KnownMembership(MembershipVersion version) implements Message {}
+
   /** Asks for a promise. */
   record NewEpoch(long epoch) implements Message {}
 
@@ -102,7 +105,8 @@ public sealed interface Message {
       implements WriterReply {}
 
   /**
-   * Asks the server to persist the writer's admissions, the latest of which is {@code sequence}.
+   * Asks the server to persist the writer's admissions and member list; {@code sequence} numbers
+   * them.
    */
   record StoreAdmissions(long epoch, long sequence, Supersessions supersessions)
       implements WriterRequest {}

@@ -20,7 +20,7 @@ public final class MessageCodec {
   /** That of release 0.3.0, in which every connection starts. */
   public static final int MIN_VERSION = 4;
 
-  /** Adds {@link Message.Version} and {@link PeerReport#servesReads}. */
+  /** Adds {@link Message.Version}, {@link Membership} and {@link PeerReport#servesReads}. */
   public static final int VERSION = 5;
 
   private static final int MAX_STRING_BYTES = 0xFFFF;
@@ -58,6 +58,9 @@ public final class MessageCodec {
   private static final int PUBLISH_WITH_READS = 53;
   private static final int PUBLISHED_WITH_READS = 54;
 
+  // Version 5. Used only once a member list is journaled.
+  private static final int KNOWN_MEMBERSHIP = 60;
+
   private MessageCodec() {}
 
   /** Appends the encoding of {@code message} to {@code output}. */
@@ -73,6 +76,11 @@ public final class MessageCodec {
         writeServerStatus(output, status.server());
         status.server().supersessions().encode(output);
       }
+      case Message.KnownMembership(MembershipVersion version) ->
+          output
+              .writeByte(KNOWN_MEMBERSHIP)
+              .writeLong(version.epoch())
+              .writeLong(version.sequence());
       case Message.NewEpoch request -> output.writeByte(NEW_EPOCH).writeLong(request.epoch());
       case Message.Promise promise -> {
         writeServerStatus(output.writeByte(PROMISE).writeLong(promise.epoch()), promise.server());
@@ -195,6 +203,8 @@ public final class MessageCodec {
               input.readLong(),
               input.readLong(),
               readServerStatus(input).withSupersessions(Supersessions.decode(input)));
+      case KNOWN_MEMBERSHIP ->
+          new Message.KnownMembership(new MembershipVersion(input.readLong(), input.readLong()));
       case NEW_EPOCH -> new Message.NewEpoch(input.readLong());
       case PROMISE -> readPromise(input);
       case REJECTED -> readRejectedOrVersion(input);

@@ -57,7 +57,7 @@ public final class InProcessJournal {
     return new JournalClientRuntime(
         binding,
         clientId,
-        List.of(SERVER_ID),
+        () -> List.of(SERVER_ID),
         scheduler,
         _ -> (_, handler) -> new Endpoint(handler, server),
         options,

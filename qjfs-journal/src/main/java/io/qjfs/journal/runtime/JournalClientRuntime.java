@@ -22,6 +22,7 @@ import java.util.function.Supplier;
 public final class JournalClientRuntime implements AutoCloseable {
   private final EventLoopScheduler scheduler;
   private final QuorumJournalClient client;
+  private final Supplier<List<String>> serverIds;
 
   /**
    * Starts to connect. The listener is not called before {@link JournalClient#start}.
@@ -33,7 +34,7 @@ public final class JournalClientRuntime implements AutoCloseable {
       EventLoopGroup eventLoop,
       JournalBinding binding,
       String clientId,
-      List<JournalEndpoint> servers,
+      Supplier<List<JournalEndpoint>> servers,
       Supplier<SslContext> sslContext,
       JournalOptions options,
       JournalListener listener,
@@ -41,7 +42,7 @@ public final class JournalClientRuntime implements AutoCloseable {
     this(
         binding,
         clientId,
-        servers.stream().map(JournalEndpoint::id).toList(),
+        () -> servers.get().stream().map(JournalEndpoint::id).toList(),
         new EventLoopScheduler(eventLoop, fatalErrorHandler),
         scheduler -> new NettyConnector(scheduler, servers, sslContext, options.confirmTimeout()),
         options,
@@ -51,12 +52,13 @@ public final class JournalClientRuntime implements AutoCloseable {
   JournalClientRuntime(
       JournalBinding binding,
       String clientId,
-      List<String> serverIds,
+      Supplier<List<String>> serverIds,
       EventLoopScheduler scheduler,
       Function<EventLoopScheduler, Connector> connectorFactory,
       JournalOptions options,
       JournalListener listener) {
     this.scheduler = scheduler;
+    this.serverIds = serverIds;
     var environment =
         new ClientEnvironment(
             scheduler,
@@ -64,8 +66,13 @@ public final class JournalClientRuntime implements AutoCloseable {
             new SplittableRandom(new SecureRandom().nextLong()),
             options,
             new JournalCounters());
-    client = new QuorumJournalClient(binding, clientId, serverIds, environment, listener);
+    client = new QuorumJournalClient(binding, clientId, serverIds.get(), environment, listener);
     scheduler.execute(client::connectServers);
+  }
+
+  /** Connects to the servers that are configured now. Must run on {@link #getExecutor}. */
+  public void refreshServers() {
+    client.setServerIds(serverIds.get());
   }
 
   /** Returns the client, which may be called only on {@link #getExecutor}. */

@@ -3,6 +3,7 @@ package io.qjfs.journal.runtime;
 import io.qjfs.common.PrivateFiles;
 import io.qjfs.journal.io.DurabilityStore;
 import io.qjfs.journal.protocol.LogPosition;
+import io.qjfs.journal.protocol.MembershipVersion;
 import java.io.IOException;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -15,9 +16,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The durability record, in a memory-mapped file on tmpfs: a selector, two slots of three longs,
- * and the journal's nonce. A write fills the unselected slot and then selects it, so a kill at any
- * instruction leaves a whole durability record. The file of release 0.2.0 ends before the nonce,
- * and is extended with the legacy nonce, 0.
+ * the journal's nonce, and each slot's member list version. A write fills the unselected slot and
+ * then selects it, so a kill at any instruction leaves a whole durability record. The file of
+ * release 0.2.0 ends before the nonce, and is extended with the legacy nonce, 0. That of release
+ * 0.3.0 ends before the versions.
  */
 final class MappedDurabilityStore implements DurabilityStore {
   private static final Logger LOG = LoggerFactory.getLogger(MappedDurabilityStore.class);
@@ -28,7 +30,9 @@ final class MappedDurabilityStore implements DurabilityStore {
   private static final int FIRST_SLOT = 8;
   private static final int SECOND_SLOT = 32;
   private static final int NONCE_OFFSET = 56;
-  private static final int FILE_BYTES = 64;
+  private static final int FILE_BYTES = 96;
+  private static final int FIRST_VERSION_OFFSET = 64;
+  private static final int SECOND_VERSION_OFFSET = 80;
 
   private final ByteBuffer memory;
 
@@ -65,7 +69,15 @@ final class MappedDurabilityStore implements DurabilityStore {
     }
     var position =
         new LogPosition(memory.getLong(slot + Long.BYTES), memory.getLong(slot + 2 * Long.BYTES));
-    return new DurabilityRecord(memory.getLong(NONCE_OFFSET), memory.getLong(slot), position);
+    int offset = getVersionOffset(slot);
+    var version =
+        new MembershipVersion(memory.getLong(offset), memory.getLong(offset + Long.BYTES));
+    return new DurabilityRecord(
+        memory.getLong(NONCE_OFFSET), memory.getLong(slot), position, version);
+  }
+
+  private static int getVersionOffset(int slot) {
+    return slot == FIRST_SLOT ? FIRST_VERSION_OFFSET : SECOND_VERSION_OFFSET;
   }
 
   @Override
@@ -78,6 +90,8 @@ final class MappedDurabilityStore implements DurabilityStore {
     memory.putLong(slot, record.promisedEpoch());
     memory.putLong(slot + Long.BYTES, record.position().epoch());
     memory.putLong(slot + 2 * Long.BYTES, record.position().txid());
+    memory.putLong(getVersionOffset(slot), record.membershipVersion().epoch());
+    memory.putLong(getVersionOffset(slot) + Long.BYTES, record.membershipVersion().sequence());
     selectSlot(slot);
   }
 

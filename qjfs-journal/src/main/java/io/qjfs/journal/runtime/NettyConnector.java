@@ -13,48 +13,51 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /** Connects to journal servers. Each name is resolved at each attempt, on a thread of its own. */
 final class NettyConnector implements Connector {
-  private record Target(JournalEndpoint endpoint, Executor resolver, AtomicBoolean resolving) {}
+  private record Target(Executor resolver, AtomicBoolean resolving) {}
 
   private final EventLoopScheduler scheduler;
   private final Supplier<SslContext> sslContext;
   private final Map<String, Target> targets = new HashMap<>();
+  private final Supplier<List<JournalEndpoint>> endpoints;
   private final int connectTimeoutMillis;
 
   NettyConnector(
       EventLoopScheduler scheduler,
-      List<JournalEndpoint> endpoints,
+      Supplier<List<JournalEndpoint>> endpoints,
       Supplier<SslContext> sslContext,
       Duration connectTimeout) {
     this.scheduler = scheduler;
     this.sslContext = sslContext;
     this.connectTimeoutMillis = Math.toIntExact(connectTimeout.toMillis());
-    for (JournalEndpoint endpoint : endpoints) {
-      Executor resolver = scheduler.createWorker("journal-resolver-" + endpoint.id());
-      targets.put(endpoint.id(), new Target(endpoint, resolver, new AtomicBoolean()));
-    }
+    this.endpoints = endpoints;
   }
 
   @Override
   public Connection connect(String serverId, ConnectionHandler handler) {
-    Target target = Objects.requireNonNull(targets.get(serverId));
+    JournalEndpoint endpoint =
+        endpoints.get().stream().filter(each -> each.id().equals(serverId)).findAny().orElse(null);
+    Target target =
+        targets.computeIfAbsent(
+            serverId,
+            id ->
+                new Target(scheduler.createWorker("journal-resolver-" + id), new AtomicBoolean()));
     NettyConnection connection = new NettyConnection(scheduler, handler);
-    if (target.resolving().getAndSet(true)) {
-      // An earlier attempt still waits for the name service.
+    if (endpoint == null || target.resolving().getAndSet(true)) {
+      // The server has just left the configuration, or an earlier attempt still waits for the name
+      // service.
       scheduler.execute(connection::reportClose);
     } else {
       target
           .resolver()
           .execute(
               () -> {
-                var address =
-                    new InetSocketAddress(target.endpoint().host(), target.endpoint().port());
+                var address = new InetSocketAddress(endpoint.host(), endpoint.port());
                 target.resolving().set(false);
                 scheduler.execute(() -> openChannel(connection, address));
               });

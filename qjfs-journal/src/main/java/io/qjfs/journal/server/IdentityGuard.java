@@ -30,11 +30,12 @@ final class IdentityGuard {
     this.counters = counters;
     JournalIdentity stored = getIdentity();
     var configured = new JournalIdentity(stored.journalId(), member.memberIds());
-    if (stored.memberIds().isEmpty()) {
+    if (stored.memberIds().isEmpty() && !log.getMembership().isJournaled()) {
       log.setIdentity(configured);
     } else if (!stored.hasSameMembers(configured)) {
       LOG.error(
-          "Ignoring journal-servers, because the set cannot change: stored={}, configured={}",
+          "Ignoring journal-servers, because the set cannot change before feature level 1:"
+              + " stored={}, configured={}",
           stored.memberIds(),
           configured.memberIds());
     }
@@ -44,7 +45,7 @@ final class IdentityGuard {
   JournalIdentity getIdentity() {
     JournalIdentity stored = log.getIdentity();
     if (stored != null) {
-      return stored;
+      return stored.omitMembersIfJournaled(log.getMembership());
     }
     boolean isEmptyDisk = log.isDataLost() && log.getPurgedTxid() == 0;
     return new JournalIdentity(

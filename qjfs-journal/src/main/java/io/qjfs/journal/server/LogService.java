@@ -118,7 +118,8 @@ final class LogService {
       case Message.NewEpoch request -> handleNewEpoch(peer, request.epoch());
       case Message.OpenStream request -> handleOpenStream(peer, request);
       case Message.Identity notice -> handleIdentity(peer, notice.identity());
-      case Message.Version(int version) -> peer.protocolVersion = version;
+      case Message.Version(int version) -> handleVersion(peer, version);
+      case Message.KnownMembership known -> peer.membershipVersion = known.version();
       default -> rejectMessage(peer, message);
     }
     pushEdits();
@@ -133,6 +134,19 @@ final class LogService {
         }
       }
     }
+  }
+
+  private void handleVersion(Peer peer, int version) {
+    boolean wasWaiting = !canReadStatus(peer);
+    peer.protocolVersion = version;
+    if (wasWaiting) {
+      sendStatus(List.of(peer));
+    }
+  }
+
+  /** Release 0.3.0 knows no member list. Without a status, it does not use this server. */
+  private boolean canReadStatus(Peer peer) {
+    return peer.protocolVersion > MessageCodec.MIN_VERSION || !log.getMembership().isJournaled();
   }
 
   private void handlePublish(Peer sender, Message.Publish publish) {
@@ -167,7 +181,9 @@ final class LogService {
     boolean coversLog = probe.incarnation() == log.getSyncedPosition().getIncarnation();
     // A rollback reuses segment names, so a purge's deletions must not overlap it.
     boolean isRollbackPending = Epochs.getIncarnation(log.getPromisedEpoch()) > probe.incarnation();
-    if (coversLog && !isRollbackPending && deferredStreamCount == 0) {
+    // The servers that hold the checkpoints of an earlier list may have been removed.
+    boolean hasOldList = log.getMembership().version().isNewerThan(peer.membershipVersion);
+    if (coversLog && !isRollbackPending && !hasOldList && deferredStreamCount == 0) {
       log.purgeSegments(probe.purgeTxid());
     }
     sendStatus(eligibilityChanged ? peers.values() : List.of(peer));
@@ -398,8 +414,10 @@ final class LogService {
   private void sendStatus(Collection<Peer> recipients) {
     JournalServerStatus status = getStatus();
     for (Peer peer : recipients) {
-      peer.connection.send(
-          new Message.Status(peer.lastProbe.probeId(), lease.getSilenceNanos(), status));
+      if (canReadStatus(peer)) {
+        peer.connection.send(
+            new Message.Status(peer.lastProbe.probeId(), lease.getSilenceNanos(), status));
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package io.qjfs.journal.server;
 
 import io.qjfs.common.JournalId;
 import io.qjfs.journal.io.Connection;
+import io.qjfs.journal.protocol.MembershipVersion;
 import io.qjfs.journal.protocol.Message;
 import io.qjfs.journal.protocol.MessageCodec;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ final class Peer {
 
   int protocolVersion = MessageCodec.MIN_VERSION;
   JournalId journalId = JournalId.UNKNOWN;
+  MembershipVersion membershipVersion = MembershipVersion.NONE;
   long lastMessageNanos;
   long lastMachineHeartbeatNanos = Long.MIN_VALUE;
   Message.Probe lastProbe = new Message.Probe(0, false, 0, false, 0, 0);

@@ -68,7 +68,8 @@ final class VoterState {
       return JournalEvent.STARTED_WITHOUT_MARK;
     }
     boolean promiseKept = log.getPromisedEpoch() >= record.promisedEpoch();
-    return promiseKept && log.containsPosition(record.position())
+    boolean isListKept = !record.membershipVersion().isNewerThan(log.getMembership().version());
+    return promiseKept && isListKept && log.containsPosition(record.position())
         ? JournalEvent.STARTED_AS_VOTER
         : JournalEvent.STARTED_BEHIND_MARK;
   }
@@ -108,7 +109,10 @@ final class VoterState {
       long journalNonce = Objects.requireNonNull(log.getIdentity()).journalId().nonce();
       durabilityStore.writeRecord(
           new DurabilityStore.DurabilityRecord(
-              journalNonce, log.getSyncedPromisedEpoch(), position));
+              journalNonce,
+              log.getSyncedPromisedEpoch(),
+              position,
+              log.getSyncedMembershipVersion()));
     }
   }
 }

@@ -139,7 +139,12 @@ final class WriterSession {
       }
       case Message.StoreAdmissions store -> {
         var reply = new Message.AdmissionsStored(epoch, store.sequence(), voterState.isVoter());
-        adoptSupersessions(store.supersessions(), () -> peer.connection.send(reply));
+        adoptSupersessions(
+            store.supersessions(),
+            () -> {
+              voterState.recordDurability(log.getSyncedPosition());
+              peer.connection.send(reply);
+            });
       }
       case Message.Admit admit -> {
         admissionTxid = admit.txid();

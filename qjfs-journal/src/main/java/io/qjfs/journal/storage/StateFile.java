@@ -29,7 +29,10 @@ public final class StateFile {
   private static final int LEGACY_FORMAT_VERSION = 1;
 
   /** Version 2 ends before the supersessions. */
-  private static final int FORMAT_VERSION = 3;
+  private static final int PLAIN_FORMAT_VERSION = 3;
+
+  /** Has a member list, which release 0.3.0 must not ignore. */
+  private static final int FORMAT_VERSION = 4;
 
   private static final int PREFIX_BYTES = 8;
   private static final int PAGE_BYTES = 4096;
@@ -103,7 +106,9 @@ public final class StateFile {
   /** Writes and syncs {@code state} over the older file. */
   void writeState(PersistentState state) throws IOException {
     sequence++;
-    ByteBuf content = Unpooled.buffer(PAGE_BYTES).writeZero(PREFIX_BYTES).writeInt(FORMAT_VERSION);
+    boolean hasMembership = state.supersessions().membership().isJournaled();
+    ByteBuf content = Unpooled.buffer(PAGE_BYTES).writeZero(PREFIX_BYTES);
+    content.writeInt(hasMembership ? FORMAT_VERSION : PLAIN_FORMAT_VERSION);
     MessageCodec.writeString(content, clusterId);
     JournalIdentity identity = state.identity();
     content.writeLong(sequence).writeBoolean(identity != null);

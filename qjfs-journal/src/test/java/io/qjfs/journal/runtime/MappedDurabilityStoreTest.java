@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import io.qjfs.common.JournalId;
 import io.qjfs.journal.io.DurabilityStore;
 import io.qjfs.journal.protocol.LogPosition;
+import io.qjfs.journal.protocol.MembershipVersion;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -23,7 +24,10 @@ class MappedDurabilityStoreTest {
       for (long epoch = 1; epoch <= 3; epoch++) {
         var mark =
             new DurabilityStore.DurabilityRecord(
-                epoch / 2, epoch + 1, new LogPosition(epoch, 10 * epoch));
+                epoch / 2,
+                epoch + 1,
+                new LogPosition(epoch, 10 * epoch),
+                new MembershipVersion(epoch, 7 - epoch));
         store.writeRecord(mark);
         assertThat(MappedDurabilityStore.open(file).readRecord()).isEqualTo(mark);
       }
@@ -44,7 +48,7 @@ class MappedDurabilityStoreTest {
       assertThat(MappedDurabilityStore.open(file).readRecord())
           .isEqualTo(
               new DurabilityStore.DurabilityRecord(
-                  JournalId.LEGACY.nonce(), 3, new LogPosition(2, 9)));
+                  JournalId.LEGACY.nonce(), 3, new LogPosition(2, 9), MembershipVersion.NONE));
     } finally {
       Files.delete(file);
     }
@@ -55,7 +59,9 @@ class MappedDurabilityStoreTest {
     assumeFalse(Files.getFileStore(directory).type().equals("tmpfs"));
     Path file = directory.resolve("mark");
     MappedDurabilityStore.open(file)
-        .writeRecord(new DurabilityStore.DurabilityRecord(1, 1, new LogPosition(1, 1)));
+        .writeRecord(
+            new DurabilityStore.DurabilityRecord(
+                1, 1, new LogPosition(1, 1), MembershipVersion.NONE));
     assertThat(MappedDurabilityStore.open(file).readRecord()).isNull();
   }
 }

@@ -39,7 +39,7 @@ final class RecordingClient implements JournalListener, AutoCloseable {
             Transport.newEventLoopGroup("journal-client", 1),
             new JournalBinding(cluster.clusterId, cluster.checkpointJournalId, _ -> {}),
             clientId,
-            targets,
+            () -> targets,
             () -> sslContext,
             cluster.options,
             this,

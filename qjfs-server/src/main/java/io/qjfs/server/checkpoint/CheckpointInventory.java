@@ -8,10 +8,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,13 +32,29 @@ final class CheckpointInventory implements CopyTargets {
 
   private final CheckpointServers servers;
   private final LongSupplier nanoClock;
-  private final List<Entry> entries;
+  private List<Entry> entries = List.of();
   private Predicate<CheckpointInfo> isUsable = _ -> false;
 
   CheckpointInventory(CheckpointServers servers, LongSupplier nanoClock) {
     this.servers = servers;
     this.nanoClock = nanoClock;
-    entries = servers.getServerIds().stream().map(Entry::new).toList();
+  }
+
+  /** Tracks the configured servers that match {@code filter}, and forgets the others. */
+  void selectServers(Predicate<String> filter) {
+    entries =
+        servers.getServerIds().stream()
+            .filter(filter)
+            .map(id -> findEntry(id).orElseGet(() -> new Entry(id)))
+            .toList();
+  }
+
+  private Optional<Entry> findEntry(String serverId) {
+    return entries.stream().filter(entry -> entry.id.equals(serverId)).findAny();
+  }
+
+  Set<String> getReachableIds() {
+    return streamReachable().map(entry -> entry.id).collect(Collectors.toSet());
   }
 
   /**
@@ -59,11 +77,12 @@ final class CheckpointInventory implements CopyTargets {
         .max(CheckpointRepository.AGE_ORDER);
   }
 
-  /** Counts the reachable eligible servers with a usable checkpoint at or above {@code txid}. */
-  long countHolders(Predicate<String> isEligible, long txid) {
+  /** Returns the reachable eligible servers with a usable checkpoint at or above {@code txid}. */
+  Set<String> findHolders(Predicate<String> isEligible, long txid) {
     return streamReachable()
         .filter(entry -> isEligible.test(entry.id) && entry.holdsCheckpoint(txid))
-        .count();
+        .map(entry -> entry.id)
+        .collect(Collectors.toSet());
   }
 
   /** Counts the copies that exist, are in transfer, or are on a server that may be restarting. */
@@ -132,7 +151,7 @@ final class CheckpointInventory implements CopyTargets {
   /** Each failure selects the next source, because the cause may have been the source's disk. */
   @Override
   public CompletableFuture<Boolean> requestCopy(CheckpointInfo checkpoint, String serverId) {
-    Entry target = entries.get(servers.getServerIds().indexOf(serverId));
+    Entry target = findEntry(serverId).orElseThrow();
     List<Entry> sources =
         streamReachable()
             .filter(entry -> !entry.equals(target) && entry.holdsCheckpoint(checkpoint.txid()))

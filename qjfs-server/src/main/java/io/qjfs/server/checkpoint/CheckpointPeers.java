@@ -50,8 +50,11 @@ public record CheckpointPeers(
   public CompletableFuture<Boolean> requestCopy(
       CheckpointInfo checkpoint, String sourceId, String serverId) {
     return CompletableFuture.supplyAsync(
-        () -> confirmCopy(checkpoint, config().getServer(sourceId), config().getServer(serverId)),
-        Thread.ofVirtual().name("checkpoint-copy-" + serverId)::start);
+            () ->
+                confirmCopy(checkpoint, config().getServer(sourceId), config().getServer(serverId)),
+            Thread.ofVirtual().name("checkpoint-copy-" + serverId)::start)
+        // A reload may have removed either server.
+        .exceptionally(_ -> false);
   }
 
   @Override

@@ -2,7 +2,12 @@ package io.qjfs.server.checkpoint;
 
 import io.qjfs.checkpoint.CheckpointInfo;
 import io.qjfs.journal.JournalStatus;
+import io.qjfs.journal.MemberChange;
+import io.qjfs.journal.StoredCheckpoint;
 import io.qjfs.journal.protocol.LogPosition;
+import io.qjfs.journal.protocol.Membership;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -15,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * Keeps a checkpoint at or above the purge point on every namespace server and on a majority of the
  * journal servers, and purges the journal. It runs on every namespace server, and acts on the
  * active or, while there is none, on the standbys: full journal disks admit no active until they
- * are purged. It never blocks. Not thread-safe.
+ * are purged. It never blocks. Thread-safe.
  */
 public final class CheckpointReplicator {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointReplicator.class);
@@ -29,9 +34,15 @@ public final class CheckpointReplicator {
   private record Purge(LogPosition position, Predicate<String> isEligible) {}
 
   private final CheckpointInventory inventory;
-  private final JournalPurger purger;
   private final long retainedEdits;
   private final LongSupplier nanoClock;
+  private JournalPurger purger;
+  private List<String> memberIds = List.of();
+
+  /** The members after the change that was last requested here, and the round that asks them. */
+  private List<String> targetIds = List.of();
+
+  private @Nullable CopyRound targetRound;
   private long activeSeenNanos;
   private @Nullable Purge pendingPurge;
   private volatile boolean isCheckpointUrgent;
@@ -54,7 +65,8 @@ public final class CheckpointReplicator {
   }
 
   /** Call it periodically. Passes to purgeAction each txid through which to purge the journal. */
-  public void maintainCopies(JournalStatus journal, LongConsumer purgeAction) {
+  public synchronized void maintainCopies(JournalStatus journal, LongConsumer purgeAction) {
+    updateMembers(journal);
     JournalCoverage coverage = JournalCoverage.fromStatus(journal);
     // A rollback of edits that this server has not applied would not cancel its purge request.
     inventory.updateListings(
@@ -63,7 +75,7 @@ public final class CheckpointReplicator {
     if (newest == null) {
       return;
     }
-    int requiredCount = journal.servers().size() / 2 + 1;
+    int requiredCount = journal.getMembership().getMajority();
     boolean isSpaceLow = inventory.isSpaceBelow(MIN_SPARE_CHECKPOINT_COUNT * newest.sizeBytes());
     boolean isQuorumSpaceLow =
         isSpaceLow
@@ -92,11 +104,60 @@ public final class CheckpointReplicator {
     Purge purge = pendingPurge;
     if (purge != null
         && purge.position().getIncarnation() == coverage.incarnation()
-        && inventory.countHolders(purge.isEligible(), purge.position().txid()) >= requiredCount) {
+        && inventory.findHolders(purge.isEligible(), purge.position().txid()).size()
+            >= requiredCount) {
       purgeAction.accept(purge.position().txid());
       pendingPurge = null;
     }
     restoreCopies(newest, journal, requiredCount);
+  }
+
+  private void updateMembers(JournalStatus journal) {
+    if (!journal.getMembership().memberIds().equals(memberIds)) {
+      // Copies that were counted on the previous members permit no purge.
+      memberIds = journal.getMembership().memberIds();
+      purger = new JournalPurger(inventory, retainedEdits, nanoClock);
+      pendingPurge = null;
+      targetIds = List.of();
+      targetRound = null;
+    }
+    inventory.selectServers(id -> !journal.containsOtherServer(id) || targetIds.contains(id));
+  }
+
+  /**
+   * Has a majority of the members after {@code change} confirm the newest checkpoint. Repeat the
+   * call while the result is {@link StoredCheckpoint#NONE}.
+   */
+  public synchronized StoredCheckpoint collectCopies(JournalStatus journal, MemberChange change) {
+    updateMembers(journal);
+    var target = Membership.createConfigured(change.applyTo(memberIds));
+    if (!target.memberIds().equals(targetIds)) {
+      targetIds = target.memberIds();
+      targetRound = null;
+    }
+    CheckpointInfo newest = inventory.findNewest().orElse(null);
+    if (newest == null || targetIds.equals(memberIds)) {
+      return StoredCheckpoint.NONE;
+    }
+    CopyRound round = targetRound;
+    if (round == null || !JournalCoverage.fromStatus(journal).isMetBy(round.getCheckpoint())) {
+      round = new CopyRound(inventory, newest, target::containsServer);
+    }
+    CopyRound.Result result =
+        round.advanceRound(
+            inventory.getServerIds().stream()
+                .filter(inventory.getReachableIds()::contains)
+                .toList(),
+            inventory.getReachableIds(),
+            target.getMajority());
+    CheckpointInfo checkpoint = round.getCheckpoint();
+    Set<String> holderIds = inventory.findHolders(target::containsServer, checkpoint.txid());
+    boolean isStored =
+        result == CopyRound.Result.CONFIRMED && holderIds.size() >= target.getMajority();
+    targetRound = isStored || result == CopyRound.Result.PENDING ? round : null;
+    return isStored
+        ? new StoredCheckpoint(new LogPosition(checkpoint.epoch(), checkpoint.txid()), holderIds)
+        : StoredCheckpoint.NONE;
   }
 
   private boolean isResponsible(JournalStatus journal) {

@@ -1,7 +1,6 @@
 package io.qjfs.server.checkpoint;
 
 import io.qjfs.checkpoint.CheckpointInfo;
-import io.qjfs.common.Majority;
 import io.qjfs.journal.JournalStatus;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -52,10 +51,16 @@ public final class CopyRound {
 
   /** Counts the replies so far, and asks further servers if they are needed. */
   public Result advanceRound(JournalStatus journal) {
-    int requiredCount = Majority.computeSize(journal.servers().size());
-    Set<String> responsiveIds = findResponsiveIds(journal);
+    return advanceRound(
+        targets.getServerIds().stream().filter(id -> !journal.containsOtherServer(id)).toList(),
+        findResponsiveIds(journal),
+        journal.getMembership().getMajority());
+  }
+
+  /** Asks {@code serverIds} in their order, the responsive ones first. */
+  Result advanceRound(List<String> serverIds, Set<String> responsiveIds, int requiredCount) {
     List<String> remainingIds =
-        targets.getServerIds().stream()
+        serverIds.stream()
             .filter(id -> isEligible.test(id) && !repliesByServerId.containsKey(id))
             .sorted(Comparator.comparing(id -> !responsiveIds.contains(id)))
             .toList();

@@ -32,7 +32,7 @@ public record JournalCoverage(JournalId journalId, long incarnation, long purged
 
   /** Returns whether most journal servers have a log in the namespace server's incarnation. */
   public static boolean hasCurrentMajority(JournalStatus journal) {
-    return listCurrentLogs(journal).size() > journal.servers().size() / 2;
+    return listCurrentLogs(journal).size() >= journal.getMembership().getMajority();
   }
 
   /** A checkpoint of an earlier incarnation may hold edits that were rolled back. */

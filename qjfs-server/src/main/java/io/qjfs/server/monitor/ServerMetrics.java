@@ -6,6 +6,7 @@ import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.journal.protocol.JournalServerStatus;
+import io.qjfs.journal.protocol.Membership;
 import io.qjfs.namespace.memory.MemoryStatistics;
 import io.qjfs.protocol.server.RpcStatistics;
 import io.qjfs.server.report.ServerStates;
@@ -28,8 +29,6 @@ final class ServerMetrics {
   private ServerMetrics(ClusterConfig config, String serverId, ProcessStatus process) {
     metrics = new PrometheusMetrics(config.clusterId(), serverId);
     metrics.addGauge(
-        "journal_servers", "Configured journal servers.", config.journalServers().size());
-    metrics.addGauge(
         "certificate_expiry_timestamp_seconds",
         "When the certificate chain expires.",
         process.certificateExpiryMillis() / MILLIS_PER_SECOND);
@@ -49,6 +48,9 @@ final class ServerMetrics {
   static PrometheusMetrics collectMetrics(
       ClusterConfig config, NamespaceServerStatus status, UsageStatus usage) {
     ServerMetrics collector = new ServerMetrics(config, status.id(), status.process());
+    NamespaceServerStatus.Namespace namespace = status.namespace();
+    collector.addMemberCount(
+        config, namespace == null ? Membership.NONE : namespace.journal().getMembership());
     collector.addNamespaceServer(status);
     collector.addUsage(usage);
     if (config.security().exportsUserMetrics()) {
@@ -60,8 +62,17 @@ final class ServerMetrics {
 
   static PrometheusMetrics collectMetrics(ClusterConfig config, JournalProcessStatus status) {
     ServerMetrics collector = new ServerMetrics(config, status.id(), status.process());
+    collector.addMemberCount(config, status.getMembership());
     collector.addJournalServer(status);
     return collector.metrics;
+  }
+
+  private void addMemberCount(ClusterConfig config, Membership membership) {
+    int memberCount = membership.memberIds().size();
+    metrics.addGauge(
+        "journal_servers",
+        "Members of the journal.",
+        memberCount > 0 ? memberCount : config.journalServers().size());
   }
 
   private void addNamespaceServer(NamespaceServerStatus status) {

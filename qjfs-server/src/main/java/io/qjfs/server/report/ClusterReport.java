@@ -5,6 +5,7 @@ import io.qjfs.server.status.JournalProcessStatus;
 import io.qjfs.server.status.NamespaceServerStatus;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What {@code qjfs admin status} and the status page show. */
 public record ClusterReport(
@@ -45,7 +46,8 @@ public record ClusterReport(
       String clusterId,
       Instant time,
       List<ServerReport<NamespaceServerStatus>> namespaceServers,
-      List<ServerReport<JournalProcessStatus>> journalServers) {
+      List<ServerReport<JournalProcessStatus>> configuredJournalServers) {
+    var journalServers = ServerReport.selectMembers(configuredJournalServers);
     List<Failover> failovers =
         Failover.mergeFailovers(
             ServerReport.getStatuses(namespaceServers).stream()
@@ -53,7 +55,9 @@ public record ClusterReport(
     FailoverReadiness readiness =
         FailoverReadiness.evaluateServers(namespaceServers, journalServers);
     List<String> warnings =
-        ClusterWarnings.findWarnings(time, namespaceServers, journalServers).stream()
+        Stream.concat(
+                ClusterWarnings.findWarnings(time, namespaceServers, journalServers).stream(),
+                ClusterWarnings.findOtherServers(configuredJournalServers, journalServers))
             .filter(warning -> !readiness.obstacles().contains(warning))
             .toList();
     return new ClusterReport(

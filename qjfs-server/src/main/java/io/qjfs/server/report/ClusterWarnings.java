@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Finds conditions that need an operator's attention. The alert rules use the same thresholds. */
 final class ClusterWarnings {
@@ -62,6 +63,19 @@ final class ClusterWarnings {
         .toList();
   }
 
+  static Stream<String> findOtherServers(
+      List<ServerReport<JournalProcessStatus>> configured,
+      List<ServerReport<JournalProcessStatus>> members) {
+    return configured.stream()
+        .map(ServerReport::id)
+        .filter(id -> members.stream().noneMatch(member -> member.id().equals(id)))
+        .map(
+            id ->
+                id
+                    + " is no member of the journal; add it with 'qjfs admin journal add', or"
+                    + " delete it from journal-servers");
+  }
+
   static Optional<String> findCopyShortage(
       List<ServerReport<JournalProcessStatus>> journalServers) {
     long copyCount =
@@ -81,6 +95,11 @@ final class ClusterWarnings {
         ServerReport.getStatuses(servers).stream().filter(ServerStates::isVoter).count();
     if (voterCount < servers.size() && voterCount == Majority.computeSize(servers.size())) {
       warnings.add("The loss of another journal server stops service");
+    }
+    if (servers.size() % 2 == 0) {
+      warnings.add(
+          "%d journal servers tolerate no more failures than %d; add or remove one"
+              .formatted(servers.size(), servers.size() - 1));
     }
   }
 

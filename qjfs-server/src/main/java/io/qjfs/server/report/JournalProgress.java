@@ -20,6 +20,9 @@ public final class JournalProgress {
   /** A voter that needs longer to store an edit that others have committed is lagging. */
   static final Duration LAG_TIMEOUT = Duration.ofSeconds(3);
 
+  /** The obstacle of a server that was removed, or has not yet been added. */
+  static final String NO_MEMBER = "is no member of the journal";
+
   private volatile @Nullable String logObstacle = "has not yet compared its log with the others";
   private volatile boolean hasSeenEnoughCopies;
   private volatile boolean hasUpgradeNonceOfPeers;
@@ -51,13 +54,18 @@ public final class JournalProgress {
         : obstacle;
   }
 
-  /** {@code local} must have been read after {@code servers}. */
+  /** {@code local} must have been read after {@code servers}, which are the members. */
   public void updateProgress(
       List<ServerReport<JournalProcessStatus>> servers, JournalProcessStatus local, long nowNanos) {
     JournalServerStatus log = local.journal();
     if (log == null) {
       // The checkpoints of a full disk must still count, or it could not be purged.
       hasUpgradeNonceOfPeers |= local.diskError() != null;
+      return;
+    }
+    if (servers.stream().noneMatch(server -> server.id().equals(local.id()))) {
+      target = null;
+      logObstacle = NO_MEMBER;
       return;
     }
     List<JournalServerStatus> peerLogs =

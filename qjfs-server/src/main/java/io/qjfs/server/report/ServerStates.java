@@ -7,6 +7,9 @@ import java.util.Set;
 
 /** The one-word states that the readiness endpoint and the command line print. */
 public final class ServerStates {
+  /** A journal server that is configured and running, but not in the member list. */
+  public static final String NO_MEMBER = "no-member";
+
   private ServerStates() {}
 
   public static String getStateName(NamespaceServerStatus.State state) {
@@ -16,6 +19,9 @@ public final class ServerStates {
   public static String getStateName(JournalProcessStatus status) {
     if (status.diskError() != null) {
       return "disk-error";
+    }
+    if (JournalProgress.NO_MEMBER.equals(status.obstacle())) {
+      return NO_MEMBER;
     }
     return isVoter(status) ? "up" : "recovering";
   }

@@ -54,9 +54,11 @@ public final class NetworkTransport implements ServiceTransport {
         pool.newGroup(1),
         binding,
         clientId,
-        config.get().journalServers().stream()
-            .map(member -> new JournalEndpoint(member.id(), member.host(), member.journalPort()))
-            .toList(),
+        () ->
+            config.get().journalServers().stream()
+                .map(
+                    member -> new JournalEndpoint(member.id(), member.host(), member.journalPort()))
+                .toList(),
         sslContext,
         JournalOptions.fromConfig(config.get().journal()),
         listener,

@@ -348,8 +348,9 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
     return journal.callClient(call);
   }
 
-  public void purgeJournal(long txid) {
-    journal.submitCall(client -> client.purge(txid));
+  /** {@code counted} has the members whose checkpoint copies permit the purge. */
+  public void purgeJournal(long txid, JournalStatus counted) {
+    journal.submitCall(client -> client.purge(txid, counted.getMembership().memberIds()));
   }
 
   @Override
@@ -465,6 +466,10 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
     }
     journal.submitCall(
         client -> {
+          journal.getRuntime().refreshServers();
+          if (featureLevelControl.getLevel().includes(MemberControl.REQUIRED_LEVEL)) {
+            client.enableMemberChanges();
+          }
           core.updateReadiness(client, journal.refreshStatus(client));
           watchdog.recordHeartbeat(failoverMonitor.getReplacement());
         });

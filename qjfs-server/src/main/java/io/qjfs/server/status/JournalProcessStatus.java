@@ -1,9 +1,11 @@
 package io.qjfs.server.status;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.qjfs.journal.JournalEvent;
 import io.qjfs.journal.LeaseEnd;
 import io.qjfs.journal.protocol.JournalIdentity;
 import io.qjfs.journal.protocol.JournalServerStatus;
+import io.qjfs.journal.protocol.Membership;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -27,4 +29,10 @@ public record JournalProcessStatus(
     long maxLeaseSilenceMicros,
     long maxMachineSilenceMicros,
     @Nullable LeaseEnd lastLeaseEnd,
-    ProcessStatus process) {}
+    ProcessStatus process) {
+  /** Returns the member list that the server has stored, or {@link Membership#NONE}. */
+  @JsonIgnore
+  public Membership getMembership() {
+    return journal == null ? Membership.NONE : journal.supersessions().membership();
+  }
+}

@@ -6,6 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.LiveConfig;
 import io.qjfs.server.failover.Replacement;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,7 +49,7 @@ public final class Watchdog {
   private static final int SOCK_SEQPACKET = 5;
   private static final int SOCK_CLOEXEC = 0x80000;
 
-  private final List<String> monitorCommand;
+  private volatile List<String> monitorCommand;
   private final int[] heartbeatSockets = createSocketPair();
   private final HeartbeatChannel leaseHeartbeats = new HeartbeatChannel(heartbeatSockets[0]);
   private volatile Replacement replacement = Replacement.NONE;
@@ -57,11 +59,17 @@ public final class Watchdog {
   }
 
   /** Starts the processes in the background. A failure only causes a warning. */
-  public static HeartbeatListener start(ClusterConfig config, String id) {
+  public static HeartbeatListener start(LiveConfig liveConfig, String id) {
+    ClusterConfig config = liveConfig.get();
     if (!config.resources().watchdog()) {
       return HeartbeatListener.NONE;
     }
     var watchdog = new Watchdog(PauseMonitor.createCommand(config, config.getNamespaceServer(id)));
+    liveConfig.addListener(
+        next ->
+            () ->
+                watchdog.monitorCommand =
+                    PauseMonitor.createCommand(next, next.getNamespaceServer(id)));
     Thread.ofPlatform().name("watchdog").daemon().start(watchdog::runParentThread);
     return watchdog::recordHeartbeat;
   }
@@ -87,21 +95,29 @@ public final class Watchdog {
 
   private void restartMonitorForever() {
     for (long failureCount = 1; ; failureCount++) {
+      String failure = runMonitor(monitorCommand);
+      while (failure == null) {
+        LOG.info("Restarting the pause monitor, because the journal servers have changed");
+        failure = runMonitor(monitorCommand);
+      }
       long delaySeconds = Math.min(failureCount, MAX_RESTART_DELAY_SECONDS);
-      LOG.warn("The pause monitor {}. Restarting it: delaySeconds={}", runMonitor(), delaySeconds);
+      LOG.warn("The pause monitor {}. Restarting it: delaySeconds={}", failure, delaySeconds);
       LockSupport.parkNanos(Duration.ofSeconds(delaySeconds).toNanos());
     }
   }
 
-  /** Runs a monitor and a sender until either fails, and describes the failure. */
-  private String runMonitor() {
+  /**
+   * Runs a monitor and a sender until either fails, and describes the failure. Returns null if a
+   * reload has replaced {@code command}.
+   */
+  private @Nullable String runMonitor(List<String> command) {
     try (Arena arena = Arena.ofConfined()) {
       int[] senderSockets = createSocketPair();
       List<Integer> pids = new ArrayList<>();
       try {
         pids.add(new DescriptorChannel(arena, senderSockets[0]).startSender(arena));
-        pids.add(startMonitor(arena, senderSockets[1]));
-        return exchangeHeartbeats(pids);
+        pids.add(startMonitor(arena, command, senderSockets[1]));
+        return exchangeHeartbeats(command, pids);
       } finally {
         pids.forEach(Watchdog::killProcess);
         Arrays.stream(senderSockets).forEach(socket -> callFunction("close", socket));
@@ -112,7 +128,7 @@ public final class Watchdog {
   }
 
   /** ProcessBuilder cannot pass a socket to its child. */
-  private int startMonitor(Arena arena, int senderSocket) {
+  private int startMonitor(Arena arena, List<String> command, int senderSocket) {
     // Options for the server's JVM, such as JAVA_TOOL_OPTIONS, must not reach the monitor.
     List<String> environment =
         System.getenv().entrySet().stream()
@@ -130,19 +146,22 @@ public final class Watchdog {
         Integer.MAX_VALUE);
     calls.addCall(
         "execve",
-        arena.allocateFrom(monitorCommand.getFirst()).address(),
-        allocateStrings(arena, monitorCommand),
+        arena.allocateFrom(command.getFirst()).address(),
+        allocateStrings(arena, command),
         allocateStrings(arena, environment));
     return calls.startProcess(0);
   }
 
   /** Describes the first failure. Removes a process that has exited from {@code pids}. */
-  private String exchangeHeartbeats(List<Integer> pids) {
+  private @Nullable String exchangeHeartbeats(List<String> command, List<Integer> pids) {
     var heartbeats = new HeartbeatChannel(heartbeatSockets[0]);
     // Discards those of the previous monitor.
     heartbeats.receiveHeartbeats();
     Duration remaining = MONITOR_START_TIMEOUT;
     while (remaining.isPositive()) {
+      if (!command.equals(monitorCommand)) {
+        return null;
+      }
       if (pids.removeIf(Watchdog::reapProcess)) {
         return "or its descriptor sender has exited";
       }

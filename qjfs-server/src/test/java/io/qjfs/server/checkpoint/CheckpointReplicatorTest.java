@@ -103,7 +103,8 @@ class CheckpointReplicatorTest implements CheckpointServers {
               base.servers(),
               base.standbys(),
               null,
-              Map.of()),
+              Map.of(),
+              List.of()),
           purgedTxids::add);
     }
   }

@@ -571,7 +571,8 @@ class ForwardingTest {
             List.of(),
             List.of(),
             null,
-            Map.of()),
+            Map.of(),
+            List.of()),
         readiness);
     server.runTasks();
   }

@@ -213,7 +213,8 @@ class JournalHealthTest {
             List.of(),
             List.of(),
             null,
-            eventCounts);
+            eventCounts,
+            List.of());
     for (Object status : List.of(client, createStatus("jn1", 1, null, null))) {
       assertThat(
               Json.MAPPER

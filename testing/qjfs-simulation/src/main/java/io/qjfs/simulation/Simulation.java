@@ -5,6 +5,7 @@ import io.qjfs.simulation.cluster.NamespaceNode;
 import io.qjfs.simulation.cluster.SimulatedCluster;
 import io.qjfs.simulation.environment.World;
 import io.qjfs.simulation.fault.FaultSchedule;
+import io.qjfs.simulation.fault.MemberOperator;
 import io.qjfs.simulation.fault.QuorumLoss;
 import io.qjfs.simulation.invariant.Invariants;
 import io.qjfs.simulation.invariant.Progress;
@@ -18,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One run: a seed determines the topology, the workload, the faults and every delay. */
 public final class Simulation {
+  /** From this seed on, an operator changes the journal's members during the faults. */
+  public static final long FIRST_MEMBER_SEED = 1_000_000_000;
+
+  private static final int MEMBER_SEED_SERVER_COUNT = 5;
+
   private Simulation() {}
 
   /**
@@ -34,6 +40,14 @@ public final class Simulation {
     try (var cluster = new SimulatedCluster(world, settings)) {
       Invariants invariants = Invariants.install(cluster);
       boolean journalOnly = seed % 2 == 0;
+      boolean changesMembers = seed >= FIRST_MEMBER_SEED;
+      // The other seeds are clusters below feature level 1.
+      if (changesMembers || seed % 8 >= 2) {
+        cluster.enableMemberChanges();
+      }
+      while (changesMembers && cluster.getJournalNodes().size() < MEMBER_SEED_SERVER_COUNT) {
+        cluster.addSpareNode();
+      }
       world.countPath(journalOnly ? "run.journal_workload" : "run.namespace_workload");
       cluster.startNodes(
           journalOnly
@@ -44,12 +58,22 @@ public final class Simulation {
         world.countPath("run.machine_heartbeats");
         cluster.getNamespaceNodes().forEach(NamespaceNode::startMachineHeartbeats);
       }
+      MemberOperator operator = changesMembers ? new MemberOperator(cluster) : null;
+      if (operator != null) {
+        operator.start();
+      }
       FaultSchedule.runWithFaults(
           cluster, world.getRandom().nextLong(3 * World.SECOND, 20 * World.SECOND));
-      if (world.drawBoolean(0.3)) {
+      if (operator != null) {
+        operator.stopChanges();
+      } else if (world.drawBoolean(0.3)) {
         loseQuorum(cluster, invariants);
       }
       Progress.checkRecovery(cluster);
+      if (operator != null) {
+        operator.waitForChange();
+        Progress.waitUntilHealthy(cluster);
+      }
       return collectCounts(cluster);
     } catch (Error | RuntimeException e) {
       throw new AssertionError(

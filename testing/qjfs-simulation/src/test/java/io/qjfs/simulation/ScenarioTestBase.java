@@ -78,7 +78,7 @@ abstract class ScenarioTestBase implements Workload {
     ns2.setEligible(true);
     runMillis(100);
     assertThat(ns1.activeEpoch).isEqualTo(1);
-    assertThat(cluster.getJournalNodes()).allMatch(JournalNode::isVoter);
+    assertThat(cluster.getMembers()).allMatch(JournalNode::isVoter);
   }
 
   void runMillis(long millis) {

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class SimulationTest {
   private static final int SEED_COUNT = 2_000;
+  private static final int MEMBER_SEED_COUNT = 200;
 
   @Test
   void keepsEveryPromiseAndReachesEveryPath() {
@@ -49,6 +50,25 @@ class SimulationTest {
             "client.outcome_evicted",
             "storage.replica_deleted",
             "disk.sync_failed");
+  }
+
+  @Test
+  void keepsEveryPromiseWhileTheMembersChange() {
+    SimulationRunner.Result result =
+        SimulationRunner.runSeeds(Simulation.FIRST_MEMBER_SEED, MEMBER_SEED_COUNT);
+    if (!result.failures().isEmpty()) {
+      throw result.failures().getFirst();
+    }
+    assertThat(result.counts())
+        .containsKeys(
+            "members.abandoned",
+            "members.size_2",
+            "members.size_3",
+            "members.size_4",
+            "members.size_5",
+            "checkpoint.purge_checked",
+            "fault.old_disk",
+            "fault.empty_disk");
   }
 
   @Test

@@ -5,8 +5,11 @@ import io.qjfs.checkpoint.CheckpointListing;
 import io.qjfs.common.ClusterIdentity;
 import io.qjfs.common.JournalId;
 import io.qjfs.journal.JournalStatus;
+import io.qjfs.journal.MemberChange;
+import io.qjfs.journal.StoredCheckpoint;
 import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.LogPosition;
+import io.qjfs.journal.protocol.Membership;
 import io.qjfs.server.checkpoint.CheckpointReplicator;
 import io.qjfs.server.checkpoint.CheckpointServers;
 import io.qjfs.simulation.environment.SimulatedProcess;
@@ -21,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,14 +81,14 @@ public final class CheckpointCopies {
     if (hasLostLastCopy && listHolders(purgePoint).isEmpty()) {
       return null;
     }
-    for (JournalNode server : cluster.getJournalNodes()) {
+    for (JournalNode server : cluster.getMembers()) {
       JournalServerStatus log = server.getStatus();
       // Only a purge proves that the workload has written a checkpoint in this incarnation.
       if (log != null
           && purgePoint.txid() > 0
           && log.getLogEnd().getIncarnation() == purgePoint.getIncarnation()) {
         List<Node> nodes = listHolders(new LogPosition(log.lastLogEpoch(), log.purgedTxid()));
-        if (countJournalNodes(nodes) < cluster.getMajority()) {
+        if (countMembers(cluster.getMemberLists().getLatest(), nodes) < cluster.getMajority()) {
           return "only %s hold a checkpoint for purgedTxid=%d".formatted(nodes, log.purgedTxid());
         }
       }
@@ -92,8 +96,8 @@ public final class CheckpointCopies {
     return null;
   }
 
-  private static long countJournalNodes(Collection<Node> nodes) {
-    return nodes.stream().filter(JournalNode.class::isInstance).count();
+  private static long countMembers(Membership list, Collection<Node> nodes) {
+    return nodes.stream().filter(node -> list.containsServer(node.getId())).count();
   }
 
   private List<Node> listHolders(LogPosition position) {
@@ -113,21 +117,46 @@ public final class CheckpointCopies {
     if (status == null) {
       return;
     }
-    replicators
-        .computeIfAbsent(
-            Objects.requireNonNull(node.getProcess()),
-            process ->
-                new CheckpointReplicator(new Servers(node), retainedEdits, process::getClockNanos))
+    getReplicator(node)
         .maintainCopies(
             status,
             txid -> {
-              checkPurge(node, new LogPosition(status.appliedEpoch(), txid));
-              node.callClient(client -> client.purge(txid));
+              checkPurge(
+                  node, status.getMembership(), new LogPosition(status.appliedEpoch(), txid));
+              node.callClient(client -> client.purge(txid, status.getMembership().memberIds()));
             });
   }
 
-  private void checkPurge(NamespaceNode node, LogPosition requested) {
-    world.countPath("checkpoint.purge_checked");
+  private CheckpointReplicator getReplicator(NamespaceNode node) {
+    return replicators.computeIfAbsent(
+        Objects.requireNonNull(node.getProcess()),
+        process ->
+            new CheckpointReplicator(new Servers(node), retainedEdits, process::getClockNanos));
+  }
+
+  /** Runs the production rule for the copies that {@code change} needs, on a running server. */
+  public StoredCheckpoint collectCopies(NamespaceNode node, MemberChange change) {
+    return getReplicator(node).collectCopies(Objects.requireNonNull(node.getStatus()), change);
+  }
+
+  /** Checks that f + 1 members of a new list have stored a checkpoint for their purged edits. */
+  void checkNewMembers(Membership list, long epoch) {
+    long purgedTxid =
+        cluster.getMemberLists().getNodes(list).stream()
+            .flatMap(node -> Stream.ofNullable(node.getStatus()))
+            .filter(log -> log.lastLogEpoch() == epoch && log.promisedEpoch() == epoch)
+            .mapToLong(JournalServerStatus::purgedTxid)
+            .max()
+            .orElse(0);
+    long copyCount = countStoredCopies(list, new LogPosition(epoch, purgedTxid));
+    if (purgedTxid > 0 && copyCount <= list.memberIds().size() - list.getMajority()) {
+      throw new AssertionError(
+          "P1: %s has journalCopyCount=%d for purgedTxid=%d"
+              .formatted(list, copyCount, purgedTxid));
+    }
+  }
+
+  private long countStoredCopies(Membership list, LogPosition requested) {
     Set<Node> covering = new HashSet<>();
     holders.forEach(
         (position, nodes) -> {
@@ -135,10 +164,16 @@ public final class CheckpointCopies {
             covering.addAll(nodes);
           }
         });
-    if (countJournalNodes(covering) < cluster.getMajority()) {
+    return countMembers(list, covering);
+  }
+
+  private void checkPurge(NamespaceNode node, Membership list, LogPosition requested) {
+    world.countPath("checkpoint.purge_checked");
+    long copyCount = countStoredCopies(list, requested);
+    if (copyCount < list.getMajority()) {
       throw new AssertionError(
           "P1: %s purges through %s with journalCopyCount=%d"
-              .formatted(node, requested, countJournalNodes(covering)));
+              .formatted(node, requested, copyCount));
     }
     purgePoint = BinaryOperator.maxBy(CheckpointStore.AGE_ORDER).apply(purgePoint, requested);
   }

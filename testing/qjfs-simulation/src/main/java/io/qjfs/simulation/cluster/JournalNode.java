@@ -161,6 +161,16 @@ public final class JournalNode extends Node implements DurabilityStore {
     return dataLost;
   }
 
+  /** Returns whether the disk itself shows a loss. */
+  boolean reportsDataLost() {
+    try {
+      PersistentState state = StateFile.readState(disk.viewDurable());
+      return state == null || state.dataLost();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Returns whether a final segment is unreadable, judging by the durable bytes. */
   public boolean hasDamagedSegment() {
     try {

@@ -66,6 +66,9 @@ public final class NamespaceNode extends Node {
                 getJournalServerIds(),
                 environment,
                 new ObservedListener(this, listener)));
+    if (cluster.isListJournaled()) {
+      client.enableMemberChanges();
+    }
     instance = new Instance(client, journalThread, sequencerThread);
     return client;
   }

@@ -28,7 +28,7 @@ public abstract class Node {
   List<String> getJournalServerIds() {
     return configuredJournalIds != null
         ? configuredJournalIds
-        : cluster.getJournalNodes().stream().map(Node::getId).toList();
+        : cluster.getMemberLists().getInitial().memberIds();
   }
 
   /** Returns the running process, or null. */

@@ -2,7 +2,9 @@ package io.qjfs.simulation.cluster;
 
 import io.qjfs.journal.JournalClient;
 import io.qjfs.journal.JournalStatus;
+import io.qjfs.journal.MemberChange;
 import io.qjfs.journal.PeerView;
+import io.qjfs.journal.StoredCheckpoint;
 import io.qjfs.journal.protocol.LogPosition;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -79,6 +81,21 @@ record ObservedClient(NamespaceNode node, JournalClient client) implements Journ
   @Override
   public void purge(long txid) {
     client.purge(txid);
+  }
+
+  @Override
+  public void setServerIds(List<String> serverIds) {
+    client.setServerIds(serverIds);
+  }
+
+  @Override
+  public void enableMemberChanges() {
+    client.enableMemberChanges();
+  }
+
+  @Override
+  public @Nullable String changeMembers(MemberChange change, StoredCheckpoint checkpoint) {
+    return client.changeMembers(change, checkpoint);
   }
 
   @Override

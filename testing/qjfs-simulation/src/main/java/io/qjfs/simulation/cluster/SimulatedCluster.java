@@ -6,6 +6,7 @@ import io.qjfs.journal.JournalCounters;
 import io.qjfs.journal.JournalOptions;
 import io.qjfs.journal.protocol.Message;
 import io.qjfs.journal.protocol.MessageCodec;
+import io.qjfs.simulation.environment.SimulatedDisk;
 import io.qjfs.simulation.environment.SimulatedNetwork;
 import io.qjfs.simulation.environment.World;
 import java.util.ArrayList;
@@ -31,6 +32,9 @@ public final class SimulatedCluster implements AutoCloseable {
   private final List<NamespaceNode> namespaceNodes = new ArrayList<>();
   private final List<ClusterObserver> observers = new ArrayList<>();
   private final boolean usesCodec;
+  private final long maxDiskLatencyNanos;
+  private final MemberLists memberLists;
+  private boolean isListJournaled;
   private @Nullable Workload workload;
   private @Nullable CheckpointCopies checkpointCopies;
 
@@ -40,16 +44,46 @@ public final class SimulatedCluster implements AutoCloseable {
     network = new SimulatedNetwork(world, settings.maxNetworkLatencyNanos());
     usesCodec = world.drawBoolean(0.1);
     options = settings.options();
+    maxDiskLatencyNanos = settings.maxDiskLatencyNanos();
     for (int index = 1; index <= settings.journalServerCount(); index++) {
-      journalNodes.add(
-          new JournalNode(
-              "jn" + index,
-              this,
-              world.drawLogUniform(200 * World.MICROSECOND, settings.maxDiskLatencyNanos())));
+      addJournalNode();
     }
+    memberLists = new MemberLists(this, journalNodes.stream().map(Node::getId).toList());
+    observers.add(memberLists);
     for (int index = 1; index <= settings.namespaceServerCount(); index++) {
       namespaceNodes.add(new NamespaceNode("ns" + index, this));
     }
+  }
+
+  private JournalNode addJournalNode() {
+    long latencyNanos = world.drawLogUniform(200 * World.MICROSECOND, maxDiskLatencyNanos);
+    journalNodes.add(new JournalNode("jn" + (journalNodes.size() + 1), this, latencyNanos));
+    return journalNodes.getLast();
+  }
+
+  /** Adds a stopped journal server with an empty disk, which no configuration names yet. */
+  public JournalNode addSpareNode() {
+    JournalNode node = addJournalNode();
+    node.replaceDisk(new SimulatedDisk(world));
+    return node;
+  }
+
+  /** Raises the feature level, for the namespace servers that start from now on. */
+  public void enableMemberChanges() {
+    isListJournaled = true;
+  }
+
+  boolean isListJournaled() {
+    return isListJournaled;
+  }
+
+  public MemberLists getMemberLists() {
+    return memberLists;
+  }
+
+  /** Returns the members of the newest list. */
+  public List<JournalNode> getMembers() {
+    return memberLists.getNodes(memberLists.getLatest());
   }
 
   /** Starts every node under {@code newWorkload}. */
@@ -131,7 +165,7 @@ public final class SimulatedCluster implements AutoCloseable {
   }
 
   public int getMajority() {
-    return journalNodes.size() / 2 + 1;
+    return memberLists.getLatest().getMajority();
   }
 
   public List<JournalNode> getJournalNodes() {

@@ -145,7 +145,7 @@ public final class FaultInjector {
       case STALLED_DISK -> node.stallDiskUntil(untilNanos);
       case CRASH_AT_DISK_OPERATION -> scheduleCrash(node, durationNanos);
       default -> {
-        return mayLoseData(node) && injectDataLoss(type, node, durationNanos);
+        return mayLoseData(type, node) && injectDataLoss(type, node, durationNanos);
       }
     }
     return true;
@@ -164,12 +164,9 @@ public final class FaultInjector {
             });
   }
 
-  private boolean mayLoseData(JournalNode node) {
-    long otherCount =
-        cluster.getJournalNodes().stream()
-            .filter(other -> !other.equals(node) && (other.hasLostData() || other.isExcluded()))
-            .count();
-    return !foreignNodes.contains(node) && otherCount + 1 < cluster.getMajority();
+  private boolean mayLoseData(FaultType type, JournalNode node) {
+    return !foreignNodes.contains(node)
+        && cluster.getMemberLists().permitsDataLoss(node, type == FaultType.EMPTY_DISK);
   }
 
   private boolean injectDataLoss(FaultType type, JournalNode node, long durationNanos) {

@@ -5,6 +5,7 @@ import io.qjfs.journal.io.DiskFile;
 import io.qjfs.journal.protocol.Batch;
 import io.qjfs.journal.protocol.JournalServerStatus;
 import io.qjfs.journal.protocol.LogPosition;
+import io.qjfs.journal.protocol.Membership;
 import io.qjfs.journal.protocol.Message;
 import io.qjfs.journal.storage.PersistentState;
 import io.qjfs.journal.storage.SegmentFormat;
@@ -112,8 +113,9 @@ public final class Durability implements ClusterObserver {
       return;
     }
     // The first test is much cheaper and nearly always suffices.
-    if (!hasMajority(server -> isInSegment(server, position))
-        && !hasMajority(server -> isDurable(server, 0, position) || server.hasLostData())) {
+    Membership list = cluster.getMemberLists().getWriterList(position.epoch());
+    if (!hasMajority(list, server -> isInSegment(server, position))
+        && !hasMajority(list, server -> isDurable(server, 0, position) || server.hasLostData())) {
       throw new AssertionError(
           "P1: %s committed %s before a majority synced it".formatted(writer, position));
     }
@@ -190,28 +192,36 @@ public final class Durability implements ClusterObserver {
     }
   }
 
-  /** A quorum recovers the committed log if one member ranks at or above its last record. */
   private void checkClaimQuorums() {
+    cluster.getMemberLists().getIssued().forEach(this::checkClaimQuorums);
+  }
+
+  /**
+   * A quorum recovers the committed log if one member ranks at or above its last record. A member
+   * with a newer list ends the claim.
+   */
+  private void checkClaimQuorums(Membership list) {
     List<JournalNode> outdated = new ArrayList<>();
     int outdatedVoterCount = 0;
-    for (JournalNode server : cluster.getJournalNodes()) {
+    for (JournalNode server : cluster.getMemberLists().getNodes(list)) {
       JournalServerStatus status = server.getStatus();
       if (status != null
+          && !status.supersessions().membership().isNewerThan(list)
           && new LogPosition(status.lastLogEpoch(), status.syncedTxid()).compareTo(committed) < 0) {
         outdated.add(server);
         outdatedVoterCount += server.isVoter() ? 1 : 0;
       }
     }
-    boolean allOutdated = outdated.size() == cluster.getJournalNodes().size();
-    if (outdatedVoterCount >= cluster.getMajority()
-        || (allOutdated && !hasMajority(JournalNode::hasLostData))) {
+    boolean allOutdated = outdated.size() == list.memberIds().size();
+    if (outdatedVoterCount >= list.getMajority()
+        || (allOutdated && cluster.getMemberLists().isMinority(list, JournalNode::hasLostData))) {
       throw new AssertionError(
           "P1: the claim quorum %s lacks the committed %s".formatted(outdated, committed));
     }
   }
 
-  private boolean hasMajority(Predicate<JournalNode> condition) {
-    return cluster.getJournalNodes().stream().filter(condition).count() >= cluster.getMajority();
+  private boolean hasMajority(Membership list, Predicate<JournalNode> condition) {
+    return cluster.getMemberLists().countMembers(list, condition) >= list.getMajority();
   }
 
   private static boolean isDurable(JournalNode server, long promisedEpoch, LogPosition position) {

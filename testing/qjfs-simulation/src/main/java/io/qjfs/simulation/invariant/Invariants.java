@@ -20,7 +20,7 @@ public record Invariants(
             new SameNamespace(),
             new StorageFencing());
     cluster.addObserver(new Fencing());
-    cluster.addObserver(new NoQuorumNoWrites(cluster.getMajority()));
+    cluster.addObserver(new NoQuorumNoWrites(cluster.getMemberLists()));
     cluster.addObserver(invariants.durability());
     cluster.addObserver(new RetainedCopies());
     cluster.addObserver(invariants.freshReads());

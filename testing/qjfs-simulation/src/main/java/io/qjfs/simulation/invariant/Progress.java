@@ -45,7 +45,7 @@ public final class Progress {
         return "%s has not applied commitTxid=%d: %s".formatted(server, commitTxid, status);
       }
     }
-    for (JournalNode server : cluster.getJournalNodes()) {
+    for (JournalNode server : cluster.getMembers()) {
       JournalServerStatus status = server.getStatus();
       if (status == null
           || !status.voter()

@@ -85,7 +85,7 @@ class ReformatTest {
         var input = fileSystem.open(FILE)) {
       assertThat(input.readAllBytes()).asString(UTF_8).isEqualTo("old bytes");
     }
-    assertLongerMemberListRefused();
+    assertLongerMemberListIgnored();
   }
 
   private void assertFormatRefusedByRunningNamespaceServer() {
@@ -95,7 +95,7 @@ class ReformatTest {
         .contains("in use: ns2 holds its data");
   }
 
-  private void assertLongerMemberListRefused() throws IOException {
+  private void assertLongerMemberListIgnored() throws IOException {
     Path configFile = directory.resolve("qjfs.yaml");
     int port = ClusterConfig.load(configFile).getJournalServer("jn1").httpPort();
     StringBuilder servers = new StringBuilder("journal-servers:");
@@ -109,10 +109,10 @@ class ReformatTest {
     Files.writeString(
         configFile, Files.readString(configFile).replace("journal-servers:", servers));
     cluster.startNode("ns2");
-    String refusal = "jn1 has [jn1], ns2 is configured with [jn1, jn2, jn3]";
-    waitForStatusText(refusal);
-    assertThat(List.of(cluster.readLog("jn1"), cluster.readLog("ns2")))
-        .allMatch(log -> log.contains(refusal));
+    waitForStatusText("jn2 is no member of the journal");
+    // jn1 alone would be no majority of the configured servers.
+    cluster.killNode("ns1");
+    cluster.waitForState("ns2", "active");
   }
 
   private Path getSavedDirectory(String id) {
