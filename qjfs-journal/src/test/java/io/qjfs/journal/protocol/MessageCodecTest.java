@@ -43,6 +43,14 @@ class MessageCodecTest {
               1,
               2,
               Supersessions.NONE.withIncarnation(3).withAdmission("jn1", new Admission(4, 5))),
+          new Message.StoreAdmissions(
+              1,
+              2,
+              Supersessions.NONE
+                  .withAdmission("jn1", new Admission(4, 5))
+                  .withMembership(
+                      new Membership(new MembershipVersion(6, 7), List.of("jn1", "jn4")))),
+          new Message.KnownMembership(new MembershipVersion(1, 2)),
           new Message.AdmissionsStored(1, 2, true),
           new Message.Admit(1, 2),
           new Message.SkipTo(1, new LogPosition(2, 3)),
