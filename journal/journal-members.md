@@ -33,7 +33,12 @@ The bounded model came first (`experiments/journal-model/README.md` has the runs
 were beyond 8 million states and are replayed traces. An eleventh, counting a recovering server toward a list's commit, showed none in 8 million
 states or 600,000 walks. The code keeps that rule for replaced machines, which the model lacks.
 
-SIMULATION
+| Check | Result |
+|---|---|
+| 1,000 simulation seeds with a random operator and all faults | No failure in 22,349 completed commands and 22,703 changes, of lists with 2 to 5 members |
+| 2,000 other seeds, of which three quarters journal their list | No failure |
+| A power loss of the active, a journal server or all machines at each of 52 messages of four changes | No acknowledged edit is lost, and the changes finish |
+| 17 mutations | Each fails `MemberScenarioTest` |
 
 ## Wrong guesses
 

@@ -57,8 +57,13 @@ public record Membership(MembershipVersion version, List<String> memberIds) {
   }
 
   static Membership decode(ByteBuf input) {
-    return new Membership(
-        new MembershipVersion(input.readLong(), input.readLong()),
-        MessageCodec.readList(input, MessageCodec::readString));
+    var membership =
+        new Membership(
+            new MembershipVersion(input.readLong(), input.readLong()),
+            MessageCodec.readList(input, MessageCodec::readString));
+    if (!membership.isJournaled() || membership.memberIds.isEmpty()) {
+      throw new JournalFormatException("Invalid " + membership);
+    }
+    return membership;
   }
 }
