@@ -99,6 +99,7 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 - [Cost of the memory accounts](memory-accounting-cost.md)
 - [Audit log and metrics](audit-log.md)
 - [Load by user, method and job, and `/jmx`](load-by-user.md)
+- [The status page against a real client](status-page-trial.md)
 - [Access times](access-times.md)
 - [The inventory](inventory.md)
 

@@ -22,12 +22,58 @@ The costs of the rejected ones are estimates.
 
 - **The read** compares one volatile cutoff. For an outdated file it appends about 48 bytes to a ring buffer, without a lock. A table of
   16,384 keys absorbs the repeated reads of a hot file. The buffer is off the heap, because the heap's shares had 4 MiB left.
-- **The edit** uses the existing primitive, so replay and checkpoints are unchanged. An entry has the directory number and the name, not
+- **The edit** uses the existing primitive, so no format changes. An entry has the directory number and the name, not
   the path, and a hash of the inode ID and the old access time. That makes it a compare-and-set. It can be late or repeated, and cannot
   overwrite a later `setTimes`, such as that of `distcp -pt`.
 - **A standby** posts its entries to the active's admin port. After a role change the same queue simply empties the other way.
-- **The low rate** protects the takeover. These primitives are not staged in parallel, so 90 s of them would add seconds to a lagging standby's
+- **The low rate** protects the takeover. 90 s of them would add seconds to a lagging standby's
   replay. While no standby is ready, they wait in the queue, which holds two minutes of the worst case. A first design paused entirely. Then a
   cluster with one server down would have shown no update for minutes, so 1,280 files per second continue.
 
 The price: a kill loses the queue, and a rename before the update skips it. The next read of such a file repeats the update.
+
+## Cost per file
+
+`AccessTimeBenchmark` updates every file of an aged namespace once, in random order. It ran on 3 cores of a busy machine, once per variant,
+so the times are upper bounds.
+
+| 16 million inodes | Per file | At 25,000 files per second, calculated |
+|---|---|---|
+| The read | 0.2 µs | 0.5% of a core |
+| Planning and applying | 3.5 µs | 9% of the sequencer, and about as much on each standby |
+| Journal | 51 bytes | 1.3 MB/s |
+| Serial replay | 3.8 µs | 0.1 s for each second of lag; 0.005 s at the low rate |
+| Old leaves that a pinned snapshot retains | 810 bytes | 0.8 GB during a checkpoint of 40 s |
+
+In the replay's profile no method exceeds 8%; it is cache misses on a cold leaf, its attributes and its copy.
+
+**Replay.** A lagging server now sets these times on four threads before the rest of a group, if no earlier primitive names the file. With 4
+million inodes, one run took 2.9 µs per file, against 3.6 for applying. Three busy cores cannot show the real gain.
+
+**Memory: a wrong guess.** The estimate was 2 bytes per inode, for longer time deltas. The bytes in use rose by 1.9, but resident memory by 9.
+Loaded leaves all have about 900 bytes. When all of them grow, none fits the extent of another, and the small nodes between the extents are reused
+in place, so the extents never meet.
+
+| Allocator | Resident bytes per inode, from 48.4 | Resident to used, in `NodeHeapTest`'s pattern |
+|---|---|---|
+| Before | 57.3 | 1.39 |
+| Skip the extents that would leave a sliver | 57.4 | |
+| Coalesce every large node above 4% of free space | 54.7 | 1.21 |
+| Coalesce every node above 2% | 50.9 | Rejected: it would slow every edit after a large delete |
+| When a fragmented heap grows, coalesce the next 64 frees | | 1.18 |
+| The next 1,024 | 51.8 | 1.07 |
+| The next 16,384 | | 1.05 |
+
+The heap uses 4,096. That costs nothing while it does not grow.
+
+## At site load
+
+`steady --scale 1` on 32 cores, one run each, of different commits and on different hosts:
+
+| | Read p99, ms | Change p99, ms | The active's CPU time per operation, µs |
+|---|---|---|---|
+| Before access times | 4.7; 4.4 | 6.6; 6.3 | 114 |
+| With them | 4.8 | 7.7 | 114 |
+
+Whether they cause the additional millisecond is open. A comparison on a shared machine, at scale 0.05, drowned in its noise: 93 and 106 µs with
+access times, and 102 without.

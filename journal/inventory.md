@@ -33,3 +33,5 @@ zstd-jni runs a library from the temporary directory.
 | Parquet | 37 | 235 |
 | CSV with gzip | 39 | 393 |
 | CSV | 26 | 2,765 |
+
+Extrapolated, the site's Parquet file has 11.5 GiB and takes 1,850 s of CPU time, or 2 minutes on 16 cores.

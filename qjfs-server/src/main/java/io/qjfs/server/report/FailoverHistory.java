@@ -83,7 +83,10 @@ public final class FailoverHistory {
       return;
     }
     outages.recordService(timeMillis);
-    copyMissingFailovers(journal.epoch());
+    // The active completes its own entry, which a request to a frozen server would delay.
+    if (journal.epoch() != recordedEpoch) {
+      copyMissingFailovers(journal.epoch());
+    }
     if (Math.abs(timeMillis - refreshMillis) >= REFRESH_INTERVAL_MILLIS) {
       refreshMillis = timeMillis;
       boolean _ = file.toFile().setLastModified(timeMillis);
