@@ -33,6 +33,13 @@ deletion of all its replicas. That costs full reports after a failover. Fewer su
 
 A node stays in progress if every other node of the cluster has a pending deletion of one of its blocks. Another node ends that.
 
+## A rack under load
+
+The first run of `decommission` (scale 0.02, 2,000 nodes, load 0.05) did not end within its 110 s. The clients' p99 was 15 to 19 s, and the active handed over because
+it reached only 1,514 nodes. The machine had a load average of 140 from other work, and the cluster got 3.4 cores, so the run does not show whether the copies were the cause.
+
+It also showed that `refreshNodes` reloads the configuration without keeping its connection alive. On three busy cores, a client with a short timeout repeated one call 64 times.
+
 ## fsck
 
 It runs in slices, and holds no view while it writes to the socket. The first version had one thread and a confirm round before each
@@ -46,6 +53,8 @@ slice. The whole site has 370,000 slices, so those rounds alone would take minut
 | **The same, only for subtrees of at least 4,096 entries**, which their summaries tell | 182 s at full size on 8 threads, with one confirm round for up to 256 slices |
 
 That version created objects for each entry and block, about 1.4 GB/s (calculated). Healthy files now pass through reusable arrays.
+
+The run at full size came before that change, and timed out in the next command, which lost its latencies. Each phase now prints them when it ends.
 
 Hadoop's client reads one HTTP response and never reconnects, so no server can make a run survive a kill.
 
