@@ -26,6 +26,11 @@ public record StorageIdentity(
     }
   }
 
+  /** Returns the identity of the same block pool within a federation. */
+  public StorageIdentity withClusterId(String federationId) {
+    return new StorageIdentity(federationId, blockPoolId, namespaceId, creationTimeMillis);
+  }
+
   /** Derives the other identifiers from {@code clusterId}. Part of the stored format. */
   public static StorageIdentity deriveFrom(String clusterId) {
     UUID digest = UUID.nameUUIDFromBytes(clusterId.getBytes(UTF_8));

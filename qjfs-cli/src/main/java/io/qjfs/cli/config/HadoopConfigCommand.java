@@ -6,6 +6,8 @@ import io.qjfs.common.config.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -25,17 +27,24 @@ public abstract class HadoopConfigCommand implements Callable<Integer> {
   @Option(names = "--force", description = "Overwrite existing files.")
   private boolean force;
 
+  @Option(
+      names = "--federate",
+      paramLabel = "FILE",
+      description = "Include the nameservice with this configuration file. Repeatable.")
+  private List<Path> otherConfigFiles = new ArrayList<>();
+
   abstract HadoopSiteFiles createFiles(ClusterConfig config);
 
   @Override
   public Integer call() throws IOException {
-    ClusterConfig config = configOptions.loadConfig();
+    List<ClusterConfig> configs = new ArrayList<>(List.of(configOptions.loadConfig()));
+    otherConfigFiles.forEach(file -> configs.add(ClusterConfig.load(file)));
     for (String name : HadoopSiteFiles.FILE_NAMES) {
       if (!force && Files.exists(outputDirectory.resolve(name))) {
         throw new IOException(outputDirectory.resolve(name) + " exists; --force overwrites it");
       }
     }
-    createFiles(config).writeFiles(outputDirectory);
+    FederationFiles.combineFiles(configs, this::createFiles).writeFiles(outputDirectory);
     System.out.println("Wrote core-site.xml and hdfs-site.xml to " + outputDirectory);
     return ExitCodes.SUCCESS;
   }

@@ -17,6 +17,7 @@ import java.util.Optional;
  * @param maxReportLeases full block reports admitted concurrently
  * @param topology the rack of each storage node, by IP address or host name
  * @param excludeFile the nodes to decommission or to put into maintenance
+ * @param federationId the cluster ID that storage nodes store, if other nameservices share them
  */
 public record StorageConfig(
     @Default("3s") @Range(min = 1, max = Range.HOUR_MILLIS) Duration heartbeatInterval,
@@ -27,9 +28,14 @@ public record StorageConfig(
     @Default("0") @Range(max = 256) int reportThreads,
     @Default("32") @Range(min = 1, max = 1024) int maxReportLeases,
     @Reloadable Map<String, String> topology,
-    @Reloadable Optional<Path> excludeFile) {
+    @Reloadable Optional<Path> excludeFile,
+    Optional<String> federationId) {
 
   public StorageConfig {
+    if (federationId.isPresent() && !federationId.get().matches("[\\w.-]{1,200}")) {
+      throw new InvalidValueException(
+          "federation-id", "expected 1 to 200 letters, digits, '.', '_' or '-'");
+    }
     if (staleTimeout.compareTo(heartbeatInterval) <= 0) {
       throw new InvalidValueException("stale-timeout", "expected more than heartbeat-interval");
     }

@@ -169,7 +169,9 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
         new JournalSession(
             config.clusterId(),
             loadedIdentity,
-            blocks::setStorageIdentity,
+            identity ->
+                blocks.setStorageIdentity(
+                    config.storage().federationId().map(identity::withClusterId).orElse(identity)),
             binding ->
                 context.transport().connectJournal(pool, binding, context.server().id(), pipeline));
     snapshots = new SnapshotSource(pipeline, journal::getIdentity);

@@ -8,6 +8,8 @@ import java.net.ServerSocket;
 import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
@@ -25,28 +27,36 @@ public final class PortRange implements AutoCloseable {
   /** Not 127.0.0.1, on which journal servers receive datagrams. */
   private static final InetAddress RESERVATION_ADDRESS = InetAddress.ofLiteral("127.255.255.254");
 
-  private final DatagramSocket reservation;
+  private final List<DatagramSocket> reservations = new ArrayList<>();
   private final int basePort;
 
-  private PortRange(int basePort) throws SocketException {
-    this.reservation = new DatagramSocket(basePort, RESERVATION_ADDRESS);
+  private PortRange(int basePort) {
     this.basePort = basePort;
   }
 
   public static PortRange reserveFreeRange() {
+    return reserveFreeRanges(1);
+  }
+
+  /** Reserves {@code count} times 100 consecutive ports. */
+  public static PortRange reserveFreeRanges(int count) {
     int firstIndex = ThreadLocalRandom.current().nextInt(RANGE_COUNT);
     IOException failure = new IOException("No range of 100 free ports from " + FIRST_PORT);
     for (int i = 0; i < RANGE_COUNT; i++) {
-      int basePort = FIRST_PORT + (firstIndex + i) % RANGE_COUNT * PORT_COUNT;
+      int basePort = FIRST_PORT + (firstIndex + i) % (RANGE_COUNT - count + 1) * PORT_COUNT;
+      int endPort = basePort + count * PORT_COUNT;
+      PortRange range = new PortRange(basePort);
       try {
-        PortRange range = new PortRange(basePort);
-        if (IntStream.range(basePort, basePort + PORT_COUNT).allMatch(PortRange::isPortFree)) {
+        for (int port = basePort; port < endPort; port += PORT_COUNT) {
+          range.reservations.add(new DatagramSocket(port, RESERVATION_ADDRESS));
+        }
+        if (IntStream.range(basePort, endPort).allMatch(PortRange::isPortFree)) {
           return range;
         }
-        range.close();
       } catch (SocketException e) {
         failure.addSuppressed(e);
       }
+      range.close();
     }
     throw new UncheckedIOException(failure);
   }
@@ -84,6 +94,6 @@ public final class PortRange implements AutoCloseable {
 
   @Override
   public void close() {
-    reservation.close();
+    reservations.forEach(DatagramSocket::close);
   }
 }

@@ -5,6 +5,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,28 +43,43 @@ public final class ClusterCommand {
       throws IOException, InterruptedException {
     ClusterDirectory directory = option.getDirectory();
     Files.createDirectories(directory.path());
-    List<LocalNode> nodes;
+    List<List<LocalNode>> nodesByNameservice = new ArrayList<>();
     try (Closeable _ = directory.acquireLock()) {
       if (!directory.isFormatted()) {
         ClusterFormatter.formatCluster(directory, options);
       } else {
-        directory.upgradeConfig();
         options.addDataNodes(directory.getSettingsFile());
-        if (!options.topology.overrides.isEmpty()) {
-          directory.writeConfig(
-              Files.readString(directory.getConfigFile()), options.topology.overrides);
+        updateConfigs(directory, options.topology.overrides);
+      }
+      List<ClusterDirectory> nameservices = directory.listNameservices();
+      if (nameservices.size() > 1) {
+        directory.writeClientFiles(
+            nameservices.stream().map(ClusterDirectory::loadConfig).toList());
+      }
+      for (ClusterDirectory nameservice : nameservices) {
+        nodesByNameservice.add(LocalTopology.loadNodes(nameservice));
+        for (LocalNode node : nodesByNameservice.getLast()) {
+          LocalTopology.startIfStopped(nameservice, node);
         }
       }
-      nodes = LocalTopology.loadNodes(directory);
-      for (LocalNode node : nodes) {
-        LocalTopology.startIfStopped(directory, node);
-      }
     }
-    ClusterStartup.waitUntilServing(nodes);
-    System.out.print(LocalClusterStatus.probeNodes(nodes).formatTable());
+    for (List<LocalNode> nodes : nodesByNameservice) {
+      ClusterStartup.waitUntilServing(nodes);
+      System.out.print(LocalClusterStatus.probeNodes(nodes).formatTable());
+    }
     System.out.printf(
         "%nStatus page:          http://%s/%nClient configuration: %s%n",
-        nodes.getFirst().getHttpAddress(), directory.getClientDirectory());
+        nodesByNameservice.getFirst().getFirst().getHttpAddress(), directory.getClientDirectory());
+  }
+
+  private static void updateConfigs(ClusterDirectory directory, List<String> overrides)
+      throws IOException {
+    for (ClusterDirectory nameservice : directory.listNameservices()) {
+      nameservice.upgradeConfig();
+      if (!overrides.isEmpty()) {
+        nameservice.writeConfig(Files.readString(nameservice.getConfigFile()), overrides);
+      }
+    }
   }
 
   @Command(
@@ -119,9 +135,15 @@ public final class ClusterCommand {
     directory.checkFormatted();
     try (Closeable _ = directory.acquireLock()) {
       // The PID files identify the nodes even if the configuration has become invalid.
-      NodeProcess.stopProcesses(directory.listProcesses());
-      directory.upgradeConfig();
-      directory.deleteMarks();
+      List<NodeProcess> processes = new ArrayList<>();
+      for (ClusterDirectory nameservice : directory.listNameservices()) {
+        processes.addAll(nameservice.listProcesses());
+      }
+      NodeProcess.stopProcesses(processes);
+      for (ClusterDirectory nameservice : directory.listNameservices()) {
+        nameservice.upgradeConfig();
+        nameservice.deleteMarks();
+      }
     }
   }
 }

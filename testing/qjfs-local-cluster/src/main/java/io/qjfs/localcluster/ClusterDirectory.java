@@ -1,5 +1,6 @@
 package io.qjfs.localcluster;
 
+import io.qjfs.cli.config.FederationFiles;
 import io.qjfs.cli.config.HadoopSettings;
 import io.qjfs.cli.support.ConfigOptions;
 import io.qjfs.common.PrivateFiles;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The files of a local cluster. {@code path} is absolute. */
@@ -82,9 +84,30 @@ record ClusterDirectory(Path path) {
   ClusterConfig writeConfig(String yaml, List<String> overrides) throws IOException {
     PrivateFiles.writeFile(getConfigFile(), ClusterConfig.applyOverrides(yaml, overrides));
     ClusterConfig config = loadConfig();
-    HadoopSettings.createFastFailoverFiles(config, CLIENT_TIMEOUT_MILLIS)
-        .writeFiles(getClientDirectory());
+    writeClientFiles(List.of(config));
     return config;
+  }
+
+  void writeClientFiles(List<ClusterConfig> configs) throws IOException {
+    FederationFiles.combineFiles(
+            configs,
+            config -> HadoopSettings.createFastFailoverFiles(config, CLIENT_TIMEOUT_MILLIS))
+        .writeFiles(getClientDirectory());
+  }
+
+  /** Returns the cluster of another nameservice, which has no storage nodes of its own. */
+  ClusterDirectory getNameservice(int number) {
+    return new ClusterDirectory(path.resolve("nameservice" + number));
+  }
+
+  /** Returns this cluster, and the others that share its DataNodes. */
+  List<ClusterDirectory> listNameservices() {
+    return Stream.concat(
+            Stream.of(this),
+            IntStream.iterate(2, number -> number + 1)
+                .mapToObj(this::getNameservice)
+                .takeWhile(ClusterDirectory::isFormatted))
+        .toList();
   }
 
   /** Waits until no other launcher starts or stops nodes of this cluster. */

@@ -16,14 +16,46 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Creates a local cluster's configuration, certificates and data directories. */
 final class ClusterFormatter {
   private ClusterFormatter() {}
 
   static void formatCluster(ClusterDirectory directory, StartOptions options)
+      throws IOException, InterruptedException {
+    LauncherSettings settings = options.createSettings();
+    List<String> overrides = new ArrayList<>(options.topology.overrides);
+    if (options.nameserviceCount > 1) {
+      overrides.addFirst("storage.federation-id=" + createClusterId());
+    }
+    formatNameservice(directory, options, overrides);
+    for (int number = 2; number <= options.nameserviceCount; number++) {
+      ClusterDirectory other = directory.getNameservice(number);
+      StartOptions otherOptions = options.createNameserviceOptions(number);
+      Files.createDirectories(other.path());
+      formatNameservice(
+          other,
+          otherOptions,
+          Stream.concat(
+                  overrides.stream(),
+                  Stream.of("nameservice=" + directory.loadConfig().nameservice() + number))
+              .toList());
+      otherOptions.createSettings().writeFile(other.getSettingsFile());
+    }
+    settings.writeFile(directory.getSettingsFile());
+  }
+
+  private static String createClusterId() {
+    return ClusterDirectory.CLUSTER_ID_PREFIX
+        + HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+  }
+
+  private static void formatNameservice(
+      ClusterDirectory directory, StartOptions options, List<String> overrides)
       throws IOException, InterruptedException {
     LauncherSettings settings = options.createSettings();
     options.importOptions.checkOptions(settings);
@@ -35,7 +67,7 @@ final class ClusterFormatter {
     checkPortIsFree(new LocalPorts(options.basePort).getNamespaceServerPort(0));
     boolean needsGroups = settings.site() != null && settings.site().isAged();
     String yaml = createYaml(options) + (needsGroups ? SiteAttributes.formatUserGroups() : "");
-    ClusterConfig config = directory.writeConfig(yaml, options.topology.overrides);
+    ClusterConfig config = directory.writeConfig(yaml, overrides);
     CertificateAuthority.issueClusterIdentities(config, Duration.ofDays(3650), false);
     Path nameDirectory = options.importOptions.nameDirectory;
     boolean startsEmpty = settings.site() == null && nameDirectory == null;
@@ -59,7 +91,6 @@ final class ClusterFormatter {
         linkCheckpoint(config);
       }
     }
-    settings.writeFile(directory.getSettingsFile());
   }
 
   private static void restoreGenerated(ClusterDirectory directory, ClusterConfig config)
@@ -123,9 +154,7 @@ final class ClusterFormatter {
 
   private static String createYaml(StartOptions options) {
     LocalPorts ports = new LocalPorts(options.basePort);
-    String clusterId =
-        ClusterDirectory.CLUSTER_ID_PREFIX
-            + HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+    String clusterId = createClusterId();
     StringBuilder yaml = new StringBuilder("cluster-id: " + clusterId + "\nnamespace-servers:\n");
     for (int index = 0; index < options.topology.namespaceServerCount; index++) {
       appendServer(

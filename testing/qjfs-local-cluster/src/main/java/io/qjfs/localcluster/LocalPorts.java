@@ -2,6 +2,8 @@ package io.qjfs.localcluster;
 
 /** Divides a local cluster's 100 ports. Each method returns the first port of one node. */
 record LocalPorts(int basePort) {
+  static final int PORT_COUNT = 100;
+  static final int MAX_NAMESERVICES = 8;
   static final int MAX_JOURNAL_SERVERS = 7;
   static final int MAX_NAMESPACE_SERVERS = 5;
   static final int MAX_SIMULATORS = 5;

@@ -1,5 +1,6 @@
 package io.qjfs.localcluster;
 
+import io.qjfs.cli.config.FederationFiles;
 import io.qjfs.cli.config.HadoopSettings;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.ConfigException;
@@ -44,8 +45,12 @@ final class LocalTopology {
   static boolean startIfStopped(ClusterDirectory directory, LocalNode node)
       throws IOException, InterruptedException {
     if (List.of(LocalNode.STORAGE_ROLE, LocalNode.DATA_NODE_ROLE).contains(node.role())) {
-      HadoopSettings.createDataNodeFiles(
-              ClusterConfig.load(directory.getConfigFile(), readOverrides(directory, node.id())))
+      List<String> overrides = readOverrides(directory, node.id());
+      FederationFiles.combineFiles(
+              directory.listNameservices().stream()
+                  .map(each -> ClusterConfig.load(each.getConfigFile(), overrides))
+                  .toList(),
+              HadoopSettings::createDataNodeFiles)
           .writeFiles(getHadoopDirectory(directory, node.id()));
     }
     return node.process().startIfStopped(node.arguments());

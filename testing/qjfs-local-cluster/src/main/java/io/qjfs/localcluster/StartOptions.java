@@ -47,6 +47,14 @@ final class StartOptions {
   int dataNodeMebibytes;
 
   @Option(
+      names = "--nameservices",
+      paramLabel = "N",
+      description =
+          "Let N nameservices share the DataNodes. Number K is the cluster in DIR/nameserviceK,"
+              + " with the next 100 ports (default: 1).")
+  int nameserviceCount = 1;
+
+  @Option(
       names = "--generate-scale",
       paramLabel = "F",
       description = "Start with a generated namespace; 1 is 400 million inodes.")
@@ -92,7 +100,11 @@ final class StartOptions {
     if ((linksCheckpoint || restoresGenerated) && scale == 0) {
       throw new ConfigException("--link-checkpoint and --restore-generated need --generate-scale");
     }
-    checkRange("--base-port", basePort, 1, 65_436);
+    checkRange("--nameservices", nameserviceCount, 1, LocalPorts.MAX_NAMESERVICES);
+    if (nameserviceCount > 1 && (dataNodeCount == 0 || importOptions.nameDirectory != null)) {
+      throw new ConfigException("--nameservices needs --data-nodes, and cannot import");
+    }
+    checkRange("--base-port", basePort, 1, 65_536 - nameserviceCount * LocalPorts.PORT_COUNT);
     checkRange("--journal-servers", topology.journalServerCount, 1, LocalPorts.MAX_JOURNAL_SERVERS);
     checkRange(
         "--namespace-servers", topology.namespaceServerCount, 1, LocalPorts.MAX_NAMESPACE_SERVERS);
@@ -121,6 +133,15 @@ final class StartOptions {
       throw new ConfigException("--data-nodes cannot be added to simulated storage nodes");
     }
     settings.withDataNodeCount(dataNodeCount).writeFile(settingsFile);
+  }
+
+  /** Returns the options of another nameservice. The first has {@code number} 1. */
+  StartOptions createNameserviceOptions(int number) {
+    var options = new StartOptions();
+    options.basePort = basePort + (number - 1) * LocalPorts.PORT_COUNT;
+    options.topology = topology;
+    options.storageNodeCount = 0;
+    return options;
   }
 
   private static void checkRange(String option, int value, int minimum, int maximum) {
