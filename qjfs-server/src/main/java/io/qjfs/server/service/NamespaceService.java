@@ -12,6 +12,7 @@ import io.qjfs.blocks.repair.ActiveEpoch;
 import io.qjfs.blocks.report.ReportedIds;
 import io.qjfs.common.ClusterIdentity;
 import io.qjfs.common.FeatureLevel;
+import io.qjfs.common.StorageIdentity;
 import io.qjfs.common.admin.AdminException;
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.memory.HeapShare;
@@ -169,9 +170,7 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
         new JournalSession(
             config.clusterId(),
             loadedIdentity,
-            identity ->
-                blocks.setStorageIdentity(
-                    config.storage().federationId().map(identity::withClusterId).orElse(identity)),
+            this::setStorageIdentity,
             binding ->
                 context.transport().connectJournal(pool, binding, context.server().id(), pipeline));
     snapshots = new SnapshotSource(pipeline, journal::getIdentity);
@@ -205,6 +204,11 @@ public final class NamespaceService implements ServiceCore.RoleListener, AutoClo
     // A DataNode that is refused for lack of an identity waits 5 s.
     journal.awaitStorageIdentity();
     context.transport().bindPort(storageServer, context.server().storagePort());
+  }
+
+  private void setStorageIdentity(StorageIdentity identity) {
+    blocks.setStorageIdentity(
+        context.config().storage().federationId().map(identity::withClusterId).orElse(identity));
   }
 
   private void enableTokens() {
