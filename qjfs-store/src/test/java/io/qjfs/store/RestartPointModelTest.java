@@ -87,6 +87,25 @@ class RestartPointModelTest {
   }
 
   @Test
+  void nodesThatOnlyAPointKeepsCountTowardNoLimit() throws IOException {
+    var random = new Random(1);
+    var generator = new RandomEditGenerator(random);
+    runChanges(random, generator);
+    StoreFixtures.commitVersion(store);
+    Point point = createPoint();
+    runChanges(random, generator);
+    StoreFixtures.commitVersion(store);
+    long pinnedBytes = store.getUsedBytes();
+    long freeAddressBytes = store.getMemoryUsage().getFreeAddressBytes();
+
+    point.close();
+    StoreFixtures.commitVersion(store);
+
+    assertThat(store.getMemoryUsage().getFreeAddressBytes()).isGreaterThan(freeAddressBytes);
+    assertThat(store.getUsedBytes()).isEqualTo(pinnedBytes);
+  }
+
+  @Test
   void damagedRootReferenceIsDetected() throws IOException {
     StoreFixtures.addDirectory(store, NamespaceView.ROOT_DIRECTORY, "a");
     StoreFixtures.commitVersion(store);

@@ -49,7 +49,7 @@ public final class PinnedSnapshot implements NamespaceSnapshot {
     pin = new VersionPin(tables, registry, rows, accounts);
     // At once, because a disk or a peer may delay the scan.
     OpenFileChunks _ = pin.getOpenFileChunks();
-    retention.addPin(pin);
+    retention.addPin(pin, /* isRestartPoint= */ false);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.qjfs.store.snapshot;
 
 import io.qjfs.store.encoding.LongQueue;
 import io.qjfs.store.heap.NodeHeader;
+import io.qjfs.store.heap.NodeHeap;
 import io.qjfs.store.heap.VersionedAllocator;
 import io.qjfs.store.table.Tables;
 import io.qjfs.store.version.Version;
@@ -16,7 +17,7 @@ public final class SnapshotRetention {
   /** Bounds the pause when a released snapshot has retained millions of nodes. */
   private static final int MAX_RELEASED_NODES_PER_CALL = 256;
 
-  private record Retainer(VersionPin snapshot, LongQueue nodes) {}
+  private record Retainer(VersionPin snapshot, boolean isRestartPoint, LongQueue nodes) {}
 
   private final Tables tables;
   private final VersionedAllocator allocator;
@@ -24,13 +25,16 @@ public final class SnapshotRetention {
   /** In the order of pinning, which is also version order. */
   private final List<Retainer> retainers = new ArrayList<>();
 
+  /** The nodes retained since the last drain, which must keep up with a replay's large versions. */
+  private long newNodeCount;
+
   public SnapshotRetention(Tables tables, VersionedAllocator allocator) {
     this.tables = tables;
     this.allocator = allocator;
   }
 
-  void addPin(VersionPin pin) {
-    retainers.add(new Retainer(pin, new LongQueue()));
+  void addPin(VersionPin pin, boolean isRestartPoint) {
+    retainers.add(new Retainer(pin, isRestartPoint, new LongQueue()));
     drainReleasedSnapshots();
   }
 
@@ -48,19 +52,30 @@ public final class SnapshotRetention {
 
   /** Disposes of some of the nodes that released snapshots have retained. */
   public void drainReleasedSnapshots() {
+    long maxNodeCount = MAX_RELEASED_NODES_PER_CALL + 2 * newNodeCount;
     for (int i = retainers.size() - 1; i >= 0; i--) {
       Retainer retainer = retainers.get(i);
       if (!retainer.snapshot.isReleased()) {
         continue;
       }
       tables.directories.unpinRows(retainer.snapshot.rows);
-      for (int n = 0; n < MAX_RELEASED_NODES_PER_CALL && !retainer.nodes.isEmpty(); n++) {
-        retainOrFreeNode((int) retainer.nodes.removeFirst(), i);
+      for (long n = 0; n < maxNodeCount && !retainer.nodes.isEmpty(); n++) {
+        int node = (int) retainer.nodes.removeFirst();
+        tables.restartPointBytes -= getRestartPointBytes(retainer, node);
+        retainOrFreeNode(node, i);
       }
       if (retainer.nodes.isEmpty()) {
         retainers.remove(i);
       }
     }
+    newNodeCount = 0;
+  }
+
+  private long getRestartPointBytes(Retainer retainer, int node) {
+    return retainer.isRestartPoint
+        ? NodeHeap.toBytes(
+            NodeHeap.toGranules(NodeHeader.getSizeBytes(tables.heap.getAddress(node))))
+        : 0;
   }
 
   /** Returns whether {@link #drainReleasedSnapshots} has work left. */
@@ -74,6 +89,8 @@ public final class SnapshotRetention {
       long birthVersion = NodeHeader.getBirthVersion(tables.heap.getAddress(node));
       if (birthVersion <= retainer.snapshot.version.number() && !retainer.snapshot.isReleased()) {
         retainer.nodes.addLast(node);
+        tables.restartPointBytes += getRestartPointBytes(retainer, node);
+        newNodeCount++;
         return;
       }
     }

@@ -27,7 +27,7 @@ public final class StoreRestartPoint implements AutoCloseable {
       RecordLog rowLog) {
     var rows = new LoggedRows(rowLog, registry.getPublished().undoLimit(), directoryLimit);
     pin = new VersionPin(tables, registry, rows, accounts);
-    retention.addPin(pin);
+    retention.addPin(pin, /* isRestartPoint= */ true);
     topGranule = tables.heap.getTopGranule();
   }
 

@@ -37,6 +37,9 @@ public final class Tables implements AutoCloseable {
   public final OpenFileTable openFiles = new OpenFileTable();
   final long memoryLimitBytes;
 
+  /** The retired nodes that wait for the release of a restart point. Sequencer only. */
+  public long restartPointBytes;
+
   public Tables(long memoryLimitBytes, int maxAttributesCount) {
     this(memoryLimitBytes, maxAttributesCount, RegionSource.PRIVATE);
   }

@@ -84,8 +84,10 @@ public final class LatestVersion extends AbstractView {
     return sealVersion(published.txid());
   }
 
+  /** Omits what restart points keep: no user could free it, and it goes within seconds. */
   public long getUsedBytes() {
     return tables.heap.getUsedBytes()
+        - tables.restartPointBytes
         + (long) directoryNumbers.getUsedCount() * DirectoryRow.SIZE_BYTES;
   }
 
