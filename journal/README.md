@@ -62,7 +62,7 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 - [How clients leave a frozen server](client-failover.md), superseded in part by [pause-detection](pause-detection.md)
 - [Machine heartbeats](machine-heartbeats.md)
 - [Moving 10,000 connections after a kill](reconnection.md), superseded in part by [planned-handover](planned-handover.md)
-- [The parts of a takeover's stall](stall-parts.md)
+- [The parts of a takeover's stall, and what cut them](stall-parts.md)
 - [TcpSocket against Netty's channel](custom-sockets.md)
 - [Moving clients in a planned handover](planned-handover.md)
 - [Readiness, and handover to a server that can serve](readiness.md)

@@ -63,3 +63,16 @@ A gain was not shown: the later run had 4,000 nodes and a slower host, and its s
 [summary shortcut](subtree-permissions.md#group-readable-trees), a non-superuser's summary of 40 million inodes took 31, 40 and 37 ms.
 The slowest other call took 94, 125 and 99 ms, and read p99 was 25, 18 and 28 ms, against 8, 5 and 6 ms in `steady`. One run without the
 checkpoint had 17 against 11 ms. The rest of the increase was not isolated.
+
+## On 32 cores
+
+At scale 1 the scenario needs 120 GB of disk, which the machine lacked. These are single runs at scale 0.25 under site load, of different commits.
+
+| | `steady`: read / change p99, ms | With the heavy operations | Slowest call, ms |
+|---|---|---|---|
+| 60703b3 | 4.7 / 6.6 | 16 / 23 | 79 |
+| The scan yields its CPU periodically | 5.2 / 9.0 | 18 / 33 | 111 |
+
+**The p99 of 5 ms is missed even without a heavy operation.** Latency is high for exactly the checkpoint's 13 s, in which idle cores fall from 11 to 6. The
+standby that writes it shares the active's cores and the journal's disk here. Yielding showed no gain; fewer scan threads were not tried.
+The slowest call matches one safepoint of 107 ms.

@@ -101,3 +101,10 @@ on 8 cores, applying was 30% of the sequencer's time, planning 25%, prefetching 
   that from 3.1% of the batch time to 0.2%.
 - A call that is planned after a later one of its client walks a hash chain of the retry table: 5%. Even a first attempt
   can follow its own retry, so the walk stays.
+
+## The aged site
+
+`ReplayBenchmark` on 3 busy cores replayed 1.1 million edits at 1.1 to 1.5 µs each, and at 2.4 in its first round. By its samples, the sequencer had
+45% of the CPU time. Of that, primitives that were not folded took 37%, staging 20% and prefetching 10%; no single method stands out. Nothing was changed.
+The target needs a replay of about 1 s, because calls end up to 1 s after it. At full size it [took 2.4 s](where-the-time-goes.md#other-scenarios-of-main-at-full-size).
+Two later runs of `lagging-standby`, at scales 1 and 0.25, reached the time limits that we had set, and gave no figure.
