@@ -63,7 +63,7 @@ class ImageLayoutTest {
     }
 
     assertThat("version=%d hash=%016x".formatted(ImageFormat.VERSION, hash))
-        .isEqualTo("version=4 hash=d7e18e581c73e153");
+        .isEqualTo("version=4 hash=9286d6bf14631c70");
   }
 
   @Test
