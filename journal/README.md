@@ -55,12 +55,13 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 
 ## Failover
 
-- [The lease timeout](lease-timeout.md)
-- [False failovers](false-failovers.md)
+- [The lease timeout](lease-timeout.md), superseded in part by [machine-heartbeats](machine-heartbeats.md)
+- [False failovers](false-failovers.md), superseded in part by [machine-heartbeats](machine-heartbeats.md)
+- [Machine heartbeats](machine-heartbeats.md)
+- [Service addresses](service-address.md)
 - [Closing a killed server's sockets at once](kill-detection.md)
 - [Resetting a paused server's connections](pause-detection.md)
 - [How clients leave a frozen server](client-failover.md), superseded in part by [pause-detection](pause-detection.md)
-- [Machine heartbeats](machine-heartbeats.md)
 - [Moving 10,000 connections after a kill](reconnection.md), superseded in part by [planned-handover](planned-handover.md)
 - [The parts of a takeover's stall, and what cut them](stall-parts.md)
 - [TcpSocket against Netty's channel](custom-sockets.md)

@@ -1,5 +1,7 @@
 # False failovers
 
+> **Superseded in part** by [machine-heartbeats.md](machine-heartbeats.md), which has today's timeouts.
+
 ## Problem
 
 With a [lease timeout](lease-timeout.md) of 400 ms and a machine timeout of 150 ms, healthy servers lost their role several times:

@@ -1,6 +1,6 @@
 # The lease timeout
 
-The default has since [become 1 s](false-failovers.md).
+> **Superseded in part** by [machine-heartbeats.md](machine-heartbeats.md), which has today's timeouts.
 
 A shorter `journal.lease-timeout` replaces a frozen active sooner, but may depose a healthy one. We
 measured both effects at commit 42e0307:
