@@ -109,4 +109,5 @@ Permission walks still fail there. Whoever can nest the directories can also mak
 ## Heaps below 256 MiB
 
 The shares first came with a minimum of 256 MiB, which refused servers that release 0.3.0 ran with `-Xmx128m`. Below 256 MiB the fixed share now stays, and
-the others shrink in proportion, down to 96 MiB.
+the others shrink in proportion. With 128 MiB, servers loaded 20 million inodes and shrank a retry table of a million outcomes.
+Our guess that 96 MiB would suffice was wrong: in its one trial, on an overloaded machine, a server ran out of heap during its start.

@@ -92,6 +92,8 @@ target. The node was live and had sent a full report earlier, so it counted as d
 | Revoke the node's verification | A restarted server drops replayed targets on every node, and excess deletions would then ask all of them for another report. |
 | A flag that only a later full report clears, and only a drain reads | Chosen |
 
+With the fix, 135,000 such seeds passed. The rest of the 500,000 did not fit the shared machine.
+
 Wrong guess: ten further seeds seemed to show a deletion that lost the second zone. The model's operator had journaled the active's random
 topology, which the checker did not follow. Reading the code for them did show that a decommissioning ignored the spread, unlike HDFS. It now waits
 while the leaving node alone gives a block its second zone or rack. `DecommissioningTest` has both cases.
