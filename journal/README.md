@@ -44,7 +44,9 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 - [Irregular and imported blocks in the index](block-index-overflow.md)
 - [Report checksums and the cost of reports](report-checksums.md), superseded in part by [sorted-reports](sorted-reports.md)
 - [Reports of the aged site](sorted-reports.md), superseded in part by [report-pacing](report-pacing.md)
-- [Pacing a report storm, and the lagging standby](report-pacing.md)
+- [Pacing a report storm, and the lagging standby](report-pacing.md), superseded in part by [report-storm](report-storm.md)
+- [What clients wait for in a report storm](report-storm.md)
+- [The index scan after a large loss](parallel-scan.md)
 - [Locks of the low-priority report threads](report-locks.md)
 - [Calls that wait for a replica report](replica-waits.md)
 - [Deleting replicas safely](replica-deletion.md), superseded in part by [replica-exclusions](replica-exclusions.md)

@@ -36,5 +36,7 @@ survivor, and a recovery must not wait for it. The lifeline only prevents the re
 
 ## Counts after a loss
 
+> **Superseded** by [parallel-scan.md](parallel-scan.md).
+
 The repair scan decodes and locks each unhealthy block, at 64 times the cost of a healthy row. A second pass that only sums replica codes
 costs the same for both. It cannot prove a zero, which therefore still comes from the repair scan.

@@ -32,6 +32,9 @@ exceeds the difference without full nodes.
 The first version read each target's domain several times, and kept its scheduled bytes in an `AtomicLong`. Not measured: `addBlock` at full size,
 and several threads.
 
+Against release 0.3.0, with 4,000 nodes, three alternating runs on a busy machine: `chooseTargets` took 269, 253 and 294 ns instead of 316, 494 and 377. Locating
+a complete block, which now sorts by distance, took 220, 266 and 231 ns instead of 183, 159 and 138.
+
 ## Space
 
 Both scheduled space and the reserve are preferences, because each is an estimate.

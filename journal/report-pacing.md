@@ -1,5 +1,7 @@
 # Pacing a report storm, and the lagging standby
 
+> **Superseded in part** by [report-storm.md](report-storm.md). At full size, clients also waited for safepoints.
+
 **Problem.** With a [fixed pace](sorted-reports.md), the full-size storm on 32 cores took 50 s with a read p99 of 130 ms and a call of 872 ms (0964663, one run).
 The targets are 30 s and 10 ms.
 

@@ -93,7 +93,7 @@ public final class ThreadScheduling {
   /**
    * Lets the threads that wait for this CPU run, if the current one is a background thread. Without
    * it, they wait for the next timer tick. Call it every few microseconds, holding no lock that a
-   * request needs.
+   * request needs. See journal/report-storm.md.
    */
   @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the yield.
   public static void yieldPeriodically() {

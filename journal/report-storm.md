@@ -1,0 +1,44 @@
+# What clients wait for in a report storm
+
+**Problem.** The storm of the aged site took 58 s, with a read p99 of 82 ms. The targets are 30 s and 10 ms. [Earlier work](report-pacing.md) had blamed run queues, on 8 cores.
+
+## At full size
+
+`qjfs bench steady report-storm ... --scale 1` on 32 cores that ran everything. The variants ran once each, in this order, in one cluster. Cores are
+running / waiting in a run queue, from `schedstat`; safepoints are from the JVM's log.
+
+| Report threads | Storm, s | Read p99; slowest call, ms | The active's request threads | Its safepoints; total, s | Idle cores |
+|---|---|---|---|---|---|
+| No storm, 20 s | | 4.4; 26 | 6.7 / 0.4 | 108; 0.08 | 12.6 |
+| As before | 81 | 1,868; 7,046 | 6.1 / 6.1 | 1,351; 11.5 | 5.1 |
+| Yield every 100 µs, with a slice of 100 µs; unpaced | 69 | 94; 700 | 6.5 / 6.3 | 2,737; 11.8 | 4.9 |
+| The same at twice the pace | 69 | 96; 783 | 6.6 / 6.4 | 2,893; 12.2 | 4.6 |
+| Yield, `SCHED_IDLE`, unpaced | 75 | 40; 289 | 6.9 / 4.3 | 2,547; 9.1 | 3.9 |
+| Yield, confined to 10 CPUs, unpaced | 90 | 41; 375 | 6.8 / 4.9 | 5,363; 15.8 | 5.1 |
+
+The first storm had two false failovers in its first 7 s, with a lease of 400 ms, so its figures include their backlog. The gain of yielding alone is therefore not established.
+
+**Clients wait for two things.**
+
+1. **Safepoints.** ZGC ran without a pause in both servers, on 1.4 cores each, and stopped them for up to a fifth of the time. We infer that the reports' arrays took the live heap above the soft limit of 1 GiB:
+   up to 24 reports of 12 MB were in flight, and eight event loops kept up to 64 MiB of idle arrays each.
+2. **CPUs.** The request threads waited as long as they ran, while five cores stayed idle. This kernel keeps 15% of the CPUs unused (`sched_vcpu_pack`). The pace took them for spare ones, so it limited nothing.
+
+## Changes
+
+| Change | Evidence of its own gain |
+|---|---|
+| One pool of arrays per port | Scale 0.08 on 11 shared cores, two storms each: 3 to 6 safepoints per server instead of 9 to 24. That size does not reach the soft limit, and the builds differ in other commits. |
+| The soft limit is at least twice the old generation after a major collection | None alone. It covers any other backlog too. |
+| The pace falls while over 3% of a timer's wake-ups are 2 ms late | None alone. Run-queue time was rejected as the signal: without a storm it is 6% of the active's CPU time and 37% of the standby's. |
+
+`SCHED_IDLE` stays rejected, because a safepoint would wait for such a thread on a shared machine. Confinement needs to know the machine's other processes.
+
+AFTER
+
+## What stands in the way of 30 s
+
+Each server's report threads used about 150 core-seconds, and the simulator's 170: 48 and 26 ns per replica, about twice their cost on a quiet machine. The site load takes 19.4 cores, and the
+kernel's reserve 4.8. The remaining 7.8 need **60 s** for those 470 core-seconds, and then leave none for the clients' bursts. So the two targets conflict on one machine, and we chose latency.
+A server with 12 cores to spare would need 13 s (calculated). The limit of 60 to 95 core-seconds excludes decoding and receiving, which are half of a server's cost.
+Neither the decoder nor the simulator was made cheaper.
