@@ -241,6 +241,16 @@ class DecommissioningTest {
   }
 
   @Test
+  void admitsTheCopyOfAnExcludedReplicaWithoutMemoryForExcessOnes() {
+    server.close();
+    server = new TestServer(options -> options.setMinSurplusBytes(0)).finishEmptyLoad();
+    addBlock(3, 0, 1, 2);
+    excludeNode(excluded, NodeRoster.NO_END);
+    runNodes(60);
+    assertThat(getState(excluded)).isEqualTo(AdminState.DECOMMISSIONED);
+  }
+
+  @Test
   void copyThatARepeatedDeletionMayRemoveCompletesNothingAfterARestart() {
     runningNodes.retainAll(nodes.subList(0, 2));
     runningNodes.sort(
