@@ -185,8 +185,8 @@ final class StorageLossScenarios {
       silence.run();
       silenceNodes(run);
       failover.measureFault(run.getSeconds());
+      checkReadability(run, run.findSuccessor(activeId));
       failover.waitForSuccessor();
-      checkReadability(run);
     } finally {
       run.getLocal().resumeNode(journalId);
       restoreNodes(run);
@@ -198,7 +198,7 @@ final class StorageLossScenarios {
   }
 
   /** With zones, every block must have a replica on a node that is not stale. */
-  private static void checkReadability(ScenarioRun run) throws IOException {
+  private static void checkReadability(ScenarioRun run, String activeId) throws IOException {
     if (getTopology(run).zoneCount() == 1) {
       return;
     }
@@ -206,6 +206,7 @@ final class StorageLossScenarios {
     BlockStatistics counted =
         waitForBlocks(
             run,
+            activeId,
             "a count of the unreadable blocks",
             blocks ->
                 blocks.staleNodeCount() + blocks.deadNodeCount() >= lostCount
@@ -296,8 +297,12 @@ final class StorageLossScenarios {
 
   private static BlockStatistics waitForBlocks(
       ScenarioRun run, String description, Predicate<BlockStatistics> condition) {
+    return waitForBlocks(run, run.findActive(), description, condition);
+  }
+
+  private static BlockStatistics waitForBlocks(
+      ScenarioRun run, String activeId, String description, Predicate<BlockStatistics> condition) {
     run.printEvent("Waiting for " + description);
-    String activeId = run.findActive();
     return Polling.waitForValue(
         description,
         TargetCluster.TIMEOUT.plus(getConfig(run).deadTimeout()),
