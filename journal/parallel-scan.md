@@ -32,8 +32,6 @@ We had expected 3 ns per row, and did not isolate the rest. The first version ra
 **The counts appeared 53 s after the last death.** The maintenance thread used half a core throughout. By our reading, nodes kept freeing a few entries, and each
 round then selected 20,000 blocks for them. Hence one filling per pass. That run reached our time limit 48 s after the nodes returned, without its result line.
 
-RESULTS
-
 ## The rate of copies
 
 `max-transfers-per-node` is the operator's throttle, so an adaptive window that fills the link was rejected. Its default starts 358 MB/s per node with full blocks.

@@ -34,7 +34,11 @@ The first storm had two false failovers in its first 7 s, with a lease of 400 ms
 
 `SCHED_IDLE` stays rejected, because a safepoint would wait for such a thread on a shared machine. Confinement needs to know the machine's other processes.
 
-AFTER
+**All three together ran once at full size, and showed no gain:** 113 s, with a read p50 of 6.8 ms, a p99 of 512 ms, a slowest call of 4.8 s and 5.4 idle cores. The storm directly followed a restart, so the
+standby was also verifying its digest, which takes several cores. Safepoints were not logged. There was no false failover, but the lease of a running machine had meanwhile become 1 s.
+
+**Open.** Both storms with a call of several seconds were the first of their cluster; the later ones stayed below 0.8 s. In the one that we traced, that call was due 2.7 s after the start, and no safepoint exceeded 243 ms.
+We suspect that ZGC commits memory for the reports' arrays then. Log its allocation stalls and commits next, and if they are the cause, receive reports off the heap.
 
 ## What stands in the way of 30 s
 
