@@ -32,6 +32,10 @@ We had expected 3 ns per row, and did not isolate the rest. The first version ra
 **The counts appeared 53 s after the last death.** The maintenance thread used half a core throughout. By our reading, nodes kept freeing a few entries, and each
 round then selected 20,000 blocks for them. Hence one filling per pass. That run reached our time limit 48 s after the nodes returned, without its result line.
 
+The final version ran once, with `--site zoned --scale 0.004 --storage-nodes 300 --load 0.005` and timeouts of 12 and 20 s, on three overloaded cores, so its latencies mean nothing.
+In `zone-loss`, the last pipeline with a lost node came after 7.1 s, with no unreadable block, failed call or wrong answer. In `storage-loss`, the counts took 5 s, and the excess replicas
+were gone 21 s after the nodes had returned. We stopped that run before its final verification.
+
 ## The rate of copies
 
 `max-transfers-per-node` is the operator's throttle, so an adaptive window that fills the link was rejected. Its default starts 358 MB/s per node with full blocks.
