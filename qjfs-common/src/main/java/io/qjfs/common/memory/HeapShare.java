@@ -48,7 +48,7 @@ public enum HeapShare {
   TRACKED_DELETIONS(1, 64, 1),
   STORAGE_REPORTS(2, 96, 1);
 
-  public static final long MIN_HEAP_BYTES = 96L << 20;
+  public static final long MIN_HEAP_BYTES = 128L << 20;
   public static final long SMALL_HEAP_BYTES = 256L << 20;
   public static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
   private static final long DEFAULT_HEAP_BYTES = 9L << 30;
