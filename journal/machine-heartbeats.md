@@ -100,3 +100,8 @@ until the fault ends, so normal service by the benchmark's definition cannot ret
 A stock client leaves only by its timeout, so the target of 1 s needs 800 ms instead of 5 s. qjfs's own long calls survive that, as they do 400 ms.
 Hadoop cannot limit it to one nameservice: a failover proxy's configuration does not name it, and a variable expansion has no
 fallback for an unknown value of `dfs.nameservices`. Files that also name an Apache HA nameservice must therefore drop the timeout, as before, but now already for calls of 0.8 s.
+
+## Probes under overload
+
+The provider took every reply above 100 ms for silence, so each JVM sent 50 probes per second to the standby of an overloaded active. Each late reply now
+doubles the interval, up to 400 ms. Its effect under overload was not measured.

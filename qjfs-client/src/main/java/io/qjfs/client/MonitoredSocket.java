@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.SocketAddress;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A socket that records how long it has waited for its server. Hadoop reads only while calls are
@@ -15,6 +16,7 @@ import java.net.SocketAddress;
 final class MonitoredSocket extends Socket {
   private volatile boolean waiting;
   private volatile long waitStartNanos;
+  private final AtomicLong longestWaitNanos = new AtomicLong();
 
   MonitoredSocket() {
     super(Proxy.NO_PROXY);
@@ -23,6 +25,11 @@ final class MonitoredSocket extends Socket {
   /** Returns the duration of the current wait, or -1. A read timeout does not end the wait. */
   long getWaitNanos() {
     return waiting ? Math.max(0, System.nanoTime() - waitStartNanos) : -1;
+  }
+
+  /** Returns the longest wait that data has ended since the previous call. */
+  long takeLongestWaitNanos() {
+    return longestWaitNanos.getAndSet(0);
   }
 
   private void beginWait() {
@@ -52,6 +59,9 @@ final class MonitoredSocket extends Socket {
       public int read(byte[] buffer, int offset, int length) throws IOException {
         beginWait();
         int readBytes = super.read(buffer, offset, length);
+        if (readBytes > 0) {
+          longestWaitNanos.accumulateAndGet(getWaitNanos(), Math::max);
+        }
         waiting = false;
         return readBytes;
       }

@@ -17,6 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.apache.hadoop.io.IOUtils;
 import org.slf4j.Logger;
@@ -44,6 +45,7 @@ final class ServerMonitor {
   private final Map<MonitoredSocket, InetSocketAddress> sockets = new HashMap<>();
   private final Set<InetSocketAddress> probedServers = new HashSet<>();
   private final Map<InetSocketAddress, Long> closeNanosByServer = new HashMap<>();
+  private final Map<InetSocketAddress, ProbeSchedule> schedulesBySlowServer = new HashMap<>();
   private final Executor threads =
       Executors.newCachedThreadPool(
           task -> {
@@ -82,13 +84,26 @@ final class ServerMonitor {
   /** Returns whether any socket is still open. */
   private synchronized boolean checkSockets() {
     sockets.keySet().removeIf(MonitoredSocket::isClosed);
-    findSilentServers().forEach(this::probeOtherServers);
+    long nowNanos = System.nanoTime();
+    schedulesBySlowServer.values().removeIf(schedule -> schedule.hasExpired(nowNanos));
+    for (InetSocketAddress server : findServers(MonitoredSocket::takeLongestWaitNanos)) {
+      schedulesBySlowServer
+          .computeIfAbsent(server, unused -> new ProbeSchedule(nowNanos))
+          .recordLateReply(nowNanos);
+    }
+    for (InetSocketAddress server : findServers(MonitoredSocket::getWaitNanos)) {
+      ProbeSchedule schedule = schedulesBySlowServer.get(server);
+      if (schedule == null || schedule.pollProbe(nowNanos)) {
+        probeOtherServers(server);
+      }
+    }
     return !sockets.isEmpty();
   }
 
-  private Set<InetSocketAddress> findSilentServers() {
+  /** Returns the servers of the sockets whose {@code waitNanos} count as silence. */
+  private Set<InetSocketAddress> findServers(ToLongFunction<MonitoredSocket> waitNanos) {
     return sockets.entrySet().stream()
-        .filter(entry -> entry.getKey().getWaitNanos() >= SILENCE_THRESHOLD_NANOS)
+        .filter(entry -> waitNanos.applyAsLong(entry.getKey()) >= SILENCE_THRESHOLD_NANOS)
         .map(Map.Entry::getValue)
         .collect(Collectors.toSet());
   }
@@ -131,7 +146,7 @@ final class ServerMonitor {
       QjfsFailoverProxyProvider<?> prober, InetSocketAddress activeServer) {
     findProviders(activeServer).forEach(provider -> provider.preferServer(activeServer));
     // Other standbys may be answering reads.
-    Set<InetSocketAddress> silentServers = findSilentServers();
+    Set<InetSocketAddress> silentServers = findServers(MonitoredSocket::getWaitNanos);
     sockets.forEach(
         (socket, address) -> {
           if (socket.getWaitNanos() >= 0

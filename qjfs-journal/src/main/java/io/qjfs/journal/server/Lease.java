@@ -42,7 +42,10 @@ final class Lease {
 
   /** Grants or renews the lease. */
   void grantTo(String clientId, long leaseTimeoutNanos) {
-    recordMachineContact();
+    if (clientId.equals(holderId)) {
+      recordMachineContact();
+    }
+    machineSilenceNanos = 0;
     timeoutNanos = leaseTimeoutNanos;
     holderId = clientId;
     renewedNanos = clock.getNanos();

@@ -48,6 +48,17 @@ class MachineHeartbeatScenarioTest extends ScenarioTestBase {
   }
 
   @Test
+  void silenceThatASuccessorEndsIsNoNearMiss() {
+    disconnect(ns1, jn1, jn2);
+    runMillis(60);
+    ns1.node.cutPower();
+    runUntil(ns2::isActive);
+    runMillis(100);
+    assertThat(getEventCount(JournalEvent.LEASE_EXPIRED)).isEqualTo(2);
+    assertThat(cluster.getCounters().getMaxMachineSilenceNanos()).isLessThan(40_000_000);
+  }
+
+  @Test
   void standbyWithoutMachineHeartbeatsIsAWitnessToo() {
     ns2.node.pauseWatchdogUntil(Long.MAX_VALUE);
     runMillis(1000);
