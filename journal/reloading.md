@@ -26,6 +26,8 @@ The exclude file is the exception: `-refreshUserToGroupsMappings` does not apply
   The rule, the trusted networks and the right to relay are now checked at every tick.
 - **SIGHUP.** The launcher ignores it, so that it cannot end a starting JVM. The JVM refuses to handle an ignored signal, so the server first
   sets a harmless native handler. The memory keeper ignores it too. The watchdog's processes already blocked it.
+- **Slow parsing.** A file with 5,500 users took 0.4 to 1 s on busy cores, longer than the clients' RPC timeout, so one `-refreshNodes` was repeated
+  64 times. Keep-alive bytes would turn an error into a closed connection. Unchanged bytes are now not parsed again, so the repeated call is fast.
 - **systemd.** `kill -HUP` as `ExecReload` cannot fail. The unit runs `qjfs admin reload --id`, which may use the server's own certificate.
 - **`-refreshNodes` on a standby** is forwarded to the active. The standby reloads first, or it would journal its old racks after a takeover.
 

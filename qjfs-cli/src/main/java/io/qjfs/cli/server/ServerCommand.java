@@ -4,6 +4,7 @@ import io.qjfs.cli.support.ConfigOptions;
 import io.qjfs.common.Failures;
 import io.qjfs.common.ParallelTask;
 import io.qjfs.common.config.ClusterConfig;
+import io.qjfs.common.config.ConfigFile;
 import io.qjfs.common.config.LiveConfig;
 import io.qjfs.common.config.ServerConfig;
 import io.qjfs.common.memory.HeapCommitter;
@@ -46,7 +47,8 @@ public abstract class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    var configLoad = new ParallelTask<>(configOptions::loadConfig);
+    ConfigFile configFile = configOptions.openConfigFile();
+    var configLoad = new ParallelTask<>(configFile);
     configLoad.submitToPool();
     Thread.ofPlatform()
         .name("heap-committer")
@@ -67,7 +69,7 @@ public abstract class ServerCommand implements Callable<Integer> {
       throw new UnknownHostException(bindAddress.getHostString());
     }
     FatalErrors.installDefaultHandler();
-    RunningServer server = startServer(new LiveConfig(config, configOptions::loadConfig), serverId);
+    RunningServer server = startServer(new LiveConfig(config, configFile), serverId);
     logger.info(
         "Started: id={}, clusterId={}, host={}, ports={}",
         serverId,

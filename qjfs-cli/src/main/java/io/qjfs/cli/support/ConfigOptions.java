@@ -2,6 +2,7 @@ package io.qjfs.cli.support;
 
 import io.qjfs.common.config.ClusterConfig;
 import io.qjfs.common.config.ConfigException;
+import io.qjfs.common.config.ConfigFile;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,11 @@ public final class ConfigOptions {
 
   public ClusterConfig loadConfig() {
     return ClusterConfig.load(getConfigFile(), overrides);
+  }
+
+  /** For a server, which reads the file again at each reload. */
+  public ConfigFile openConfigFile() {
+    return new ConfigFile(getConfigFile(), overrides);
   }
 
   private Path getConfigFile() {

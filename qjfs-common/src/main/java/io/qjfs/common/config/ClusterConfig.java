@@ -77,7 +77,11 @@ public record ClusterConfig(
 
   /** Reads {@code file} with overrides such as {@code journal-servers.jn1.journal-port=9000}. */
   public static ClusterConfig load(Path file, List<String> overrides) {
-    MappingNode root = ConfigDocument.readFile(file);
+    return parseFile(file, ConfigDocument.readBytes(file), overrides);
+  }
+
+  static ClusterConfig parseFile(Path file, byte[] content, List<String> overrides) {
+    MappingNode root = ConfigDocument.parseMapping(file.toString(), content);
     overrides.forEach(override -> ConfigDocument.applyOverride(root, override));
     return new ConfigBinder(requireNonNull(file.toAbsolutePath().getParent()))
         .bindRecord(ClusterConfig.class, root, "");

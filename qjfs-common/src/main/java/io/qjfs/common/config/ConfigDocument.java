@@ -26,7 +26,7 @@ final class ConfigDocument {
 
   private ConfigDocument() {}
 
-  static MappingNode readFile(Path file) {
+  static byte[] readBytes(Path file) {
     byte[] content;
     try (InputStream input = Files.newInputStream(file)) {
       content = input.readNBytes(MAX_FILE_BYTES + 1);
@@ -37,7 +37,7 @@ final class ConfigDocument {
     if (content.length > MAX_FILE_BYTES) {
       throw new ConfigException("%s: the file exceeds %d bytes".formatted(file, MAX_FILE_BYTES));
     }
-    return parseMapping(file.toString(), content);
+    return content;
   }
 
   static MappingNode parseMapping(String label, byte[] content) {

@@ -35,7 +35,7 @@ class LiveConfigTest {
   @BeforeEach
   void loadConfig(@TempDir Path directory) throws IOException {
     file = Files.writeString(directory.resolve("qjfs.yaml"), MINIMAL);
-    config = new LiveConfig(ClusterConfig.load(file), () -> ClusterConfig.load(file));
+    config = new LiveConfig(ClusterConfig.load(file), new ConfigFile(file, List.of()));
   }
 
   private LiveConfig.Reload reloadWith(String lines) throws IOException {
@@ -76,6 +76,18 @@ class LiveConfigTest {
     assertThat(config.get()).isSameAs(initial);
     assertThat(applied).isEmpty();
     assertThat(config.findWarning()).isEqualTo("could not reload its configuration: refused");
+  }
+
+  @Test
+  void parsesOnlyChangedContent() throws IOException {
+    var source = new ConfigFile(file, List.of());
+    ClusterConfig first = source.get();
+    assertThat(source.get()).isSameAs(first);
+    Files.writeString(file, MINIMAL + "unknown: 1\n");
+    assertThatThrownBy(source::get).hasMessageContaining("unknown key");
+    assertThatThrownBy(source::get).hasMessageContaining("unknown key");
+    Files.writeString(file, MINIMAL + "nameservice: other\n");
+    assertThat(source.get().nameservice()).isEqualTo("other");
   }
 
   @Test
