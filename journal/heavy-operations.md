@@ -74,5 +74,5 @@ At scale 1 the scenario needs 120 GB of disk, which the machine lacked. These ar
 | The scan yields its CPU periodically | 5.2 / 9.0 | 18 / 33 | 111 |
 
 **The p99 of 5 ms is missed even without a heavy operation.** Latency is high for exactly the checkpoint's 13 s, in which idle cores fall from 11 to 6. The
-standby that writes it shares the active's cores and the journal's disk here. Yielding showed no gain; fewer scan threads were not tried.
+standby that writes it shares the active's cores and the journal's disk here. Yielding gained nothing and was removed; fewer scan threads were not tried.
 The slowest call matches one safepoint of 107 ms.

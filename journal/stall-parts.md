@@ -41,7 +41,7 @@ and the log of compilations show the causes on any machine, however busy. Each r
 | The JVM prunes exception handlers that have never run. | `CallExecutor.executeRead` | `-XX:-ProfileExceptionHandlers` |
 | A `new` or a lambda that has never run is a trap under any option. | `RequestHandler.runCall` at the first long listing; confirm rounds at the first wait for the sequencer | The warm-up lists a large directory and delays reports. `JournalLink` has no such lambda. |
 | The warm-up's 32 clients never formed a backlog. | `CallScheduler` and `FairQueue`, which every call of a takeover passes | The warm-up sends bursts. |
-| The first read-only `ByteBuffer` loads a subclass. | 12 optimized methods of the request path, at the first forwarded reply | None yet. The warm-up could create one. |
+| The first read-only `ByteBuffer` loads a subclass. | 12 optimized methods of the request path, at the first forwarded reply | The warm-up creates one. |
 | The token warm-up had a stub for the store's verifier, which holds a lock. Found by reading. | | It uses the real one. The gain was not measured. |
 
 In three later takeovers, the successor discarded no method of the dispatch path, and at most four others that a call uses. The warm-up's CPU time

@@ -8,6 +8,7 @@ import io.qjfs.protocol.server.RpcServer;
 import io.qjfs.server.runtime.FailureDomain;
 import io.qjfs.store.NamespaceStore;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;
@@ -148,6 +149,8 @@ public final class WarmUp implements AutoCloseable {
   }
 
   private static void preloadClasses() throws IOException {
+    // The first read-only buffer loads a subclass, which deoptimizes every user of a heap buffer.
+    ByteBuffer _ = ByteBuffer.allocate(0).asReadOnlyBuffer();
     for (Class<?> member :
         List.of(
             RpcServer.class,

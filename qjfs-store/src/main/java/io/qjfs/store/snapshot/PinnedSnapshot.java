@@ -3,7 +3,6 @@ package io.qjfs.store.snapshot;
 import io.qjfs.common.ChunkSink;
 import io.qjfs.common.FeatureLevel;
 import io.qjfs.common.HeapBudget;
-import io.qjfs.common.ThreadScheduling;
 import io.qjfs.store.chunk.NamespaceChunkWriter;
 import io.qjfs.store.encoding.ParallelRanges;
 import io.qjfs.store.inode.Counters;
@@ -22,9 +21,6 @@ import java.util.List;
 
 /** Writes a pinned version as checkpoint chunks or as a memory image. Thread-safe. */
 public final class PinnedSnapshot implements NamespaceSnapshot {
-  /** About 20 µs of a scan. */
-  private static final int ENTRIES_PER_YIELD_CHECK = 32;
-
   private final Tables tables;
   private final FeatureLevel featureLevel;
   private final PinnedRows rows;
@@ -141,7 +137,6 @@ public final class PinnedSnapshot implements NamespaceSnapshot {
     private final DirectoryReader directoryReader = new DirectoryReader(tables);
     private final TreeCursor cursor = new TreeCursor(tables);
     private final Inode inode = new Inode();
-    private int entryCount;
 
     DirectoryScanner(NamespaceChunkWriter writer) {
       this.writer = writer;
@@ -165,9 +160,6 @@ public final class PinnedSnapshot implements NamespaceSnapshot {
         cursor.readName(inode.name);
         cursor.readValue(inode);
         writer.writeEntry(inode);
-        if (++entryCount % ENTRIES_PER_YIELD_CHECK == 0) {
-          ThreadScheduling.yieldPeriodically();
-        }
       }
     }
   }
