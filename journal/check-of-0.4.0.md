@@ -51,3 +51,14 @@ the status, and a client with `--standby-reads` (7,690 reads, none stale). The k
 
 An image of Apache HDFS with 35 files was imported. Its listing was unchanged, and a file's content after a kill of each server. The first kill, shortly after the first
 start, discarded the memory, because its restart point had no journal ID yet. That costs only time.
+
+## A move from HDFS, from the manual
+
+A model that wrote none of these features followed the manual's rehearsal, with an HA cluster of Apache HDFS 3.5 and 50 files of 12 MB. It killed the active
+during the balancing and during the decommissioning. The five nodes ended between 18 and 27% around a mean of 23, and every byte was read back.
+`admin top`, `inventory`, `/jmx`, `listOpenFiles` and `admin reload` worked on that cluster.
+
+## `restart-soak`
+
+The author of retained memory ran this scenario for 15 minutes at scale 0.0003: 50 kills in 17 rounds, 23 takeovers of the memory, and no
+wrong answer, failed call or differing count of replicas. No round loaded an image.

@@ -46,3 +46,8 @@ Each server's report threads used about 150 core-seconds, and the simulator's 17
 kernel's reserve 4.8. The remaining 7.8 need **60 s** for those 470 core-seconds, and then leave none for the clients' bursts. So the two targets conflict on one machine, and we chose latency.
 A server with 12 cores to spare would need 13 s (calculated). The limit of 60 to 95 core-seconds excludes decoding and receiving, which are half of a server's cost.
 Neither the decoder nor the simulator was made cheaper.
+
+## Without a digest scan
+
+With all of these changes, as the first scenario of a cluster at scale 1 on a quiet host, one storm took 80 s. The read p99 was 24 ms and the slowest call
+547 ms, against 81 s, 1,868 ms and 7,046 ms before. So the clients gained, and the duration did not.

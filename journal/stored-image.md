@@ -19,3 +19,19 @@ reported replicas. The target is 45 s until reads name real holders. On a slow l
 
 The last row leaves one case: all of two or more replicas have moved while this server was down. Its reads fail over to a new request, which succeeds
 once the reports have arrived.
+
+## Result
+
+`cold-start` at scale 1 on one quiet 32-core machine, one run. Both servers read the same file with direct I/O.
+
+| Phase | Ends after, s | Bound by |
+|---|---|---|
+| Launcher and processes | 5 | |
+| Load of 31.7 GB, twice | 39.4 | The disk: 1.85 GB/s for both servers together |
+| Replay of 10.1 million edits | 48 | 1.1 million edits per second |
+| 2,000 sampled reads have named real holders | **48.8** (before: 150) | |
+| Every node has reported | 93 | CPU |
+
+The target of 45 s is missed by the shared disk: one server alone would read for 17 s instead of 34 (calculated). Storing the image took 39 and 41 s.
+An earlier run lost its image to a checkpoint that needed the space, as designed. Moved replicas were tested only in a module test and with two
+DataNodes. The image beside a peer copy, on fast and slow links, is built but **not measured**.
