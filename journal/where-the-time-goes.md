@@ -115,3 +115,17 @@ Without a fault, the p99 of reads and changes was 4.7 and 6.5 ms, at 113 µs per
 - Two seconds of the return are the launcher's, before the server's process exists.
 
 The table for a restart from retained memory is in [retained-memory](retained-memory.md#results).
+
+## With access times and an earlier adoption
+
+One `failover-kill` at scale 1 on a quiet 32-core machine, with 12 threads for the index and three scratch clusters; both were reverted afterwards. It precedes
+machine heartbeats and the overload changes. The server was warm after 12.3 s, against a limit of about 3. It knew half, 90% and the last of the storage nodes
+after 10.4, 10.4 and 11.3 s. Cores are user, kernel, and threads that wait for a CPU.
+
+| Phase | s | Latency p50/p99/max, ms | Restarting server | Active | Driver | Idle cores |
+|---|---|---|---|---|---|---|
+| Start command and process | 3.5 | 3/14/115 | 4.1/0.9/2.5 | 4.3/3/2.4 | 5.2/2.6/5.1 | 7.4 |
+| Tables | 6.9 | 19/186/905 | 14/0.7/7.8 | 4.1/2.4/8.3 | 3.1/1.9/9.9 | 2.9 |
+| Replay and the rest of the warm-up | 2.1 | 13/61/308 | 9.7/1.8/9.7 | 4.4/2.9/7.7 | 3.7/2.1/8.7 | 5 |
+
+The machine is busy, and the tail is short. [The return must do less](retained-memory.md#more-threads-do-not-reach-8-s).
