@@ -169,7 +169,7 @@ class KerberosTest {
                 cluster.loadClientConfiguration().get("dfs.nameservices"),
                 ports.getBasePort(),
                 settings)) {
-      router.start();
+      router.startWithBothServers();
       Configuration configuration = RouterTest.createConfiguration(List.of(router));
       configuration.set("hadoop.security.authentication", "kerberos");
       configuration.set("hadoop.rpc.protection", "privacy");

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Apache's Router in a process of its own, in front of one nameservice. */
 final class RouterProcess implements AutoCloseable {
   private final Path directory;
+  private final Path serverRecordDirectory;
   private final int port;
   private @Nullable Process process;
 
@@ -55,6 +56,8 @@ final class RouterProcess implements AutoCloseable {
       Map<String, String> extraSettings)
       throws IOException {
     this.directory = Files.createDirectories(directory);
+    this.serverRecordDirectory =
+        Files.createDirectories(directory.resolve("store/MembershipState"));
     this.port = port;
     for (String name : new String[] {"core-site.xml", "hdfs-site.xml"}) {
       Files.copy(siteDirectory.resolve(name), directory.resolve(name));
@@ -90,16 +93,34 @@ final class RouterProcess implements AutoCloseable {
   /** Returns what the Router has stored from the namespace servers' {@code /jmx}. */
   List<MembershipStats> readStatistics() throws IOException {
     List<MembershipStats> statistics = new ArrayList<>();
-    try (Stream<Path> files = Files.list(directory.resolve("store/MembershipState"))) {
-      // A record is written under a temporary name, and then renamed.
-      for (Path file : files.filter(path -> !path.toString().endsWith(".tmp")).toList()) {
-        statistics.add(
-            StateStoreSerializer.getSerializer()
-                .deserialize(Files.readString(file), MembershipState.class)
-                .getStats());
-      }
+    for (Path file : listServerRecords()) {
+      statistics.add(
+          StateStoreSerializer.getSerializer()
+              .deserialize(Files.readString(file), MembershipState.class)
+              .getStats());
     }
     return statistics;
+  }
+
+  private List<Path> listServerRecords() throws IOException {
+    try (Stream<Path> files = Files.list(serverRecordDirectory)) {
+      // A record is written under a temporary name, and then renamed.
+      return files.filter(path -> !path.toString().endsWith(".tmp")).toList();
+    }
+  }
+
+  /**
+   * Starts a Router that knows both namespace servers. One that has only cached the active fails
+   * calls when that dies. The cache cannot be observed, but a new process fills it from the store.
+   */
+  void startWithBothServers() throws IOException {
+    start();
+    Polling.waitUntil(
+        "the records of both servers in " + serverRecordDirectory,
+        Duration.ofMinutes(2),
+        () -> listServerRecords().size() == 2);
+    close();
+    start();
   }
 
   void start() throws IOException {

@@ -97,7 +97,7 @@ class RouterTest {
               serviceConfiguration.get("dfs.nameservices"),
               routerPorts.getBasePort() + index,
               Map.of()));
-      routers.getLast().start();
+      routers.getLast().startWithBothServers();
       waitUntilServing(routers.getLast());
     }
   }
