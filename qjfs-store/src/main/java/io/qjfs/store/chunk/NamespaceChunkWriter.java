@@ -145,7 +145,7 @@ public final class NamespaceChunkWriter {
 
   /**
    * Adds a closed file as the next child of the current directory. Its blocks are the first {@code
-   * ceil(length / blockSize)} elements of {@code blockIds} and {@code generationStamps}.
+   * ceil(length / blockCapacity)} elements of {@code blockIds} and {@code generationStamps}.
    */
   public void addFile(
       byte[] name,
@@ -161,7 +161,7 @@ public final class NamespaceChunkWriter {
     scratch.type = EntryType.FILE;
     scratch.name.setBytes(name, 0, nameLength);
     setScratchFields(inodeId, attributes, modificationTime, accessTime);
-    long blockSize = attributes.getBlockSize();
+    long blockSize = attributes.getBlockCapacity();
     for (int i = 0; i * blockSize < length; i++) {
       long blockLength = Math.min(blockSize, length - i * blockSize);
       scratch.blocks.addBlock(blockIds[i], generationStamps[i], blockLength);

@@ -100,17 +100,23 @@ public final class Inode {
     return blocks.getTotalLength();
   }
 
-  /** Returns length times replication, with an incomplete last block counted as a full block. */
+  /** Returns the bytes on all storage nodes, with an incomplete last block counted as full. */
   public long getSpaceConsumed() {
-    boolean isComplete = getConstruction() == null;
-    long lastLength = isComplete ? 0 : blocks.getLength(blocks.getBlockCount() - 1);
-    return attributes.getReplication()
-        * computeReservedLength(getLength(), attributes.getBlockSize(), isComplete, lastLength);
-  }
-
-  static long computeReservedLength(
-      long length, long blockSize, boolean isComplete, long lastBlockLength) {
-    return isComplete ? length : length + Math.max(0, blockSize - lastBlockLength);
+    int completeCount = blocks.getBlockCount();
+    long completeLength = getLength();
+    long space = 0;
+    if (getConstruction() != null) {
+      long lastLength = blocks.getLength(--completeCount);
+      completeLength -= lastLength;
+      space = attributes.computeBlockSpace(lastLength, false);
+    }
+    if (!attributes.isStriped()) {
+      return space + completeLength * attributes.getReplication();
+    }
+    for (int index = 0; index < completeCount; index++) {
+      space += attributes.computeBlockSpace(blocks.getLength(index), true);
+    }
+    return space;
   }
 
   public int getBlockCount() {

@@ -2,6 +2,7 @@ package io.qjfs.store.inode;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.qjfs.common.StripeLayout;
 import io.qjfs.store.encoding.ByteReader;
 import io.qjfs.store.encoding.ByteWriter;
 import io.qjfs.store.encoding.Hashing;
@@ -24,6 +25,8 @@ public final class InodeAttributes {
   private final int permission;
   private final int replication;
   private final long blockSize;
+  private final long blockCapacity;
+  private final @Nullable StripeLayout stripeLayout;
 
   /** The representation in edits and checkpoints. */
   public final byte[] encoding;
@@ -40,7 +43,7 @@ public final class InodeAttributes {
    * Creates attributes.
    *
    * @param permission 16 bits, of which the lowest 9 are the POSIX mode
-   * @param replication 0 for a directory
+   * @param replication 0 for a directory, and {@link StripeLayout#getCode} for a striped file
    * @param blockSize 0 for a directory
    */
   public InodeAttributes(
@@ -55,6 +58,8 @@ public final class InodeAttributes {
     this.permission = permission;
     this.replication = replication;
     this.blockSize = blockSize;
+    stripeLayout = StripeLayout.isStriped(replication) ? decodeLayout(replication) : null;
+    blockCapacity = stripeLayout == null ? blockSize : blockSize * stripeLayout.dataUnits();
     ownerBytes = owner.getBytes(UTF_8);
     groupBytes = group.getBytes(UTF_8);
     ByteWriter output = new ByteWriter();
@@ -67,6 +72,15 @@ public final class InodeAttributes {
     hash = Hashing.mixBytes(0, encoding);
     encodedLength = encoding.length;
     accountKey = (int) (hashOwner(ownerBytes) >>> (Long.SIZE - MemoryAccounts.ACCOUNT_KEY_BITS));
+  }
+
+  private static StripeLayout decodeLayout(int code) {
+    try {
+      return StripeLayout.fromCode(code);
+    } catch (IllegalArgumentException e) {
+      throw new StoreFormatException(
+          "Invalid stripe layout: code=%d, reason=%s".formatted(code, e.getMessage()));
+    }
   }
 
   public static InodeAttributes decodeAttributes(byte[] bytes, int offset, int length) {
@@ -120,8 +134,41 @@ public final class InodeAttributes {
     return permission;
   }
 
+  /** Returns the stored value, which for a striped file is {@link StripeLayout#getCode}. */
   public int getReplication() {
     return replication;
+  }
+
+  /** Returns the replication that clients see, which is 1 for a striped file. */
+  public int getReportedReplication() {
+    return stripeLayout == null ? replication : 1;
+  }
+
+  public boolean isStriped() {
+    return stripeLayout != null;
+  }
+
+  /** Returns null unless the file is erasure-coded. */
+  public @Nullable StripeLayout getStripeLayout() {
+    return stripeLayout;
+  }
+
+  /** Returns the number of storage nodes that hold a full block or block group. */
+  public int getTargetCount() {
+    return stripeLayout == null ? replication : stripeLayout.getTotalUnits();
+  }
+
+  /** Returns the file bytes in a full block or block group. */
+  public long getBlockCapacity() {
+    return blockCapacity;
+  }
+
+  /** Returns the space of a block or block group. An incomplete one counts as full. */
+  public long computeBlockSpace(long length, boolean isComplete) {
+    long reservedLength = isComplete ? length : Math.max(length, blockCapacity);
+    return stripeLayout == null
+        ? reservedLength * replication
+        : stripeLayout.computeSpaceConsumed(reservedLength);
   }
 
   public long getBlockSize() {

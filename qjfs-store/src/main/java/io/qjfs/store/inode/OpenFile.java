@@ -2,6 +2,7 @@ package io.qjfs.store.inode;
 
 import static io.qjfs.store.inode.BlockList.FIELD_COUNT;
 
+import io.qjfs.common.StripeLayout;
 import io.qjfs.store.encoding.ByteReader;
 import io.qjfs.store.encoding.StoreFormatException;
 import java.util.Arrays;
@@ -76,6 +77,9 @@ public final class OpenFile {
   private long earlierLength;
   private long earlierHash;
 
+  /** The space of the groups before the last, or 0 in a replicated file. */
+  private long earlierGroupSpace;
+
   public OpenFile(Inode file, long version) {
     if (file.id == 0) {
       throw new StoreFormatException("Open file has inode ID 0: name=" + file.name);
@@ -103,6 +107,7 @@ public final class OpenFile {
     earlierBlocks = older.earlierBlocks;
     earlierLength = older.earlierLength;
     earlierHash = older.earlierHash;
+    earlierGroupSpace = older.earlierGroupSpace;
   }
 
   /** Drops the large fields, because one replayed version can reopen a file many times. */
@@ -117,9 +122,14 @@ public final class OpenFile {
   }
 
   public long getSpaceConsumed() {
+    if (StripeLayout.isStriped(header.replication)) {
+      return earlierGroupSpace
+          + header.attributes.computeBlockSpace(blockLength, construction == null);
+    }
+    // Does not load the attributes, which would cost the sequencer a cache miss.
     return header.replication
-        * Inode.computeReservedLength(
-            getLength(), header.blockSize, construction == null, blockLength);
+        * (earlierLength
+            + (construction == null ? blockLength : Math.max(blockLength, header.blockSize)));
   }
 
   public long computeHash() {
@@ -152,6 +162,9 @@ public final class OpenFile {
       earlierBlocks[countIndex] = (long) offset + FIELD_COUNT;
       earlierLength = getLength();
       earlierHash = computeBlocksHash();
+      if (StripeLayout.isStriped(header.replication)) {
+        earlierGroupSpace += header.attributes.computeBlockSpace(blockLength, true);
+      }
     }
     blockCount++;
     blockId = newBlockId;
@@ -165,6 +178,7 @@ public final class OpenFile {
     earlierBlocks = NO_BLOCKS;
     earlierLength = 0;
     earlierHash = 0;
+    earlierGroupSpace = 0;
     blockCount = 0;
     blockId = 0;
     generationStamp = 0;

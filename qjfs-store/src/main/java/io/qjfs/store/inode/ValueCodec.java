@@ -101,7 +101,7 @@ public final class ValueCodec {
     boolean hasAttributes = attributesIndex == 0 || attributesIndex != baseAttributesIndex;
     boolean hasAccessTime = file.accessTime != file.modificationTime;
     BlockListCodec.Form form =
-        BlockListCodec.chooseForm(file.blocks, file.attributes.getBlockSize());
+        BlockListCodec.chooseForm(file.blocks, file.attributes.getBlockCapacity());
     if (form == BlockListCodec.Form.STAMPED && !hasStampCodes) {
       form = BlockListCodec.Form.EXPLICIT;
     }
@@ -221,7 +221,7 @@ public final class ValueCodec {
         (flags & HAS_IRREGULAR_BLOCKS) == 0,
         hasStampCodes,
         getBase(file.id, BLOCK_ID_FIELD, flags & HAS_RANGE_BLOCK_ID, baseBlockId),
-        file.attributes.getBlockSize(),
+        file.attributes.getBlockCapacity(),
         rangeBases);
   }
 }
