@@ -10,12 +10,14 @@ import io.qjfs.common.memory.RegionSource;
 import io.qjfs.common.memory.RetainedMemory;
 import io.qjfs.common.memory.TestProcess;
 import io.qjfs.store.StoreFixtures.Chunk;
+import io.qjfs.store.heap.NodeHeap;
 import io.qjfs.store.inode.BlockListener;
 import io.qjfs.store.inode.NamespaceView;
 import io.qjfs.store.snapshot.NamespaceSnapshot;
 import io.qjfs.store.snapshot.StoreRestartPoint;
 import io.qjfs.store.table.DirectoryRow;
 import io.qjfs.store.table.Tables;
+import io.qjfs.store.version.LatestVersion;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -29,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Abandons a store in retained memory in the middle of a version, and continues in a new one. */
 class RestartPointModelTest {
   private static final long MAX_LOG_BYTES = 1 << 26;
+  private static final long MEMORY_LIMIT_BYTES = 32L << 30;
 
   private record Point(
       StoreRestartPoint pin,
@@ -51,9 +54,7 @@ class RestartPointModelTest {
   private NamespaceStore store =
       StoreLoader.loadEmptyNamespace(
           NamespaceStore.newLoader(
-              StoreFixtures.MEMORY_LIMIT_BYTES,
-              process.getMemory().openGroup(groupId),
-              BlockListener.NONE),
+              MEMORY_LIMIT_BYTES, process.getMemory().openGroup(groupId), BlockListener.NONE),
           StoreFixtures.DIRECTORY_ATTRIBUTES);
 
   private NamespaceModel model = new NamespaceModel();
@@ -84,6 +85,22 @@ class RestartPointModelTest {
           .isEqualTo(model.root.computeHeight());
       assertOnlyReachableNodesAreAllocated();
     }
+  }
+
+  @Test
+  void restartKeepsNodesOnBothSidesOfATierBoundary() throws IOException {
+    NodeHeap heap = ((LatestVersion) store.getLatestView()).tables.heap;
+    long tierEnd = 1L << 31;
+    heap.skipTo(tierEnd - 64);
+    var random = new Random(1);
+    var generator = new RandomEditGenerator(random);
+    while (heap.getTopGranule() < tierEnd + 1024) {
+      runChanges(random, generator);
+    }
+    restartAt(createPoint(), () -> {});
+    runChanges(random, generator);
+
+    model.assertMatches(store.getLatestView());
   }
 
   @Test
@@ -164,10 +181,7 @@ class RestartPointModelTest {
     try (var rowLog = new RecordLog(memory.openGroup(point.groupId()), "rows", MAX_LOG_BYTES)) {
       NamespaceLoader loader =
           NamespaceStore.newRetainedLoader(
-              StoreFixtures.MEMORY_LIMIT_BYTES,
-              memory.openGroup(groupId),
-              rowLog,
-              BlockListener.NONE);
+              MEMORY_LIMIT_BYTES, memory.openGroup(groupId), rowLog, BlockListener.NONE);
       NamespaceStore restarted = StoreFixtures.loadChunks(loader, point.chunks(), point.txid());
       store.close();
       store = restarted;

@@ -1,5 +1,14 @@
 package io.qjfs.store.heap;
 
+import static io.qjfs.store.heap.NodeReferences.GRANULE_SHIFT;
+import static io.qjfs.store.heap.NodeReferences.MAX_CAPACITY_BYTES;
+import static io.qjfs.store.heap.NodeReferences.TIER_GRANULES;
+import static io.qjfs.store.heap.NodeReferences.getAllocatedGranules;
+import static io.qjfs.store.heap.NodeReferences.getTierEnd;
+import static io.qjfs.store.heap.NodeReferences.toGranule;
+import static io.qjfs.store.heap.NodeReferences.toGranules;
+import static io.qjfs.store.heap.NodeReferences.toNode;
+
 import io.qjfs.common.memory.NativeMemory;
 import io.qjfs.common.memory.NativeRegion;
 import io.qjfs.common.memory.RegionSource;
@@ -8,7 +17,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 
 /**
- * Off-heap allocator for tree nodes. A node reference is an unsigned 32-bit count of granules.
+ * Off-heap allocator for tree nodes. No node or free extent spans two {@link NodeReferences tiers}.
  *
  * <p>Most allocations and frees only touch a small on-heap stack per size. Behind the stacks is a
  * best-fit allocator that coalesces neighbors, so memory moves between sizes as the workload
@@ -19,11 +28,6 @@ import java.util.BitSet;
  */
 public final class NodeHeap implements AutoCloseable {
   public static final int NULL = 0;
-
-  private static final int GRANULE_SHIFT = 4;
-
-  /** What a node reference can address: 64 GiB. */
-  public static final long MAX_CAPACITY_BYTES = Integer.toUnsignedLong(-1) << GRANULE_SHIFT;
 
   private static final int EXACT_BIN_COUNT = 128;
   private static final int MAX_CACHED_NODES_PER_SIZE = 1024;
@@ -54,7 +58,7 @@ public final class NodeHeap implements AutoCloseable {
   /** Each reader has its own copy, because the sequencer writes the heap's cache line. */
   public record Addresses(long baseAddress) {
     public long getAddress(int node) {
-      return baseAddress + (Integer.toUnsignedLong(node) << GRANULE_SHIFT);
+      return baseAddress + (toGranule(node) << GRANULE_SHIFT);
     }
   }
 
@@ -109,12 +113,9 @@ public final class NodeHeap implements AutoCloseable {
     return (topGranule << GRANULE_SHIFT) + topGranule / Byte.SIZE;
   }
 
-  public static int toGranules(int sizeBytes) {
-    return (sizeBytes + (1 << GRANULE_SHIFT) - 1) >>> GRANULE_SHIFT;
-  }
-
-  public static int toBytes(int granules) {
-    return granules << GRANULE_SHIFT;
+  /** Leaves all addresses below {@code granule} unused, so that a test reaches the next tier. */
+  public void skipTo(long granule) {
+    topGranule = granule;
   }
 
   public int allocateBytes(int sizeBytes) {
@@ -122,21 +123,22 @@ public final class NodeHeap implements AutoCloseable {
     int node =
         granules < EXACT_BIN_COUNT && cachedNodeCounts[granules] > 0
             ? cachedNodes[granules][--cachedNodeCounts[granules]]
-            : allocateExtent(granules);
-    usedGranules += granules;
+            : toNode(allocateExtent(sizeBytes));
+    usedGranules += getAllocatedGranules(toGranule(node), sizeBytes);
     return node;
   }
 
-  /** Frees an allocation, or any whole number of granules within one. */
+  /** Frees an allocation, or an aligned part of one. */
   void freeBytes(int node, int sizeBytes) {
     int granules = toGranules(sizeBytes);
-    usedGranules -= granules;
+    long start = toGranule(node);
+    usedGranules -= getAllocatedGranules(start, sizeBytes);
     if (granules >= EXACT_BIN_COUNT
         || cachedNodeCounts[granules] == MAX_CACHED_NODES_PER_SIZE
         || pendingBypassCount > 0
         || (++freeCount % COALESCING_INTERVAL == 0 && isFragmented())) {
       pendingBypassCount = Math.max(0, pendingBypassCount - 1);
-      freeExtent(Integer.toUnsignedLong(node), granules);
+      freeExtent(start, getAllocatedGranules(start, sizeBytes));
       return;
     }
     int index = cachedNodeCounts[granules]++;
@@ -170,7 +172,7 @@ public final class NodeHeap implements AutoCloseable {
 
   /** Like {@link #importNodes}, for nodes whose bytes are already in place. */
   public long markNodes(int firstNode, int sizeBytes) {
-    long start = Integer.toUnsignedLong(firstNode);
+    long start = toGranule(firstNode);
     long end = start + toGranules(sizeBytes);
     if (start == NULL || end > granuleLimit) {
       throw new StoreFormatException(
@@ -196,13 +198,17 @@ public final class NodeHeap implements AutoCloseable {
     for (long wordIndex = 0; wordIndex <= endGranule / Long.SIZE; wordIndex++) {
       long address = boundaryBitmap.getAddress() + wordIndex * Long.BYTES;
       long word = NativeMemory.getLong(address);
-      NativeMemory.putLong(address, 0);
+      if (word != 0) {
+        NativeMemory.putLong(address, 0);
+      }
       for (; word != 0; word &= word - 1, isUsed = !isUsed) {
         long granule = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word);
         if (isUsed) {
           usedGranules += granule - topGranule;
-        } else if (granule > topGranule) {
-          linkExtent(topGranule, granule - topGranule);
+        } else {
+          for (long start = topGranule; start < granule; start = getTierEnd(start)) {
+            linkExtent(start, Math.min(granule, getTierEnd(start)) - start);
+          }
         }
         topGranule = granule;
       }
@@ -213,22 +219,27 @@ public final class NodeHeap implements AutoCloseable {
     return topGranule - usedGranules > topGranule / FRAGMENTATION_DIVISOR;
   }
 
-  private int allocateExtent(int granules) {
-    // Every extent in the bin after that of (granules - 1) is large enough.
-    int bin = nonEmptyBins.nextSetBit(getBin(granules - 1) + 1);
+  private long allocateExtent(int sizeBytes) {
+    // Every extent in the bin after that of one granule less is large enough, in any tier.
+    int bin = nonEmptyBins.nextSetBit(getBin(toGranules(sizeBytes) - 1) + 1);
     if (bin < 0) {
-      return allocateAtTop(granules);
+      return allocateAtTop(sizeBytes);
     }
-    long start = Integer.toUnsignedLong(binHeads[bin]);
+    long start = toGranule(binHeads[bin]);
+    int granules = getAllocatedGranules(start, sizeBytes);
     long extentGranules = unlinkExtent(start);
     if (extentGranules > granules) {
       linkExtent(start + granules, extentGranules - granules);
     }
-    return (int) start;
+    return start;
   }
 
-  private int allocateAtTop(int granules) {
-    if (topGranule + granules > granuleLimit) {
+  private long allocateAtTop(int sizeBytes) {
+    long tierEnd = getTierEnd(topGranule);
+    long start =
+        topGranule + getAllocatedGranules(topGranule, sizeBytes) > tierEnd ? tierEnd : topGranule;
+    long end = start + getAllocatedGranules(start, sizeBytes);
+    if (end > granuleLimit) {
       throw new IllegalStateException(
           "Namespace address space is exhausted; raise the memory limit: capacityBytes=%d"
               .formatted(granuleLimit << GRANULE_SHIFT));
@@ -236,21 +247,24 @@ public final class NodeHeap implements AutoCloseable {
     if (isFragmented()) {
       pendingBypassCount = BYPASSES_PER_GROWTH;
     }
-    int node = (int) topGranule;
-    topGranule += granules;
+    if (start > topGranule) {
+      freeExtent(topGranule, (int) (start - topGranule));
+    }
+    topGranule = end;
     region.pretouchAfter(topGranule << GRANULE_SHIFT);
     boundaryBitmap.pretouchAfter(topGranule / Byte.SIZE);
-    return node;
+    return start;
   }
 
   private void freeExtent(long firstGranule, int granules) {
     long start = firstGranule;
     long end = firstGranule + granules;
-    if (isBoundary(start - 1)) {
-      start -= Integer.toUnsignedLong(NativeMemory.getInt(getAddress((int) start) - Integer.BYTES));
+    if (start % TIER_GRANULES != 0 && isBoundary(start - 1)) {
+      start -=
+          Integer.toUnsignedLong(NativeMemory.getInt(getGranuleAddress(start) - Integer.BYTES));
       unlinkExtent(start);
     }
-    if (isBoundary(end)) {
+    if (end % TIER_GRANULES != 0 && isBoundary(end)) {
       end += unlinkExtent(end);
     }
     linkExtent(start, end - start);
@@ -259,28 +273,28 @@ public final class NodeHeap implements AutoCloseable {
   private void linkExtent(long start, long granules) {
     int bin = getBin(granules);
     int next = binHeads[bin];
-    long address = getAddress((int) start);
+    long address = getGranuleAddress(start);
     NativeMemory.putInt(address, (int) granules);
     NativeMemory.putInt(address + NEXT_OFFSET, next);
     NativeMemory.putInt(address + PREVIOUS_OFFSET, NULL);
     NativeMemory.putInt(address + (granules << GRANULE_SHIFT) - Integer.BYTES, (int) granules);
     if (next != NULL) {
-      NativeMemory.putInt(getAddress(next) + PREVIOUS_OFFSET, (int) start);
+      NativeMemory.putInt(getAddress(next) + PREVIOUS_OFFSET, toNode(start));
     }
-    binHeads[bin] = (int) start;
+    binHeads[bin] = toNode(start);
     nonEmptyBins.set(bin);
     toggleBoundaries(start, granules);
   }
 
   /** Removes a free extent from its bin and returns its size in granules. */
   private long unlinkExtent(long start) {
-    long address = getAddress((int) start);
+    long address = getGranuleAddress(start);
     long granules = Integer.toUnsignedLong(NativeMemory.getInt(address));
     int next = NativeMemory.getInt(address + NEXT_OFFSET);
     int previous = NativeMemory.getInt(address + PREVIOUS_OFFSET);
     int bin = getBin(granules);
     // The previous link of a bin's first extent is never read, which saves a cache miss here.
-    if (binHeads[bin] == (int) start) {
+    if (binHeads[bin] == toNode(start)) {
       binHeads[bin] = next;
       nonEmptyBins.set(bin, next != NULL);
     } else {
@@ -291,6 +305,10 @@ public final class NodeHeap implements AutoCloseable {
     }
     toggleBoundaries(start, granules);
     return granules;
+  }
+
+  private long getGranuleAddress(long granule) {
+    return addresses.baseAddress() + (granule << GRANULE_SHIFT);
   }
 
   private boolean isBoundary(long granule) {

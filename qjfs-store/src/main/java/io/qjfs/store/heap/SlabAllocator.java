@@ -9,7 +9,7 @@ public final class SlabAllocator implements NodeAllocator {
 
   private final NodeHeap heap;
   private int nextSlabBytes = MIN_SLAB_BYTES;
-  private int nextNode;
+  private long nextGranule;
   private int remainingGranules;
 
   public SlabAllocator(NodeHeap heap) {
@@ -18,12 +18,12 @@ public final class SlabAllocator implements NodeAllocator {
 
   @Override
   public int allocateNode(int sizeBytes, int slotCount, boolean isInterior) {
-    int granules = NodeHeap.toGranules(sizeBytes);
-    if (granules > remainingGranules) {
+    if (NodeReferences.toGranules(sizeBytes) > remainingGranules) {
       allocateSlab(Math.max(sizeBytes, nextSlabBytes));
     }
-    int node = nextNode;
-    nextNode += granules;
+    int node = NodeReferences.toNode(nextGranule);
+    int granules = NodeReferences.getAllocatedGranules(nextGranule, sizeBytes);
+    nextGranule += granules;
     remainingGranules -= granules;
     NodeHeader.writeHeader(heap.getAddress(node), sizeBytes, slotCount, isInterior, 0);
     return node;
@@ -33,7 +33,8 @@ public final class SlabAllocator implements NodeAllocator {
   public void releaseRemainder() {
     if (remainingGranules > 0) {
       synchronized (heap) {
-        heap.freeBytes(nextNode, NodeHeap.toBytes(remainingGranules));
+        heap.freeBytes(
+            NodeReferences.toNode(nextGranule), NodeReferences.toBytes(remainingGranules));
       }
       remainingGranules = 0;
     }
@@ -41,11 +42,13 @@ public final class SlabAllocator implements NodeAllocator {
 
   private void allocateSlab(int slabBytes) {
     releaseRemainder();
+    int slab;
     synchronized (heap) {
-      nextNode = heap.allocateBytes(slabBytes);
+      slab = heap.allocateBytes(slabBytes);
     }
-    heap.preparePages(nextNode, slabBytes);
-    remainingGranules = NodeHeap.toGranules(slabBytes);
+    heap.preparePages(slab, slabBytes);
+    nextGranule = NodeReferences.toGranule(slab);
+    remainingGranules = NodeReferences.getAllocatedGranules(nextGranule, slabBytes);
     nextSlabBytes = Math.min(2 * nextSlabBytes, MAX_SLAB_BYTES);
   }
 }

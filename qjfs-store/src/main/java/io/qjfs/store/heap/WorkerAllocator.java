@@ -9,7 +9,8 @@ import org.agrona.collections.IntArrayList;
  * It reuses the mutable nodes that it has released, so most allocations take no lock.
  */
 public final class WorkerAllocator implements TreeAllocator {
-  private static final int SIZE_CLASS_COUNT = NodeHeap.toGranules(2 * LeafNode.MAX_SIZE_BYTES);
+  private static final int SIZE_CLASS_COUNT =
+      NodeReferences.toGranules(2 * LeafNode.MAX_SIZE_BYTES);
 
   private final NodeHeap.Addresses heap;
   private final VersionedAllocator shared;
@@ -32,7 +33,7 @@ public final class WorkerAllocator implements TreeAllocator {
 
   @Override
   public int allocateNode(int sizeBytes, int slotCount, boolean isInterior) {
-    int granules = NodeHeap.toGranules(sizeBytes);
+    int granules = NodeReferences.toGranules(sizeBytes);
     int node;
     if (granules < SIZE_CLASS_COUNT && !reusableNodesByGranules[granules].isEmpty()) {
       node = reusableNodesByGranules[granules].popInt();
@@ -52,7 +53,7 @@ public final class WorkerAllocator implements TreeAllocator {
 
   @Override
   public void releaseNode(int node) {
-    int granules = NodeHeap.toGranules(NodeHeader.getSizeBytes(heap.getAddress(node)));
+    int granules = NodeReferences.toGranules(NodeHeader.getSizeBytes(heap.getAddress(node)));
     if (granules < SIZE_CLASS_COUNT && isMutable(node)) {
       reusableNodesByGranules[granules].pushInt(node);
     } else {

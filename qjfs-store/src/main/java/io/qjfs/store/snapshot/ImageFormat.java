@@ -11,7 +11,7 @@ final class ImageFormat {
    */
   static final int VERSION = 4;
 
-  /** Repeated: first granule (4 bytes), size in bytes (4), the bytes of adjacent nodes. */
+  /** Repeated: first reference (4 bytes), size in bytes (4), the bytes of adjacent nodes. */
   static final int NODES_CHUNK = 3;
 
   /** Repeated: directory number, the fields of its row from {@code DirectoryRow.LINKS} on. */

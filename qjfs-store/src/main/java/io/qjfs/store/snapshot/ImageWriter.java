@@ -6,6 +6,7 @@ import io.qjfs.store.encoding.Bytes;
 import io.qjfs.store.encoding.ParallelRanges;
 import io.qjfs.store.heap.NodeHeader;
 import io.qjfs.store.heap.NodeHeap;
+import io.qjfs.store.heap.NodeReferences;
 import io.qjfs.store.table.DirectoryRow;
 import io.qjfs.store.table.PinnedRows;
 import io.qjfs.store.table.Tables;
@@ -26,7 +27,7 @@ final class ImageWriter implements ParallelRanges.Worker {
 
   // The last run of adjacent nodes in the current chunk.
   private int runOffset = NO_RUN;
-  private int runEndGranule;
+  private long runEndGranule;
 
   ImageWriter(Tables tables, PinnedRows pinnedRows, ChunkSink sink, int chunkBytes) {
     heap = tables.heap.newAddresses();
@@ -60,22 +61,24 @@ final class ImageWriter implements ParallelRanges.Worker {
   private void writeNode(int node) throws IOException {
     long address = heap.getAddress(node);
     // An overflow node can exceed a chunk.
-    int granuleCount = NodeHeap.toGranules(NodeHeader.getSizeBytes(address));
-    int maxGranuleCount = NodeHeap.toGranules(chunkBytes);
+    long start = NodeReferences.toGranule(node);
+    int granuleCount = NodeReferences.getAllocatedGranules(start, NodeHeader.getSizeBytes(address));
+    int maxGranuleCount = NodeReferences.getAllocatedGranules(start, chunkBytes);
     for (int offset = 0; offset < granuleCount; offset += maxGranuleCount) {
-      writeGranules(node + offset, Math.min(maxGranuleCount, granuleCount - offset), offset == 0);
+      writeGranules(start + offset, Math.min(maxGranuleCount, granuleCount - offset), offset == 0);
     }
   }
 
-  private void writeGranules(int firstGranule, int granuleCount, boolean hasHeader)
+  private void writeGranules(long firstGranule, int granuleCount, boolean hasHeader)
       throws IOException {
+    int firstNode = NodeReferences.toNode(firstGranule);
     if (runOffset == NO_RUN || firstGranule != runEndGranule) {
       runOffset = nodes.getSize();
-      nodes.writeLong(Integer.toUnsignedLong(firstGranule));
+      nodes.writeLong(Integer.toUnsignedLong(firstNode));
     }
     runEndGranule = firstGranule + granuleCount;
-    long address = heap.getAddress(firstGranule);
-    int sizeBytes = NodeHeap.toBytes(granuleCount);
+    long address = heap.getAddress(firstNode);
+    int sizeBytes = NodeReferences.toBytes(granuleCount);
     int offset = nodes.getSize();
     nodes.writeNativeBytes(address, sizeBytes);
     byte[] chunk = nodes.getArray();

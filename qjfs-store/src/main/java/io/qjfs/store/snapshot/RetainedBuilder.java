@@ -6,6 +6,7 @@ import io.qjfs.store.encoding.ParallelRanges;
 import io.qjfs.store.encoding.StoreFormatException;
 import io.qjfs.store.heap.NodeHeader;
 import io.qjfs.store.heap.NodeHeap;
+import io.qjfs.store.heap.NodeReferences;
 import io.qjfs.store.inode.BlockListener;
 import io.qjfs.store.table.DirectoryRow;
 import io.qjfs.store.table.DirectoryTable;
@@ -80,7 +81,7 @@ public final class RetainedBuilder implements VersionBuilder {
 
     private final NodeHeap.Addresses heap = tables.heap.newAddresses();
     private final TreeWalker walker = new TreeWalker(tables.heap, topGranule, this::markNode);
-    private int runStart;
+    private long runStart;
     private int runGranules;
     private long endGranule;
 
@@ -92,14 +93,15 @@ public final class RetainedBuilder implements VersionBuilder {
 
     private void markNode(int node) {
       long address = heap.getAddress(node);
-      int granules = NodeHeap.toGranules(NodeHeader.getSizeBytes(address));
-      if (granules <= 0 || Integer.toUnsignedLong(node) + granules > topGranule) {
+      long start = NodeReferences.toGranule(node);
+      int granules = NodeReferences.getAllocatedGranules(start, NodeHeader.getSizeBytes(address));
+      if (granules <= 0 || start + granules > topGranule) {
         throw new StoreFormatException("Invalid node size: granules=" + granules);
       }
       NodeHeader.clearBirthVersion(address);
-      if (node != runStart + runGranules || runGranules > MAX_RUN_GRANULES) {
+      if (start != runStart + runGranules || runGranules > MAX_RUN_GRANULES) {
         finishRun();
-        runStart = node;
+        runStart = start;
       }
       runGranules += granules;
     }
@@ -107,7 +109,10 @@ public final class RetainedBuilder implements VersionBuilder {
     void finishRun() {
       if (runGranules > 0) {
         endGranule =
-            Math.max(endGranule, tables.heap.markNodes(runStart, NodeHeap.toBytes(runGranules)));
+            Math.max(
+                endGranule,
+                tables.heap.markNodes(
+                    NodeReferences.toNode(runStart), NodeReferences.toBytes(runGranules)));
         runGranules = 0;
       }
     }

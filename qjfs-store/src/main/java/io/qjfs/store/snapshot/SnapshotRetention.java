@@ -2,7 +2,7 @@ package io.qjfs.store.snapshot;
 
 import io.qjfs.store.encoding.LongQueue;
 import io.qjfs.store.heap.NodeHeader;
-import io.qjfs.store.heap.NodeHeap;
+import io.qjfs.store.heap.NodeReferences;
 import io.qjfs.store.heap.VersionedAllocator;
 import io.qjfs.store.table.Tables;
 import io.qjfs.store.version.Version;
@@ -73,8 +73,10 @@ public final class SnapshotRetention {
 
   private long getRestartPointBytes(Retainer retainer, int node) {
     return retainer.isRestartPoint
-        ? NodeHeap.toBytes(
-            NodeHeap.toGranules(NodeHeader.getSizeBytes(tables.heap.getAddress(node))))
+        ? NodeReferences.toBytes(
+            NodeReferences.getAllocatedGranules(
+                NodeReferences.toGranule(node),
+                NodeHeader.getSizeBytes(tables.heap.getAddress(node))))
         : 0;
   }
 

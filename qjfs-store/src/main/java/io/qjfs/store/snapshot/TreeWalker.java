@@ -4,6 +4,7 @@ import io.qjfs.store.encoding.StoreFormatException;
 import io.qjfs.store.heap.LeafNode;
 import io.qjfs.store.heap.NodeHeader;
 import io.qjfs.store.heap.NodeHeap;
+import io.qjfs.store.heap.NodeReferences;
 import io.qjfs.store.tree.InteriorNode;
 import java.io.IOException;
 
@@ -37,7 +38,7 @@ final class TreeWalker {
   }
 
   private void walkNode(int node, int depth) throws IOException {
-    if (Integer.toUnsignedLong(node) >= topGranule || depth > MAX_DEPTH) {
+    if (NodeReferences.toGranule(node) >= topGranule || depth > MAX_DEPTH) {
       throw new StoreFormatException(
           "Invalid tree: node=%s, topGranule=%d, depth=%d"
               .formatted(Integer.toUnsignedString(node), topGranule, depth));

@@ -1,6 +1,6 @@
 package io.qjfs.store.version;
 
-import io.qjfs.store.heap.NodeHeap;
+import io.qjfs.store.heap.NodeReferences;
 import io.qjfs.store.inode.InodeAttributes;
 import io.qjfs.store.inode.MemoryUsage;
 import io.qjfs.store.table.DirectoryRow;
@@ -9,7 +9,7 @@ import io.qjfs.store.table.DirectoryRow;
 public record LatestMemoryUsage(LatestVersion latest, ReaderRegistry registry)
     implements MemoryUsage {
   /** Leaves an eighth of the address space for snapshots, fragmentation and deletes. */
-  private static final long MAX_NODE_BYTES = NodeHeap.MAX_CAPACITY_BYTES / 8 * 7;
+  private static final long MAX_NODE_BYTES = NodeReferences.MAX_CAPACITY_BYTES / 8 * 7;
 
   @Override
   public long getTableBytes() {

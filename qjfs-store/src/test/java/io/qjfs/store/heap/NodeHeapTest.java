@@ -72,8 +72,9 @@ class NodeHeapTest {
           var lower = sizesByNode.floorEntry(node);
           Integer higher = sizesByNode.higherKey(node);
           assertTrue(
-              lower == null || lower.getKey() + NodeHeap.toGranules(lower.getValue()) <= node);
-          assertTrue(higher == null || node + NodeHeap.toGranules(size) <= higher);
+              lower == null
+                  || lower.getKey() + NodeReferences.toGranules(lower.getValue()) <= node);
+          assertTrue(higher == null || node + NodeReferences.toGranules(size) <= higher);
           NativeMemory.putInt(heap.getAddress(node) + size - 4, node);
           sizesByNode.put(node, size);
           nodes.add(node);
