@@ -146,13 +146,17 @@ public final class CheckpointRepository {
    * Deletes the discarded checkpoint if its space is needed.
    */
   private void checkFreeSpace(long sizeBytes) throws IOException {
-    reclaimSpace(sizeBytes);
-    long usableBytes = directory.toFile().getUsableSpace();
-    if (usableBytes < sizeBytes) {
+    if (!hasSpace(sizeBytes)) {
       throw new IOException(
           "No space left in %s: usableBytes=%d, sizeBytes=%d"
-              .formatted(directory, usableBytes, sizeBytes));
+              .formatted(directory, directory.toFile().getUsableSpace(), sizeBytes));
     }
+  }
+
+  /** Returns whether a file of {@code sizeBytes} fits, after {@link #reclaimSpace}. */
+  public boolean hasSpace(long sizeBytes) throws IOException {
+    reclaimSpace(sizeBytes);
+    return directory.toFile().getUsableSpace() >= sizeBytes;
   }
 
   /** {@code reclaimer} deletes other dispensable files when {@link #reclaimSpace} needs space. */

@@ -118,7 +118,13 @@ public final class Checkpointer {
     if (isCopyUnsaved(journal)) {
       saveCopy(snapshots);
     } else if (System.nanoTime() - earliestStartNanos >= 0) {
-      if (latest == null || isCheckpointDue(latest, applied, isActive, isUrgent)) {
+      // An early checkpoint that cannot fit would only fill a disk that the journal may share.
+      if (latest == null
+          || isCheckpointDue(
+              latest,
+              applied,
+              isActive,
+              isUrgent && peers.repository().hasSpace(latest.sizeBytes()))) {
         writeCheckpoint(snapshots);
       } else if (isCopyUnverified) {
         verifyCopy(snapshots, latest);
