@@ -15,9 +15,12 @@ import java.util.List;
  * write more edits than it assumes.
  *
  * @param checkpointCount distinct files; all servers share the generated one through hard links
+ * @param minCheckpointCount includes the room for one more checkpoint, without which the servers
+ *     force a purge. A single server may do without it.
  * @param logBytes the journals, the audit logs and the simulator's replica logs
  */
-record DiskBudget(long checkpointBytes, int checkpointCount, long logBytes) {
+record DiskBudget(
+    long checkpointBytes, int checkpointCount, int minCheckpointCount, long logBytes) {
   private static final CheckpointConfig DEFAULTS =
       ClusterConfig.createDefaultSection(CheckpointConfig.class);
 
@@ -50,6 +53,7 @@ record DiskBudget(long checkpointBytes, int checkpointCount, long logBytes) {
     return new DiskBudget(
         model.getInodeCount() * bytesPerInode,
         checkpointCount,
+        Math.min(2, topology.namespaceServerCount),
         FIXED_BYTES + Math.min(editCount, DEFAULTS.intervalEdits()) * bytesPerEdit);
   }
 
@@ -63,12 +67,11 @@ record DiskBudget(long checkpointBytes, int checkpointCount, long logBytes) {
   }
 
   DiskBudget addCheckpoints(int count) {
-    return new DiskBudget(checkpointBytes, checkpointCount + count, logBytes);
+    return new DiskBudget(checkpointBytes, checkpointCount + count, minCheckpointCount, logBytes);
   }
 
-  /** Includes the room for one more checkpoint, without which the servers force a purge. */
   long getRequiredBytes() {
-    return Math.max(2, checkpointCount) * checkpointBytes + logBytes;
+    return Math.max(minCheckpointCount, checkpointCount) * checkpointBytes + logBytes;
   }
 
   /**

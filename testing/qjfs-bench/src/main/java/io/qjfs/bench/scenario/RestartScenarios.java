@@ -49,6 +49,24 @@ final class RestartScenarios {
     return meter.getTotal().appendSample(run.finishLoad());
   }
 
+  /** Like a cold start, but the journal servers and the retained memory remain. */
+  static LoadSample runRestartAll(ScenarioRun run) throws IOException {
+    SiteLoad load = run.getLoad();
+    List<String> ids = run.getCluster().getServerIds();
+    load.stopLoad();
+    ids.forEach(id -> run.applyAction(ServerFaults.Action.KILL, id));
+    run.resetFaultTime();
+    ids.parallelStream().forEach(id -> run.applyAction(ServerFaults.Action.START, id));
+    run.findActive();
+    load.runReads(PROBE_READ_COUNT);
+    run.getResult().putFigure("firstReadSeconds", ScenarioRun.getSecondsSince(run.getFaultNanos()));
+    run.waitUntilWarm(_ -> {});
+    load.takeSample();
+    load.startSiteLoad();
+    ScenarioRun.sleepSeconds(run.getSeconds());
+    return run.finishLoad();
+  }
+
   /** The load pauses during the outage, as blocked clients do, and resumes on the cold servers. */
   static LoadSample runColdStart(ScenarioRun run) throws IOException {
     SiteLoad load = run.getLoad();

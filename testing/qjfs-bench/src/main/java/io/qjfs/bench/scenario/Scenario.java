@@ -55,6 +55,7 @@ public enum Scenario {
   CHURN(LoadScenarios::runChurn, 5, 0, Requirement.LOCAL),
   REBUILD_STANDBY(RestartScenarios::runRebuildStandby, 0, 0, Requirement.LOCAL),
   REBOOT_STANDBY(RestartScenarios::runRebootStandby, 0, 0, Requirement.LOCAL_QJFS),
+  RESTART_ALL(RestartScenarios::runRestartAll, 5, 1, Requirement.LOCAL_QJFS),
   COLD_START(RestartScenarios::runColdStart, 5, 1, Requirement.LOCAL);
 
   /** What a scenario needs of the cluster. */
