@@ -32,7 +32,6 @@ import io.qjfs.blocks.node.StoredProcesses;
 import io.qjfs.blocks.policy.DeletionPolicy;
 import io.qjfs.blocks.policy.ExclusionTable;
 import io.qjfs.blocks.policy.OrphanedReplicas;
-import io.qjfs.blocks.policy.PlacementHints;
 import io.qjfs.blocks.policy.ReplicaExclusion;
 import io.qjfs.blocks.policy.ReplicaPlacement;
 import io.qjfs.blocks.policy.RetainedBlocks;
@@ -71,7 +70,6 @@ import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.inode.BlockConstruction;
 import io.qjfs.store.inode.BlockListener;
-import java.net.InetAddress;
 import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
@@ -531,16 +529,8 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
   }
 
   @Override
-  public long[] chooseTargets(
-      int additionalCount,
-      long blockSize,
-      InetAddress clientAddress,
-      long[] excludedKeys,
-      long[] chosenKeys,
-      PlacementHints hints)
-      throws RemoteError {
-    return placement.chooseTargets(
-        additionalCount, blockSize, clientAddress, excludedKeys, chosenKeys, hints);
+  ReplicaPlacement getPlacement() {
+    return placement;
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.qjfs.blocks.query.NodeReport;
 import io.qjfs.blocks.query.OpenBlockHolders;
 import io.qjfs.blocks.query.StorageTotals;
 import io.qjfs.blocks.recovery.BlockRecoveries;
+import io.qjfs.common.StripeLayout;
 import io.qjfs.protocol.wire.RemoteError;
 import io.qjfs.store.inode.BlockConstruction;
 import java.net.InetAddress;
@@ -96,6 +97,43 @@ public interface BlockService {
       StoredAddresses storedAddresses);
 
   /**
+   * Returns the target of each internal block of a new group. The last parity blocks have none if
+   * there are too few nodes.
+   *
+   * @throws RemoteError if a data block would have none
+   */
+  long[] chooseGroupTargets(
+      StripeLayout layout,
+      long blockSize,
+      InetAddress clientAddress,
+      long[] excludedKeys,
+      PlacementHints hints)
+      throws RemoteError;
+
+  /**
+   * Like {@code writeLocatedBlock} for a complete group. The field has the internal ID of index 0,
+   * and an index and an empty token for each location.
+   */
+  boolean writeLocatedGroup(
+      ByteBuf output,
+      int fieldNumber,
+      long groupId,
+      long generationStamp,
+      long length,
+      long offset);
+
+  /** The same with the given nodes. An index with the key 0 has no location. */
+  boolean writeLocatedGroup(
+      ByteBuf output,
+      int fieldNumber,
+      long groupId,
+      long generationStamp,
+      long length,
+      long offset,
+      long[] keysByIndex,
+      StoredAddresses storedAddresses);
+
+  /**
    * Returns the address with which a node has registered, or null if this or an earlier call has
    * found it in {@code committedAddresses}.
    */
@@ -110,7 +148,10 @@ public interface BlockService {
   /** Returns whether the node has registered with this server and is not dead. */
   boolean isNodeLive(long nodeKey);
 
-  /** Returns whether a live node has reported a finalized replica with this stamp and length. */
+  /**
+   * Returns whether a live node has reported a finalized replica with this stamp and length. For a
+   * group, that must be true of as many internal blocks as a reader needs.
+   */
   boolean hasFinalizedReplica(long blockId, long generationStamp, long length);
 
   /**
@@ -194,7 +235,7 @@ public interface BlockService {
   /** Returns whether the counts of unhealthy blocks are exact. If not, it hastens the next scan. */
   boolean refreshBlockCounts();
 
-  /** Returns whether a complete block has no valid replica on a live node. */
+  /** Returns whether a complete block has no valid replica on a live node, or a group too few. */
   boolean isMissing(long blockId);
 
   /**

@@ -3,14 +3,20 @@ package io.qjfs.blocks;
 import io.netty.buffer.ByteBuf;
 import io.qjfs.blocks.health.BlockHealth;
 import io.qjfs.blocks.node.StoredAddresses;
+import io.qjfs.blocks.policy.PlacementHints;
+import io.qjfs.blocks.policy.ReplicaPlacement;
 import io.qjfs.blocks.query.BlockLocator;
+import io.qjfs.common.StripeLayout;
+import io.qjfs.protocol.wire.RemoteError;
 import java.net.InetAddress;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
-/** The methods of {@link BlockService} that the {@link BlockLocator} answers alone. */
+/** The methods of {@link BlockService} that the locator or the placement answers alone. */
 abstract class LocatingBlockService implements BlockService {
   abstract BlockLocator getLocator();
+
+  abstract ReplicaPlacement getPlacement();
 
   @Override
   public boolean writeLocatedBlock(
@@ -46,6 +52,64 @@ abstract class LocatingBlockService implements BlockService {
             offset,
             nodeKeys,
             storedAddresses);
+  }
+
+  @Override
+  public boolean writeLocatedGroup(
+      ByteBuf output,
+      int fieldNumber,
+      long groupId,
+      long generationStamp,
+      long length,
+      long offset) {
+    return getLocator()
+        .writeLocatedGroup(output, fieldNumber, groupId, generationStamp, length, offset);
+  }
+
+  @Override
+  public boolean writeLocatedGroup(
+      ByteBuf output,
+      int fieldNumber,
+      long groupId,
+      long generationStamp,
+      long length,
+      long offset,
+      long[] keysByIndex,
+      StoredAddresses storedAddresses) {
+    return getLocator()
+        .writeLocatedGroup(
+            output,
+            fieldNumber,
+            groupId,
+            generationStamp,
+            length,
+            offset,
+            keysByIndex,
+            storedAddresses);
+  }
+
+  @Override
+  public long[] chooseTargets(
+      int additionalCount,
+      long blockSize,
+      InetAddress clientAddress,
+      long[] excludedKeys,
+      long[] chosenKeys,
+      PlacementHints hints)
+      throws RemoteError {
+    return getPlacement()
+        .chooseTargets(additionalCount, blockSize, clientAddress, excludedKeys, chosenKeys, hints);
+  }
+
+  @Override
+  public long[] chooseGroupTargets(
+      StripeLayout layout,
+      long blockSize,
+      InetAddress clientAddress,
+      long[] excludedKeys,
+      PlacementHints hints)
+      throws RemoteError {
+    return getPlacement().chooseGroupTargets(layout, blockSize, clientAddress, excludedKeys, hints);
   }
 
   @Override

@@ -10,9 +10,11 @@ class StripeLayoutTest {
   @Test
   void systemPoliciesKeepTheirIdsNamesAndStoredCodes() {
     assertThat(StripeLayout.SYSTEM_LAYOUTS)
-        .map(layout ->
-            "%d %s %x"
-                .formatted(layout.getSystemPolicyId(), layout.getPolicyName(), layout.getCode()))
+        .map(
+            layout ->
+                "%d %s %x"
+                    .formatted(
+                        layout.getSystemPolicyId(), layout.getPolicyName(), layout.getCode()))
         .containsExactly(
             "1 RS-6-3-1024k 8a63",
             "2 RS-3-2-1024k 8a32",

@@ -17,6 +17,8 @@ import io.qjfs.blocks.query.NodeReport;
 import io.qjfs.blocks.query.OpenBlockHolders;
 import io.qjfs.blocks.query.StorageTotals;
 import io.qjfs.blocks.recovery.BlockRecoveries;
+import io.qjfs.blocks.wire.InternalIds;
+import io.qjfs.common.StripeLayout;
 import io.qjfs.store.inode.BlockConstruction;
 import java.net.InetAddress;
 import java.util.ArrayList;
@@ -26,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.LongStream;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto.AdminState;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
@@ -122,6 +125,17 @@ public final class FakeBlockService implements BlockService {
       long offset,
       long[] nodeKeys,
       StoredAddresses storedAddresses) {
+    writeBytesField(
+        output,
+        fieldNumber,
+        buildLocatedBlock(blockId, generationStamp, length, offset, nodeKeys)
+            .build()
+            .toByteArray());
+    return true;
+  }
+
+  private static LocatedBlockProto.Builder buildLocatedBlock(
+      long blockId, long generationStamp, long length, long offset, long[] nodeKeys) {
     var block =
         LocatedBlockProto.newBuilder()
             .setB(
@@ -149,7 +163,62 @@ public final class FakeBlockService implements BlockService {
           .setInfoPort(0)
           .setIpcPort(0);
     }
-    writeBytesField(output, fieldNumber, block.build().toByteArray());
+    return block;
+  }
+
+  @Override
+  public long[] chooseGroupTargets(
+      StripeLayout layout,
+      long blockSize,
+      InetAddress clientAddress,
+      long[] excludedKeys,
+      PlacementHints hints) {
+    return LongStream.rangeClosed(1, layout.getTotalUnits()).toArray();
+  }
+
+  @Override
+  public boolean writeLocatedGroup(
+      ByteBuf output,
+      int fieldNumber,
+      long groupId,
+      long generationStamp,
+      long length,
+      long offset) {
+    writeLocatedGroup(
+        output,
+        fieldNumber,
+        groupId,
+        generationStamp,
+        length,
+        offset,
+        getReplicaNodeKeys(groupId),
+        StoredAddresses.NONE);
+    return !unreportedBlockIds.contains(groupId);
+  }
+
+  @Override
+  public boolean writeLocatedGroup(
+      ByteBuf output,
+      int fieldNumber,
+      long groupId,
+      long generationStamp,
+      long length,
+      long offset,
+      long[] keysByIndex,
+      StoredAddresses storedAddresses) {
+    long[] nodeKeys = LongStream.of(keysByIndex).filter(key -> key != 0).toArray();
+    LocatedBlockProto.Builder group =
+        buildLocatedBlock(
+            InternalIds.composeInternalId(groupId, 0), generationStamp, length, offset, nodeKeys);
+    var indexes = ByteString.newOutput();
+    for (int index = 0; index < keysByIndex.length; index++) {
+      if (keysByIndex[index] != 0) {
+        indexes.write(index);
+        group.addBlockTokens(group.getBlockToken());
+      }
+    }
+    writeBytesField(
+        output, fieldNumber, group.setBlockIndices(indexes.toByteString()).build().toByteArray());
     return true;
   }
 

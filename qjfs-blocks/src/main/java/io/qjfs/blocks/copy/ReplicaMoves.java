@@ -3,6 +3,7 @@ package io.qjfs.blocks.copy;
 import io.qjfs.blocks.format.BlockRecord;
 import io.qjfs.blocks.index.BlockIndex;
 import io.qjfs.blocks.node.StorageNode;
+import io.qjfs.blocks.wire.InternalIds;
 import io.qjfs.blocks.wire.ReplicaState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -77,7 +78,7 @@ public final class ReplicaMoves {
   /** Returns false if a later edit may give the block the stamp of {@code move}. */
   private boolean tryApplyMove(long blockId, Move move) {
     BlockIndex index = source.index();
-    if (blockId > index.getLastBlockId()) {
+    if (InternalIds.getRowId(blockId) > index.getLastBlockId()) {
       return false;
     }
     try {

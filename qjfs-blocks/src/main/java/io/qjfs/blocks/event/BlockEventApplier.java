@@ -3,6 +3,7 @@ package io.qjfs.blocks.event;
 import static io.qjfs.store.inode.NamespaceView.INITIAL_GENERATION_STAMP;
 
 import io.qjfs.blocks.format.BlockRecord;
+import io.qjfs.blocks.format.GroupIndexes;
 import io.qjfs.blocks.format.Replica;
 import io.qjfs.blocks.health.ScanRequests;
 import io.qjfs.blocks.health.UnhealthyBlockCounts;
@@ -74,8 +75,8 @@ public final class BlockEventApplier {
       long[] blockIds, long[] generationStamps, long[] lengths, int[] replications, int count) {
     long replicationSum = 0;
     for (int i = 0; i < count; i++) {
-      storeNewBlock(blockIds[i], generationStamps[i], lengths[i], replications[i], null);
-      replicationSum += replications[i];
+      replicationSum +=
+          storeNewBlock(blockIds[i], generationStamps[i], lengths[i], replications[i], null);
     }
     requiredReplicaCount.add(replicationSum);
   }
@@ -87,11 +88,12 @@ public final class BlockEventApplier {
       long length,
       int replication,
       @Nullable BlockConstruction construction) {
-    storeNewBlock(blockId, generationStamp, length, replication, construction);
-    requiredReplicaCount.add(replication);
+    requiredReplicaCount.add(
+        storeNewBlock(blockId, generationStamp, length, replication, construction));
   }
 
-  private void storeNewBlock(
+  /** Returns the number of replicas that the block requires. */
+  private int storeNewBlock(
       long blockId,
       long generationStamp,
       long length,
@@ -101,7 +103,7 @@ public final class BlockEventApplier {
     if (isSlotAdmitted
         && InlineRows.isInlineBlock(generationStamp, replication, construction)
         && inlineRows.tryAddBlock(blockId, length, replication, construction)) {
-      return;
+      return replication;
     }
     BlockRecord block = NEW_BLOCKS.get();
     try {
@@ -109,6 +111,7 @@ public final class BlockEventApplier {
       block.resetBlock(blockId);
       updateBlock(block, generationStamp, length, replication, construction);
       index.storeAndUnlock(block);
+      return block.replication;
     } finally {
       index.unlockBlock(block);
     }
@@ -144,18 +147,20 @@ public final class BlockEventApplier {
     }
     long previousRecoveryId = block.recoveryId;
     try {
-      boolean isReplicationRaised = replication > block.replication;
-      if (replication != block.replication) {
-        requiredReplicaCount.add(replication - block.replication);
-        scans.requestScan();
-      }
+      int previousReplication = block.replication;
       block.purgeReplicas();
       if (block.isComplete() != (construction == null)) {
         updateOpenedBlocks(block);
       }
       updateBlock(block, generationStamp, length, replication, construction);
+      if (block.replication != previousReplication) {
+        requiredReplicaCount.add(block.replication - previousReplication);
+        if (!block.isGroup()) {
+          scans.requestScan();
+        }
+      }
       scans.storeAndCheckBlock(block);
-      if (isReplicationRaised) {
+      if (block.replication > previousReplication) {
         counts.recordBlock(block);
       }
     } finally {
@@ -189,17 +194,26 @@ public final class BlockEventApplier {
         block.isUnderRecovery() && block.generationStamp == generationStamp;
     block.generationStamp = generationStamp;
     block.length = length;
-    block.replication = replication;
+
     block.constructionState = construction == null ? null : construction.state();
     block.recoveryId = construction == null ? 0 : construction.recoveryId();
+    block.setRedundancy(replication);
+    if (construction == null && block.isGroup()) {
+      // A writer connects only to the targets for which it has bytes.
+      block.removeReplicas(
+          replica ->
+              replica.state == ReplicaState.EXPECTED && block.getReplicaLength(replica.index) == 0);
+    }
     if (construction == null || isRepeatedRecovery) {
       // Expected replicas remain: a client completes a block after its pipeline has finalized it.
       return;
     }
-    for (long targetKey : construction.targetKeys()) {
-      StorageNode node = registry.findOrAddNode(targetKey);
+    long[] targetKeys = construction.targetKeys();
+    for (int i = 0; i < targetKeys.length; i++) {
+      boolean hasTarget = !block.isGroup() || targetKeys[i] != GroupIndexes.NO_NODE_KEY;
+      StorageNode node = hasTarget ? registry.findOrAddNode(targetKeys[i]) : null;
       if (node != null) {
-        Replica replica = block.putReplica(node);
+        Replica replica = block.putReplica(node, block.isGroup() ? i : 0);
         if (replica.generationStamp < generationStamp
             || (replica.generationStamp == generationStamp
                 && replica.state == ReplicaState.UNFINALIZED)) {
@@ -229,7 +243,7 @@ public final class BlockEventApplier {
               && block.isComplete()
               && replica.node.getReports().predatesInitialReport(blockId);
       if (!isFormerTarget) {
-        orphans.addReplica(replica.node, blockId, replica.generationStamp);
+        orphans.addReplica(replica.node, block.getReplicaId(replica), replica.generationStamp);
       }
     }
     requiredReplicaCount.add(-block.replication);

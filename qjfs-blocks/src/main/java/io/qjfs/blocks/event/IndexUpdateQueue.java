@@ -150,7 +150,7 @@ public final class IndexUpdateQueue implements BlockListener, AutoCloseable {
   public int getIndexBytesPerBlock(int replication) {
     return BlockTable.MIN_ROW_BYTES
         + (replication > BlockRecord.INLINE_REPLICA_COUNT
-            ? RecordFormat.getPlainSizeBytes(replication, 0)
+            ? RecordFormat.getHealthySizeBytes(replication, 0)
             : 0);
   }
 
@@ -241,7 +241,7 @@ public final class IndexUpdateQueue implements BlockListener, AutoCloseable {
   private long getCostBytes(long position) {
     int replication = (int) (changeRing.getElement(position + 2) >>> REPLICATION_SHIFT);
     return (long) BlockTable.MIN_ROW_BYTES
-        + RecordFormat.getPlainSizeBytes(replication, 2 * Long.BYTES);
+        + RecordFormat.getHealthySizeBytes(replication, 2 * Long.BYTES);
   }
 
   /**

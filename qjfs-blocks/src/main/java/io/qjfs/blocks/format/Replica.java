@@ -14,6 +14,9 @@ public final class Replica {
   public long generationStamp;
   public long length;
 
+  /** The index of the internal block that this is a copy of; 0 unless the block is a group. */
+  public int index;
+
   Replica(StorageNode node) {
     this.node = node;
   }

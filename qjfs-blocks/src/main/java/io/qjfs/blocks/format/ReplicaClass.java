@@ -46,10 +46,11 @@ public enum ReplicaClass {
       return VALID;
     }
     boolean isFinalized = state == ReplicaState.FINALIZED;
-    if (replica.length < block.length) {
+    long length = block.getReplicaLength(replica.index);
+    if (replica.length < length) {
       return isFinalized && hasSameStamp ? SHORTER : OUTDATED;
     }
-    if (hasSameStamp && replica.length == block.length) {
+    if (hasSameStamp && replica.length == length) {
       return isFinalized ? VALID : UNFINALIZED;
     }
     return isFinalized ? EXTENDED : EXTENDED_OPEN;
@@ -57,6 +58,10 @@ public enum ReplicaClass {
 
   /** Returns whether a newer replica's stamp fails to prove that it starts with the block. */
   private static boolean hasLostStamp(BlockRecord block, Replica replica) {
+    if (block.layout != null) {
+      // No edit appends to a group, so every replica is a prefix of what its writer has sent.
+      return false;
+    }
     var state =
         new GenerationStamps.BlockState(
             block.blockId, block.generationStamp, block.length, block.recoveryId);

@@ -1,6 +1,7 @@
 package io.qjfs.blocks.format;
 
 import io.qjfs.blocks.memory.SpinLocks;
+import io.qjfs.common.StripeLayout;
 
 /** Reusable copy of one row of the index. Not thread-safe. */
 public final class Row {
@@ -37,10 +38,42 @@ public final class Row {
 
   /**
    * Returns whether the block is complete and codes describe all of its replicas. The following
-   * getters require that, or a row without a record.
+   * getters require that, a compact group, or a row without a record.
    */
   public boolean isPlain() {
     return !RecordFormat.isDetailed(word);
+  }
+
+  /** Like {@link #isPlain} for a group, which has one position for each needed index. */
+  public boolean isCompactGroup() {
+    return RecordFormat.isCompactGroup(word);
+  }
+
+  /** Requires a compact group. */
+  public StripeLayout getLayout() {
+    return RecordFormat.getLayout(this);
+  }
+
+  /** Requires a compact group. Returns one bit for the index of each position. */
+  public int getIndexMask() {
+    return GroupIndexes.getMask(getLayout(), getLength());
+  }
+
+  /** Returns the number of positions. Only a group has unused ones among them. */
+  public int countPositions() {
+    if (isCompactGroup()) {
+      return getReplication();
+    }
+    int count = 0;
+    while (getCode(count) != 0) {
+      count++;
+    }
+    return count;
+  }
+
+  /** Like {@link BlockRecord#getMinUnitCount}. */
+  public int getMinUnitCount() {
+    return isCompactGroup() ? getLayout().countDataBlocks(getLength()) : 1;
   }
 
   public long getBlockStamp() {
@@ -54,6 +87,9 @@ public final class Row {
   }
 
   public int getReplication() {
+    if (isCompactGroup()) {
+      return Integer.bitCount(getIndexMask());
+    }
     return RecordFormat.hasRecord(word)
         ? RecordFormat.getReplication(word)
         : RowFormat.getReplication(word);

@@ -58,13 +58,13 @@ public final class RowFormat {
   }
 
   /** Appends a replica with the stamp and the length of its block. */
-  static void decodeReplica(int code, NodeRegistry registry, BlockRecord block) {
+  static void decodeReplica(int code, int index, NodeRegistry registry, BlockRecord block) {
     block
-        .appendReplica(registry.getNode(getNodeIndex(code)), getReportParity(code))
+        .appendReplica(registry.getNode(getNodeIndex(code)), getReportParity(code), index)
         .setContent(
             (code & FINALIZED_FLAG) != 0 ? ReplicaState.FINALIZED : ReplicaState.EXPECTED,
             block.generationStamp,
-            block.length);
+            block.getReplicaLength(index));
   }
 
   public static int getCode(long word, int position) {
@@ -170,6 +170,7 @@ public final class RowFormat {
   /** Returns {@link #NO_LENGTH_CODE} unless the block fits a row with {@code rowStamp}. */
   public static long getInlineLengthCode(BlockRecord block, long rowStamp) {
     if (block.generationStamp != rowStamp
+        || block.layout != null
         || !isInlineReplication(block.replication)
         || block.getReplicaCount() > BlockRecord.INLINE_REPLICA_COUNT
         || block.isUnderRecovery()
@@ -214,7 +215,7 @@ public final class RowFormat {
       block.constructionState = BlockConstruction.State.UNDER_CONSTRUCTION;
     }
     for (long codes = word & CODES_MASK; codes != 0; codes >>>= CODE_BITS) {
-      decodeReplica(getCode(codes, 0), registry, block);
+      decodeReplica(getCode(codes, 0), 0, registry, block);
     }
   }
 }

@@ -44,6 +44,10 @@ public final class FailedAppends {
 
   /** Records that {@code replica}, with its last reported length, is open. */
   public void addReplica(BlockRecord block, Replica replica) {
+    if (block.layout != null) {
+      // Nothing appends to a group.
+      return;
+    }
     addReplica(
         new OpenReplica(replica.node, block.blockId, replica.generationStamp, replica.length));
   }

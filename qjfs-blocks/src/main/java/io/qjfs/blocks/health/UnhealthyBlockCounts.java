@@ -5,8 +5,6 @@ import static io.qjfs.blocks.health.BlockStatistics.UNKNOWN_COUNT;
 import io.qjfs.blocks.format.BlockRecord;
 import io.qjfs.blocks.format.Replica;
 import io.qjfs.blocks.node.NodeRegistry;
-import io.qjfs.blocks.node.StorageNode;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 
@@ -26,11 +24,12 @@ public final class UnhealthyBlockCounts {
     private long unreachableCount;
     private long corruptCount;
 
-    /** Adds blocks whose replicas are all valid. */
-    public void addBlocks(long blockCount, int replication, int liveCount, int responsiveCount) {
-      missingCount += liveCount == 0 ? blockCount : 0;
+    /** Adds blocks whose replicas are all valid, and of which a reader needs {@code minCount}. */
+    public void addBlocks(
+        long blockCount, int replication, int minCount, int liveCount, int responsiveCount) {
+      missingCount += liveCount < minCount ? blockCount : 0;
       underReplicatedCount += liveCount < replication ? blockCount : 0;
-      unreachableCount += liveCount > 0 && responsiveCount == 0 ? blockCount : 0;
+      unreachableCount += liveCount >= minCount && responsiveCount < minCount ? blockCount : 0;
     }
 
     private int getFlags() {
@@ -126,8 +125,10 @@ public final class UnhealthyBlockCounts {
 
   public void countBlock(BlockRecord block) {
     countFlags(classifyBlock(block));
-    List<StorageNode> holders = block.selectNodes(block::isReadable);
-    if (!holders.isEmpty() && holders.stream().noneMatch(StorageNode::isResponsive)) {
+    int minCount = block.getMinUnitCount();
+    if (block.countUnits(block::isReadable) >= minCount
+        && block.countUnits(each -> block.isReadable(each) && each.node.isResponsive())
+            < minCount) {
       runningPass.tally.unreachableCount++;
     }
   }
@@ -188,9 +189,14 @@ public final class UnhealthyBlockCounts {
     if (!block.needsRepair()) {
       return 0;
     }
-    int readableCount = block.countReplicas(block::isReadable);
-    return (readableCount == 0 ? MISSING : 0)
+    if (block.isInternalBlock()) {
+      return block.queryWholeBlock(() -> classifyBlock(block));
+    }
+    int readableCount = block.countUnits(block::isReadable);
+    return (readableCount < block.getMinUnitCount() ? MISSING : 0)
         | (readableCount < block.replication ? UNDER_REPLICATED : 0)
-        | (block.countReplicas(Replica::isPresent) > readableCount ? CORRUPT : 0);
+        | (block.countReplicas(Replica::isPresent) > block.countReplicas(block::isReadable)
+            ? CORRUPT
+            : 0);
   }
 }

@@ -3,6 +3,7 @@ package io.qjfs.blocks.index;
 import io.qjfs.blocks.format.BlockIds;
 import io.qjfs.blocks.format.BlockRecord;
 import io.qjfs.blocks.format.GenerationStamps;
+import io.qjfs.blocks.format.GroupIndexes;
 import io.qjfs.blocks.format.RecordFormat;
 import io.qjfs.blocks.format.Replica;
 import io.qjfs.blocks.format.Row;
@@ -14,6 +15,7 @@ import io.qjfs.blocks.table.RowTable;
 import io.qjfs.blocks.table.SlotPolicy;
 import io.qjfs.blocks.table.SparseTable;
 import io.qjfs.blocks.table.StampBases;
+import io.qjfs.blocks.wire.InternalIds;
 import io.qjfs.common.memory.RegionSource;
 import java.util.List;
 import java.util.Set;
@@ -25,6 +27,9 @@ import org.agrona.collections.LongArrayList;
  * Maps block IDs to {@link BlockRecord}s, off the heap. Each block has one row: in its slot of the
  * {@link BlockTable} or, failing that, in a {@link SparseTable}. A block that does not fit {@link
  * RowFormat} has an overflow record too. Thread-safe.
+ *
+ * <p>The methods that take a {@link BlockRecord} also accept the {@link InternalIds} of a group,
+ * and select that internal block in the record.
  *
  * <p>Whoever locks a block calls {@link #unlockBlock} in a {@code finally} clause.
  */
@@ -166,11 +171,24 @@ public final class BlockIndex implements AutoCloseable {
    * are consistent, but the length may mix two versions.
    */
   public boolean readBlock(long blockId, BlockRecord block) {
-    if (!readRow(blockId, block.row)) {
+    if (!readRow(InternalIds.getRowId(blockId), block.row)) {
       return false;
     }
     decodeBlock(block.row, block);
-    return true;
+    return trySelectBlock(blockId, block);
+  }
+
+  /** Returns false if {@code blockId} is an internal ID that the decoded block does not have. */
+  private static boolean trySelectBlock(long blockId, BlockRecord block) {
+    if (!InternalIds.isInternalId(blockId)) {
+      return true;
+    }
+    int index = InternalIds.getInternalIndex(blockId);
+    boolean hasIndex = block.layout != null && index < block.layout.getTotalUnits();
+    if (hasIndex) {
+      block.selectInternalBlock(index);
+    }
+    return hasIndex;
   }
 
   public void decodeBlock(Row row, BlockRecord block) {
@@ -191,13 +209,17 @@ public final class BlockIndex implements AutoCloseable {
 
   /** Locks and decodes a block. Returns false, holding no lock, if the block is absent. */
   public boolean lockBlock(long blockId, BlockRecord block) {
-    if (!lockRow(blockId, block.row)) {
+    if (!lockRow(InternalIds.getRowId(blockId), block.row)) {
       return false;
     }
     try {
       records.copyRecord(block.row);
       decodeBlock(block.row, block);
-      return true;
+      boolean isFound = trySelectBlock(blockId, block);
+      if (!isFound) {
+        unlockBlock(block);
+      }
+      return isFound;
     } catch (RuntimeException | Error e) {
       unlockBlock(block);
       throw e;
@@ -269,12 +291,17 @@ public final class BlockIndex implements AutoCloseable {
    * can take, a position within the replication.
    */
   int tryReplaceCode(long blockId, long generationStamp, long length, int code, Row row) {
-    if (!lockRow(blockId, row)) {
+    if (!lockRow(InternalIds.getRowId(blockId), row)) {
       return NOT_REPLACED;
     }
     try {
       boolean hasRecord = RecordFormat.hasRecord(row.word);
       records.copyRecord(row);
+      if (InternalIds.isInternalId(blockId)) {
+        return row.isCompactGroup() && row.getBlockStamp() == generationStamp
+            ? tryReplaceGroupCode(InternalIds.getInternalIndex(blockId), length, code, row)
+            : NOT_REPLACED;
+      }
       if ((hasRecord && !row.isPlain())
           || row.getBlockStamp() != generationStamp
           || row.getLength() != length) {
@@ -295,6 +322,19 @@ public final class BlockIndex implements AutoCloseable {
     }
   }
 
+  private int tryReplaceGroupCode(int index, long length, int code, Row row) {
+    int mask = row.getIndexMask();
+    int position = GroupIndexes.getPosition(mask, index);
+    int oldCode = row.getCode(position);
+    if (!GroupIndexes.contains(mask, index)
+        || row.getLayout().getInternalBlockLength(row.getLength(), index) != length
+        || (oldCode != 0 && RowFormat.getNodeIndex(oldCode) != RowFormat.getNodeIndex(code))) {
+      return NOT_REPLACED;
+    }
+    records.setCode(row.word, position, code);
+    return oldCode;
+  }
+
   private static int findOwnOrFreePosition(Row row, int nodeIndex) {
     if (!RecordFormat.hasRecord(row.word)) {
       return RowFormat.findOwnOrFreePosition(row.word, nodeIndex);
@@ -308,6 +348,13 @@ public final class BlockIndex implements AutoCloseable {
   }
 
   public void storeAndUnlock(BlockRecord block) {
+    long selectedId = block.blockId;
+    block.selectWholeBlock();
+    storeWholeBlock(block);
+    block.selectBlock(selectedId);
+  }
+
+  private void storeWholeBlock(BlockRecord block) {
     Row row = block.row;
     RowTable rowTable = getLockedTable(row);
     if (block.getReplicaCount() > RecordFormat.MAX_REPLICA_COUNT) {
@@ -358,7 +405,7 @@ public final class BlockIndex implements AutoCloseable {
         RecordFormat.hasRecord(row.word) && (row.word & RecordFormat.SURPLUS_FLAG) != 0;
     // Lowering the replication leaves excess replicas in memory that was admitted for an edit.
     return block.isComplete()
-        && (hasExcess || RecordFormat.isDetailed(word))
+        && (hasExcess || (RecordFormat.isDetailed(word) && !RecordFormat.isCompactGroup(word)))
         && (wasSurplus
             || !previous.isComplete()
             || row.recordSize > records.getSizeBytes(row.word));
@@ -371,7 +418,9 @@ public final class BlockIndex implements AutoCloseable {
       return false;
     }
     Row encodedRow = block.getScratchRecord().row;
-    RecordFormat.encodeRecord(block, row.generationStamp, encodedRow);
+    long _ =
+        block.queryWholeBlock(
+            () -> RecordFormat.encodeRecord(block, row.generationStamp, encodedRow));
     return encodedRow.recordSize > records.getSizeBytes(row.word);
   }
 

@@ -8,6 +8,7 @@ import io.qjfs.blocks.format.Row;
 import io.qjfs.blocks.table.BlockTable;
 import io.qjfs.blocks.table.OverflowRecords;
 import io.qjfs.blocks.table.SparseTable;
+import io.qjfs.blocks.wire.InternalIds;
 import io.qjfs.blocks.wire.ReplicaBatch;
 import io.qjfs.common.memory.NativeMemory;
 
@@ -21,10 +22,12 @@ public final class BlockPrefetcher {
 
   private final long[] sparseIds = new long[ReplicaBatch.CAPACITY];
   private final long[] addresses = new long[3 * ReplicaBatch.CAPACITY];
+  private final long[] rowIds = new long[ReplicaBatch.CAPACITY];
   private final Row row = new Row();
 
   /** Loads the rows and records of at most {@link ReplicaBatch#CAPACITY} blocks. */
-  public void prefetchBlocks(BlockIndex index, long[] blockIds, int count) {
+  public void prefetchBlocks(BlockIndex index, long[] ids, int count) {
+    long[] blockIds = convertToRowIds(ids, count);
     long sum = index.getTable().prefetchRows(blockIds, count, rowAddresses);
     int sparseCount =
         index.mayHaveSparseRows() ? selectSparseIds(index.getTable(), blockIds, count) : 0;
@@ -34,6 +37,20 @@ public final class BlockPrefetcher {
     }
     // Storing the sum keeps the loads from being optimized away.
     rowAddresses[count] = sum;
+  }
+
+  private long[] convertToRowIds(long[] blockIds, int count) {
+    long union = 0;
+    for (int i = 0; i < count; i++) {
+      union |= blockIds[i];
+    }
+    if (!InternalIds.isInternalId(union)) {
+      return blockIds;
+    }
+    for (int i = 0; i < count; i++) {
+      rowIds[i] = InternalIds.getRowId(blockIds[i]);
+    }
+    return rowIds;
   }
 
   /** Loads the rows in which blocks that are not yet in the index will probably be stored. */

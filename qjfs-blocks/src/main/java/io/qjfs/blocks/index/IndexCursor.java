@@ -58,7 +58,7 @@ public final class IndexCursor {
   /**
    * Examines one chunk, and returns the cost.
    *
-   * @param recordFilter selects among the rows with a plain record
+   * @param recordFilter selects among the rows with a plain or compact record
    * @param blockIds receives the selected blocks and all with a detailed record
    */
   public int selectChunk(
@@ -85,7 +85,8 @@ public final class IndexCursor {
       }
       prefetcher.prefetchBlocks(index, batchIds, count);
       for (int i = 0; i < count; i++) {
-        if (index.readRow(batchIds[i], row) && (!row.isPlain() || recordFilter.test(row))) {
+        if (index.readRow(batchIds[i], row)
+            && (!(row.isPlain() || row.isCompactGroup()) || recordFilter.test(row))) {
           blockIds.addLong(batchIds[i]);
         }
       }

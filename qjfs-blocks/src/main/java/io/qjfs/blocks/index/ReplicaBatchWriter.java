@@ -5,6 +5,7 @@ import io.qjfs.blocks.format.Row;
 import io.qjfs.blocks.format.RowFormat;
 import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.table.BlockTable;
+import io.qjfs.blocks.wire.InternalIds;
 import io.qjfs.blocks.wire.ReplicaBatch;
 
 /**
@@ -49,6 +50,7 @@ public final class ReplicaBatchWriter {
       long extension = BlockTable.getExtension(rowAddresses[i]);
       int position = RowFormat.findOwnOrFreePosition(word, nodeIndex);
       if (position < RowFormat.getReplication(word)
+          && !InternalIds.isInternalId(blockIds[i])
           && batch.isFinalizedWithInitialStamp(i)
           && RowFormat.matchesLowBits(
               word,
@@ -79,7 +81,7 @@ public final class ReplicaBatchWriter {
     int code = getFinalizedCode(node);
     int endIndex = storeWords(batch, startIndex, lastBlockId);
     while (endIndex < batch.count
-        && batch.blockIds[endIndex] <= lastBlockId
+        && batch.getRowId(endIndex) <= lastBlockId
         && batch.isFinalized(endIndex)
         && tryStoreCode(index, batch, endIndex, code)) {
       endIndex = storeWords(batch, endIndex + 1, lastBlockId);

@@ -4,6 +4,7 @@ import io.qjfs.blocks.format.BlockIds;
 import io.qjfs.blocks.format.BlockRecord;
 import io.qjfs.blocks.format.Replica;
 import io.qjfs.blocks.node.StorageNode;
+import io.qjfs.blocks.wire.InternalIds;
 import io.qjfs.blocks.wire.ReplicaBatch;
 import io.qjfs.blocks.wire.ReplicaState;
 import io.qjfs.common.memory.NativeMemory;
@@ -41,7 +42,7 @@ public final class ReplicaChecksums implements AutoCloseable {
 
   /** Returns the number of the block's range, not yet reduced modulo {@link #RANGE_COUNT}. */
   static int getRangeNumber(long blockId) {
-    return (int) (BlockIds.getSlot(blockId) >>> RANGE_SLOT_BITS);
+    return (int) (BlockIds.getSlot(InternalIds.getRowId(blockId)) >>> RANGE_SLOT_BITS);
   }
 
   public static int getRangeIndex(long blockId) {
@@ -78,7 +79,10 @@ public final class ReplicaChecksums implements AutoCloseable {
     return replica == null || (replica.state == ReplicaState.EXPECTED && block.isValid(replica))
         ? 0
         : hashReplica(
-            block.blockId, replica.generationStamp, replica.length, replica.state.ordinal());
+            block.getReplicaId(replica),
+            replica.generationStamp,
+            replica.length,
+            replica.state.ordinal());
   }
 
   public long getChecksum(int nodeIndex, int rangeIndex) {
@@ -106,11 +110,12 @@ public final class ReplicaChecksums implements AutoCloseable {
       addToChecksum(
           replica.node.getIndex(),
           rangeIndex,
-          hashEntry(current, replica) - hashEntry(previous, previous.findReplica(replica.node)));
+          hashEntry(current, replica)
+              - hashEntry(previous, previous.findReplica(replica.node, replica.index)));
     }
     for (int i = 0; i < previous.getReplicaCount(); i++) {
       Replica replica = previous.getReplica(i);
-      if (current.findReplica(replica.node) == null) {
+      if (current.findReplica(replica.node, replica.index) == null) {
         addToChecksum(replica.node.getIndex(), rangeIndex, -hashEntry(previous, replica));
       }
     }

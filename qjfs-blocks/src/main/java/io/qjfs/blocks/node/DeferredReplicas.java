@@ -2,6 +2,7 @@ package io.qjfs.blocks.node;
 
 import static io.qjfs.store.inode.NamespaceView.INITIAL_GENERATION_STAMP;
 
+import io.qjfs.blocks.wire.InternalIds;
 import io.qjfs.blocks.wire.ReplicaBatch;
 import io.qjfs.blocks.wire.ReplicaState;
 import java.util.Arrays;
@@ -54,8 +55,8 @@ public final class DeferredReplicas {
       words[wordCount++] = generationStamp;
       words[wordCount++] = length;
     }
-    if (batch.blockIds[index] < minBlockId) {
-      minBlockId = batch.blockIds[index];
+    if (batch.getRowId(index) < minBlockId) {
+      minBlockId = batch.getRowId(index);
     }
   }
 
@@ -69,7 +70,7 @@ public final class DeferredReplicas {
       long header = words[offset + 1];
       boolean isShort = header >= 0;
       int endOffset = offset + (isShort ? SHORT_ENTRY_WORDS : LONG_ENTRY_WORDS);
-      if (blockId <= lastBlockId) {
+      if (InternalIds.getRowId(blockId) <= lastBlockId) {
         replicaCount--;
         batch.addReplica(
             blockId,
@@ -81,7 +82,7 @@ public final class DeferredReplicas {
         for (int i = offset; i < endOffset; i++) {
           words[keptWordCount++] = words[i];
         }
-        minKeptId = Math.min(minKeptId, blockId);
+        minKeptId = Math.min(minKeptId, InternalIds.getRowId(blockId));
       }
       offset = endOffset;
     }

@@ -2,6 +2,7 @@ package io.qjfs.blocks.node;
 
 import static io.qjfs.store.inode.NamespaceView.INITIAL_GENERATION_STAMP;
 
+import io.qjfs.blocks.wire.InternalIds;
 import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -13,18 +14,24 @@ public final class DeletionQueue {
     void acceptDeletion(long blockId, long generationStamp);
   }
 
-  /** A block ID with the initial stamp, or a negated block ID followed by the stamp. */
+  /**
+   * A block ID with the initial stamp, a negated block ID followed by the stamp, or an internal ID
+   * followed by the negated stamp.
+   */
   private @Nullable LongArrayQueue values;
 
   private int entryCount;
 
-  /** Both arguments must be positive. */
+  /** {@code generationStamp} must be positive. */
   public synchronized void addDeletion(long blockId, long generationStamp) {
     entryCount++;
     if (values == null) {
       values = new LongArrayQueue();
     }
-    if (generationStamp == INITIAL_GENERATION_STAMP) {
+    if (InternalIds.isInternalId(blockId)) {
+      values.addLong(blockId);
+      values.addLong(-generationStamp);
+    } else if (generationStamp == INITIAL_GENERATION_STAMP) {
       values.addLong(blockId);
     } else {
       values.addLong(-blockId);
@@ -37,8 +44,8 @@ public final class DeletionQueue {
     int count = 0;
     for (; count < maxCount && values != null; count++) {
       long value = values.pollLong();
-      sink.acceptDeletion(
-          Math.abs(value), value > 0 ? INITIAL_GENERATION_STAMP : values.pollLong());
+      long stamp = value > 0 ? INITIAL_GENERATION_STAMP : values.pollLong();
+      sink.acceptDeletion(stamp < 0 ? value : Math.abs(value), Math.abs(stamp));
       if (values.isEmpty()) {
         values = null;
       }

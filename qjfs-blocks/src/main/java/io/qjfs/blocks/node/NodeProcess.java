@@ -59,10 +59,10 @@ public final class NodeProcess {
     long maxBlockId = 0;
     long maxStamp = 0;
     for (int i = 0; i < batch.count; i++) {
-      maxBlockId = Math.max(maxBlockId, batch.blockIds[i]);
+      maxBlockId = Math.max(maxBlockId, batch.getRowId(i));
       maxStamp = Math.max(maxStamp, batch.generationStamps[i]);
       if (!batch.isFinalized(i) && batch.getState(i) == ReplicaState.UNFINALIZED) {
-        addOpenedBlock(batch.blockIds[i]);
+        addOpenedBlock(batch.getRowId(i));
       }
     }
     if (isFullReport && !hasReported) {

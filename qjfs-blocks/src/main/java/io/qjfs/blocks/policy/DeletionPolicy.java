@@ -10,9 +10,11 @@ import io.qjfs.blocks.node.NodeReportState;
 import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.policy.ExclusionTable.State;
 import io.qjfs.blocks.policy.ReplicaExclusion.Reason;
+import io.qjfs.blocks.wire.InternalIds;
 import io.qjfs.blocks.wire.ReplicaState;
 import io.qjfs.common.memory.HeapShare;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +33,9 @@ import java.util.stream.LongStream;
  *
  * <p>A replication can rise after a deletion was sent, so each deletion is first journaled as a
  * {@link ReplicaExclusion}, and no active counts that replica again.
+ *
+ * <p>An internal block of a group is a block with the replication 1, so its highest-ranked intact
+ * replica never receives a deletion either.
  *
  * <p>The other conditions preserve the full replication, and protect blocks whose replicas are lost
  * or damaged. See journal/replica-deletion.md.
@@ -128,16 +133,48 @@ public final class DeletionPolicy {
         || retainedBlocks.isRetained(block.blockId)) {
       return false;
     }
+    if (block.isInternalBlock() && block.replication == 0) {
+      // The complete group has no byte in this internal block, and no edit extends it.
+      return true;
+    }
     List<StorageNode> survivors =
         block.selectNodes(
             replica -> !replica.equals(candidate) && isSurvivor(block, replica, epoch));
     if (!block.isValid(candidate)) {
-      return isInvalidReplicaDeletable(block, candidate, survivors);
+      return isInvalidReplicaDeletable(block, candidate, survivors, epoch);
     }
     return mayHavePendingDeletion(block, candidate.node)
         ? isDeletionRepeatable(block, candidate.node, survivors)
         : candidate.node.isInService()
-            && isExcessReplicaDeletable(block, candidate.node, survivors);
+            && isExcessReplicaDeletable(block, candidate.node, survivors)
+            && !isNeededForGroupSpread(block, candidate);
+  }
+
+  /** Returns whether the spread of a group keeps every replica of one of its internal blocks. */
+  public boolean needsAllReplicas(BlockRecord block) {
+    return block.replication > 0
+        && block.countReplicas(each -> each.isPresent() && !isCounted(block, each)) == 0
+        && block.selectReplicas(each -> isCountedInService(block, each)).stream()
+            .sorted(
+                Comparator.comparingLong(each -> ~computeRank(block.blockId, each.node.getKey())))
+            .skip(1)
+            .allMatch(each -> isNeededForGroupSpread(block, each));
+  }
+
+  /**
+   * Returns whether the group of an internal block depends more on one domain without a replica.
+   */
+  private boolean isNeededForGroupSpread(BlockRecord block, Replica candidate) {
+    if (!block.isInternalBlock()) {
+      return false;
+    }
+    return block.queryWholeBlock(
+        () -> {
+          GroupSpread spread = placement.getGroupSpread();
+          List<Replica> counted = block.selectReplicas(each -> isCountedInService(block, each));
+          List<Replica> others = counted.stream().filter(each -> !each.equals(candidate)).toList();
+          return spread.countExcess(block, others) > spread.countExcess(block, counted);
+        });
   }
 
   /**
@@ -145,8 +182,8 @@ public final class DeletionPolicy {
    */
   public boolean dependsOnDeletedReplica(BlockRecord block) {
     return block.isComplete()
-        && block.countReplicas(block::isReadable) >= block.replication
-        && block.countReplicas(
+        && block.countUnits(block::isReadable) >= block.replication
+        && block.countUnits(
                 replica ->
                     block.isReadable(replica) && !mayHavePendingDeletion(block, replica.node))
             < block.replication;
@@ -224,8 +261,9 @@ public final class DeletionPolicy {
   }
 
   private boolean isInvalidReplicaDeletable(
-      BlockRecord block, Replica candidate, List<StorageNode> survivors) {
-    if (survivors.stream().allMatch(node -> hasRecentDeletion(block, node))) {
+      BlockRecord block, Replica candidate, List<StorageNode> survivors, long epoch) {
+    if (survivors.stream().allMatch(node -> hasRecentDeletion(block, node))
+        && !canReconstructBlock(block, epoch)) {
       return false;
     }
     // The node may have finalized the replica after it created its last full report.
@@ -237,6 +275,17 @@ public final class DeletionPolicy {
     // A damaged replica may still help a manual repair, so keep it until it has been replaced,
     // unless it occupies the only node that could take the replacement.
     return survivors.size() >= block.replication || !placement.hasSpareNode(block);
+  }
+
+  /** Returns whether enough other internal blocks survive to compute this one. */
+  private boolean canReconstructBlock(BlockRecord block, long epoch) {
+    return block.isInternalBlock()
+        && block.queryWholeBlock(
+            () ->
+                block.countUnits(
+                        each ->
+                            isSurvivor(block, each, epoch) && !hasRecentDeletion(block, each.node))
+                    >= block.getMinUnitCount());
   }
 
   /**
@@ -278,13 +327,15 @@ public final class DeletionPolicy {
     return LongStream.concat(
             replicaIds.stream().mapToLong(ReplicaId::blockId),
             exclusions.getExclusions().stream().mapToLong(ReplicaExclusion::blockId))
+        .map(InternalIds::getRowId)
         .toArray();
   }
 
   /** Returns whether the replica counts toward the block's replication. */
   public boolean isCounted(BlockRecord block, Replica replica) {
     return block.isReadable(replica)
-        && !exclusions.isExcluded(Reason.DELETION, block, replica.node);
+        && !exclusions.isExcluded(
+            Reason.DELETION, block.getReplicaId(replica), block.generationStamp, replica.node);
   }
 
   public boolean isCountedInService(BlockRecord block, Replica replica) {

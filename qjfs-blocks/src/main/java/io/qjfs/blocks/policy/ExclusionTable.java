@@ -93,7 +93,11 @@ public final class ExclusionTable {
   }
 
   public boolean isExcluded(Reason reason, BlockRecord block, StorageNode node) {
-    return getState(ReplicaExclusion.forReplica(reason, block, node)) != null;
+    return isExcluded(reason, block.blockId, block.generationStamp, node);
+  }
+
+  boolean isExcluded(Reason reason, long blockId, long generationStamp, StorageNode node) {
+    return getState(new ReplicaExclusion(reason, blockId, generationStamp, node.getKey())) != null;
   }
 
   public synchronized boolean isHalfFull(Reason reason) {

@@ -11,17 +11,22 @@ import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.policy.PlacementHints.Locality;
 import io.qjfs.blocks.policy.Topology.Host;
 import io.qjfs.blocks.policy.Topology.Rack;
+import io.qjfs.common.StripeLayout;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
 import java.net.InetAddress;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageTypeProto;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the nodes for new blocks and for copies. Thread-safe. See journal/placement.md. */
 public final class ReplicaPlacement {
@@ -80,14 +85,33 @@ public final class ReplicaPlacement {
     return getPools().topology.spread;
   }
 
-  /** Returns whether {@code holders} share one rack or zone although the block could span two. */
-  public boolean needsSecondRack(BlockRecord block, List<StorageNode> holders) {
-    return block.replication > 1 && !getRequiredSpread().isReachedBy(holders);
+  public GroupSpread getGroupSpread() {
+    return getPools().topology.groupSpread;
   }
 
-  /** Returns whether a live node with a usable storage type has no replica of {@code block}. */
+  /** Returns whether the readable replicas of a block or a group lack a spread that is possible. */
+  public boolean isMisplaced(BlockRecord block) {
+    return block.isGroup()
+        ? getGroupSpread().countExcess(block, block.selectReplicas(block::isReadable)) > 0
+        : needsSecondRack(block, block.selectNodes(block::isReadable));
+  }
+
+  /**
+   * Returns whether {@code holders} share one rack or zone although the block could span two. False
+   * for a group.
+   */
+  public boolean needsSecondRack(BlockRecord block, List<StorageNode> holders) {
+    return block.replication > 1
+        && block.layout == null
+        && !getRequiredSpread().isReachedBy(holders);
+  }
+
+  /**
+   * Returns whether a live node with a usable storage type has no replica of {@code block}, nor of
+   * any other internal block of its group.
+   */
   public boolean hasSpareNode(BlockRecord block) {
-    List<StorageNode> holders = block.selectNodes(Replica::isPresent);
+    List<StorageNode> holders = block.queryWholeBlock(() -> block.selectNodes(Replica::isPresent));
     return getPools().topology.nodes.stream()
         .anyMatch(node -> node.getUsage().hasUsableStorage() && !holders.contains(node));
   }
@@ -144,6 +168,83 @@ public final class ReplicaPlacement {
               .formatted(blockSize, pools.topology.nodes.size(), excludedKeys.length));
     }
     return StorageNode.collectKeys(targets);
+  }
+
+  /** Implements {@code BlockService.chooseGroupTargets}. */
+  public long[] chooseGroupTargets(
+      StripeLayout layout,
+      long blockSize,
+      InetAddress clientAddress,
+      long[] excludedKeys,
+      PlacementHints hints)
+      throws RemoteError {
+    TargetPools pools = getPools();
+    List<StorageNode> targets = new ArrayList<>();
+    var selection =
+        new GroupTargetSelection(
+            pools, randomSource.get(), layout, targets, StorageTypeProto.DISK, blockSize);
+    Predicate<StorageNode> isAllowed = createFilter(excludedKeys).negate();
+    Predicate<StorageNode> isPreferred =
+        hints.locality() == Locality.AVOID_HOST
+            ? isAllowed.and(node -> !node.getLocation().hasAddress(clientAddress))
+            : isAllowed;
+    Iterator<String> favoredNodes = hints.favoredNodes().iterator();
+    while (targets.size() < layout.getTotalUnits()) {
+      StorageNode node = null;
+      while (node == null && favoredNodes.hasNext()) {
+        node = selection.findFavoredNode(pools.topology.findNodes(favoredNodes.next()), isAllowed);
+      }
+      node = node != null ? node : selection.drawSpreadNode(isPreferred);
+      node = node != null ? node : selection.drawAnyNode(isAllowed, Suitability.LAST_RESORT);
+      if (node == null) {
+        break;
+      }
+      targets.add(node);
+    }
+    if (targets.size() < layout.dataUnits()) {
+      throw new RemoteError(
+          ErrorType.IO,
+          ("Only %d storage nodes can take a block on DISK storage, and %s requires %d:"
+                  + " blockSize=%d, liveNodeCount=%d, excludedNodeCount=%d")
+              .formatted(
+                  targets.size(),
+                  layout.getPolicyName(),
+                  layout.dataUnits(),
+                  blockSize,
+                  pools.topology.nodes.size(),
+                  excludedKeys.length));
+    }
+    targets.forEach(node -> node.getScheduledBytes().addBytes(blockSize));
+    // The first nodes are spread best. They get the internal blocks that a short group has too.
+    Collections.rotate(targets, layout.dataUnits());
+    return StorageNode.collectKeys(targets);
+  }
+
+  /**
+   * Returns a responsive node for a copy of an internal block, and changes nothing.
+   *
+   * @param holders one node for each other internal block
+   * @param requiresSpread whether a node in a rack that the group could not lose is refused
+   */
+  public @Nullable StorageNode drawGroupTarget(
+      BlockRecord block,
+      List<StorageNode> holders,
+      boolean requiresSpread,
+      Predicate<StorageNode> filter) {
+    Predicate<StorageNode> isUsable = filter.and(StorageNode::isResponsive);
+    for (StorageTypeProto type : List.of(StorageTypeProto.DISK, StorageTypeProto.ARCHIVE)) {
+      var selection =
+          new GroupTargetSelection(
+              getPools(), randomSource.get(), block.getLayout(), holders, type, block.length);
+      StorageNode node =
+          requiresSpread
+              ? selection.drawSpreadNode(isUsable)
+              : selection.drawAnyNode(isUsable, Suitability.LAST_RESORT);
+      if (node != null) {
+        return node;
+      }
+    }
+    return null;
   }
 
   private static Predicate<StorageNode> createFilter(long[] keys) {

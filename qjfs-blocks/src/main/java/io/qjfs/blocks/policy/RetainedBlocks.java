@@ -2,6 +2,7 @@ package io.qjfs.blocks.policy;
 
 import io.qjfs.blocks.format.BlockIds;
 import io.qjfs.blocks.node.NodeRegistry;
+import io.qjfs.blocks.wire.InternalIds;
 
 /** The blocks imported from HDFS, whose replicas are retained until the import is finalized. */
 public final class RetainedBlocks {
@@ -14,7 +15,7 @@ public final class RetainedBlocks {
   }
 
   boolean isRetained(long blockId) {
-    return blockId <= lastImportedId && isPending;
+    return InternalIds.getRowId(blockId) <= lastImportedId && isPending;
   }
 
   /** Returns whether this file system has imported the ID, or could have allocated it. */

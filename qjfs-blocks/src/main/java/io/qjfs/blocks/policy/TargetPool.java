@@ -4,6 +4,7 @@ import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.policy.Topology.RackRange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -35,26 +36,46 @@ final class TargetPool {
   }
 
   @Nullable StorageNode drawAny(Predicate<StorageNode> filter, RandomGenerator random) {
-    return drawNode(0, nodes.length, filter, random);
+    return drawNode(nodes.length, offset -> offset, filter, random);
   }
 
   @Nullable StorageNode drawInside(
       RackRange racks, Predicate<StorageNode> filter, RandomGenerator random) {
     int start = rackStarts[racks.start()];
-    return drawNode(start, rackStarts[racks.end()] - start, filter, random);
+    return drawNode(rackStarts[racks.end()] - start, offset -> start + offset, filter, random);
   }
 
   @Nullable StorageNode drawOutside(
       RackRange racks, Predicate<StorageNode> filter, RandomGenerator random) {
     int start = rackStarts[racks.end()];
-    return drawNode(start, nodes.length - start + rackStarts[racks.start()], filter, random);
+    return drawNode(
+        nodes.length - start + rackStarts[racks.start()], offset -> start + offset, filter, random);
   }
 
-  /** Draws from {@code count} nodes, which wrap around the end of the array. */
+  /** {@code ranges} are disjoint and ascending. */
+  @Nullable StorageNode drawOutsideAll(
+      List<RackRange> ranges, Predicate<StorageNode> filter, RandomGenerator random) {
+    int count = nodes.length;
+    for (RackRange range : ranges) {
+      count -= rackStarts[range.end()] - rackStarts[range.start()];
+    }
+    return drawNode(count, offset -> skipRanges(offset, ranges), filter, random);
+  }
+
+  private int skipRanges(int offset, List<RackRange> ranges) {
+    int index = offset;
+    for (RackRange range : ranges) {
+      int start = rackStarts[range.start()];
+      index += index >= start ? rackStarts[range.end()] - start : 0;
+    }
+    return index;
+  }
+
+  /** Draws from {@code count} nodes, whose {@code indexes} wrap around the end of the array. */
   private @Nullable StorageNode drawNode(
-      int start, int count, Predicate<StorageNode> filter, RandomGenerator random) {
+      int count, IntUnaryOperator indexes, Predicate<StorageNode> filter, RandomGenerator random) {
     for (int probe = Math.min(count, PROBE_COUNT); probe > 0; probe--) {
-      StorageNode node = getNode(start + random.nextInt(count));
+      StorageNode node = getNode(indexes.applyAsInt(random.nextInt(count)));
       if (filter.test(node)) {
         return node;
       }
@@ -63,7 +84,7 @@ final class TargetPool {
     StorageNode choice = null;
     int matchCount = 0;
     for (int offset = 0; offset < count; offset++) {
-      StorageNode node = getNode(start + offset);
+      StorageNode node = getNode(indexes.applyAsInt(offset));
       if (filter.test(node) && random.nextInt(++matchCount) == 0) {
         choice = node;
       }

@@ -35,6 +35,8 @@ final class Topology {
   /** The spread that every block with several replicas should have. */
   final Spread spread;
 
+  final GroupSpread groupSpread;
+
   private final @Nullable Rack[] racksByNodeIndex;
   private final Map<InetAddress, Host> hosts = new HashMap<>();
   private volatile @Nullable Map<String, List<StorageNode>> nodesByName;
@@ -60,6 +62,7 @@ final class Topology {
           (domain, members) -> racksByName.put(domain.rack(), addRack(domain, zoneRange, members)));
     }
     spread = computeRequiredSpread();
+    groupSpread = new GroupSpread(racksByNodeIndex, nodes);
     clientDomains.forEach(
         (address, domain) ->
             hosts.put(address, new Host(List.of(), racksByName.get(domain.rack()))));

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.qjfs.blocks.config.BlockPool;
 import io.qjfs.blocks.event.CurrentIndex;
 import io.qjfs.blocks.format.BlockRecord;
+import io.qjfs.blocks.format.GroupIndexes;
 import io.qjfs.blocks.format.Replica;
 import io.qjfs.blocks.format.ReplicaClass;
 import io.qjfs.blocks.format.Row;
@@ -122,6 +123,98 @@ public final class BlockLocator {
     return isCurrent;
   }
 
+  /** Implements the {@code BlockService} method with the same parameters. */
+  public boolean writeLocatedGroup(
+      ByteBuf output,
+      int fieldNumber,
+      long groupId,
+      long generationStamp,
+      long length,
+      long offset) {
+    LocatedBlockEncoder encoder = BUFFERS.get().encoder();
+    BlockRecord group = BUFFERS.get().block();
+    encoder.resetLocations();
+    boolean isFound = index.readBlock(groupId, group) && group.isGroup();
+    int unitCount = isFound ? addInternalLocations(group, encoder) : 0;
+    boolean isCurrent = isFound && group.generationStamp == generationStamp;
+    boolean isCorrupt = false;
+    // A replica looks omitted if its node's full report ended after the row was read.
+    if (isFound && unitCount < group.replication && index.lockBlock(groupId, group)) {
+      try {
+        encoder.resetLocations();
+        unitCount = addInternalLocations(group, encoder);
+      } finally {
+        index.unlockBlock(group);
+      }
+    }
+    if (isFound) {
+      int minCount = group.getMinUnitCount();
+      isCurrent &= !hasUncommittedCorruptState(group);
+      // A client survives one outdated location.
+      isCurrent &=
+          unitCount >= (coverage.usesStoredLocations() ? minCount + 1 : group.replication)
+              || coverage.hasReportsForCurrentBlocks();
+      if (unitCount < minCount) {
+        isCorrupt = group.countReplicas(each -> each.isPresent() && !group.isValid(each)) > 0;
+        isCurrent &= isActive.getAsBoolean() && !coverage.isAwaitingReports();
+      }
+    }
+    encoder.encodeGroup(pool.getEncodedId(), groupId, generationStamp, length, offset, isCorrupt);
+    encoder.writeField(output, fieldNumber);
+    return isCurrent;
+  }
+
+  /** Adds one replica of each internal block, because a client uses no other. Counts them. */
+  private static int addInternalLocations(BlockRecord group, LocatedBlockEncoder encoder) {
+    int remainingMask = group.getIndexMask();
+    for (int pass = 0; pass < 2 && remainingMask != 0; pass++) {
+      for (int i = 0; i < group.getReplicaCount(); i++) {
+        Replica replica = group.getReplica(i);
+        if (GroupIndexes.contains(remainingMask, replica.index)
+            && group.isReadable(replica)
+            && (pass > 0 || group.isPreferred(replica))) {
+          remainingMask ^= 1 << replica.index;
+          encoder.addInternalLocation(replica.node.getLocation().encodedInfo(), replica.index);
+        }
+      }
+    }
+    return group.replication - Integer.bitCount(remainingMask);
+  }
+
+  /** Implements the {@code BlockService} method with the same parameters. */
+  public boolean writeLocatedGroup(
+      ByteBuf output,
+      int fieldNumber,
+      long groupId,
+      long generationStamp,
+      long length,
+      long offset,
+      long[] keysByIndex,
+      StoredAddresses storedAddresses) {
+    LocatedBlockEncoder encoder = BUFFERS.get().encoder();
+    encoder.resetLocations();
+    boolean hasAllAddresses = true;
+    for (int i = 0; i < keysByIndex.length; i++) {
+      if (keysByIndex[i] != GroupIndexes.NO_NODE_KEY) {
+        byte[] address = findAddress(keysByIndex[i], storedAddresses);
+        hasAllAddresses &= address != null;
+        if (address != null) {
+          encoder.addInternalLocation(address, i);
+        }
+      }
+    }
+    encoder.encodeGroup(pool.getEncodedId(), groupId, generationStamp, length, offset, false);
+    encoder.writeField(output, fieldNumber);
+    return hasAllAddresses || !coverage.isAwaitingRegistrations();
+  }
+
+  private byte @Nullable [] findAddress(long nodeKey, StoredAddresses storedAddresses) {
+    StorageNode node = registry.findNode(nodeKey);
+    return node != null && (node.isLive() || node.isDead())
+        ? node.getLocation().encodedInfo()
+        : storedAddresses.findAddress(nodeKey);
+  }
+
   /** A client survives one outdated location, so a single stored one needs its node's report. */
   private boolean hasEnoughLocations(BlockRecord block, int locationCount) {
     if (!coverage.usesStoredLocations()) {
@@ -147,11 +240,7 @@ public final class BlockLocator {
     LocatedBlockEncoder encoder = BUFFERS.get().encoder();
     List<byte[]> locations = encoder.resetLocations();
     for (long nodeKey : nodeKeys) {
-      StorageNode node = registry.findNode(nodeKey);
-      byte[] address =
-          node != null && (node.isLive() || node.isDead())
-              ? node.getLocation().encodedInfo()
-              : storedAddresses.findAddress(nodeKey);
+      byte[] address = findAddress(nodeKey, storedAddresses);
       if (address != null) {
         locations.add(address);
       }
@@ -166,14 +255,19 @@ public final class BlockLocator {
     BlockRecord block = BUFFERS.get().block();
     // No lock, which a report thread may hold. A row's length is stored before the word that marks
     // a replica as finalized.
-    return index.getPossiblyStaleIndex().readBlock(blockId, block)
-        && block.countReplicas(
-                replica ->
-                    replica.state == ReplicaState.FINALIZED
-                        && replica.generationStamp == generationStamp
-                        && replica.length == length
-                        && replica.isPresent())
-            > 0;
+    if (!index.getPossiblyStaleIndex().readBlock(blockId, block)) {
+      return false;
+    }
+    // The block as the caller would complete it.
+    block.length = length;
+    block.constructionState = null;
+    return block.countUnits(
+            replica ->
+                replica.state == ReplicaState.FINALIZED
+                    && replica.generationStamp == generationStamp
+                    && replica.length == block.length
+                    && replica.isPresent())
+        >= (block.isGroup() ? block.getLayout().countDataBlocks(length) : 1);
   }
 
   /** Implements {@code BlockService.hasReportedBytes}. */
@@ -246,7 +340,7 @@ public final class BlockLocator {
     BlockRecord block = BUFFERS.get().block();
     return index.readBlock(blockId, block)
         && block.isComplete()
-        && block.countReplicas(block::isReadable) == 0;
+        && block.countUnits(block::isReadable) < block.getMinUnitCount();
   }
 
   /** Implements {@code BlockService.findHealthyBlocks}. */
@@ -279,7 +373,9 @@ public final class BlockLocator {
     return block.isComplete()
         && !block.needsRepair()
         && holders.size() == block.replication
-        && !placement.needsSecondRack(block, holders);
+        && !(block.isGroup()
+            ? placement.isMisplaced(block)
+            : placement.needsSecondRack(block, holders));
   }
 
   /** Implements {@code BlockService.findBlockHealth}. */
@@ -291,12 +387,18 @@ public final class BlockLocator {
       return null;
     }
     try {
-      List<StorageNode> holders = block.selectNodes(block::isReadable);
+      List<Replica> replicas =
+          block.selectReplicas(
+              each ->
+                  block.isReadable(each)
+                      && (!block.isGroup()
+                          || GroupIndexes.contains(block.getIndexMask(), each.index)));
       return new BlockHealth(
           block.isComplete(),
-          holders.stream().map(node -> node.buildInfo().build()).toList(),
+          replicas.stream().map(replica -> replica.node.buildInfo().build()).toList(),
           block.countReplicas(replica -> replica.isPresent() && !block.isValid(replica)),
-          placement.needsSecondRack(block, holders));
+          placement.isMisplaced(block),
+          block.isGroup() ? replicas.stream().map(replica -> replica.index).toList() : List.of());
     } finally {
       index.unlockBlock(block);
     }
@@ -322,8 +424,11 @@ public final class BlockLocator {
                 replica ->
                     replica.state == ReplicaState.CORRUPT
                         && exclusions.getState(
-                                ReplicaExclusion.forReplica(
-                                    ReplicaExclusion.Reason.CORRUPT, block, replica.node))
+                                new ReplicaExclusion(
+                                    ReplicaExclusion.Reason.CORRUPT,
+                                    block.getReplicaId(replica),
+                                    block.generationStamp,
+                                    replica.node.getKey()))
                             == ExclusionTable.State.ADDING)
             > 0;
   }

@@ -8,6 +8,7 @@ import io.qjfs.blocks.node.NodeReportState;
 import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.node.StoredAddresses;
 import io.qjfs.blocks.node.StoredProcesses;
+import io.qjfs.blocks.wire.InternalIds;
 import io.qjfs.protocol.auth.Caller;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Routes the commands and results of each {@link RecoveryAttempt}, and paces its evaluation. */
+/** Routes the commands and results of each {@link AbstractAttempt}, and paces its evaluation. */
 public final class PendingRecoveries implements BlockRecoveries {
   private static final Logger LOG = LoggerFactory.getLogger(PendingRecoveries.class);
   private static final long LOG_INTERVAL_MILLIS = 60_000;
@@ -36,7 +37,7 @@ public final class PendingRecoveries implements BlockRecoveries {
   private static final int MAX_EVALUATIONS_PER_CALL = 1000;
   private static final int EVALUATIONS_PER_HEARTBEAT = 4;
 
-  private record ScheduledAttempt(RecoveryAttempt attempt, long dueMillis) {}
+  private record ScheduledAttempt(AbstractAttempt attempt, long dueMillis) {}
 
   private final BlockIndex index;
   private final NodeRegistry registry;
@@ -76,17 +77,12 @@ public final class PendingRecoveries implements BlockRecoveries {
   public synchronized void addAttempt(
       long blockId, long recoveryId, long[] targetKeys, boolean wasUnderRecovery) {
     // The attempt of a finished recovery remains until its next evaluation.
-    RecoveryAttempt previous = wasUnderRecovery ? findAttempt(blockId) : null;
+    AbstractAttempt previous = wasUnderRecovery ? findAttempt(blockId) : null;
     removeAttempt(blockId);
     scheduleAtOnce(
         blockId,
         previous == null
-            ? new RecoveryAttempt(
-                registry,
-                queueSource,
-                new RecoveryTimer(clock, heartbeatIntervalMillis),
-                recoveryId,
-                targetKeys)
+            ? createAttempt(blockId, recoveryId, targetKeys)
             : previous.createSuccessor(recoveryId, targetKeys));
     if (!wasUnderRecovery) {
       resumedBlockIds.remove(blockId);
@@ -98,19 +94,26 @@ public final class PendingRecoveries implements BlockRecoveries {
     }
   }
 
+  private AbstractAttempt createAttempt(long blockId, long recoveryId, long[] targetKeys) {
+    var timer = new RecoveryTimer(clock, heartbeatIntervalMillis);
+    return index.readBlock(blockId, block) && block.isGroup()
+        ? new GroupRecoveryAttempt(registry, queueSource, timer, recoveryId, targetKeys)
+        : new RecoveryAttempt(registry, queueSource, timer, recoveryId, targetKeys);
+  }
+
   private void removeAttempt(long blockId) {
     ScheduledAttempt scheduled = attemptsByBlock.remove(blockId);
     if (scheduled != null) {
-      scheduled.attempt().getHolderNodes().forEach(node -> getQueue(node).removeBlock(blockId));
+      scheduled.attempt().cancelQueuedCommands();
     }
   }
 
-  private @Nullable RecoveryAttempt findAttempt(long blockId) {
+  private @Nullable AbstractAttempt findAttempt(long blockId) {
     ScheduledAttempt scheduled = attemptsByBlock.get(blockId);
     return scheduled == null ? null : scheduled.attempt();
   }
 
-  private void scheduleAtOnce(long blockId, RecoveryAttempt attempt) {
+  private void scheduleAtOnce(long blockId, AbstractAttempt attempt) {
     attemptsByBlock.putFirst(blockId, new ScheduledAttempt(attempt, 0));
   }
 
@@ -119,7 +122,7 @@ public final class PendingRecoveries implements BlockRecoveries {
   }
 
   /** Loads {@code block}. Returns false if it was removed or has another recovery ID. */
-  private boolean loadBlock(long blockId, RecoveryAttempt attempt) {
+  private boolean loadBlock(long blockId, AbstractAttempt attempt) {
     return index.snapshotBlock(blockId, block) && block.recoveryId == attempt.getRecoveryId();
   }
 
@@ -146,7 +149,7 @@ public final class PendingRecoveries implements BlockRecoveries {
             clock.getTimeMillis(), RecoveryTimer.computeWindowMillis(heartbeatIntervalMillis));
     for (int count = 0; count < maxCount && queue.hasDueBlocks(); count++) {
       long blockId = queue.removeFirstBlock();
-      RecoveryAttempt attempt = findAttempt(blockId);
+      AbstractAttempt attempt = findAttempt(InternalIds.getRowId(blockId));
       if (attempt != null && loadBlock(blockId, attempt) && attempt.tryBeginCommand(block, node)) {
         commandSink.accept(block, node);
       }
@@ -156,18 +159,19 @@ public final class PendingRecoveries implements BlockRecoveries {
   /** Records the result of a command of {@link #collectCommands}. */
   public synchronized void recordResult(
       CommitBlockSynchronizationRequestProto result, Caller sender) throws RemoteError {
-    long blockId = result.getBlock().getBlockId();
+    long replicaId = result.getBlock().getBlockId();
+    long blockId = InternalIds.getRowId(replicaId);
     long nodeIndex = result.getBlock().getNumBytes();
     long length = result.getDeleteBlock() ? 0 : result.getNewLength();
-    RecoveryAttempt attempt = findAttempt(blockId);
+    AbstractAttempt attempt = findAttempt(blockId);
     if (attempt == null
         || attempt.getRecoveryId() != result.getNewGenStamp()
         || length < 0
-        || !attempt.tryRecordResult(nodeIndex, sender, length)) {
+        || !attempt.tryRecordResult(replicaId, nodeIndex, sender, length)) {
       throw new RemoteError(
           ErrorType.IO,
           "No recovery command awaits this result: blockId=%d, newGenStamp=%d, newLength=%d"
-              .formatted(blockId, result.getNewGenStamp(), length));
+              .formatted(replicaId, result.getNewGenStamp(), length));
     }
     scheduleAtOnce(blockId, attempt);
   }
@@ -195,7 +199,7 @@ public final class PendingRecoveries implements BlockRecoveries {
       return false;
     }
     long blockId = entry.getKey();
-    RecoveryAttempt attempt = entry.getValue().attempt();
+    AbstractAttempt attempt = entry.getValue().attempt();
     long delayMillis = Math.ceilDiv(heartbeatIntervalMillis, EVALUATIONS_PER_HEARTBEAT);
     attemptsByBlock.putLast(blockId, new ScheduledAttempt(attempt, nowMillis + delayMillis));
     if (!index.snapshotBlock(blockId, block) || !block.isUnderRecovery()) {
@@ -206,7 +210,7 @@ public final class PendingRecoveries implements BlockRecoveries {
           attempt.findDecision(
               block, blockId <= lastInheritedBlockId, storedAddresses, storedProcesses);
       if (decision == null) {
-        attempt.selectRecipients().forEach(node -> getQueue(node).addBlock(blockId));
+        attempt.queueCommands();
         attempt.getHolderNodes().forEach(node -> node.getReports().requireReportIfCopied());
         logIfOverdue(blockId, attempt);
       } else {
@@ -216,7 +220,7 @@ public final class PendingRecoveries implements BlockRecoveries {
     return true;
   }
 
-  private void logIfOverdue(long blockId, RecoveryAttempt attempt) {
+  private void logIfOverdue(long blockId, AbstractAttempt attempt) {
     if (attempt.isOverdue() && clock.getTimeMillis() >= nextLogMillis) {
       nextLogMillis = clock.getTimeMillis() + LOG_INTERVAL_MILLIS;
       LOG.warn(
@@ -229,14 +233,14 @@ public final class PendingRecoveries implements BlockRecoveries {
 
   @Override
   public synchronized boolean needsNewId(long blockId, long recoveryId) {
-    RecoveryAttempt attempt = findAttempt(blockId);
+    AbstractAttempt attempt = findAttempt(blockId);
     return (attempt == null || attempt.getRecoveryId() != recoveryId)
         && registry.getMembershipVersion() > 0;
   }
 
   @Override
   public synchronized @Nullable String findOverdueReason(long blockId) {
-    RecoveryAttempt attempt = findAttempt(blockId);
+    AbstractAttempt attempt = findAttempt(blockId);
     if (attempt == null) {
       return "this active has not resumed the recovery yet";
     }
@@ -269,7 +273,7 @@ public final class PendingRecoveries implements BlockRecoveries {
   }
 
   public synchronized boolean isOverdue(long blockId) {
-    RecoveryAttempt attempt = findAttempt(blockId);
+    AbstractAttempt attempt = findAttempt(blockId);
     return attempt != null && attempt.isOverdue();
   }
 
@@ -293,7 +297,7 @@ public final class PendingRecoveries implements BlockRecoveries {
       recordLostAppend();
       return;
     }
-    RecoveryAttempt attempt = findAttempt(blockId);
+    AbstractAttempt attempt = findAttempt(blockId);
     if (attempt == null) {
       forcedBlockIds.add(blockId);
     } else {

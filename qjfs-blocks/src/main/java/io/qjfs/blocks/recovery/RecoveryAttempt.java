@@ -9,14 +9,9 @@ import io.qjfs.blocks.node.StoredProcesses;
 import io.qjfs.blocks.recovery.RecoveryDecision.Action;
 import io.qjfs.blocks.recovery.RecoveryHolder.Condition;
 import io.qjfs.blocks.wire.ReplicaState;
-import io.qjfs.protocol.auth.Caller;
-import io.qjfs.store.inode.BlockConstruction;
 import io.qjfs.store.inode.NamespaceView;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,19 +25,11 @@ import org.jspecify.annotations.Nullable;
  * command changes what later attempts see of a replica, so one that is known to be restarted or
  * outside the pipeline gets none until no holder can have more.
  */
-final class RecoveryAttempt {
-  private final NodeRegistry registry;
-  private final Function<StorageNode, RecoveryQueue> queues;
-  private final RecoveryTimer timer;
-  private final long recoveryId;
-  private final long[] targetKeys;
-  private final List<RecoveryHolder> holders = new ArrayList<>(BlockRecord.INLINE_REPLICA_COUNT);
-
+final class RecoveryAttempt extends AbstractAttempt {
   /** The length from which a replica that is restarted or outside the pipeline gets a command. */
   private long minRestartedLength = Long.MAX_VALUE;
 
   private boolean usesCorruptReplicas;
-  private boolean isForced;
   private boolean awaitsMovedReplica;
 
   RecoveryAttempt(
@@ -51,76 +38,22 @@ final class RecoveryAttempt {
       RecoveryTimer timer,
       long recoveryId,
       long[] targetKeys) {
-    this.registry = registry;
-    this.queues = queues;
-    this.timer = timer;
-    this.recoveryId = recoveryId;
-    this.targetKeys = targetKeys;
+    super(registry, queues, timer, recoveryId, targetKeys);
   }
 
-  long getRecoveryId() {
-    return recoveryId;
+  @Override
+  AbstractAttempt createAttempt(long newRecoveryId, long[] newTargetKeys) {
+    return new RecoveryAttempt(registry, queues, timer, newRecoveryId, newTargetKeys);
   }
 
-  RecoveryAttempt createSuccessor(long newRecoveryId, long[] newTargetKeys) {
-    timer.doubleTimeout();
-    var successor = new RecoveryAttempt(registry, queues, timer, newRecoveryId, newTargetKeys);
-    successor.isForced = isForced;
-    return successor;
-  }
-
-  boolean isOverdue() {
-    return timer.isOverdue();
-  }
-
-  List<StorageNode> getHolderNodes() {
-    return holders.stream().map(RecoveryHolder::getNode).toList();
-  }
-
+  @Override
   String describeHolders() {
-    return holders.stream().map(RecoveryHolder::toString).collect(Collectors.joining(", "))
-        + (targetKeys.length == 0 ? " (an imported block may have further holders)" : "")
+    return super.describeHolders()
         + (awaitsMovedReplica ? " (the replicas may have moved before a rollback)" : "");
   }
 
-  /** Gives up the unreachable holders and the journaled length. */
-  void acceptDataLoss() {
-    isForced = true;
-  }
-
-  /** Returns the nodes that are due a command. */
-  List<StorageNode> selectRecipients() {
-    return holders.stream().filter(this::needsCommand).map(RecoveryHolder::getNode).toList();
-  }
-
-  /** Records a command. Returns false if the node must not get one now. */
-  boolean tryBeginCommand(BlockRecord block, StorageNode node) {
-    RecoveryHolder holder = findOrAddHolder(node);
-    holder.updateCondition(block);
-    if (!needsCommand(holder)) {
-      return false;
-    }
-    holder.recordCommand(block);
-    return true;
-  }
-
-  boolean tryRecordResult(long nodeIndex, Caller sender, long length) {
-    for (RecoveryHolder holder : selectHolders(RecoveryHolder::hasCommand)) {
-      StorageNode node = holder.getNode();
-      if (node.getIndex() == nodeIndex && node.getLocation().isRegisteredBy(sender)) {
-        holder.recordResult(length);
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** A DataNode refuses a recovery ID that it has seen, so each gets one command per attempt. */
-  private boolean needsCommand(RecoveryHolder holder) {
-    return isEligible(holder) && !holder.hasCommand();
-  }
-
-  private boolean isEligible(RecoveryHolder holder) {
+  @Override
+  boolean isEligible(RecoveryHolder holder) {
     return switch (holder.getCondition()) {
       case INTACT -> true;
       case RESTARTED, OUTSIDE_PIPELINE -> holder.getLength() >= minRestartedLength;
@@ -129,21 +62,7 @@ final class RecoveryAttempt {
     };
   }
 
-  /** Returns whether a command, sent or still to be sent, is likely to be answered. */
-  private boolean isAvailable(RecoveryHolder holder) {
-    return holder.isResponsive() && !holder.isTimedOut();
-  }
-
-  private boolean isGivenUp(RecoveryHolder holder) {
-    // The nodes may still be registering with a new active.
-    return isForced && holder.isUnreachable() && isOverdue();
-  }
-
-  /**
-   * Returns null while the attempt waits for a result, a node or the operator.
-   *
-   * @param isInherited whether an earlier epoch has allocated the block
-   */
+  @Override
   @Nullable RecoveryDecision findDecision(
       BlockRecord block,
       boolean isInherited,
@@ -181,12 +100,14 @@ final class RecoveryAttempt {
     for (long targetKey : targetKeys) {
       StorageNode node = registry.findOrAddNode(targetKey);
       if (node != null) {
-        findOrAddHolder(node);
+        findOrAddHolder(node, block.blockId);
       } else if (!isForced) {
         return false;
       }
     }
-    block.selectNodes(replica -> mayHaveContent(block, replica)).forEach(this::findOrAddHolder);
+    block
+        .selectNodes(replica -> mayHaveContent(block, replica))
+        .forEach(node -> findOrAddHolder(node, block.blockId));
     for (RecoveryHolder holder : holders) {
       holder.updateEndpoint(storedAddresses);
       holder.setOpeningProcessId(block.findOpeningProcessId(holder.getNode(), storedProcesses));
@@ -235,16 +156,6 @@ final class RecoveryAttempt {
         && (holder.getCondition() == Condition.RECOVERED
             || holder.getCondition() == Condition.RESTARTED)
         && holder.getLength() >= Math.max(1, block.length);
-  }
-
-  private RecoveryHolder findOrAddHolder(StorageNode node) {
-    for (RecoveryHolder holder : holders) {
-      if (holder.getNode().equals(node)) {
-        return holder;
-      }
-    }
-    holders.add(new RecoveryHolder(node, queues.apply(node), timer, targetKeys));
-    return holders.getLast();
   }
 
   /**
@@ -347,37 +258,9 @@ final class RecoveryAttempt {
     return unknownCount == 0 && (!isTruncation(block) || isForced);
   }
 
-  private static boolean isTruncation(BlockRecord block) {
-    return block.constructionState == BlockConstruction.State.UNDER_TRUNCATION;
-  }
-
-  private @Nullable RecoveryDecision retryTimedOutCommands(BlockRecord block) {
-    List<RecoveryHolder> timedOut =
-        selectHolders(
-            holder ->
-                isEligible(holder)
-                    && holder.isResponsive()
-                    && holder.isTimedOut()
-                    && !isGivenUp(holder));
-    if (timedOut.isEmpty()) {
-      return null;
-    }
-    // Only a report shows that the replica has an outdated stamp.
-    timedOut.forEach(holder -> holder.getNode().getReports().requireReport());
-    return createDecision(block, Action.RETRY, block.length, List.of());
-  }
-
   /** Omits the holders that the operator has given up. */
   private List<RecoveryHolder> selectCandidates(Condition condition) {
     return selectHolders(holder -> holder.getCondition() == condition && !isGivenUp(holder));
-  }
-
-  private List<RecoveryHolder> selectHolders(Condition condition) {
-    return selectHolders(holder -> holder.getCondition() == condition);
-  }
-
-  private List<RecoveryHolder> selectHolders(Predicate<RecoveryHolder> filter) {
-    return holders.stream().filter(filter).toList();
   }
 
   private static long findMaxLength(List<RecoveryHolder> candidates) {

@@ -4,7 +4,8 @@ package io.qjfs.blocks.recovery;
  * How an attempt to recover a block ends.
  *
  * @param length the block's new length; 0 removes the block
- * @param holderKeys the nodes whose replicas have the stamp {@code recoveryId}; never modified
+ * @param holderKeys the nodes whose replicas have the stamp {@code recoveryId}; for a group by
+ *     index, with 0 for none; never modified
  */
 public record RecoveryDecision(
     long blockId, long recoveryId, Action action, long length, long[] holderKeys) {

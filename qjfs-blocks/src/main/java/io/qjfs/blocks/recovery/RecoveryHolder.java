@@ -10,7 +10,7 @@ import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** What one {@link RecoveryAttempt} knows about one node's replica. Not thread-safe. */
+/** What one {@link AbstractAttempt} knows about one node's replica. Not thread-safe. */
 final class RecoveryHolder {
   enum Condition {
     /** The replica may have every synced byte, and only a command yields its length. */
@@ -36,6 +36,10 @@ final class RecoveryHolder {
   private static final long NOT_FINALIZED = -1;
 
   private final StorageNode node;
+
+  /** The ID of the block, or of the internal block of a group. */
+  private final long replicaId;
+
   private final RecoveryQueue queue;
   private final RecoveryTimer timer;
   private final long[] targetKeys;
@@ -51,8 +55,14 @@ final class RecoveryHolder {
   private boolean hadRunSinceOpening;
   private long finalizedLength;
 
-  RecoveryHolder(StorageNode node, RecoveryQueue queue, RecoveryTimer timer, long[] targetKeys) {
+  RecoveryHolder(
+      StorageNode node,
+      long replicaId,
+      RecoveryQueue queue,
+      RecoveryTimer timer,
+      long[] targetKeys) {
     this.node = node;
+    this.replicaId = replicaId;
     this.queue = queue;
     this.timer = timer;
     this.targetKeys = targetKeys;
@@ -60,6 +70,18 @@ final class RecoveryHolder {
 
   StorageNode getNode() {
     return node;
+  }
+
+  long getReplicaId() {
+    return replicaId;
+  }
+
+  void queueCommand() {
+    queue.addBlock(replicaId);
+  }
+
+  void cancelQueuedCommand() {
+    queue.removeBlock(replicaId);
   }
 
   Condition getCondition() {

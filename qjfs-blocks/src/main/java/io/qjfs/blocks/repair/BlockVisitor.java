@@ -140,7 +140,7 @@ public final class BlockVisitor {
         && block.isComplete()
         && (block.needsRepair()
             || block.countReplicas(replica -> !replica.node.isInService()) > 0
-            || placement.needsSecondRack(block, block.selectNodes(block::isReadable)))) {
+            || placement.isMisplaced(block))) {
       hasRepairableBlocks |= active.repairs().proposeBlock(block);
     }
   }

@@ -119,7 +119,7 @@ public final class CorruptReplicas {
       return false;
     }
     try {
-      boolean isUpdated = update.test(block, node);
+      boolean isUpdated = !block.isGroup() && update.test(block, node);
       if (isUpdated) {
         scans.storeAndCheckBlock(block);
       }

@@ -10,6 +10,7 @@ import io.qjfs.blocks.node.NodeRoster;
 import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.policy.DeletionPolicy;
 import io.qjfs.blocks.policy.ReplicaPlacement;
+import io.qjfs.blocks.wire.InternalIds;
 import io.qjfs.blocks.wire.ReplicaState;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,8 +40,8 @@ public final class DrainMonitor {
       this.wasLive = wasLive;
     }
 
-    int getRequiredCount(int replication) {
-      return rule.isMaintenance() ? 1 : replication;
+    int getRequiredCount(int replication, int minUnitCount) {
+      return rule.isMaintenance() ? minUnitCount : replication;
     }
   }
 
@@ -128,12 +129,12 @@ public final class DrainMonitor {
    * @param includesBlockedNodes false to ignore the nodes that are known to be undrained
    */
   boolean needsCheck(Row row, int inServiceCount, int survivorCount, boolean includesBlockedNodes) {
-    for (int position = 0, code; (code = row.getCode(position)) != 0; position++) {
-      Progress progress = progressByIndex.get(RowFormat.getNodeIndex(code));
+    for (int position = row.countPositions() - 1; position >= 0; position--) {
+      Progress progress = progressByIndex.get(RowFormat.getNodeIndex(row.getCode(position)));
       if (progress != null
           && (includesBlockedNodes || !progress.isBlocked)
           && (progress.wasCompleted ? inServiceCount : survivorCount)
-              < progress.getRequiredCount(row.getReplication())) {
+              < progress.getRequiredCount(row.getReplication(), row.getMinUnitCount())) {
         return true;
       }
     }
@@ -173,8 +174,7 @@ public final class DrainMonitor {
     if (progressByKey.isEmpty()) {
       return;
     }
-    int liveCount =
-        block.countReplicas(replica -> deletionPolicy.isCountedInService(block, replica));
+    int liveCount = block.countUnits(replica -> deletionPolicy.isCountedInService(block, replica));
     hasUnderReplicatedBlock |=
         block.isComplete() && (liveCount < block.replication || staysUnconfirmed(block));
     for (Replica replica : block.getReplicas()) {
@@ -191,7 +191,7 @@ public final class DrainMonitor {
    */
   private boolean staysUnconfirmed(BlockRecord block) {
     int reportedCount =
-        block.countReplicas(
+        block.countUnits(
             replica ->
                 replica.state != ReplicaState.EXPECTED
                     && deletionPolicy.isCountedInService(block, replica));
@@ -210,9 +210,10 @@ public final class DrainMonitor {
     if (!block.isComplete()) {
       return !block.isValid(replica)
           || (progress.rule.isMaintenance()
-              && block.countReplicas(other -> isWrittenInService(block, other)) > 0);
+              && block.countUnits(other -> isWrittenInService(block, other))
+                  >= block.getMinUnitCount());
     }
-    int requiredCount = progress.getRequiredCount(block.replication);
+    int requiredCount = progress.getRequiredCount(block.replication, block.getMinUnitCount());
     // Only a lost replica revokes a completion; a failover or a restarted node does not.
     if (progress.wasCompleted) {
       return liveCount >= requiredCount;
@@ -221,7 +222,7 @@ public final class DrainMonitor {
       return false;
     }
     // A repeated command for an earlier copy may still delete a replica.
-    if (block.countReplicas(
+    if (block.countUnits(
             other ->
                 deletionPolicy.isSurvivor(block, other, epoch)
                     && !deletionPolicy.hasRecentDeletion(block, other.node))
@@ -250,9 +251,14 @@ public final class DrainMonitor {
    * append without a new stamp, so a valid replica may be one that the append has left out.
    */
   private boolean isWrittenInService(BlockRecord block, Replica replica) {
-    return replica.state == ReplicaState.EXPECTED
+    // A writer finalizes the internal blocks of a group one by one, and never opens them again.
+    return (replica.state == ReplicaState.EXPECTED || block.isInternalBlock())
         && deletionPolicy.isCountedInService(block, replica)
-        && replica.node.getReports().getProcess().mayHaveOpenReplica(block.blockId);
+        && replica
+            .node
+            .getReports()
+            .getProcess()
+            .mayHaveOpenReplica(InternalIds.getRowId(block.blockId));
   }
 
   /** Ends a pass that has covered the whole index. Returns whether a node needs another pass. */

@@ -12,6 +12,7 @@ import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.policy.ExclusionTable;
 import io.qjfs.blocks.policy.ReplicaExclusion;
 import io.qjfs.blocks.policy.ReplicaPlacement;
+import io.qjfs.blocks.wire.InternalIds;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -214,6 +215,7 @@ public final class IndexScanner {
             isCounting,
             scans.mayCountUnhealthyBlocks(),
             active != null && spread != Spread.NONE,
+            active == null ? null : placement.getGroupSpread(),
             active != null && Math.max(excessVisitCount, excessBlockIds.size()) < MAX_EXCESS_VISITS,
             drainVisitCount < MAX_SAMPLED_DRAIN_VISITS);
     long blockCount = index.getBlockCount();
@@ -316,7 +318,7 @@ public final class IndexScanner {
     if (isCounting) {
       exclusions.getExclusions().stream()
           .filter(exclusion -> exclusion.reason() == ReplicaExclusion.Reason.DELETION)
-          .mapToLong(ReplicaExclusion::blockId)
+          .mapToLong(exclusion -> InternalIds.getRowId(exclusion.blockId()))
           .distinct()
           .forEach(visitor::visitBlockWithDeletion);
       scans.setMayCountUnhealthyBlocks(counts.finishPass());

@@ -7,31 +7,42 @@ import io.qjfs.blocks.config.BlockPool;
 import io.qjfs.blocks.format.BlockRecord;
 import io.qjfs.blocks.format.Replica;
 import io.qjfs.blocks.node.StorageNode;
+import io.qjfs.blocks.wire.InternalIds;
 import io.qjfs.blocks.wire.LocatedBlockEncoder;
+import io.qjfs.common.StripeLayout;
 import io.qjfs.protocol.wire.ProtoWriter;
 import io.qjfs.store.inode.BlockConstruction;
 import java.util.Collections;
 import java.util.List;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BalancerBandwidthCommandProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockCommandProto;
+import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockECReconstructionCommandProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockRecoveryCommandProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeCommandProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.KeyUpdateCommandProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.BlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfosProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ECSchemaProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ErasureCodingPolicyProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageTypesProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageUuidsProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.ExportedBlockKeysProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.RecoveringBlockProto;
+import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 
 /** The commands of one heartbeat reply, encoded as they are added. Not thread-safe. */
 public final class NodeCommands {
+  private static final int FIRST_CUSTOM_POLICY_ID = 64;
+
   private final BlockPool pool;
   private final ByteBuf deletions = Unpooled.buffer(0);
   private final ByteBuf recoveries = Unpooled.buffer(0);
   private final BlockCommandProto.Builder transfers = BlockCommandProto.newBuilder();
+  private final BlockECReconstructionCommandProto.Builder reconstructions =
+      BlockECReconstructionCommandProto.newBuilder();
   private long balancerBytesPerSecond;
 
   public NodeCommands(BlockPool pool) {
@@ -42,6 +53,7 @@ public final class NodeCommands {
     return !deletions.isReadable()
         && !recoveries.isReadable()
         && getTransferCount() == 0
+        && reconstructions.getBlockECReconstructioninfoCount() == 0
         && balancerBytesPerSecond == 0;
   }
 
@@ -67,18 +79,65 @@ public final class NodeCommands {
                 .setBlockId(block.blockId)
                 .setGenStamp(source.generationStamp)
                 .setNumBytes(length))
-        .addTargets(
-            DatanodeInfosProto.newBuilder()
-                .addAllDatanodes(targets.stream().map(node -> node.getLocation().info()).toList()))
-        .addTargetStorageUuids(
-            StorageUuidsProto.newBuilder()
-                .addAllStorageUuids(Collections.nCopies(targets.size(), "")))
-        .addTargetStorageTypes(
-            StorageTypesProto.newBuilder()
-                .addAllStorageTypes(
-                    targets.stream()
-                        .map(node -> node.getUsage().chooseStorageType(length))
-                        .toList()));
+        .addTargets(encodeNodes(targets))
+        .addTargetStorageUuids(encodeStorageIds(targets))
+        .addTargetStorageTypes(encodeStorageTypes(targets, length));
+  }
+
+  /**
+   * Makes the node compute the lowest indexes that {@code sources} lack, one for each target. A
+   * second source with one index would make it decode wrong bytes.
+   */
+  void addReconstruction(BlockRecord group, List<Replica> sources, List<StorageNode> targets) {
+    byte[] indexes = new byte[sources.size()];
+    for (int i = 0; i < indexes.length; i++) {
+      indexes[i] = (byte) sources.get(i).index;
+    }
+    reconstructions
+        .addBlockECReconstructioninfoBuilder()
+        .setBlock(
+            ExtendedBlockProto.newBuilder()
+                .setPoolId(pool.getId())
+                .setBlockId(InternalIds.composeInternalId(group.blockId, 0))
+                .setGenerationStamp(group.generationStamp)
+                .setNumBytes(group.length))
+        .setSourceDnInfos(encodeNodes(sources.stream().map(source -> source.node).toList()))
+        .setLiveBlockIndices(ByteString.copyFrom(indexes))
+        .setTargetDnInfos(encodeNodes(targets))
+        .setTargetStorageUuids(encodeStorageIds(targets))
+        .setTargetStorageTypes(encodeStorageTypes(targets, group.getReplicaLength(0)))
+        .setEcPolicy(encodePolicy(group.getLayout()));
+  }
+
+  /** A DataNode looks up a built-in policy by its ID, and takes any other from the fields. */
+  private static ErasureCodingPolicyProto.Builder encodePolicy(StripeLayout layout) {
+    return ErasureCodingPolicyProto.newBuilder()
+        .setId(
+            layout.getSystemPolicyId() == 0 ? FIRST_CUSTOM_POLICY_ID : layout.getSystemPolicyId())
+        .setName(layout.getPolicyName())
+        .setCellSize(layout.cellSize())
+        .setSchema(
+            ECSchemaProto.newBuilder()
+                .setCodecName(layout.codec().getName())
+                .setDataUnits(layout.dataUnits())
+                .setParityUnits(layout.parityUnits()));
+  }
+
+  private static DatanodeInfosProto.Builder encodeNodes(List<StorageNode> nodes) {
+    return DatanodeInfosProto.newBuilder()
+        .addAllDatanodes(nodes.stream().map(node -> node.getLocation().info()).toList());
+  }
+
+  private static StorageUuidsProto.Builder encodeStorageIds(List<StorageNode> targets) {
+    return StorageUuidsProto.newBuilder()
+        .addAllStorageUuids(Collections.nCopies(targets.size(), ""));
+  }
+
+  private static StorageTypesProto.Builder encodeStorageTypes(
+      List<StorageNode> targets, long length) {
+    return StorageTypesProto.newBuilder()
+        .addAllStorageTypes(
+            targets.stream().map(node -> node.getUsage().chooseStorageType(length)).toList());
   }
 
   /**
@@ -131,6 +190,13 @@ public final class NodeCommands {
           output,
           BlockCommandProto.Action.TRANSFER,
           Unpooled.buffer().writeBytes(transfers.buildPartial().toByteArray()));
+    }
+    if (reconstructions.getBlockECReconstructioninfoCount() > 0) {
+      writeCommand(
+          output,
+          DatanodeCommandProto.Type.BlockECReconstructionCommand,
+          DatanodeCommandProto.BLKECRECONSTRUCTIONCMD_FIELD_NUMBER,
+          Unpooled.wrappedBuffer(reconstructions.build().toByteArray()));
     }
     if (deletions.isReadable()) {
       writeBlockCommand(output, BlockCommandProto.Action.INVALIDATE, deletions);

@@ -36,9 +36,13 @@ final class PendingTransfers {
     }
   }
 
-  /** {@code relays} are the earlier targets of the same pipeline. */
+  /**
+   * {@code relays} are the earlier targets of the same pipeline. The source of a reconstruction
+   * computes the block from others.
+   */
   private record Transfer(
       Registration source,
+      boolean isReconstruction,
       List<Registration> relays,
       Registration target,
       long generationStamp,
@@ -48,7 +52,7 @@ final class PendingTransfers {
           && source.isRunning()
           && relays.stream().allMatch(Registration::isRunning)
           && target.isRunning()
-          && block.selectCopySources().contains(source.node());
+          && (isReconstruction || block.selectCopySources().contains(source.node()));
     }
   }
 
@@ -74,6 +78,7 @@ final class PendingTransfers {
       transfers.add(
           new Transfer(
               new Registration(source),
+              block.countReplicas(block::isReadable) == 0 && block.isInternalBlock(),
               pipeline.subList(0, position),
               pipeline.get(position),
               block.generationStamp,

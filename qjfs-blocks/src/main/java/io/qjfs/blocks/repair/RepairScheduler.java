@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.qjfs.blocks.config.BlockOptions;
 import io.qjfs.blocks.config.ServiceClock;
 import io.qjfs.blocks.format.BlockRecord;
+import io.qjfs.blocks.format.GroupIndexes;
 import io.qjfs.blocks.format.Replica;
 import io.qjfs.blocks.health.FailedAppends;
 import io.qjfs.blocks.index.BlockIndex;
@@ -16,6 +17,7 @@ import io.qjfs.blocks.policy.ReplicaExclusion;
 import io.qjfs.blocks.policy.ReplicaExclusion.Reason;
 import io.qjfs.blocks.policy.ReplicaPlacement;
 import io.qjfs.blocks.recovery.PendingRecoveries;
+import io.qjfs.blocks.wire.InternalIds;
 import io.qjfs.blocks.wire.ReplicaState;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -54,6 +56,7 @@ public final class RepairScheduler {
   private final Map<StorageNode, Candidates> candidatesByNode = new HashMap<>();
 
   private final PendingTransfers transfers;
+  private final GroupRepairs groupRepairs;
 
   private final BlockRecord candidateBlock = new BlockRecord();
   private volatile boolean isEnabled;
@@ -85,6 +88,7 @@ public final class RepairScheduler {
     this.failedAppends = failedAppends;
     this.recoveries = recoveries;
     transfers = new PendingTransfers(index, clock, options.transferTimeoutMillis());
+    groupRepairs = new GroupRepairs(placement, exclusions, deletionPolicy, transfers);
   }
 
   /** Returns the number of blocks with a pending transfer. Thread-safe. */
@@ -115,16 +119,11 @@ public final class RepairScheduler {
 
   /** Proposes a block that needs repair. Returns whether a command could improve it. */
   synchronized boolean proposeBlock(BlockRecord block) {
-    for (Replica replica : block.getReplicas()) {
-      deletionPolicy.trackLateReport(block, replica);
-      // The report may have found the table full.
-      if (replica.state == ReplicaState.CORRUPT
-          && replica.generationStamp == block.generationStamp
-          && replica.isPresent()) {
-        exclusions.requestAddition(
-            ReplicaExclusion.forReplica(Reason.CORRUPT, block, replica.node));
-      }
+    if (block.layout != null) {
+      block.selectWholeBlock();
+      return proposeGroup(block);
     }
+    trackInvalidReplicas(block);
     if (block.hasLostAppend() && !recoveries.isUnrepairable(block.blockId)) {
       recoveries.recordLostAppend();
     }
@@ -138,19 +137,72 @@ public final class RepairScheduler {
     List<StorageNode> counted = selectCountedHolders(block);
     boolean needsTransfer =
         countRequiredCopies(block, counted) > 0 && placement.hasSpareNode(block);
-    boolean needsDeletion =
-        block.countReplicas(block::isReadable) > 0
-            && (block.countReplicas(
-                        replica -> replica.isPresent() && !deletionPolicy.isCounted(block, replica))
-                    > 0
-                || counted.stream().filter(StorageNode::isInService).count() > block.replication);
+    boolean needsDeletion = block.countReplicas(block::isReadable) > 0 && hasUnneededReplica(block);
     if (needsTransfer && countRequiredCopies(block, selectFutureHolders(block)) > 0) {
-      proposeTransfer(block, holders);
+      proposeTransfer(block.blockId, holders, holders.size());
     }
     if (needsDeletion) {
-      proposeDeletion(block);
+      proposeDeletion(block, block.selectNodes(block::isReadable));
     }
     return needsTransfer || needsDeletion;
+  }
+
+  private boolean hasUnneededReplica(BlockRecord block) {
+    return block.countReplicas(each -> each.isPresent() && !deletionPolicy.isCounted(block, each))
+            > 0
+        || block.countReplicas(each -> deletionPolicy.isCountedInService(block, each))
+            > block.replication;
+  }
+
+  private boolean proposeGroup(BlockRecord group) {
+    List<StorageNode> holders = group.selectNodes(group::isReadable);
+    // One more than the internal blocks that the group can still lose, like a count of replicas.
+    int margin = group.countUnits(group::isReadable) - group.getMinUnitCount() + 1;
+    boolean needsDeletion = false;
+    for (int index = 0; index < group.getLayout().getTotalUnits(); index++) {
+      group.selectInternalBlock(index);
+      trackInvalidReplicas(group);
+      if (margin > 0 && hasUnneededReplica(group) && !deletionPolicy.needsAllReplicas(group)) {
+        needsDeletion = true;
+        proposeDeletion(group, holders);
+      }
+    }
+    group.selectWholeBlock();
+    if (!placement.hasSpareNode(group)) {
+      return needsDeletion;
+    }
+    int lostMask = GroupRepairs.findLostIndexes(group);
+    int copiedMask = groupRepairs.findLeavingIndexes(group);
+    int pendingMask = 0;
+    for (GroupRepairs.Target target : groupRepairs.findPendingTargets(group)) {
+      pendingMask |= 1 << target.index();
+    }
+    if ((lostMask | copiedMask | pendingMask) == 0) {
+      GroupRepairs.Target move = groupRepairs.findMove(group, group.getIndexMask());
+      copiedMask = move == null ? 0 : 1 << move.index();
+    }
+    if (lostMask != 0 && (lostMask & pendingMask) == 0) {
+      proposeTransfer(group.blockId, holders, margin);
+    }
+    for (int index : GroupIndexes.toArray(copiedMask & ~pendingMask)) {
+      group.selectInternalBlock(index);
+      proposeTransfer(group.blockId, group.selectNodes(group::isReadable), margin);
+    }
+    group.selectWholeBlock();
+    return needsDeletion || (lostMask | copiedMask | pendingMask) != 0;
+  }
+
+  private void trackInvalidReplicas(BlockRecord block) {
+    for (Replica replica : block.getReplicas()) {
+      deletionPolicy.trackLateReport(block, replica);
+      // The report may have found the table full.
+      if (replica.state == ReplicaState.CORRUPT
+          && replica.generationStamp == block.generationStamp
+          && replica.isPresent()) {
+        exclusions.requestAddition(
+            ReplicaExclusion.forReplica(Reason.CORRUPT, block, replica.node));
+      }
+    }
   }
 
   /**
@@ -179,19 +231,20 @@ public final class RepairScheduler {
         block.replication - counted.size(), placement.needsSecondRack(block, counted) ? 1 : 0);
   }
 
-  private void proposeTransfer(BlockRecord block, List<StorageNode> holders) {
+  private void proposeTransfer(long blockId, List<StorageNode> holders, int replicaCount) {
     // The first choice varies over time, so that a source that keeps failing is not the only one.
     int rotation = randomSource.get().nextInt(holders.size());
     for (int i = 0; i < holders.size(); i++) {
       StorageNode source = holders.get(Math.floorMod(rotation + i, holders.size()));
       if (source.isResponsive()
-          && getCandidates(source).transfers.tryAddBlock(block.blockId, holders.size())) {
+          && getCandidates(source).transfers.tryAddBlock(blockId, replicaCount)) {
         return;
       }
     }
   }
 
-  private void proposeDeletion(BlockRecord block) {
+  /** {@code holders} are the nodes whose reports the deletion may depend on. */
+  private void proposeDeletion(BlockRecord block, List<StorageNode> holders) {
     Comparator<Replica> preference =
         Comparator.<Replica, Boolean>comparing(block::isValid)
             .thenComparing(replica -> deletionPolicy.isCounted(block, replica))
@@ -203,9 +256,7 @@ public final class RepairScheduler {
             .filter(replica -> deletionPolicy.isDeletable(block, replica, epoch))
             .min(preference);
     if (choice.isEmpty()) {
-      block
-          .selectNodes(block::isReadable)
-          .forEach(node -> DeletionPolicy.requestVerification(node, epoch));
+      holders.forEach(node -> DeletionPolicy.requestVerification(node, epoch));
       return;
     }
     if (choice.get().node.getReports().isRegistrationCopied()) {
@@ -261,6 +312,9 @@ public final class RepairScheduler {
     if (!index.snapshotBlock(blockId, block) || !block.isComplete()) {
       return TransferQueue.NO_TRANSFER;
     }
+    if (block.isGroup()) {
+      return addReconstruction(source, block, commands);
+    }
     List<StorageNode> targets =
         block.selectCopySources().contains(source) ? chooseCopyTargets(block) : List.of();
     if (targets.isEmpty()) {
@@ -271,7 +325,37 @@ public final class RepairScheduler {
     return block.length;
   }
 
+  /** Returns the number of bytes that {@code worker} will read. */
+  private long addReconstruction(StorageNode worker, BlockRecord group, NodeCommands commands) {
+    List<GroupRepairs.Target> targets = groupRepairs.chooseReconstructionTargets(group);
+    if (targets.isEmpty()) {
+      return TransferQueue.NO_TRANSFER;
+    }
+    for (GroupRepairs.Target target : targets) {
+      group.selectInternalBlock(target.index());
+      transfers.addTransfers(group, worker, List.of(target.node()));
+      target.node().getScheduledBytes().addBytes(group.length);
+    }
+    group.selectWholeBlock();
+    commands.addReconstruction(
+        group,
+        GroupRepairs.selectSources(group),
+        targets.stream().map(GroupRepairs.Target::node).toList());
+    return group.length;
+  }
+
   private List<StorageNode> chooseCopyTargets(BlockRecord block) {
+    if (block.isInternalBlock()) {
+      int index = InternalIds.getInternalIndex(block.blockId);
+      block.selectWholeBlock();
+      StorageNode target = groupRepairs.chooseCopyTarget(block, index);
+      block.selectInternalBlock(index);
+      if (target == null) {
+        return List.of();
+      }
+      target.getScheduledBytes().addBytes(block.length);
+      return List.of(target);
+    }
     List<StorageNode> nodes = selectFutureHolders(block);
     int holderCount = nodes.size();
     int requiredCount = holderCount + countRequiredCopies(block, nodes);

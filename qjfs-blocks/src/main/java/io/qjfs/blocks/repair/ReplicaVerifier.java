@@ -40,6 +40,7 @@ public record ReplicaVerifier(
           && blockReader.test(suspect.blockId(), block)
           && block.generationStamp == suspect.generationStamp()
           && block.isComplete()
+          && !block.isGroup()
           && block.selectNodes(block::isReadable).contains(node)) {
         verifyReplica(suspect, node, block.length);
         return;

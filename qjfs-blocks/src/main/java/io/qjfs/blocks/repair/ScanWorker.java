@@ -19,9 +19,13 @@ import io.qjfs.blocks.health.UnhealthyBlockCounts;
 import io.qjfs.blocks.index.BlockIndex;
 import io.qjfs.blocks.index.IndexChunks;
 import io.qjfs.blocks.index.IndexCursor;
+import io.qjfs.blocks.policy.GroupSpread;
+import io.qjfs.common.StripeLayout;
 import io.qjfs.common.ThreadScheduling;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread's part of a round of the {@link IndexScanner}. It counts blocks from their replica
@@ -36,6 +40,7 @@ final class ScanWorker {
 
   private static final int DECODED_BLOCK_COST = 64;
   private static final int MAX_SELECTED_COUNT = 4096;
+  private static final int[] POSITIONS = IntStream.range(0, StripeLayout.MAX_TOTAL_UNITS).toArray();
 
   // The state of an inline row, from the lowest bit: present replicas (2), responsive ones (2),
   // replication (2), under construction (1), several domains (1).
@@ -52,6 +57,7 @@ final class ScanWorker {
    * @param isCounting false if the round only removes replicas
    * @param mayCountUnhealthyBlocks false if such a block must be counted under its lock
    * @param checksSpread whether a block in one zone or rack needs a copy
+   * @param groupSpread null if no group is selected for its placement
    * @param selectsExcess whether blocks with excess replicas are selected
    * @param samplesDrains whether blocks of a node that is already known to be undrained are
    *     selected
@@ -61,6 +67,7 @@ final class ScanWorker {
       boolean isCounting,
       boolean mayCountUnhealthyBlocks,
       boolean checksSpread,
+      @Nullable GroupSpread groupSpread,
       boolean selectsExcess,
       boolean samplesDrains) {}
 
@@ -90,6 +97,7 @@ final class ScanWorker {
   private final long[] flagsByState = new long[STATE_COUNT];
 
   private final int[] histogram = new int[STATE_COUNT];
+  private final int[] nodeIndexes = new int[StripeLayout.MAX_TOTAL_UNITS];
   private final Row row = new Row();
   private final BlockRecord block = new BlockRecord();
   private int remainingBudget = ROUND_BUDGET;
@@ -185,7 +193,7 @@ final class ScanWorker {
       int replication = (state >>> REPLICATION_SHIFT) & FIELD_MASK;
       int responsiveCount = (state >>> RESPONSIVE_SHIFT) & FIELD_MASK;
       if (histogram[state] > 0 && replication > 0) {
-        tally.addBlocks(histogram[state], replication, presentCount, responsiveCount);
+        tally.addBlocks(histogram[state], replication, 1, presentCount, responsiveCount);
         hasUnderReplicatedBlock |= presentCount < replication;
         hasSkippedRepair |= presentCount < replication && presentCount > 0;
       }
@@ -206,9 +214,11 @@ final class ScanWorker {
 
   private void examineRow(Row current, boolean isPurged) {
     long sum = 0;
-    long union = current.isPlain() ? 0 : IRREGULAR;
-    int codeCount = 0;
-    for (int code; current.isPlain() && (code = current.getCode(codeCount)) != 0; codeCount++) {
+    boolean hasCodes = current.isPlain() || current.isCompactGroup();
+    long union = hasCodes ? 0 : IRREGULAR;
+    int codeCount = hasCodes ? current.countPositions() : 0;
+    for (int position = 0; position < codeCount; position++) {
+      int code = current.getCode(position);
       sum += weights.getWeight(code);
       union |= weights.getWeight(code);
     }
@@ -245,17 +255,23 @@ final class ScanWorker {
 
   private void countRow(Row current, long sum, long union) {
     int replication = current.getReplication();
+    int minCount = current.getMinUnitCount();
     int presentCount = getCount(sum, PRESENT);
     int inServiceCount = getCount(sum, IN_SERVICE);
     if (presentCount < replication && !round.mayCountUnhealthyBlocks()) {
       uncountedIds.addLong(current.blockId);
       return;
     }
-    tally.addBlocks(1, replication, presentCount, getCount(sum, RESPONSIVE));
+    tally.addBlocks(1, replication, minCount, presentCount, getCount(sum, RESPONSIVE));
     hasUnderReplicatedBlock |= inServiceCount < replication;
-    boolean mayNeedCopy = mayNeedCopy(replication, sum, union);
-    if (presentCount > 0 && mayNeedCopy) {
-      selectRepair(transferIds, current, (union & ReplicaWeights.getSourceFlag(presentCount)) != 0);
+    boolean mayNeedCopy =
+        current.isCompactGroup()
+            ? mayNeedGroupRepair(current, sum, union)
+            : mayNeedCopy(replication, sum, union);
+    // Even an unreadable group must leave a node that is being decommissioned.
+    if (mayNeedCopy && (presentCount >= minCount || inServiceCount < presentCount)) {
+      long sourceFlag = ReplicaWeights.getSourceFlag(presentCount - minCount + 1);
+      selectRepair(transferIds, current, (union & sourceFlag) != 0);
     } else if (inServiceCount > replication) {
       selectRepair(excessIds, current, round.selectsExcess());
     }
@@ -275,6 +291,22 @@ final class ScanWorker {
         || (round.checksSpread()
             && replication > 1
             && (hasUncountedDomain || ReplicaWeights.getDomainDifference(union) == 0));
+  }
+
+  /** True for every compact group that {@link GroupRepairs} would change. */
+  private boolean mayNeedGroupRepair(Row group, long sum, long union) {
+    int unitCount = group.getReplication();
+    if (getCount(sum, PRESENT) < unitCount
+        || (union & DECOMMISSIONING) != 0
+        || getCount(sum, IN_SERVICE) < group.getMinUnitCount()) {
+      return true;
+    }
+    GroupSpread spread = round.groupSpread();
+    for (int position = 0; position < unitCount; position++) {
+      nodeIndexes[position] = RowFormat.getNodeIndex(group.getCode(position));
+    }
+    return spread != null
+        && spread.countExcess(group.getLayout(), unitCount, nodeIndexes, POSITIONS, unitCount) > 0;
   }
 
   private void selectRepair(LongArrayList blockIds, Row current, boolean isAccepted) {

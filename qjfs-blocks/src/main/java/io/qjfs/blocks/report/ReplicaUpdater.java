@@ -111,13 +111,13 @@ public final class ReplicaUpdater {
         break;
       }
       batch.hashes[i] = 0;
-      if (!retainedBlocks.isOwnId(batch.blockIds[i])
-          && !index.readRow(batch.blockIds[i], block.row)) {
+      long rowId = batch.getRowId(i);
+      if (!retainedBlocks.isOwnId(rowId) && !index.readRow(rowId, block.row)) {
         // This file system never allocates such an ID, so it does not own the replica.
         continue;
       }
-      reportedIds.recordReplica(batch.blockIds[i], batch.generationStamps[i]);
-      if (batch.blockIds[i] > lastBlockId) {
+      reportedIds.recordReplica(rowId, batch.generationStamps[i]);
+      if (rowId > lastBlockId) {
         // Without its entry, a recovery would take a restarted replica for an intact one.
         int limitFactor = batch.getState(i) == ReplicaState.AWAITING_RECOVERY ? 2 : 1;
         if (deferredCount.get() + newDeferredCount < limitFactor * options.maxDeferredReplicas()) {
@@ -158,6 +158,9 @@ public final class ReplicaUpdater {
         node.getDeletionRate().recordAcknowledgement();
         deletionPolicy.finishDeletion(node, blockId);
       }
+    } else if (block.isGroup()) {
+      // No node stores a replica under the ID of a group, so this one is not of this file system.
+      return;
     } else if (state == ReplicaState.DELETED) {
       removeReplica(block, node, generationStamp);
     } else {

@@ -19,7 +19,7 @@ public final class ReportWaiters {
   /** Runs the callbacks of the finalized replicas in an applied batch. */
   void runCallbacks(ReplicaBatch batch) {
     for (int i = 0; i < batch.count; i++) {
-      int index = getIndex(batch.blockIds[i]);
+      int index = getIndex(batch.getRowId(i));
       if (batch.getState(i) == ReplicaState.FINALIZED) {
         Runnable callback = callbacks.get(index);
         if (callback != null && callbacks.compareAndSet(index, callback, null)) {

@@ -8,6 +8,7 @@ import io.qjfs.protocol.wire.ProtoWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.agrona.collections.IntArrayList;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageTypeProto;
@@ -36,6 +37,11 @@ public final class LocatedBlockEncoder {
       (ExtendedBlockProto.GENERATIONSTAMP_FIELD_NUMBER << 3) | VARINT;
   private static final byte LENGTH_TAG = (ExtendedBlockProto.NUMBYTES_FIELD_NUMBER << 3) | VARINT;
 
+  private static final byte INDEXES_TAG =
+      (LocatedBlockProto.BLOCKINDICES_FIELD_NUMBER << 3) | LENGTH_DELIMITED;
+  private static final byte INTERNAL_TOKEN_TAG =
+      (LocatedBlockProto.BLOCKTOKENS_FIELD_NUMBER << 3) | LENGTH_DELIMITED;
+
   /** The four required fields of a token, all empty. */
   private static final byte[] EMPTY_TOKEN =
       TokenProto.newBuilder()
@@ -46,16 +52,18 @@ public final class LocatedBlockEncoder {
           .build()
           .toByteArray();
 
-  private static final int MAX_FIXED_BYTES = 80;
-  private static final int MAX_FIXED_BYTES_PER_NODE = 16;
+  private static final int MAX_FIXED_BYTES = 84;
+  private static final int MAX_FIXED_BYTES_PER_NODE = 28;
 
   private final List<byte[]> locations = new ArrayList<>();
+  private final IntArrayList internalIndexes = new IntArrayList();
   private byte[] bytes = new byte[0];
   private int size;
 
   /** Returns the list to fill with encoded nodes, preferred first, before {@link #encodeBlock}. */
   public List<byte[]> resetLocations() {
     locations.clear();
+    internalIndexes.clear();
     return locations;
   }
 
@@ -99,6 +107,31 @@ public final class LocatedBlockEncoder {
     // Writers require one storage ID per node. An empty one lets the node choose the volume.
     for (int i = 0; i < locationCount; i++) {
       putVarintField(STORAGE_ID_TAG, 0);
+    }
+  }
+
+  /** Adds the next location of a group. */
+  public void addInternalLocation(byte[] encodedNode, int index) {
+    locations.add(encodedNode);
+    internalIndexes.addInt(index);
+  }
+
+  /** Like {@link #encodeBlock}, with the index and an empty token for each location. */
+  public void encodeGroup(
+      byte[] poolId,
+      long groupId,
+      long generationStamp,
+      long length,
+      long offset,
+      boolean isCorrupt) {
+    long firstId = InternalIds.composeInternalId(groupId, 0);
+    encodeBlock(poolId, firstId, generationStamp, length, offset, isCorrupt);
+    putVarintField(INDEXES_TAG, internalIndexes.size());
+    for (int i = 0; i < internalIndexes.size(); i++) {
+      bytes[size++] = (byte) internalIndexes.getInt(i);
+    }
+    for (int i = 0; i < internalIndexes.size(); i++) {
+      putBytesField(INTERNAL_TOKEN_TAG, EMPTY_TOKEN);
     }
   }
 

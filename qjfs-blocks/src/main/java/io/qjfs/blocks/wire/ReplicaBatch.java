@@ -77,11 +77,16 @@ public final class ReplicaBatch {
    */
   public boolean isFinalizedWithInitialStampThrough(long lastBlockId) {
     for (int i = 0; i < count; i++) {
-      if (blockIds[i] > lastBlockId || !isFinalizedWithInitialStamp(i)) {
+      if (getRowId(i) > lastBlockId || !isFinalizedWithInitialStamp(i)) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Returns the ID of the entry's block or group in the index. */
+  public long getRowId(int index) {
+    return InternalIds.getRowId(blockIds[index]);
   }
 
   public ReplicaState getState(int index) {

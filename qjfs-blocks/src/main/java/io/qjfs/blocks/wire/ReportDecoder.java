@@ -165,12 +165,13 @@ public final class ReportDecoder {
       int lengthSize = stampOffset - idSize;
       long idValue = getVarintValue(idBytes);
       if (idSize > Long.BYTES) {
-        // The IDs after a rollback can have a ninth byte.
-        long lastByte = bytes[(int) position + Long.BYTES];
-        if (lastByte < 0) {
+        // The IDs after a rollback can have a ninth byte, and those of internal blocks a tenth.
+        if (idSize > MAX_VARINT_BYTES) {
           break;
         }
-        idValue |= lastByte << Long.bitCount(~CONTINUATION_BITS);
+        idValue |=
+            getVarintValue(NativeMemory.getLong(bytes, position + Long.BYTES))
+                << Long.bitCount(~CONTINUATION_BITS);
       }
       long lengthBytes = NativeMemory.getLong(bytes, position + idSize);
       long stampPosition = position + stampOffset;
