@@ -38,6 +38,7 @@ final class FastSession implements Session {
   private final ClientId clientId;
   private final ClientConnection[] connections;
   private final List<RetryingCall> pausedCalls = new ArrayList<>();
+  private boolean isEstablished;
   private boolean paused;
   private int serverIndex;
   private int standbyIndex = -1;
@@ -81,6 +82,11 @@ final class FastSession implements Session {
   @Override
   public void sendCall(Operation operation, Listener listener) {
     new RetryingCall(operation, listener, nextCallId++ & Integer.MAX_VALUE).sendAttempt();
+  }
+
+  @Override
+  public boolean isEstablished() {
+    return isEstablished;
   }
 
   @Override
@@ -170,6 +176,7 @@ final class FastSession implements Session {
       if (!triesStandby) {
         worker.recordActive(attemptServerIndex, attemptActiveVersion);
       }
+      isEstablished = true;
       listener.handleReply(reply, System.nanoTime(), this::getSteps);
       closeIfUnused(attemptServerIndex);
     }

@@ -15,7 +15,8 @@ public final class Measurement {
 
   private final Histogram[] latencies = new Histogram[CALL_TYPES.length];
   private final Histogram startDelays = createHistogram();
-  private final LatencyTimeline timeline = new LatencyTimeline();
+  private final LatencyTimeline establishedTimeline = new LatencyTimeline();
+  private final LatencyTimeline newClientTimeline = new LatencyTimeline();
   private final List<String> errorSamples = new ArrayList<>();
   private SlowestCall slowestCall = new SlowestCall(CallType.OTHER_READ, 0, 0);
   private long operationCount;
@@ -39,10 +40,10 @@ public final class Measurement {
     return Math.clamp(nanos / 1000, 1, HIGHEST_MICROS);
   }
 
-  void recordCall(CallType type, long dueNanos, long endNanos) {
+  void recordCall(CallType type, long dueNanos, long endNanos, boolean isEstablished) {
     long micros = toMicros(endNanos - dueNanos);
     latencies[type.ordinal()].recordValue(micros);
-    timeline.recordLatency(dueNanos, micros);
+    (isEstablished ? establishedTimeline : newClientTimeline).recordLatency(dueNanos, micros);
     if (micros > slowestCall.micros()) {
       slowestCall = new SlowestCall(type, dueNanos, micros);
     }
@@ -86,7 +87,8 @@ public final class Measurement {
       latencies[index].add(other.latencies[index]);
     }
     startDelays.add(other.startDelays);
-    timeline.addTimeline(other.timeline);
+    establishedTimeline.addTimeline(other.establishedTimeline);
+    newClientTimeline.addTimeline(other.newClientTimeline);
     if (other.slowestCall.micros() > slowestCall.micros()) {
       slowestCall = other.slowestCall;
     }
@@ -137,7 +139,15 @@ public final class Measurement {
   }
 
   public LatencyTimeline getTimeline() {
+    var timeline = new LatencyTimeline();
+    timeline.addTimeline(establishedTimeline);
+    timeline.addTimeline(newClientTimeline);
     return timeline;
+  }
+
+  /** Omits the calls that were due before their client's first reply. */
+  public LatencyTimeline getEstablishedTimeline() {
+    return establishedTimeline;
   }
 
   public long getOperationCount() {

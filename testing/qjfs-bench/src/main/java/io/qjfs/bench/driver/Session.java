@@ -18,6 +18,11 @@ interface Session {
   /** Sends the current call of {@code operation} with a new call ID. */
   void sendCall(Operation operation, Listener listener);
 
+  /** Returns false for a fast client until its first reply. Stock clients are never replaced. */
+  default boolean isEstablished() {
+    return true;
+  }
+
   /** Closes the connections, and resends the pending calls after {@code duration}. */
   default void pauseCalls(Duration duration) {
     throw new UnsupportedOperationException("A stock client cannot abandon a call");

@@ -238,17 +238,20 @@ final class Worker {
     private final Operation operation;
     private final Session session;
     private long dueNanos;
+    private boolean isEstablished;
 
     RunningOperation(Operation operation, Session session, long dueNanos) {
       this.operation = operation;
       this.session = session;
       this.dueNanos = dueNanos;
+      isEstablished = session.isEstablished();
     }
 
     @Override
     public void handleReply(
         ProtoReader reply, long nowNanos, Supplier<CallSpan.@Nullable Steps> steps) {
-      measurement.recordCall(operation.getCallType(), dueNanos, nowNanos);
+      measurement.recordCall(operation.getCallType(), dueNanos, nowNanos, isEstablished);
+      isEstablished = true;
       if (slowestCalls != null && isTrackedDueTime.test(dueNanos)) {
         CallSpan slowest = slowestCalls.get(session);
         if (slowest == null || nowNanos - dueNanos > slowest.getLatencyNanos()) {
@@ -281,7 +284,7 @@ final class Worker {
 
     @Override
     public void handleFailure(String description) {
-      measurement.recordCall(operation.getCallType(), dueNanos, System.nanoTime());
+      measurement.recordCall(operation.getCallType(), dueNanos, System.nanoTime(), isEstablished);
       measurement.recordFailedCall(describeCall(description));
       abortOperation();
     }

@@ -33,6 +33,7 @@ public record LoadSample(
     String suffix = Character.toUpperCase(field.charAt(0)) + field.substring(1);
     Map<String, LatencyTimeline> timelines = new LinkedHashMap<>();
     timelines.put(field, site.getTimeline());
+    timelines.put("established" + suffix, site.getEstablishedTimeline());
     timelines.put("stock" + suffix, stock.getTimeline());
     timelines.put("provider" + suffix, provider.getTimeline());
     timelines.put("defaultTimeout" + suffix, defaultTimeout.getTimeline());
