@@ -98,8 +98,17 @@ until the fault ends, so normal service by the benchmark's definition cannot ret
 ## The default client files
 
 A stock client leaves only by its timeout, so the target of 1 s needs 800 ms instead of 5 s. qjfs's own long calls survive that, as they do 400 ms.
-Hadoop cannot limit it to one nameservice: a failover proxy's configuration does not name it, and a variable expansion has no
-fallback for an unknown value of `dfs.nameservices`. Files that also name an Apache HA nameservice must therefore drop the timeout, as before, but now already for calls of 0.8 s.
+Hadoop cannot limit it to one nameservice, because a failover proxy's configuration does not name it. So a client that copied data from an Apache HA
+nameservice repeated each call of over 0.8 s up to 600 times, and each attempt ran on that NameNode.
+
+| Option | Assessment |
+|---|---|
+| Tell operators to delete the keys | The first version. Nothing shows the omission until a call is slow. |
+| Select the timeout's number by `${dfs.nameservices}` | An unknown value leaves the variable unbound, and `getInt` throws. We first concluded that no selection was possible. |
+| Select `ipc.client.ping` by it (chosen) | `getBoolean` takes its default for an unbound variable. Without pings the ping interval is the timeout; with them there is none. |
+
+The price: files with several nameservices have no timeout for a frozen machine, instead of Hadoop's 2 minutes, until the operator deletes one key.
+`ClientRetryTest.defaultFilesDoNotRepeatTheLongCallOfAnAddedNameservice` covers it.
 
 ## Probes under overload
 

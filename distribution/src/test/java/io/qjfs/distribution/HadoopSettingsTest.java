@@ -6,6 +6,7 @@ import io.qjfs.cli.config.HadoopSettings;
 import io.qjfs.common.config.ClusterConfig;
 import java.nio.file.Path;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.ipc.Client;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,6 +47,7 @@ class HadoopSettingsTest {
   /** Hadoop 3.3.1 ignores the prefix "env." for a proxy user, as if it were any other. */
   @ParameterizedTest
   @ValueSource(ints = {-1, 0, 45})
+  @SuppressWarnings("deprecation") // An HDFS proxy derives its timeout from Client.getTimeout.
   void timeoutsResolveWithoutEnvironmentLookups(int retryCount) {
     var configuration = new Configuration(false);
     HadoopSettings.createClientFiles(CONFIG)
@@ -53,10 +55,10 @@ class HadoopSettingsTest {
         .forEach(
             (key, value) ->
                 configuration.set(key.replace("env.", "key."), value.replace("env.", "key.")));
+    configuration.set("dfs.nameservices", CONFIG.nameservice());
     configuration.setInt("ipc.client.connect.max.retries.on.timeouts", retryCount);
 
-    assertThat(configuration.get("ipc.client.rpc-timeout.ms"))
-        .isEqualTo(retryCount < 0 ? "800" : "120000");
+    assertThat(Client.getTimeout(configuration)).isEqualTo(retryCount < 0 ? 800 : 120_000);
     assertThat(configuration.getPropsWithPrefix("").values())
         .noneMatch(value -> value.contains("${"));
   }

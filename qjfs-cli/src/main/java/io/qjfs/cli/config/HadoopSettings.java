@@ -31,12 +31,14 @@ public final class HadoopSettings {
 
   private static final long DATA_NODE_PING_MILLIS = 5000;
 
+  private static final String RETRIES_KEY = "ipc.client.connect.max.retries.on.timeouts";
+
   private HadoopSettings() {}
 
   /** A call through a failover proxy leaves a server after 0.8 s of silence. */
   public static HadoopSiteFiles createClientFiles(ClusterConfig config) {
     HadoopSiteFiles files = createCommonClientFiles(config);
-    putFailoverProxyTimeout(files);
+    putFailoverProxyTimeout(files, config.nameservice());
     // A call outlasts two minutes of refusals. 600 timeouts stay below the retry table's hour.
     putRetryPolicy(files, 200, 600);
     return files;
@@ -48,30 +50,40 @@ public final class HadoopSettings {
    * which acts like 0. The default value of {@code ${env.NAME-DEFAULT}} begins at the first hyphen,
    * so that minus sign selects another key than any non-negative count does.
    */
-  private static void putFailoverProxyTimeout(HadoopSiteFiles files) {
-    String retriesKey = "ipc.client.connect.max.retries.on.timeouts";
+  private static void putFailoverProxyTimeout(HadoopSiteFiles files, String nameservice) {
     files.hdfs().put("dfs.client.failover.connection.retries.on.timeouts", "-1");
     // Hadoop's default, for a program that does not load core-default.xml.
-    files.core().put(retriesKey, "45");
-    String selector = "${env.QJFS_UNSET${" + retriesKey + "}-ms}";
-    files.core().put("ipc.client.rpc-timeout.ms", "${qjfs.rpc-timeout." + selector + "}");
-    files.core().put("qjfs.rpc-timeout.ms", "120000");
-    files.core().put("qjfs.rpc-timeout.1-ms", Integer.toString(FAILOVER_PROXY_TIMEOUT_MILLIS));
-    files.core().put("ipc.client.connect.timeout", "${qjfs.connect-timeout." + selector + "}");
-    files.core().put("qjfs.connect-timeout.ms", "20000");
-    files.core().put("qjfs.connect-timeout.1-ms", Integer.toString(FAILOVER_PROXY_TIMEOUT_MILLIS));
+    files.core().put(RETRIES_KEY, "45");
+    String timeout = Integer.toString(FAILOVER_PROXY_TIMEOUT_MILLIS);
+    // Without pings, the ping interval is the timeout. If dfs.nameservices names another cluster,
+    // whose calls may take longer, the variable is unbound, and Hadoop enables pings by default.
+    putSelection(files, "ipc.client.rpc-timeout.ms", "rpc-timeout", "120000", "0");
+    putSelection(files, "ipc.ping.interval", "ping-interval", "60000", timeout);
+    putSelection(
+        files, "ipc.client.ping", "ping", "true", "${qjfs.ping-with.${dfs.nameservices}}");
+    files.core().put("qjfs.ping-with." + nameservice, "false");
+    putSelection(files, "ipc.client.connect.timeout", "connect-timeout", "20000", timeout);
     // All users of a socket factory share the first one's connection timeout. Without a SOCKS
     // server, the second factory connects directly.
-    files
-        .core()
-        .put("hadoop.rpc.socket.factory.class.default", "${qjfs.socket-factory." + selector + "}");
-    files.core().put("qjfs.socket-factory.ms", "org.apache.hadoop.net.StandardSocketFactory");
-    files.core().put("qjfs.socket-factory.1-ms", "org.apache.hadoop.net.SocksSocketFactory");
+    putSelection(
+        files,
+        "hadoop.rpc.socket.factory.class.default",
+        "socket-factory",
+        "org.apache.hadoop.net.StandardSocketFactory",
+        "org.apache.hadoop.net.SocksSocketFactory");
     // For a proxy user, Hadoop 3.3.1 looks the selector up as a plain key. These counts are the
     // defaults of Hadoop's proxies.
     for (int count : new int[] {-1, 0, 1, 3, 45}) {
       files.core().put("env.QJFS_UNSET" + count + "-ms", count < 0 ? "1-ms" : "ms");
     }
+  }
+
+  /** Makes {@code key} expand to {@code proxyValue} only in an HDFS failover proxy. */
+  private static void putSelection(
+      HadoopSiteFiles files, String key, String name, String defaultValue, String proxyValue) {
+    files.core().put(key, "${qjfs." + name + ".${env.QJFS_UNSET${" + RETRIES_KEY + "}-ms}}");
+    files.core().put("qjfs." + name + ".ms", defaultValue);
+    files.core().put("qjfs." + name + ".1-ms", proxyValue);
   }
 
   /** For clients that use no other HDFS cluster, because the timeout applies to every HDFS call. */

@@ -159,6 +159,29 @@ class ClientRetryTest {
   }
 
   @Test
+  void defaultFilesDoNotRepeatTheLongCallOfAnAddedNameservice() throws Exception {
+    servers.startServer(this::recordAttempt);
+    Configuration configuration =
+        servers.createConfiguration(directory, HadoopSettings::createClientFiles);
+    InetSocketAddress nameNode =
+        servers.startServer(
+            call -> {
+              recordAttempt(call);
+              servers.runLater(attempts.size() == 1 ? 3000 : 0, () -> MockServers.sendTrue(call));
+            },
+            Authentication.createSimple(MockServers.GROUPS));
+    configuration.set("dfs.nameservices", configuration.get("dfs.nameservices") + ",apache");
+    configuration.set("dfs.ha.namenodes.apache", "nn1");
+    configuration.set("dfs.namenode.rpc-address.apache.nn1", "127.0.0.1:" + nameNode.getPort());
+    configuration.set(
+        "dfs.client.failover.proxy.provider.apache",
+        ConfiguredFailoverProxyProvider.class.getName());
+    configuration.set("fs.defaultFS", "hdfs://apache");
+    createDirectory(configuration);
+    assertThat(attempts).hasSize(1);
+  }
+
+  @Test
   void defaultFilesWaitForAnotherClusterThatPauses() throws Exception {
     servers.startServer(this::recordAttempt);
     Configuration configuration =
