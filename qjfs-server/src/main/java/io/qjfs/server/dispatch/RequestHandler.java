@@ -39,7 +39,10 @@ public final class RequestHandler implements RpcHandler, CallScheduler.Runner {
 
   private static final long FORWARDING_POLL_NANOS = MILLISECONDS.toNanos(20);
   private static final long MIN_REPORT_POLL_NANOS = MICROSECONDS.toNanos(200);
-  private static final long MAX_REPORT_POLL_NANOS = MILLISECONDS.toNanos(20);
+  private static final long MIN_NOTIFIED_POLL_NANOS = MILLISECONDS.toNanos(20);
+
+  /** Without reports, thousands of calls wait, and their attempts must not overload the server. */
+  private static final long MAX_REPORT_POLL_NANOS = MILLISECONDS.toNanos(150);
 
   private final TaskScheduler eventLoop;
   private final ClientMethods methods;
@@ -360,13 +363,13 @@ public final class RequestHandler implements RpcHandler, CallScheduler.Runner {
       }
       return;
     }
-    if (reason.getNotifier() != null) {
-      delayedCalls.addCall(call, MAX_REPORT_POLL_NANOS, reason.getNotifier());
-      return;
+    long delayNanos = Math.min((nowNanos - call.arrivalNanos()) / 4, MAX_REPORT_POLL_NANOS);
+    if (reason.getNotifier() == null) {
+      delayedCalls.addCall(call, Math.max(delayNanos, MIN_REPORT_POLL_NANOS));
+    } else {
+      delayedCalls.addCall(
+          call, Math.max(delayNanos, MIN_NOTIFIED_POLL_NANOS), reason.getNotifier());
     }
-    long delayNanos = (nowNanos - call.arrivalNanos()) / 4;
-    delayedCalls.addCall(
-        call, Math.clamp(delayNanos, MIN_REPORT_POLL_NANOS, MAX_REPORT_POLL_NANOS));
   }
 
   private void holdOrRejectCall(ClientCall call, long holdNanos, long nowNanos) {
