@@ -37,9 +37,10 @@ public record JournalOptions(
   private static final int MIN_LEASE_MILLIS = 20;
 
   /**
-   * The part of a lease timeout that covers one TCP retransmission, which a datagram never needs.
+   * By this much a lost machine is replaced before the lease timeout. By default that precedes the
+   * shortest client timeout, and outlasts the 300 ms for which a live migration pauses a machine.
    */
-  private static final long RETRANSMISSION_NANOS = 220_000_000;
+  private static final long MACHINE_LEAD_NANOS = 60_000_000;
 
   /**
    * Added to the lease timeout of a holder that sends machine heartbeats. After a burst of packet
@@ -99,9 +100,9 @@ public record JournalOptions(
     return Math.max(confirmTimeout.toNanos(), commitTimeout.toNanos());
   }
 
-  /** Returns the silence of a holder's machine that ends its lease: 180 ms by default. */
+  /** Returns the silence of a holder's machine that ends its lease: 340 ms by default. */
   public static long computeMachineTimeoutNanos(long leaseTimeoutNanos) {
-    return Math.max(leaseTimeoutNanos - RETRANSMISSION_NANOS, leaseTimeoutNanos / 20 * 9);
+    return Math.max(leaseTimeoutNanos - MACHINE_LEAD_NANOS, leaseTimeoutNanos / 20 * 9);
   }
 
   /** Returns the period at which timeouts are checked: 10 ms by default. */

@@ -92,7 +92,7 @@ final class Lease {
   /** False if messages have continued without heartbeats: a firewall, or a watchdog that exited. */
   private boolean sendsMachineHeartbeats(Peer writer) {
     return writer.lastMachineHeartbeatNanos
-        >= writer.lastMessageNanos - getMachineTimeoutNanos() / 2;
+        >= writer.lastMessageNanos - timeoutNanos / 4;
   }
 
   private boolean isHeard(Peer peer) {

@@ -40,7 +40,7 @@ class MachineHeartbeatScenarioTest extends ScenarioTestBase {
   void lostMachineIsReplacedAfterTheMachineTimeout() {
     List<String> edits = commitEdits(ns1, 20);
     ns1.node.cutPower();
-    runMillis(150);
+    runMillis(310);
     assertThat(ns2.isActive()).isFalse();
     runMillis(40);
     assertThat(ns2.isActive()).isTrue();
@@ -63,16 +63,16 @@ class MachineHeartbeatScenarioTest extends ScenarioTestBase {
     ns2.node.pauseWatchdogUntil(Long.MAX_VALUE);
     runMillis(1000);
     ns1.node.cutPower();
-    runMillis(190);
+    runMillis(350);
     assertThat(ns2.isActive()).isTrue();
   }
 
   @Test
   void repeatedShortPausesOfTheMachineKeepTheLease() {
     for (int count = 0; count < 10; count++) {
-      pauseActiveProcess(130);
-      ns1.node.pauseWatchdogUntil(getTimeAfter(130));
-      runMillis(207);
+      pauseActiveProcess(300);
+      ns1.node.pauseWatchdogUntil(getTimeAfter(300));
+      runMillis(377);
     }
     checkLeaseIsKept();
   }
