@@ -59,8 +59,7 @@ public final class HadoopSettings {
     // whose calls may take longer, the variable is unbound, and Hadoop enables pings by default.
     putSelection(files, "ipc.client.rpc-timeout.ms", "rpc-timeout", "120000", "0");
     putSelection(files, "ipc.ping.interval", "ping-interval", "60000", timeout);
-    putSelection(
-        files, "ipc.client.ping", "ping", "true", "${qjfs.ping-with.${dfs.nameservices}}");
+    putSelection(files, "ipc.client.ping", "ping", "true", "${qjfs.ping-with.${dfs.nameservices}}");
     files.core().put("qjfs.ping-with." + nameservice, "false");
     putSelection(files, "ipc.client.connect.timeout", "connect-timeout", "20000", timeout);
     // All users of a socket factory share the first one's connection timeout. Without a SOCKS

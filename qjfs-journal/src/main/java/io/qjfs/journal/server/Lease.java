@@ -91,8 +91,7 @@ final class Lease {
 
   /** False if messages have continued without heartbeats: a firewall, or a watchdog that exited. */
   private boolean sendsMachineHeartbeats(Peer writer) {
-    return writer.lastMachineHeartbeatNanos
-        >= writer.lastMessageNanos - timeoutNanos / 4;
+    return writer.lastMachineHeartbeatNanos >= writer.lastMessageNanos - timeoutNanos / 4;
   }
 
   private boolean isHeard(Peer peer) {
