@@ -81,7 +81,16 @@ final class ClaimPolicy {
         members.put(link, link.getStatus());
       }
     }
-    return isSufficient(members);
+    return isSufficient(members) && !isSpaceLacking();
+  }
+
+  /**
+   * Returns whether full disks prevent the commit of an epoch's first record. The attempt would
+   * make those servers close their connections, which the purge needs.
+   */
+  boolean isSpaceLacking() {
+    long fullCount = links.getOpenLinks().stream().filter(ServerLink::isDiskFull).count();
+    return fullCount > 0 && links.getOpenLinks().size() - fullCount < quorums.getMajority();
   }
 
   /** Returns whether promises from {@code members} win a claim. */
@@ -143,6 +152,9 @@ final class ClaimPolicy {
   /** Describes why the reachable servers form no claim quorum, or returns null if they do. */
   @Nullable String findNoClaimReason(boolean leaseHeld) {
     List<JournalServerStatus> reachable = getReachableServers();
+    if (isSpaceLacking()) {
+      return "too many journal disks are full; waiting for a purge or for more space";
+    }
     // Under a writer, statuses lag behind the received edits.
     if (leaseHeld ? quorums.isClaimQuorum(reachable) : isSafe(reachable)) {
       return null;

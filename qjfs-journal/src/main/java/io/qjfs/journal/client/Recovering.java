@@ -64,6 +64,7 @@ final class Recovering implements ClientRole {
         || superseded
         || mayHaveSupersededId
         || isAdmissionBlocked
+        || (!committed && context.claimPolicy().isSpaceLacking())
         || !context.claimPolicy().isEligible()) {
       return abandon();
     }

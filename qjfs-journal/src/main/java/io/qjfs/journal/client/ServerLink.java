@@ -76,6 +76,10 @@ final class ServerLink {
     return Epochs.getIncarnation(getStatus().lastLogEpoch());
   }
 
+  boolean isDiskFull() {
+    return status.isDiskFull();
+  }
+
   long getAnsweredProbeId() {
     return status.probeId();
   }

@@ -518,6 +518,16 @@ public final class JournalLog {
     return syncedPosition;
   }
 
+  /** Assumes that {@code error}, of the log's previous instance, lasts until a write succeeds. */
+  public void setWriteError(@Nullable String error) {
+    roller.setWriteError(error);
+  }
+
+  /** Returns why a batch could not be appended, such as a full disk, or null. */
+  public @Nullable String getWriteError() {
+    return roller.getWriteError();
+  }
+
   public int getSegmentCount() {
     return segments.size();
   }

@@ -3,6 +3,7 @@ package io.qjfs.journal.log;
 import io.qjfs.journal.protocol.Batch;
 import io.qjfs.journal.storage.SegmentFormat;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,6 +15,9 @@ final class SegmentRoller {
 
   /** Separates the steps while the spare is ahead of the open segment, so appends meet few. */
   private static final long ZERO_FILL_DELAY_NANOS = 10_000_000;
+
+  /** Separates the attempts to write to a full disk. */
+  private static final long RETRY_DELAY_NANOS = 500_000_000;
 
   private enum SpareState {
     ABSENT,
@@ -29,6 +33,7 @@ final class SegmentRoller {
   private boolean segmentOpen;
   private boolean segmentPreallocated;
   private long usedBytes;
+  private @Nullable String spareError;
 
   SegmentRoller(DiskTasks tasks, WriteQueue queue, int segmentBytes) {
     this.zeros = ByteBuffer.allocate(Math.min(segmentBytes / 2, ZERO_FILL_STEP_BYTES));
@@ -61,6 +66,16 @@ final class SegmentRoller {
     return segmentOpen;
   }
 
+  /** Reports {@code error} until a write to the spare succeeds. */
+  void setWriteError(@Nullable String error) {
+    spareError = error;
+  }
+
+  /** Returns why the next batch could not be written, or null. */
+  @Nullable String getWriteError() {
+    return segmentOpen ? null : spareError;
+  }
+
   private void startSegment(long firstTxid) {
     segmentOpen = true;
     segmentPreallocated = spareState == SpareState.READY;
@@ -88,13 +103,24 @@ final class SegmentRoller {
     }
     tasks.submitMaintenance(
         maintenance -> maintenance.extendSpare(zeros.duplicate(), offset),
-        () ->
-            tasks.schedule(
-                offset < 2 * usedBytes ? 0 : ZERO_FILL_DELAY_NANOS,
-                () -> extendSpare(offset + zeros.capacity())),
-        cause -> {
-          LOG.warn("Cannot preallocate a journal segment: {}", cause.toString());
-          spareState = SpareState.ABSENT;
-        });
+        () -> {
+          spareError = null;
+          tasks.schedule(
+              offset < 2 * usedBytes ? 0 : ZERO_FILL_DELAY_NANOS,
+              () -> extendSpare(offset + zeros.capacity()));
+        },
+        cause -> handleSpareFailure(offset, cause.toString()));
+  }
+
+  private void handleSpareFailure(long offset, String error) {
+    if (!error.equals(spareError)) {
+      LOG.warn("Cannot preallocate a journal segment: {}", error);
+    }
+    spareError = offset == 0 ? error : null;
+    if (spareError == null) {
+      spareState = SpareState.ABSENT;
+    } else {
+      tasks.schedule(RETRY_DELAY_NANOS, this::prepareSpare);
+    }
   }
 }

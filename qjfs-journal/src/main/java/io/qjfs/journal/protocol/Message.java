@@ -60,7 +60,8 @@ public sealed interface Message {
    * @param probeId the latest probe received on this connection
    * @param holderSilenceNanos time since the last message of the current or last lease holder
    */
-  record Status(long probeId, long holderSilenceNanos, JournalServerStatus server)
+  record Status(
+      long probeId, long holderSilenceNanos, JournalServerStatus server, boolean isDiskFull)
       implements Message {}
 
   /** Names the member list by which the client counts the copies that permit its purges. */

@@ -61,6 +61,9 @@ public final class MessageCodec {
   // Version 5. Used only once a member list is journaled.
   private static final int KNOWN_MEMBERSHIP = 60;
 
+  // Version 5.
+  private static final int STATUS_WITH_FULL_DISK = 61;
+
   private MessageCodec() {}
 
   /** Appends the encoding of {@code message} to {@code output}. */
@@ -72,7 +75,8 @@ public final class MessageCodec {
       case Message.Identity notice -> notice.identity().encode(output.writeByte(IDENTITY));
       case Message.Probe probe -> writeProbe(output, probe);
       case Message.Status status -> {
-        output.writeByte(STATUS).writeLong(status.probeId()).writeLong(status.holderSilenceNanos());
+        output.writeByte(status.isDiskFull() ? STATUS_WITH_FULL_DISK : STATUS);
+        output.writeLong(status.probeId()).writeLong(status.holderSilenceNanos());
         writeServerStatus(output, status.server());
         status.server().supersessions().encode(output);
       }
@@ -198,11 +202,12 @@ public final class MessageCodec {
       case IDENTITY -> new Message.Identity(JournalIdentity.decode(input));
       case PROBE -> readProbe(input, 0);
       case INCARNATION_PROBE -> readProbe(input, input.readLong());
-      case STATUS ->
+      case STATUS, STATUS_WITH_FULL_DISK ->
           new Message.Status(
               input.readLong(),
               input.readLong(),
-              readServerStatus(input).withSupersessions(Supersessions.decode(input)));
+              readServerStatus(input).withSupersessions(Supersessions.decode(input)),
+              type == STATUS_WITH_FULL_DISK);
       case KNOWN_MEMBERSHIP ->
           new Message.KnownMembership(new MembershipVersion(input.readLong(), input.readLong()));
       case NEW_EPOCH -> new Message.NewEpoch(input.readLong());

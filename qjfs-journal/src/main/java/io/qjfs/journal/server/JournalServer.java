@@ -89,6 +89,7 @@ public final class JournalServer implements ConnectionHandler, LogListener {
 
   private void serveLog(LogFiles files, LogFiles.Recovered recovered) {
     JournalLog log = new JournalLog(environment, files, recovered, this);
+    log.setWriteError(getDiskError());
     if (recovered.tailTruncated()) {
       LOG.warn("Removed a torn or damaged journal tail: lastTxid={}", log.getLastTxid());
       environment.counters().countEvent(JournalEvent.TORN_TAIL_TRUNCATED);
@@ -187,6 +188,9 @@ public final class JournalServer implements ConnectionHandler, LogListener {
 
   /** Returns the error that keeps the log closed, or null. */
   public @Nullable String getDiskError() {
-    return state instanceof Opening opening ? opening.diskError() : null;
+    return switch (state) {
+      case Opening opening -> opening.diskError();
+      case Serving serving -> serving.log().getWriteError();
+    };
   }
 }

@@ -144,9 +144,12 @@ final class LogService {
     }
   }
 
-  /** Release 0.3.0 knows no member list. Without a status, it does not use this server. */
+  /**
+   * Release 0.3.0 knows no member list or full disk. Without a status, it does not use this server.
+   */
   private boolean canReadStatus(Peer peer) {
-    return peer.protocolVersion > MessageCodec.MIN_VERSION || !log.getMembership().isJournaled();
+    return peer.protocolVersion > MessageCodec.MIN_VERSION
+        || (!log.getMembership().isJournaled() && log.getWriteError() == null);
   }
 
   private void handlePublish(Peer sender, Message.Publish publish) {
@@ -413,10 +416,13 @@ final class LogService {
 
   private void sendStatus(Collection<Peer> recipients) {
     JournalServerStatus status = getStatus();
+    boolean isDiskFull = log.getWriteError() != null;
     for (Peer peer : recipients) {
       if (canReadStatus(peer)) {
+
         peer.connection.send(
-            new Message.Status(peer.lastProbe.probeId(), lease.getSilenceNanos(), status));
+            new Message.Status(
+                peer.lastProbe.probeId(), lease.getSilenceNanos(), status, isDiskFull));
       }
     }
   }

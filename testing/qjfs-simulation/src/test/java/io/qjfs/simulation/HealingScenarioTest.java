@@ -125,6 +125,26 @@ class HealingScenarioTest extends ScenarioTestBase {
   }
 
   @Test
+  void serversWithFullDisksStayConnectedUntilThereIsSpace() {
+    List<String> edits = commitEdits(ns1, 60);
+    ns1.node.kill();
+    for (JournalNode server : List.of(jn1, jn2)) {
+      server.kill();
+      server.getDisk().setFullUntil(world.getTimeNanos() + 20 * World.SECOND);
+      server.start();
+    }
+    runMillis(3000);
+    long failureCount = getEventCount(JournalEvent.DISK_FAILED);
+
+    runMillis(10_000);
+
+    assertThat(getEventCount(JournalEvent.DISK_FAILED)).isEqualTo(failureCount);
+    assertThat(ns2.node.getStatus().claimObstacle()).contains("disks are full");
+    runUntil(ns2::isActive);
+    assertThat(ns2.appliedEdits).isEqualTo(edits);
+  }
+
+  @Test
   void rebootedMajorityWaitsForAllServersIfNeedBeEmpty() {
     List<String> edits = commitEdits(ns1, 10);
     cluster.getNodes().forEach(Node::cutPower);
