@@ -118,7 +118,10 @@ public final class NamespaceServer implements MonitoredServer, AutoCloseable {
             backgroundThreads);
     replicator =
         new CheckpointReplicator(
-            resources.checkpoints(), config.checkpoint().retainedEdits(), System::nanoTime);
+            resources.checkpoints(),
+            config.checkpoint().getRetainedEditCount(),
+            config.checkpoint().getRetention(),
+            System::nanoTime);
     liveConfig.addListener(
         next -> {
           Optional.ofNullable(supervisor.findService())

@@ -74,6 +74,11 @@ final class AuditBuffer {
     return frames.capacity();
   }
 
+  /** Returns the bytes of the records that are not released. Any thread may call it. */
+  long getUsedBytes() {
+    return header.getLongVolatile(TAIL_OFFSET) - releasedPosition;
+  }
+
   /** Returns false if the buffer is full. Any thread may call it. */
   boolean offerRecord(byte[] bytes) {
     int frameBytes = getFrameBytes(bytes.length);

@@ -33,7 +33,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Logs changes and denied calls. Any thread appends an entry, without blocking, to a buffer on
  * tmpfs that outlives the process; one background thread formats and writes it. Entries are dropped
- * and counted only while that buffer is full, so that a failed disk never stalls a client.
+ * and counted only while that buffer is full. A slow disk delays changes before that, but a failed
+ * one never does.
  */
 public final class AuditLog implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(AuditLog.class);
@@ -57,6 +58,7 @@ public final class AuditLog implements AutoCloseable {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
   private final RemoteError outcomeUnknown = new RemoteError("OutcomeUnknown", "");
+  private final AuditBacklog backlog = new AuditBacklog(System::nanoTime);
   private final AuditConfig config;
   private final Path directory;
   private final Path dataDirectory;
@@ -210,6 +212,11 @@ public final class AuditLog implements AutoCloseable {
         return isOpen
             ? beginCall(call.getCaller(), call.getMethod(), change.getDescription())
             : NO_HANDLE;
+      }
+
+      @Override
+      public boolean isCongested() {
+        return backlog.isCongested();
       }
 
       @Override
@@ -394,12 +401,14 @@ public final class AuditLog implements AutoCloseable {
           || System.nanoTime() - syncNanos >= SYNC_INTERVAL.toNanos()) {
         file.syncRecords();
         syncNanos = System.nanoTime();
+        backlog.recordSync(buffer);
         isFailing = false;
       } else if (!hasBacklog && !file.isFull()) {
         LockSupport.parkNanos(IDLE_INTERVAL.toNanos());
       }
     }
     file.syncRecords();
+    backlog.recordSync(buffer);
   }
 
   private boolean isFinished() {

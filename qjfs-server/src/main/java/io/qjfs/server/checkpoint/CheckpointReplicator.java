@@ -6,6 +6,7 @@ import io.qjfs.journal.MemberChange;
 import io.qjfs.journal.StoredCheckpoint;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.journal.protocol.Membership;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -31,10 +32,14 @@ public final class CheckpointReplicator {
   /** Space for the next copy, and as much again for the edits that arrive until the purge. */
   private static final int MIN_SPARE_CHECKPOINT_COUNT = 2;
 
+  /** Recent edits are retained only with this much more space: four minutes at 260,000 edits/s. */
+  private static final long MIN_SPARE_JOURNAL_BYTES = 8L << 30;
+
   private record Purge(LogPosition position, Predicate<String> isEligible) {}
 
   private final CheckpointInventory inventory;
   private final long retainedEdits;
+  private final RecentEdits recentEdits;
   private final LongSupplier nanoClock;
   private JournalPurger purger;
   private List<String> memberIds = List.of();
@@ -49,6 +54,13 @@ public final class CheckpointReplicator {
 
   public CheckpointReplicator(
       CheckpointServers servers, long retainedEdits, LongSupplier nanoClock) {
+    this(servers, retainedEdits, Duration.ZERO, nanoClock);
+  }
+
+  /** While the journal disks have room, it also retains every edit younger than retention. */
+  public CheckpointReplicator(
+      CheckpointServers servers, long retainedEdits, Duration retention, LongSupplier nanoClock) {
+    recentEdits = new RecentEdits(retention);
     this.retainedEdits = retainedEdits;
     this.nanoClock = nanoClock;
     inventory = new CheckpointInventory(servers, nanoClock);
@@ -67,6 +79,7 @@ public final class CheckpointReplicator {
   /** Call it periodically. Passes to purgeAction each txid through which to purge the journal. */
   public synchronized void maintainCopies(JournalStatus journal, LongConsumer purgeAction) {
     updateMembers(journal);
+    long recentEditCount = recentEdits.updateCount(journal.commitTxid(), nanoClock.getAsLong());
     JournalCoverage coverage = JournalCoverage.fromStatus(journal);
     // A rollback of edits that this server has not applied would not cancel its purge request.
     inventory.updateListings(
@@ -76,7 +89,8 @@ public final class CheckpointReplicator {
       return;
     }
     int requiredCount = journal.getMembership().getMajority();
-    boolean isSpaceLow = inventory.isSpaceBelow(MIN_SPARE_CHECKPOINT_COUNT * newest.sizeBytes());
+    long minSpareBytes = MIN_SPARE_CHECKPOINT_COUNT * newest.sizeBytes();
+    boolean isSpaceLow = inventory.isSpaceBelow(minSpareBytes);
     boolean isQuorumSpaceLow =
         isSpaceLow
             && inventory.countServersWithSpace(journal::containsServer, newest.sizeBytes())
@@ -94,6 +108,8 @@ public final class CheckpointReplicator {
       return;
     }
     purger.setSpaceLow(isSpaceLow, isQuorumSpaceLow, journal.commitTxid(), coverage.purgedTxid());
+    purger.setRecentEditCount(
+        inventory.isSpaceBelow(minSpareBytes + MIN_SPARE_JOURNAL_BYTES) ? 0 : recentEditCount);
     Predicate<String> isEligible = purger.getEligibleServers(journal);
     purger.purgeJournal(
         newest,

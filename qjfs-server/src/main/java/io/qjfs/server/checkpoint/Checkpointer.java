@@ -35,6 +35,9 @@ public final class Checkpointer {
   /** Periodic checkpoints are separated by this multiple of the previous one's duration. */
   private static final int IDLE_TIME_FACTOR = 4;
 
+  /** However fast edits arrive, they cause checkpoints of at most 64 MB/s on average. */
+  private static final long MAX_MEAN_BYTES_PER_MILLI = 64_000;
+
   /** Long enough for the purge that follows a small checkpoint. */
   private static final long URGENT_INTERVAL_MILLIS = 3_000;
 
@@ -260,11 +263,18 @@ public final class Checkpointer {
     long ageMillis = System.currentTimeMillis() - latest.createdMillis();
     long editCount = applied.txid() - latest.txid();
     boolean isIntervalOver =
-        editCount >= factor * config.intervalEdits()
-            || ageMillis >= factor * config.interval().toMillis()
+        isIntervalOver(config, factor, latest.sizeBytes(), ageMillis, editCount)
             || (isUrgent && ageMillis >= URGENT_INTERVAL_MILLIS);
     // Only a checkpoint of the current incarnation supersedes those that were rolled back.
     boolean precedesRollback = Epochs.getIncarnation(latest.epoch()) < applied.getIncarnation();
     return precedesRollback || (editCount > 0 && isIntervalOver);
+  }
+
+  /** The arguments after {@code factor} describe the latest checkpoint, and the edits since. */
+  static boolean isIntervalOver(
+      CheckpointConfig config, double factor, long sizeBytes, long ageMillis, long editCount) {
+    long minAgeMillis = sizeBytes / MAX_MEAN_BYTES_PER_MILLI;
+    return (editCount >= factor * config.intervalEdits() && ageMillis >= factor * minAgeMillis)
+        || ageMillis >= factor * config.interval().toMillis();
   }
 }

@@ -41,6 +41,7 @@ public final class JournalPurger {
   private long roundStartNanos;
   private @Nullable CheckpointInfo confirmedCheckpoint;
   private long confirmedPurgeTxid;
+  private long recentEditCount;
   private boolean isSpaceLow;
   private boolean isQuorumSpaceLow;
   private boolean hasRoundFailed;
@@ -73,6 +74,11 @@ public final class JournalPurger {
     }
     isQuorumSpaceLow = isQuorumLow;
     isRetentionSuspended = nowNanos - shortageStartNanos >= SHORTAGE_TIMEOUT_NANOS;
+  }
+
+  /** Retains this many edits if they are more than retainedEdits. */
+  void setRecentEditCount(long editCount) {
+    recentEditCount = editCount;
   }
 
   /** Returns the servers whose copies permit a purge. */
@@ -148,6 +154,7 @@ public final class JournalPurger {
     if (isRetentionSuspended) {
       return checkpoint.txid();
     }
-    return Math.min(checkpoint.txid(), journal.commitTxid() - retainedEdits);
+    return Math.min(
+        checkpoint.txid(), journal.commitTxid() - Math.max(retainedEdits, recentEditCount));
   }
 }

@@ -137,6 +137,11 @@ public final class CallExecutor {
     return observer.beginChange(call, change);
   }
 
+  /** See {@link CallObserver#isCongested}. */
+  boolean isObserverCongested() {
+    return observer.isCongested();
+  }
+
   void endChange(PendingChange.FromClient request) {
     observer.endChange(request.observerHandle());
   }

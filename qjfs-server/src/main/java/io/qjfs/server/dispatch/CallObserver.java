@@ -18,6 +18,11 @@ public interface CallObserver {
     return NO_HANDLE;
   }
 
+  /** Returns whether new changes should wait, because their records arrive too fast. */
+  default boolean isCongested() {
+    return false;
+  }
+
   /** Called for a change that the sequencer has returned without effect. */
   default void endChange(long handle) {}
 

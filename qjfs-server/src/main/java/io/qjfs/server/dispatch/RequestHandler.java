@@ -37,6 +37,9 @@ public final class RequestHandler implements RpcHandler, CallScheduler.Runner {
    */
   private static final long STANDBY_HOLD_NANOS = MILLISECONDS.toNanos(50);
 
+  /** Longest wait of a change for the audit log. It is below every shipped client timeout. */
+  private static final long CONGESTION_HOLD_NANOS = MILLISECONDS.toNanos(250);
+
   private static final long FORWARDING_POLL_NANOS = MILLISECONDS.toNanos(20);
   private static final long MIN_REPORT_POLL_NANOS = MICROSECONDS.toNanos(200);
   private static final long MIN_NOTIFIED_POLL_NANOS = MILLISECONDS.toNanos(20);
@@ -297,6 +300,10 @@ public final class RequestHandler implements RpcHandler, CallScheduler.Runner {
 
   private void prepareChange(ClientCall call, ChangeMethod method, long nowNanos)
       throws NotReadyException {
+    if (executor.isObserverCongested() && nowNanos - call.arrivalNanos() < CONGESTION_HOLD_NANOS) {
+      delayedCalls.addCall(call, MAX_REPORT_POLL_NANOS);
+      return;
+    }
     Change change = executor.prepareChange(call, method, nowNanos);
     if (change != null) {
       RpcCall rpc = call.rpc();

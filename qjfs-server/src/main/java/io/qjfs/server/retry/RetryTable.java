@@ -202,10 +202,24 @@ public final class RetryTable {
         > RetryLimits.MEAN_OUTCOME_BYTES * getOutcomeCount() + limits.getMaxOutcomeBytes() / 16;
   }
 
+  /** Returns whether the oldest outcome must be evicted, even if it is recent. */
   public boolean exceedsLimits() {
-    return getOutcomeCount() > limits.maxOutcomeCount()
-        || log.getEndPosition() - startPosition > limits.getMaxOutcomeBytes()
+    return (exceedsRegularSize() && log.getEndPosition() - startPosition > limits.maxRecentBytes())
         || clients.getClientsWithOutcomes() > limits.getMaxClientsWithOutcomes();
+  }
+
+  /** Returns whether the table has grown for recent outcomes, and the oldest is no longer one. */
+  public boolean hasExpiredOutcome() {
+    if (!exceedsRegularSize()) {
+      return false;
+    }
+    RequestStamp stamp = RequestStamp.readFrom(readOutcome(log.skipPadding(startPosition)));
+    return stamp == null || stamp.getMinAgeMillis(serviceMillis) >= RetryLimits.RECENT_MILLIS;
+  }
+
+  private boolean exceedsRegularSize() {
+    return getOutcomeCount() > limits.maxOutcomeCount()
+        || log.getEndPosition() - startPosition > limits.getMaxOutcomeBytes();
   }
 
   public void evictOldestOutcome() {

@@ -39,6 +39,9 @@ public final class ServerSettings {
 
   private static final int ROOT_PERMISSION = 0755;
 
+  /** The share of the machine's memory up to which the retry table grows under a high load. */
+  private static final int RECENT_OUTCOMES_DIVISOR = 16;
+
   private ServerSettings() {}
 
   /** Returns the namespace of a new cluster, which starts at the latest feature level. */
@@ -66,18 +69,24 @@ public final class ServerSettings {
   }
 
   public static long getMemoryLimitBytes(ClusterConfig config) {
-    long totalBytes =
-        ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
     return getMemoryLimitBytes(
         config,
-        totalBytes - AuditLog.getBufferBytes(config.audit()),
+        getUsableMemoryBytes(config),
         // The limit itself covers the open files.
         HeapShare.MAX_HEAP_BYTES - HeapShare.OPEN_FILES.getLimitBytes());
   }
 
+  private static long getUsableMemoryBytes(ClusterConfig config) {
+    var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    return system.getTotalMemorySize() - AuditLog.getBufferBytes(config.audit());
+  }
+
   static long getMemoryLimitBytes(ClusterConfig config, long totalBytes, long maxHeapBytes) {
+    RetryLimits retry = getRetryLimits(config, totalBytes, 0);
     long reservedBytes =
-        maxHeapBytes + getRetryLimits(config, 0).getMaxOutcomeBytes() + OVERHEAD_BYTES;
+        maxHeapBytes
+            + Math.max(retry.getMaxOutcomeBytes(), retry.maxRecentBytes())
+            + OVERHEAD_BYTES;
     return config
         .resources()
         .memoryLimitBytes()
@@ -88,15 +97,20 @@ public final class ServerSettings {
     long retainedBytes = getMemoryLimitBytes(config) / RETAINED_CLIENTS_DIVISOR;
     return getRetryLimits(
         config,
+        getUsableMemoryBytes(config),
         (int) Math.min(retainedBytes / RetryTable.CLIENT_RECORD_BYTES, MAX_RETAINED_CLIENT_COUNT));
   }
 
-  private static RetryLimits getRetryLimits(ClusterConfig config, int retainedClientCount) {
+  private static RetryLimits getRetryLimits(
+      ClusterConfig config, long totalBytes, int retainedClientCount) {
     return new RetryLimits(
-        config.resources().retryTableOutcomes(),
+        config.resources().getRetainedOutcomeCount(),
         RetryLimits.DEFAULT.maxClientCount(),
         RetryLimits.DEFAULT.clientExpiryMillis(),
-        retainedClientCount);
+        retainedClientCount,
+        config.resources().retryTableOutcomes().isPresent()
+            ? 0
+            : Math.min(totalBytes / RECENT_OUTCOMES_DIVISOR, RetryLimits.MAX_RECENT_BYTES));
   }
 
   public static BlockOptions getBlockOptions(LiveConfig config) {

@@ -17,6 +17,9 @@ public final class BatchWriter {
    */
   private static final int MAX_EXCESS_EVICTIONS = 64;
 
+  /** The outcomes of a minute expire at once. Their eviction is spread over half a minute. */
+  private static final int EXPIRIES_PER_EDIT = 2;
+
   private final ReplicatedState state;
   private final RetryTable retryTable;
   private final ReplayCost replayCost = new ReplayCost();
@@ -63,8 +66,11 @@ public final class BatchWriter {
     // An outcome takes fewer bytes in the table than in the batch, so the table cannot grow.
     int maxEvictionCount = getSizeBytes() / RetryTable.MIN_ENTRY_BYTES + MAX_EXCESS_EVICTIONS;
     int evictionCount = 0;
-    for (; evictionCount < maxEvictionCount && retryTable.exceedsLimits(); evictionCount++) {
+    while (evictionCount < maxEvictionCount
+        && (retryTable.exceedsLimits()
+            || (evictionCount < EXPIRIES_PER_EDIT * editCount && retryTable.hasExpiredOutcome()))) {
       retryTable.evictOldestOutcome();
+      evictionCount++;
     }
     long serviceMillis = retryTable.getServiceMillis();
     long expiryCutoffMillis = retryTable.findExpiryCutoffMillis();

@@ -10,6 +10,7 @@ import io.qjfs.common.JournalId;
 import io.qjfs.journal.JournalStatus;
 import io.qjfs.journal.protocol.LogPosition;
 import io.qjfs.server.JournalStatuses;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -254,6 +255,23 @@ class CheckpointReplicatorTest implements CheckpointServers {
     fullIds.clear();
     runSeconds(60);
     assertThat(purgedTxids).containsOnly(900L);
+  }
+
+  @Test
+  void keepsEditsThatMayBeYoungerThanTheRetention() {
+    replicator = new CheckpointReplicator(this, 100, Duration.ofMinutes(5), () -> timeNanos);
+    runSeconds(299);
+    assertThat(purgedTxids).isEmpty();
+    runSeconds(10);
+    assertThat(purgedTxids).containsOnly(CHECKPOINT.txid());
+  }
+
+  @Test
+  void purgesRecentEditsBeforeSpaceIsLow() {
+    replicator = new CheckpointReplicator(this, 100, Duration.ofMinutes(5), () -> timeNanos);
+    spareBytes = 4 * CHECKPOINT.sizeBytes();
+    runSeconds(60);
+    assertThat(purgedTxids).containsOnly(CHECKPOINT.txid());
   }
 
   @Test

@@ -16,6 +16,7 @@ import io.qjfs.store.edit.EditBuilder;
 import io.qjfs.store.inode.InodeAttributes;
 import io.qjfs.store.inode.NamespaceView;
 import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -83,6 +84,26 @@ class ChangeAdmissionTest {
       table.recordOutcome(ClientKey.of(0, 0, "bob"), callId, ByteBuffer.allocate(1900), 0, 1900);
     }
     assertThat(addFile(0).error.getMessage()).hasSizeBetween(200, 256);
+  }
+
+  @Test
+  void changeWaitsWhileTheAuditLogIsCongested() {
+    active.isObserverCongested = true;
+    active.sendCall(new FakeCall("addFile", nextCallId++, new byte[1]));
+    active.runTimers();
+    assertThat(active.appendedBatches).isEmpty();
+    active.isObserverCongested = false;
+    active.runTimers();
+    assertThat(active.appendedBatches).hasSize(1);
+  }
+
+  @Test
+  void changeWaitsForTheAuditLogOnlyBriefly() {
+    active.isObserverCongested = true;
+    active.sendCall(new FakeCall("addFile", nextCallId++, new byte[1]));
+    active.timeNanos += TimeUnit.MILLISECONDS.toNanos(250);
+    active.runTimers();
+    assertThat(active.appendedBatches).hasSize(1);
   }
 
   private void addClients(String user, int clientCount) {

@@ -13,6 +13,9 @@ import io.qjfs.namespace.request.NamespaceOptions;
 import io.qjfs.protocol.FakeCall;
 import io.qjfs.protocol.RpcCall;
 import io.qjfs.protocol.RpcHandler;
+import io.qjfs.protocol.wire.RemoteError;
+import io.qjfs.server.dispatch.CallObserver;
+import io.qjfs.server.dispatch.ObservedChange;
 import io.qjfs.server.dispatch.ServerRole;
 import io.qjfs.server.dispatch.TaskScheduler;
 import io.qjfs.server.forwarding.CallerAuthorizer;
@@ -94,9 +97,7 @@ public final class PipelineFixture implements TaskScheduler, RebuildListener, Au
   public final RpcHandler handler =
       forwarding.createHandler(
           this,
-          forwarder ->
-              pipeline.createHandler(
-                  this, new WorkerThread(), (call, _, _, _) -> observedCalls.add(call), forwarder));
+          forwarder -> pipeline.createHandler(this, new WorkerThread(), new Observer(), forwarder));
   public final List<EditBatch> appendedBatches = new ArrayList<>();
   public long lastSequence;
   long usedIncarnation;
@@ -112,6 +113,7 @@ public final class PipelineFixture implements TaskScheduler, RebuildListener, Au
   /** The time by which the event loop's clock advances whenever it is read. */
   long clockStepNanos;
 
+  boolean isObserverCongested;
   boolean isEligible;
   int mismatchCount;
   int handoverCount;
@@ -256,6 +258,19 @@ public final class PipelineFixture implements TaskScheduler, RebuildListener, Au
   public void close() {
     state.close();
     blocks.close();
+  }
+
+  private final class Observer implements CallObserver {
+    @Override
+    public boolean isCongested() {
+      return isObserverCongested;
+    }
+
+    @Override
+    public void recordCall(
+        RpcCall call, ObservedChange change, RemoteError error, long latencyNanos) {
+      observedCalls.add(call);
+    }
   }
 
   private final class WorkerThread extends SequencerThread {

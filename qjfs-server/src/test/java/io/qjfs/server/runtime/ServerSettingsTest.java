@@ -10,8 +10,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ServerSettingsTest {
   @ParameterizedTest
   @CsvSource({
-    "'', 48, 6, 40736",
-    "'', 32, 3, 27424",
+    "'', 128, 6, 120064",
+    "'', 48, 6, 38912",
+    "'retry-table-outcomes: 16777216', 48, 6, 40736",
+    "'', 32, 3, 26624",
+    "'retry-table-outcomes: 16777216', 32, 3, 27424",
     "'', 8, 6, 1024",
     "'retry-table-outcomes: 33554432', 48, 6, 39488",
     "'memory-limit-bytes: 7516192768', 8, 6, 7168"

@@ -98,7 +98,7 @@ public final class ClusterProbe {
     try {
       JsonNode status = getStatus(config.namespaceServers().getFirst().id());
       long txid = status.requiredAt("/namespace/appliedTxid").asLong();
-      int capacity = config.resources().retryTableOutcomes();
+      int capacity = config.resources().getRetainedOutcomeCount();
       return txid > capacity / OUTCOME_SIZE_FACTOR
           ? Optional.empty()
           : Optional.of(
