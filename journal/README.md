@@ -90,6 +90,7 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 - [Where the slowest calls wait](tail-latency.md), superseded in part by [request-path](request-path.md)
 - [CPU placement and bursts](placement-pauses.md), superseded in part by [request-path](request-path.md)
 - [Fewer hand-offs on the request path](request-path.md)
+- [The promises at ten times the load](ten-times-the-load.md)
 - [Reads from standbys](standby-reads.md)
 - [Overload](overload.md)
 - [Feedback loops of an overload](overload-feedback.md), superseded in part by [overload-timeouts](overload-timeouts.md)
