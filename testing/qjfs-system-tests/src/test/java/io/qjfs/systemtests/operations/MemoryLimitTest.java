@@ -63,7 +63,7 @@ class MemoryLimitTest {
                     "-Xmx1g -XX:+PrintCommandLineFlags -version"))
             .getOutputOrThrow();
 
-    assertThat(flags).contains("MaxHeapSize=" + (1L << 30), "MaxDirectMemorySize=" + (6L << 30));
+    assertThat(flags).contains("MaxHeapSize=" + (1L << 30), "MaxDirectMemorySize=" + (9L << 30));
   }
 
   private static void openFiles(FileSystem fileSystem, int count) throws IOException {
