@@ -90,7 +90,7 @@ final class CreateChange extends PathChange {
   public void prepare(CallContext context) {
     lookup.prepareParent(context);
     template = null;
-    if (lookup.getDepth() > 0) {
+    if (lookup.getDepth() > 0 && replication <= Limits.MAX_REPLICATION) {
       getTemplate(InodeCreator.computeInheritance(lookup, mode, false));
     }
   }
