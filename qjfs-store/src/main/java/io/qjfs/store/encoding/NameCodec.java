@@ -3,15 +3,21 @@ package io.qjfs.store.encoding;
 import static io.qjfs.store.encoding.Bytes.HIGH_BITS;
 import static io.qjfs.store.encoding.Bytes.LOW_BITS;
 import static io.qjfs.store.encoding.NameTemplates.HEXADECIMAL_MARKER;
+import static io.qjfs.store.encoding.NameTemplates.NO_UUID;
 import static io.qjfs.store.encoding.NameTemplates.UPPER_CASE_MARKER;
+import static io.qjfs.store.encoding.NameTemplates.getPackedBytes;
+import static io.qjfs.store.encoding.NameTemplates.getUuidOffset;
 
 import io.qjfs.common.memory.NativeMemory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes, decodes and compares the names in leaves, eight bytes at a time. Not thread-safe.
  *
  * <p>An encoded name is the varint index of a {@link NameTemplates template} followed by its digits
- * at four or six bits each, or else a zero byte, the length and the literal bytes.
+ * at four or six bits each, or else a zero byte, the length and the literal bytes. If the template
+ * has a UUID, 16 bytes of the digits are in the leaf's {@link UuidTable}, and a byte with their
+ * slot precedes the others.
  */
 public final class NameCodec {
   private static final int LITERAL_PREFIX_BYTES = 2;
@@ -21,6 +27,7 @@ public final class NameCodec {
   private final Dictionary.Reader<long[]> compiledTemplates;
   private final AdmissionFilter filter;
   private final Name template = new Name();
+  private final ByteWriter allDigits = new ByteWriter();
 
   public NameCodec(NameTemplates templates, AdmissionFilter filter) {
     this.templates = templates;
@@ -37,14 +44,46 @@ public final class NameCodec {
     return templates.findOrAdmit(template, filter);
   }
 
-  public void encodeName(Name name, ByteWriter output) {
+  /** Without {@code uuids}, a name with a UUID is literal. */
+  public void encodeName(Name name, @Nullable UuidTable uuids, ByteWriter output) {
     int templateIndex = findTemplate(name);
-    output.writeVarint(templateIndex);
-    if (templateIndex == Dictionary.ABSENT) {
-      name.writeTo(output);
-      return;
+    if (templateIndex != Dictionary.ABSENT) {
+      long[] compiled = compiledTemplates.apply(templateIndex);
+      if (getUuidOffset(compiled) == NO_UUID) {
+        output.writeVarint(templateIndex);
+        packDigits(compiled, name, output);
+        return;
+      } else if (uuids != null) {
+        output.writeVarint(templateIndex);
+        packDigitsAroundUuid(compiled, name, uuids, output);
+        return;
+      }
     }
-    packDigits(compiledTemplates.apply(templateIndex), name, output);
+    output.writeVarint(Dictionary.ABSENT);
+    name.writeTo(output);
+  }
+
+  private void packDigitsAroundUuid(
+      long[] compiled, Name name, UuidTable uuids, ByteWriter output) {
+    allDigits.clear();
+    packDigits(compiled, name, allDigits);
+    byte[] bytes = allDigits.getArray();
+    int start = getUuidOffset(compiled);
+    int end = start + UuidTable.SLOT_BYTES;
+    output.writeByte(
+        uuids.findOrAddSlot(Bytes.getLong(bytes, start), Bytes.getLong(bytes, start + Long.BYTES)));
+    output.writeBytes(bytes, 0, start);
+    output.writeBytes(bytes, end, allDigits.getSize() - end);
+  }
+
+  /** Returns the address of the byte that holds an encoded name's UUID slot, or 0. */
+  public long findSlotByte(long address) {
+    int prefix = NativeMemory.getInt(address);
+    int templateIndex = getTemplateIndex(prefix);
+    return templateIndex == Dictionary.ABSENT
+            || getUuidOffset(compiledTemplates.apply(templateIndex)) == NO_UUID
+        ? 0
+        : address + getIndexBits(prefix) / Byte.SIZE;
   }
 
   /** Writes the digits of a name that matches the template {@code compiled}. */
@@ -66,7 +105,7 @@ public final class NameCodec {
 
   /** Reads what {@link #packDigits} writes. */
   public static void unpackDigits(long[] compiled, ByteReader input, Name result) {
-    int start = input.skipBytes((int) (compiled[0] >>> 32));
+    int start = input.skipBytes(getPackedBytes(compiled));
     int bitOffset = 0;
     for (int i = 2, offset = 0; i < compiled.length; i += 2, offset += Long.BYTES) {
       long packed =
@@ -80,7 +119,7 @@ public final class NameCodec {
     result.setLength((int) compiled[0]);
   }
 
-  public void decodeName(long address, Name result) {
+  public void decodeName(long address, long leafEnd, Name result) {
     int prefix = NativeMemory.getInt(address);
     int templateIndex = getTemplateIndex(prefix);
     if (templateIndex == Dictionary.ABSENT) {
@@ -90,9 +129,12 @@ public final class NameCodec {
       return;
     }
     long[] compiled = compiledTemplates.apply(templateIndex);
-    int bitOffset = getIndexBits(prefix);
+    long digits = address + getIndexBits(prefix) / Byte.SIZE;
+    int uuidOffset = getUuidOffset(compiled);
+    int bitOffset = 0;
     for (int i = 2, offset = 0; i < compiled.length; i += 2, offset += Long.BYTES) {
-      long word = expandWord(compiled[i - 1], compiled[i], address, bitOffset);
+      long packed = loadDigits(digits, uuidOffset, leafEnd, bitOffset >> 3) >>> (bitOffset & 7);
+      long word = expandDigits(compiled[i - 1], compiled[i], packed);
       Bytes.putLong(result.bytes, offset, word);
       bitOffset += Long.bitCount(compiled[i]);
     }
@@ -103,14 +145,17 @@ public final class NameCodec {
   public int getEncodedLength(long address) {
     int prefix = NativeMemory.getInt(address);
     int templateIndex = getTemplateIndex(prefix);
-    return templateIndex == Dictionary.ABSENT
-        ? LITERAL_PREFIX_BYTES + getLiteralLength(prefix)
-        : getIndexBits(prefix) / Byte.SIZE
-            + (int) (compiledTemplates.apply(templateIndex)[0] >>> 32);
+    if (templateIndex == Dictionary.ABSENT) {
+      return LITERAL_PREFIX_BYTES + getLiteralLength(prefix);
+    }
+    long[] compiled = compiledTemplates.apply(templateIndex);
+    return getIndexBits(prefix) / Byte.SIZE
+        + getPackedBytes(compiled)
+        - (getUuidOffset(compiled) == NO_UUID ? 0 : UuidTable.SLOT_BYTES - 1);
   }
 
   /** Compares the encoded name at {@code address} with {@code name}, in signed-byte order. */
-  public int compareEncoded(long address, Name name) {
+  public int compareEncoded(long address, long leafEnd, Name name) {
     int prefix = NativeMemory.getInt(address);
     int templateIndex = getTemplateIndex(prefix);
     if (templateIndex == Dictionary.ABSENT) {
@@ -119,9 +164,12 @@ public final class NameCodec {
     long[] compiled = compiledTemplates.apply(templateIndex);
     int length = (int) compiled[0];
     int commonLength = Math.min(length, name.length);
-    int bitOffset = getIndexBits(prefix);
+    long digits = address + getIndexBits(prefix) / Byte.SIZE;
+    int uuidOffset = getUuidOffset(compiled);
+    int bitOffset = 0;
     for (int i = 2, offset = 0; offset < commonLength; i += 2, offset += Long.BYTES) {
-      long word = expandWord(compiled[i - 1], compiled[i], address, bitOffset);
+      long packed = loadDigits(digits, uuidOffset, leafEnd, bitOffset >> 3) >>> (bitOffset & 7);
+      long word = expandDigits(compiled[i - 1], compiled[i], packed);
       if (word != name.getWord(offset)) {
         return compareDifferentWords(word, length, name, offset);
       }
@@ -150,11 +198,34 @@ public final class NameCodec {
         : (byte) (word >>> shift) - (byte) (nameWord >>> shift);
   }
 
-  private static long expandWord(long templateWord, long digitMask, long address, int bitOffset) {
-    return expandDigits(
-        templateWord,
-        digitMask,
-        NativeMemory.getLong(address + (bitOffset >> 3)) >>> (bitOffset & 7));
+  /** Returns eight bytes of the packed digits, as if those of the UUID were among them. */
+  private static long loadDigits(long digits, int uuidOffset, long leafEnd, int offset) {
+    return uuidOffset == NO_UUID
+        ? NativeMemory.getLong(digits + offset)
+        : loadSplitDigits(
+            digits + 1 + uuidOffset,
+            UuidTable.getSlotAddress(leafEnd, NativeMemory.getUnsignedByte(digits)),
+            offset - uuidOffset);
+  }
+
+  /**
+   * The 16 bytes at {@code slot} belong before {@code gap}, and {@code offset} counts from them.
+   */
+  private static long loadSplitDigits(long gap, long slot, int offset) {
+    if (offset < 0) {
+      return joinWords(gap + offset, -offset, slot);
+    }
+    return offset < UuidTable.SLOT_BYTES
+        ? joinWords(slot + offset, UuidTable.SLOT_BYTES - offset, gap)
+        : NativeMemory.getLong(gap + offset - UuidTable.SLOT_BYTES);
+  }
+
+  private static long joinWords(long firstAddress, int firstBytes, long secondAddress) {
+    long word = NativeMemory.getLong(firstAddress);
+    return firstBytes >= Long.BYTES
+        ? word
+        : Bytes.keepLowBytes(word, firstBytes)
+            | (NativeMemory.getLong(secondAddress) << (firstBytes * Byte.SIZE));
   }
 
   private static long expandDigits(long templateWord, long digitMask, long packedDigits) {

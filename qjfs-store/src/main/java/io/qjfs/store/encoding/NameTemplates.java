@@ -1,5 +1,7 @@
 package io.qjfs.store.encoding;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 /**
  * The dictionary of name templates, learned from the names that the store sees. A template is a
  * name whose variable runs are replaced by markers, such as {@code part-00000-AAAAAAAA.parquet}.
@@ -11,6 +13,11 @@ public final class NameTemplates {
 
   /** Marks a decimal digit or an upper-case letter, which takes 6 bits. */
   static final int UPPER_CASE_MARKER = 'A';
+
+  /** Beyond the packed digits of any name. */
+  static final int NO_UUID = 1 << 10;
+
+  private static final String UUID_PATTERN = "00000000-0000-0000-0000-000000000000";
 
   private final Dictionary<long[]> dictionary;
 
@@ -35,9 +42,9 @@ public final class NameTemplates {
   }
 
   /**
-   * Returns a reader of compiled templates. In each, element 0 holds the name length and, in its
-   * high half, the size of the packed digits; then each word of the template, with '0' for every
-   * marker, is followed by a mask of the markers' bits.
+   * Returns a reader of compiled templates. In each, element 0 holds the name length and the
+   * results of {@link #getPackedBytes} and {@link #getUuidOffset}; then each word of the template,
+   * with '0' for every marker, is followed by a mask of the markers' bits.
    */
   public Dictionary.Reader<long[]> newReader() {
     return dictionary.newReader();
@@ -72,7 +79,12 @@ public final class NameTemplates {
   public static long[] compileTemplate(byte[] template, boolean hasUpperCaseMarkers) {
     long[] compiled = new long[1 + 2 * Math.ceilDiv(template.length, Long.BYTES)];
     long bitCount = 0;
+    long uuidOffset = NO_UUID;
+    int uuidIndex = new String(template, ISO_8859_1).indexOf(UUID_PATTERN);
     for (int i = 0; i < template.length; i++) {
+      if (i == uuidIndex) {
+        uuidOffset = Math.ceilDiv(bitCount, Byte.SIZE);
+      }
       long mask =
           switch (template[i]) {
             case HEXADECIMAL_MARKER -> 0x0f;
@@ -85,8 +97,20 @@ public final class NameTemplates {
       compiled[wordIndex + 1] |= mask << shift;
       bitCount += Long.bitCount(mask);
     }
-    compiled[0] = template.length | (Math.ceilDiv(bitCount, Byte.SIZE) << 32);
+    compiled[0] = template.length | (Math.ceilDiv(bitCount, Byte.SIZE) << 32) | (uuidOffset << 48);
     return compiled;
+  }
+
+  /** Returns the size of all packed digits of a name. */
+  static int getPackedBytes(long[] compiled) {
+    return (char) (compiled[0] >>> 32);
+  }
+
+  /**
+   * Returns the offset of the first whole byte of a UUID in the packed digits, or {@link #NO_UUID}.
+   */
+  static int getUuidOffset(long[] compiled) {
+    return (int) (compiled[0] >>> 48);
   }
 
   /** Returns a template. The caller must not modify the array. */

@@ -5,8 +5,9 @@ import io.qjfs.store.encoding.Bytes;
 
 /**
  * Layout of a leaf: {@link NodeHeader}, two words of delta base, one length byte per entry, then
- * the entries in name order. An entry is an encoded name and value, or, if those exceed 255 bytes,
- * the reference of an overflow node that holds them. Overflow entries use a zero delta base.
+ * the entries in name order and the slots of a {@code UuidTable}. An entry is an encoded name and
+ * value, or, if those exceed 255 bytes, the reference of an overflow node that holds them. Overflow
+ * entries use a zero delta base.
  */
 public final class LeafNode {
   public static final int MAX_SIZE_BYTES = 1024;
@@ -28,7 +29,7 @@ public final class LeafNode {
     return NativeMemory.getUnsignedByte(leaf + LENGTHS_OFFSET + index);
   }
 
-  /** Returns the address of an entry, or the end of the leaf if {@code index} is the count. */
+  /** Returns the address of an entry, or the end of the entries if {@code index} is the count. */
   public static long getEntryAddress(long leaf, int entryCount, int index) {
     long laneSums = 0;
     for (int offset = 0; offset < index; offset += Long.BYTES) {

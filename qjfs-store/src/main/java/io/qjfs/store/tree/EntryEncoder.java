@@ -6,6 +6,7 @@ import io.qjfs.store.encoding.ByteWriter;
 import io.qjfs.store.encoding.Dictionary;
 import io.qjfs.store.encoding.NameCodec;
 import io.qjfs.store.encoding.SharedExtensions;
+import io.qjfs.store.encoding.UuidTable;
 import io.qjfs.store.heap.LeafNode;
 import io.qjfs.store.heap.NodeAllocator;
 import io.qjfs.store.heap.NodeHeader;
@@ -14,6 +15,7 @@ import io.qjfs.store.inode.EntryType;
 import io.qjfs.store.inode.Inode;
 import io.qjfs.store.inode.ValueCodec;
 import io.qjfs.store.table.Tables;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes one {@link LeafNode} entry, moving it to an overflow node if need be. Not thread-safe.
@@ -36,14 +38,19 @@ final class EntryEncoder {
     this.allocator = allocator;
   }
 
-  /** Returns the entry's bytes, valid until the next call. May initialize {@code base}. */
-  ByteWriter encodeEntry(Inode entry, LeafBase base) {
+  /**
+   * Returns the entry's bytes, valid until the next call. May initialize {@code base} and add a
+   * UUID.
+   */
+  ByteWriter encodeEntry(Inode entry, LeafBase base, UuidTable uuids) {
+    int slotCount = uuids.getSlotCount();
     base.initializeFrom(entry);
     base.configureCodec(codec);
-    writeNameAndValue(entry);
+    writeNameAndValue(entry, uuids);
     if (output.getSize() == LeafNode.OVERFLOW_ENTRY_BYTES) {
       output.writeByte(0);
     } else if (output.getSize() > LeafNode.MAX_ENTRY_BYTES) {
+      uuids.truncateSlots(slotCount);
       writeOverflowEntry(entry);
     }
     return output;
@@ -51,7 +58,7 @@ final class EntryEncoder {
 
   private void writeOverflowEntry(Inode entry) {
     codec.clearBase();
-    writeNameAndValue(entry);
+    writeNameAndValue(entry, null);
     int length = output.getSize();
     int node = allocator.allocateNode(NodeHeader.OVERFLOW_SIZE_BYTES + length, 0, false);
     NativeMemory.putBytes(
@@ -60,9 +67,9 @@ final class EntryEncoder {
     output.writeLowBytes(node, LeafNode.OVERFLOW_ENTRY_BYTES);
   }
 
-  private void writeNameAndValue(Inode entry) {
+  private void writeNameAndValue(Inode entry, @Nullable UuidTable uuids) {
     output.clear();
-    names.encodeName(entry.name, output);
+    names.encodeName(entry.name, uuids, output);
     int extensionIndex =
         entry.type == EntryType.FILE
             ? extensions.findOrAdmit(entry.extension, filter)

@@ -4,6 +4,7 @@ import io.qjfs.common.memory.NativeMemory;
 import io.qjfs.store.encoding.ByteWriter;
 import io.qjfs.store.encoding.Bytes;
 import io.qjfs.store.encoding.Name;
+import io.qjfs.store.encoding.UuidTable;
 import io.qjfs.store.heap.LeafNode;
 import io.qjfs.store.heap.NodeAllocator;
 import io.qjfs.store.heap.NodeHeap;
@@ -24,6 +25,7 @@ public final class LeafBuilder {
   private final NodeAllocator allocator;
   private final EntryEncoder encoder;
   private final LeafBase base;
+  private final UuidTable uuids = new UuidTable();
   private final ByteWriter lengths = new ByteWriter();
   private final ByteWriter entries = new ByteWriter();
   private final Name lastNameOfPreviousLeaf = new Name();
@@ -47,7 +49,7 @@ public final class LeafBuilder {
     if (lengths.getSize() == 0) {
       separator = leaves.isEmpty() ? entry.name.toArray() : computeShortestSeparator(entry.name);
     }
-    ByteWriter encoded = encoder.encodeEntry(entry, base);
+    ByteWriter encoded = encoder.encodeEntry(entry, base, uuids);
     lengths.writeByte(encoded.getSize());
     entries.writeBytes(encoded.getArray(), 0, encoded.getSize());
     if (lengths.getSize() == entriesPerLeaf || getSizeBytes() >= TARGET_SIZE_BYTES) {
@@ -75,7 +77,7 @@ public final class LeafBuilder {
   }
 
   private int getSizeBytes() {
-    return LeafNode.LENGTHS_OFFSET + lengths.getSize() + entries.getSize();
+    return LeafNode.LENGTHS_OFFSET + lengths.getSize() + entries.getSize() + uuids.getSizeBytes();
   }
 
   private void writeLeaf() {
@@ -83,11 +85,13 @@ public final class LeafBuilder {
     int node = allocator.allocateNode(getSizeBytes(), entryCount, false);
     long leaf = heap.getAddress(node);
     base.writeTo(leaf);
+    uuids.writeTo(leaf + getSizeBytes());
     long lengthsAddress = leaf + LeafNode.LENGTHS_OFFSET;
     NativeMemory.putBytes(lengthsAddress, lengths.getArray(), 0, entryCount);
     NativeMemory.putBytes(lengthsAddress + entryCount, entries.getArray(), 0, entries.getSize());
     leaves.add(new Subtree(separator, node, entryCount));
     base.clear();
+    uuids.truncateSlots(0);
     lengths.clear();
     entries.clear();
   }

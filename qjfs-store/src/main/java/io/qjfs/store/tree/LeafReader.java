@@ -32,11 +32,12 @@ public final class LeafReader {
   /** Returns the index of {@code name}, or the bitwise complement of its insertion index. */
   public int findEntry(long leaf, Name name) {
     int entryCount = NodeHeader.getSlotCount(leaf);
+    long leafEnd = leaf + NodeHeader.getSizeBytes(leaf);
     int low = 0;
     int high = entryCount - 1;
     while (low <= high) {
       int middle = (low + high) >>> 1;
-      int order = names.compareEncoded(getNameAddress(leaf, entryCount, middle), name);
+      int order = names.compareEncoded(getNameAddress(leaf, entryCount, middle), leafEnd, name);
       if (order == 0) {
         return middle;
       } else if (order < 0) {
@@ -49,7 +50,15 @@ public final class LeafReader {
   }
 
   void readName(long leaf, int index, Name result) {
-    names.decodeName(getNameAddress(leaf, NodeHeader.getSlotCount(leaf), index), result);
+    names.decodeName(
+        getNameAddress(leaf, NodeHeader.getSlotCount(leaf), index),
+        leaf + NodeHeader.getSizeBytes(leaf),
+        result);
+  }
+
+  /** Returns the address of the byte with the UUID slot of an entry, or 0. */
+  long findSlotByte(long entryAddress, int entryLength) {
+    return entryLength == LeafNode.OVERFLOW_ENTRY_BYTES ? 0 : names.findSlotByte(entryAddress);
   }
 
   public int readSubdirectory(long leaf, int index) {

@@ -3,6 +3,7 @@ package io.qjfs.store.tree;
 import io.qjfs.common.memory.NativeMemory;
 import io.qjfs.store.encoding.ByteWriter;
 import io.qjfs.store.encoding.Bytes;
+import io.qjfs.store.encoding.UuidTable;
 import io.qjfs.store.heap.LeafNode;
 import io.qjfs.store.heap.NodeHeader;
 import io.qjfs.store.heap.NodeHeap;
@@ -28,7 +29,11 @@ public final class TreeWriter {
   private final EntryEncoder encoder;
   private final LeafBuilder builder;
   private final LeafBase base;
+  private final UuidTable uuids = new UuidTable();
   private final Inode movedEntry = new Inode();
+
+  /** The offset in the cursor's leaf at which its UUIDs begin. */
+  private int entriesEnd;
 
   public TreeWriter(Tables tables, TreeAllocator allocator, TreeCursor cursor) {
     base = new LeafBase(tables.rangeBases);
@@ -59,8 +64,14 @@ public final class TreeWriter {
       allocator.releaseNode(cursor.leafNode);
       return replaceLeaves(1, List.of(), -removedCount);
     }
-    base.readFrom(oldLeaf);
+    readSharedFields(oldLeaf);
+    long allSlots = (1L << uuids.getSlotCount()) - 1;
+    long usedSlots = findUsedSlots(oldLeaf, removedCount, allSlots);
+    uuids.retainSlots(usedSlots);
     int leaf = spliceLeaf(removedCount, Bytes.EMPTY, 0);
+    if (usedSlots != allSlots) {
+      renumberSlots(heap.getAddress(leaf), usedSlots);
+    }
     if (cursor.depth > 0 && getSizeBytes(leaf) < MERGE_THRESHOLD_BYTES) {
       return mergeWithSibling(leaf, -removedCount);
     }
@@ -68,8 +79,8 @@ public final class TreeWriter {
   }
 
   private int writeEntry(Inode entry, int removedCount) {
-    base.readFrom(heap.getAddress(cursor.leafNode));
-    ByteWriter encoded = encoder.encodeEntry(entry, base);
+    readSharedFields(heap.getAddress(cursor.leafNode));
+    ByteWriter encoded = encoder.encodeEntry(entry, base, uuids);
     int leaf = spliceLeaf(removedCount, encoded.getArray(), encoded.getSize());
     int entryCount = NodeHeader.getSlotCount(heap.getAddress(leaf));
     if (getSizeBytes(leaf) <= LeafNode.MAX_SIZE_BYTES && entryCount <= LeafNode.MAX_ENTRY_COUNT) {
@@ -80,19 +91,57 @@ public final class TreeWriter {
     return replaceLeaves(1, builder.finishLeaves(), 1 - removedCount);
   }
 
+  private void readSharedFields(long leaf) {
+    base.readFrom(leaf);
+    int entryCount = NodeHeader.getSlotCount(leaf);
+    entriesEnd = (int) (LeafNode.getEntryAddress(leaf, entryCount, entryCount) - leaf);
+    uuids.readFrom(leaf + entriesEnd, leaf + NodeHeader.getSizeBytes(leaf));
+  }
+
+  /** Returns a bit for each UUID slot that is still used without the entries at the cursor. */
+  private long findUsedSlots(long leaf, int removedCount, long allSlots) {
+    int entryCount = NodeHeader.getSlotCount(leaf);
+    long address = LeafNode.getEntryAddress(leaf, entryCount, 0);
+    long usedSlots = 0;
+    for (int index = 0; index < entryCount && usedSlots != allSlots; index++) {
+      int length = LeafNode.getEntryLength(leaf, index);
+      long slotByte = cursor.leafReader.findSlotByte(address, length);
+      if (slotByte != 0
+          && (index < cursor.entryIndex || index >= cursor.entryIndex + removedCount)) {
+        usedSlots |= 1L << NativeMemory.getUnsignedByte(slotByte);
+      }
+      address += length;
+    }
+    return usedSlots;
+  }
+
+  private void renumberSlots(long leaf, long usedSlots) {
+    int entryCount = NodeHeader.getSlotCount(leaf);
+    long address = LeafNode.getEntryAddress(leaf, entryCount, 0);
+    for (int index = 0; index < entryCount; index++) {
+      int length = LeafNode.getEntryLength(leaf, index);
+      long slotByte = cursor.leafReader.findSlotByte(address, length);
+      if (slotByte != 0) {
+        long lowerSlots = (1L << NativeMemory.getUnsignedByte(slotByte)) - 1;
+        NativeMemory.putByte(slotByte, Long.bitCount(usedSlots & lowerSlots));
+      }
+      address += length;
+    }
+  }
+
   /** Copies the cursor's leaf with some entries removed and up to one inserted. */
   private int spliceLeaf(int removedCount, byte[] inserted, int insertedLength) {
     long source = heap.getAddress(cursor.leafNode);
     int index = cursor.entryIndex;
     int oldCount = NodeHeader.getSlotCount(source);
-    int oldSize = NodeHeader.getSizeBytes(source);
     int insertedCount = insertedLength == 0 ? 0 : 1;
     int removedLength = releaseEntries(source, index, removedCount);
     int countDelta = insertedCount - removedCount;
-    int newSize = oldSize + countDelta + insertedLength - removedLength;
+    int newSize = entriesEnd + countDelta + insertedLength - removedLength + uuids.getSizeBytes();
     int node = allocator.allocateNode(newSize, oldCount + countDelta, false);
     long target = heap.getAddress(node);
     base.writeTo(target);
+    uuids.writeTo(target + newSize);
 
     int lengthOffset = LeafNode.LENGTHS_OFFSET + index;
     long entryOffset = LeafNode.getEntryAddress(source, oldCount, index) - source;
@@ -107,7 +156,7 @@ public final class TreeWriter {
     NativeMemory.copyBytes(
         source + entryOffset + removedLength,
         entryTarget + insertedLength,
-        oldSize - entryOffset - removedLength);
+        entriesEnd - entryOffset - removedLength);
     if (insertedCount != 0) {
       NativeMemory.putByte(target + lengthOffset, insertedLength);
       NativeMemory.putBytes(entryTarget, inserted, 0, insertedLength);

@@ -32,11 +32,11 @@ class NameCodecTest {
       // The first encodings are literal, and the fourth uses a template.
       for (int sighting = 0; sighting < 4; sighting++) {
         assertEquals(encodeName(name), codec.getEncodedLength(region.getAddress()));
-        codec.decodeName(region.getAddress(), decoded);
+        codec.decodeName(region.getAddress(), 0, decoded);
         assertArrayEquals(name, decoded.toArray());
         assertEquals(
             Integer.signum(Arrays.compare(name, similarName)),
-            Integer.signum(codec.compareEncoded(region.getAddress(), other)));
+            Integer.signum(codec.compareEncoded(region.getAddress(), 0, other)));
       }
     }
   }
@@ -72,7 +72,7 @@ class NameCodecTest {
     Name name = new Name();
     name.setBytes(bytes);
     ByteWriter output = new ByteWriter();
-    codec.encodeName(name, output);
+    codec.encodeName(name, null, output);
     NativeMemory.putBytes(region.getAddress(), output.getArray(), 0, output.getSize());
     return output.getSize();
   }
