@@ -37,7 +37,8 @@ final class PageImage {
   /** {@code wrapValues} is the result of {@link WrapCountColumn#getValues}. */
   PageImage(BlockTable table, int[] wrapValues) {
     this.table = table;
-    wrapByteCount = WrapCountColumn.getByteCount(wrapValues.length);
+    wrapByteCount =
+        Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(wrapValues.length), Byte.SIZE);
     rows = new PackedRows(BlockTable.PAGE_SLOTS, wrapByteCount * Byte.SIZE);
     bytes = new byte[getWrapOffset(wrapByteCount)];
     highIdBits = new long[wrapValues.length + 2];
@@ -59,14 +60,15 @@ final class PageImage {
    * @param otherSlots receives each other slot that was in use
    */
   void readPage(long firstSlot, long lastBlockId, CopiedNodes nodes, LongConsumer otherSlots) {
+    int arrayCount = table.getHighWrapCounts().getArrayCount();
     long pageAddress = table.getRowAddress(firstSlot);
     NativeMemory.getBytes(pageAddress, bytes, 0, ROWS_BYTES);
     VarHandle.fullFence();
-    readWrapNumbers(firstSlot);
+    table.getHighWrapCounts().readPage(firstSlot, rows.wrapNumbers);
     lockChangedGroups(bytes, pageAddress);
     VarHandle.fullFence();
-    // After the numbers have grown by a byte, the copied bytes do not identify a new block.
-    boolean hasWholeNumbers = table.getHighWrapCounts().getByteCount() == wrapByteCount;
+    // After the numbers have grown by a digit, the copied digits do not identify a new block.
+    boolean hasWholeNumbers = table.getHighWrapCounts().getArrayCount() == arrayCount;
     filterRows(firstSlot, hasWholeNumbers ? lastBlockId : 0, nodes, otherSlots);
   }
 
@@ -81,17 +83,6 @@ final class PageImage {
     }
   }
 
-  private void readWrapNumbers(long firstSlot) {
-    for (int i = 0; i < wrapByteCount; i++) {
-      NativeMemory.getBytes(
-          table.getHighWrapCounts().getAddress(i, firstSlot),
-          bytes,
-          getWrapOffset(i),
-          BlockTable.PAGE_SLOTS);
-    }
-    decodeWrapNumbers();
-  }
-
   /**
    * Does to a retained page, in place, what {@link #readPage} and {@link #writePage} do to a copied
    * one, and releases its locks. No other thread accesses the page.
@@ -100,7 +91,7 @@ final class PageImage {
    * @return their number
    */
   int adoptPage(long firstSlot, long lastBlockId, CopiedNodes nodes, int[] otherRows) {
-    readWrapNumbers(firstSlot);
+    table.getHighWrapCounts().readPage(firstSlot, rows.wrapNumbers);
     int otherCount = 0;
     long address = table.getRowAddress(firstSlot);
     for (int rowIndex = 0; rowIndex < BlockTable.PAGE_SLOTS; address += Long.BYTES) {
@@ -127,9 +118,7 @@ final class PageImage {
   /** A wrap number that was assigned after the restart point will get another value. */
   private void freeRow(long firstSlot, int rowIndex, long rowAddress) {
     NativeMemory.putLong(rowAddress, 0);
-    for (int i = 0; i < wrapByteCount; i++) {
-      NativeMemory.putByte(table.getHighWrapCounts().getAddress(i, firstSlot + rowIndex), 0);
-    }
+    table.getHighWrapCounts().writeNumber(firstSlot + rowIndex, 0);
   }
 
   private void decodeWrapNumbers() {
@@ -195,20 +184,13 @@ final class PageImage {
     if (input.get() != 0) {
       rows.readFrom(input);
       encodeGroups();
-      encodeWrapNumbers();
     } else {
       input.get(bytes);
       decodeWrapNumbers();
     }
     table.preparePage(firstSlot);
     NativeMemory.putBytes(table.getRowAddress(firstSlot), bytes, 0, ROWS_BYTES);
-    for (int i = 0; i < wrapByteCount; i++) {
-      NativeMemory.putBytes(
-          table.getHighWrapCounts().getAddress(i, firstSlot),
-          bytes,
-          getWrapOffset(i),
-          BlockTable.PAGE_SLOTS);
-    }
+    table.getHighWrapCounts().writePage(firstSlot, rows.wrapNumbers);
   }
 
   private void encodeGroups() {

@@ -33,7 +33,7 @@ public final class BlockTable implements RowTable, AutoCloseable {
   /** Slots that share one occupancy counter. */
   public static final int PAGE_SLOTS = 1536;
 
-  private static final int GROUP_SLOTS = 3;
+  static final int GROUP_SLOTS = 3;
   public static final int GROUP_BYTES = 32;
   public static final int MIN_ROW_BYTES = GROUP_BYTES / GROUP_SLOTS;
   public static final int EXTENSIONS_OFFSET = 24;

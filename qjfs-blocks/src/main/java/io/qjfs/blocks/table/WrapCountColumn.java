@@ -1,5 +1,7 @@
 package io.qjfs.blocks.table;
 
+import static io.qjfs.blocks.table.BlockTable.GROUP_SLOTS;
+
 import io.qjfs.blocks.format.BlockIds;
 import io.qjfs.blocks.format.RowFormat;
 import io.qjfs.common.memory.NativeMemory;
@@ -12,17 +14,34 @@ import java.util.stream.IntStream;
 /**
  * The bits of each slot's wrap count that its row has no room for. Distinct values are numbered, so
  * that a jump of the wrap count costs no more than an increment. The numbers are stored in one
- * off-heap array per byte, which exists only once some number needs it. Thread-safe; writers hold
- * the row's lock.
+ * off-heap array per digit, which exists only once some number needs it. The lowest digit is a byte
+ * per slot. The others have base 6, so that the three slots with one lock share a byte.
+ * Thread-safe; writers hold the row's lock.
  */
 public final class WrapCountColumn implements AutoCloseable {
+  private static final int RADIX = 6;
+
+  /** By position in the group. */
+  private static final int[] DIGIT_WEIGHTS = {1, RADIX, RADIX * RADIX};
+
+  /** By a group's byte and the position in the group. */
+  private static final byte[] DIGITS = new byte[GROUP_SLOTS << Byte.SIZE];
+
+  static {
+    for (int i = 0; i < DIGITS.length; i++) {
+      DIGITS[i] = (byte) (i / GROUP_SLOTS / DIGIT_WEIGHTS[i % GROUP_SLOTS] % RADIX);
+    }
+  }
+
   private static final long DICTIONARY_BYTES =
       ((BlockIds.MAX_WRAP_COUNT >>> RowFormat.WRAP_COUNT_BITS) + 1) * Integer.BYTES;
 
   /** The value 0 has the number 0. */
   private final NativeRegion numbersByValue = NativeRegion.reserveSparse(DICTIONARY_BYTES);
 
-  /** A reader without the lock may combine the bytes of two numbers, which adds at most one bit. */
+  /**
+   * A reader without the lock may combine the digits of two numbers, which adds at most one bit.
+   */
   private final NativeRegion valuesByNumber = NativeRegion.reserveSparse(2 * DICTIONARY_BYTES);
 
   private final long valuesAddress = valuesByNumber.getAddress();
@@ -31,7 +50,7 @@ public final class WrapCountColumn implements AutoCloseable {
   private volatile int lastNumber;
   private volatile NativeRegion[] byteArrays = new NativeRegion[0];
 
-  // Published by lastNumber.
+  // Published by lastNumber and byteArrays.
   private long firstByteAddress;
   private long secondByteAddress;
 
@@ -45,24 +64,96 @@ public final class WrapCountColumn implements AutoCloseable {
       return 0;
     }
     long number = NativeMemory.getUnsignedByte(firstByteAddress + slot);
-    if (maxNumber >>> Byte.SIZE != 0) {
-      number |= NativeMemory.getUnsignedByte(secondByteAddress + slot) << Byte.SIZE;
-    }
-    if (maxNumber >>> Short.SIZE != 0) {
-      number |= NativeMemory.getUnsignedByte(getAddress(2, slot)) << Short.SIZE;
+    if (maxNumber >= RADIX << Byte.SIZE) {
+      number = readNumber(slot);
+    } else if (maxNumber >>> Byte.SIZE != 0) {
+      number |= getDigit(secondByteAddress, slot) << Byte.SIZE;
     }
     return NativeMemory.getInt(valuesAddress + number * Integer.BYTES);
   }
 
+  private static int getDigit(long arrayAddress, long slot) {
+    long group = slot / GROUP_SLOTS;
+    int position = (int) (slot - group * GROUP_SLOTS);
+    return DIGITS[NativeMemory.getUnsignedByte(arrayAddress + group) * GROUP_SLOTS + position];
+  }
+
+  private static long getOffset(int arrayIndex, long slot) {
+    return arrayIndex == 0 ? slot : slot / GROUP_SLOTS;
+  }
+
+  private int readNumber(long slot) {
+    NativeRegion[] arrays = byteArrays;
+    int digits = 0;
+    for (int i = arrays.length - 1; i > 0; i--) {
+      digits = digits * RADIX + getDigit(arrays[i].getAddress(), slot);
+    }
+    return arrays.length == 0
+        ? 0
+        : (digits << Byte.SIZE) | NativeMemory.getUnsignedByte(arrays[0].getAddress() + slot);
+  }
+
+  /** Requires the row's lock. */
+  public void writeNumber(long slot, int number) {
+    NativeRegion[] arrays = byteArrays;
+    if (arrays.length > 0) {
+      NativeMemory.putByte(arrays[0].getAddress() + slot, number);
+    }
+    for (int i = 1, digits = number >>> Byte.SIZE; i < arrays.length; i++, digits /= RADIX) {
+      long address = arrays[i].getAddress() + slot / GROUP_SLOTS;
+      int change = digits % RADIX - getDigit(arrays[i].getAddress(), slot);
+      int weight = DIGIT_WEIGHTS[(int) (slot % GROUP_SLOTS)];
+      NativeMemory.putByte(address, NativeMemory.getUnsignedByte(address) + change * weight);
+    }
+  }
+
+  /** Copies the numbers of the page that starts at {@code firstSlot}. */
+  public void readPage(long firstSlot, int[] numbers) {
+    NativeRegion[] arrays = byteArrays;
+    Arrays.fill(numbers, 0);
+    for (int i = arrays.length - 1; i > 0; i--) {
+      long address = arrays[i].getAddress() + firstSlot / GROUP_SLOTS;
+      for (int row = 0; row < numbers.length; address++) {
+        int index = NativeMemory.getUnsignedByte(address) * GROUP_SLOTS;
+        for (int position = 0; position < GROUP_SLOTS; position++, row++) {
+          numbers[row] = numbers[row] * RADIX + DIGITS[index + position];
+        }
+      }
+    }
+    long address = firstByteAddress + firstSlot;
+    for (int row = 0; arrays.length > 0 && row < numbers.length; row++) {
+      numbers[row] = (numbers[row] << Byte.SIZE) | NativeMemory.getUnsignedByte(address + row);
+    }
+  }
+
+  /** Stores the numbers of a page that no other thread accesses. */
+  public void writePage(long firstSlot, int[] numbers) {
+    NativeRegion[] arrays = byteArrays;
+    long address = firstByteAddress + firstSlot;
+    for (int row = 0; arrays.length > 0 && row < numbers.length; row++) {
+      NativeMemory.putByte(address + row, numbers[row]);
+    }
+    for (int row = 0; arrays.length > 1 && row < numbers.length; row += GROUP_SLOTS) {
+      int first = numbers[row] >>> Byte.SIZE;
+      int second = numbers[row + 1] >>> Byte.SIZE;
+      int third = numbers[row + 2] >>> Byte.SIZE;
+      for (int i = 1; i < arrays.length; i++, first /= RADIX, second /= RADIX, third /= RADIX) {
+        NativeMemory.putByte(
+            arrays[i].getAddress() + (firstSlot + row) / GROUP_SLOTS,
+            first % RADIX + RADIX * (second % RADIX + RADIX * (third % RADIX)));
+      }
+    }
+  }
+
   /** Loads the values of {@code count} blocks and returns an unspecified value. */
   long prefetchValues(long[] blockIds, int count, long slotLimit) {
+    NativeRegion[] arrays = byteArrays;
     long sum = 0;
-    for (NativeRegion array : byteArrays) {
-      long address = array.getAddress();
+    for (int arrayIndex = 0; arrayIndex < arrays.length; arrayIndex++) {
+      long address = arrays[arrayIndex].getAddress();
       for (int i = 0; i < count; i++) {
-        sum +=
-            NativeMemory.getUnsignedByte(
-                address + Math.min(BlockIds.getSlot(blockIds[i]), slotLimit));
+        long slot = Math.min(BlockIds.getSlot(blockIds[i]), slotLimit);
+        sum += NativeMemory.getUnsignedByte(address + getOffset(arrayIndex, slot));
       }
     }
     return sum;
@@ -86,11 +177,7 @@ public final class WrapCountColumn implements AutoCloseable {
     if (!isKnownValue(value)) {
       addValue(value);
     }
-    int number = getNumber(value);
-    NativeRegion[] arrays = byteArrays;
-    for (int i = 0; i < arrays.length; i++) {
-      NativeMemory.putByte(arrays[i].getAddress() + slot, number >>> (i * Byte.SIZE));
-    }
+    writeNumber(slot, getNumber(value));
   }
 
   /** Returns the values other than 0, in the order of their numbers. */
@@ -100,17 +187,8 @@ public final class WrapCountColumn implements AutoCloseable {
         .toArray();
   }
 
-  public int getByteCount() {
+  public int getArrayCount() {
     return byteArrays.length;
-  }
-
-  /** Returns the size of a slot's number if there are {@code valueCount} values other than 0. */
-  public static int getByteCount(int valueCount) {
-    return Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(valueCount), Byte.SIZE);
-  }
-
-  public long getAddress(int byteIndex, long slot) {
-    return byteArrays[byteIndex].getAddress() + slot;
   }
 
   public synchronized void addValue(long value) {
@@ -118,14 +196,15 @@ public final class WrapCountColumn implements AutoCloseable {
       return;
     }
     int number = lastNumber + 1;
-    if (number >>> (byteArrays.length * Byte.SIZE) != 0) {
+    if (byteArrays.length == 0
+        || number >>> Byte.SIZE >= Math.powExact(RADIX, byteArrays.length - 1)) {
       NativeRegion[] arrays = Arrays.copyOf(byteArrays, byteArrays.length + 1);
       arrays[byteArrays.length] =
           regions.openRegion(
               getRegionName(byteArrays.length), BlockIds.SLOT_COUNT + BlockTable.PAGE_SLOTS);
-      byteArrays = arrays;
       firstByteAddress = arrays[0].getAddress();
       secondByteAddress = arrays[Math.min(1, arrays.length - 1)].getAddress();
+      byteArrays = arrays;
     }
     NativeMemory.putInt(valuesAddress + (long) number * Integer.BYTES, (int) value);
     lastNumber = number;
@@ -133,8 +212,8 @@ public final class WrapCountColumn implements AutoCloseable {
     NativeMemory.putInt(numbersByValue.getAddress() + value * Integer.BYTES, number);
   }
 
-  private static String getRegionName(int byteIndex) {
-    return "wrap-numbers-" + byteIndex;
+  private static String getRegionName(int arrayIndex) {
+    return "wrap-numbers-" + arrayIndex;
   }
 
   /** Returns whether the previous process has left wider numbers than the known values need. */
@@ -143,26 +222,31 @@ public final class WrapCountColumn implements AutoCloseable {
   }
 
   void preparePage(long slot) {
-    for (NativeRegion array : byteArrays) {
-      array.preparePages(slot, 1);
+    NativeRegion[] arrays = byteArrays;
+    for (int i = 0; i < arrays.length; i++) {
+      arrays[i].preparePages(getOffset(i, slot), 1);
     }
   }
 
   void pretouchAfter(long slotLimit) {
-    for (NativeRegion array : byteArrays) {
-      array.pretouchAfter(slotLimit);
+    NativeRegion[] arrays = byteArrays;
+    for (int i = 0; i < arrays.length; i++) {
+      arrays[i].pretouchAfter(getOffset(i, slotLimit));
     }
   }
 
   void truncateAt(long slotLimit) {
-    for (NativeRegion array : byteArrays) {
-      array.truncateAt(slotLimit);
+    NativeRegion[] arrays = byteArrays;
+    for (int i = 0; i < arrays.length; i++) {
+      arrays[i].truncateAt(getOffset(i, slotLimit));
     }
   }
 
   /** Returns an upper bound for the arrays: their untouched pages use no memory. */
   long getUsedBytes(long slotLimit) {
-    return byteArrays.length * slotLimit + 2L * Integer.BYTES * lastNumber;
+    int arrayCount = byteArrays.length;
+    long arrayBytes = arrayCount == 0 ? 0 : slotLimit + (arrayCount - 1) * getOffset(1, slotLimit);
+    return arrayBytes + 2L * Integer.BYTES * lastNumber;
   }
 
   @Override
