@@ -63,7 +63,7 @@ class ImageLayoutTest {
     }
 
     assertThat("version=%d hash=%016x".formatted(ImageFormat.VERSION, hash))
-        .isEqualTo("version=4 hash=9286d6bf14631c70");
+        .isEqualTo("version=5 hash=4b3fc3a85e830d09");
   }
 
   @Test
