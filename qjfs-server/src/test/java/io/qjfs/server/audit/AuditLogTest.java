@@ -276,9 +276,11 @@ class AuditLogTest {
         pending.removeRecord(position);
       }
     }
+    try (AuditLog log = openLog(SMALL_BUFFER)) {
+      log.recordCall(CALLER, "mkdirs", new ChangeDescription("/later"), null);
+    }
     openLog(SMALL_BUFFER).close();
-    openLog(SMALL_BUFFER).close();
-    assertThat(readSources()).containsExactly("/28000", "/29999");
+    assertThat(readSources()).containsExactly("/28000", "/29999", "/later");
   }
 
   @Test

@@ -100,9 +100,11 @@ class AuditDurabilityTest {
       cluster.waitForActive();
       try (FileSystem fileSystem = cluster.openFileSystem()) {
         assertThat(fileSystem.exists(new org.apache.hadoop.fs.Path("/" + name))).isTrue();
+        fileSystem.mkdirs(new org.apache.hadoop.fs.Path("/later"));
       }
       cluster.stopAllNodes();
-      assertThat(readLoggedPaths(cluster, "ns1")).containsExactly("/answered", "/" + name);
+      assertThat(readLoggedPaths(cluster, "ns1"))
+          .containsExactly("/answered", "/" + name, "/later");
     }
   }
 
