@@ -92,6 +92,7 @@ paths and figures of their time. The [docs](../README.md#documentation) describe
 - [Fewer hand-offs on the request path](request-path.md)
 - [The promises at ten times the load](ten-times-the-load.md)
 - [Reads from standbys](standby-reads.md)
+- [Scaling out: standbys and nameservices](scaling-out.md)
 - [Overload](overload.md)
 - [Feedback loops of an overload](overload-feedback.md), superseded in part by [overload-timeouts](overload-timeouts.md)
 - [Timeouts in an overload](overload-timeouts.md)
