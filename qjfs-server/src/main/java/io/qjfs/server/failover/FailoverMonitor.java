@@ -43,8 +43,9 @@ public final class FailoverMonitor {
   /** Two servers count replicas at different instants, between which blocks change. */
   private static final long MIN_REPLICA_TOLERANCE = 1024;
 
-  /** In a report's values, the call rate follows the {@link StorageReach}. */
+  // In a report's values, two rates follow the StorageReach.
   private static final int CALL_RATE_INDEX = 4;
+  static final int FORWARDED_RATE_INDEX = 5;
 
   private record Evaluation(Readiness readiness, long timeNanos) {}
 
@@ -100,8 +101,12 @@ public final class FailoverMonitor {
     isStopping = true;
   }
 
-  /** Runs on the executor of {@code journal}, whose current status is {@code status}. */
-  public void update(JournalClient journal, JournalStatus status) {
+  /**
+   * Runs on the executor of {@code journal}, whose current status is {@code status}.
+   *
+   * @param forwardedRate the calls per second of clients that reach only this server
+   */
+  public void update(JournalClient journal, JournalStatus status, long forwardedRate) {
     long nowNanos = nanoClock.getAsLong();
     PeerView peers = journal.samplePeerView();
     StorageReach reach = blocks.getStorageReach();
@@ -125,11 +130,13 @@ public final class FailoverMonitor {
       reportNanos = nowNanos;
       List<Long> values = new ArrayList<>(reach.toValues());
       values.add(CALL_RATE_INDEX, callsPerSecond.getAsLong());
+      values.add(FORWARDED_RATE_INDEX, handoverPolicy.filterForwardedRate(forwardedRate, nowNanos));
       journal.publishReport(isPreferred, values);
     }
     replacement = isActive ? findReplacement(peers) : Replacement.READY;
     if (isActive) {
-      handoverPolicy.checkActive(journal::handOver, peers, reach, nowNanos);
+      handoverPolicy.checkActive(
+ journal::handOver, peers, reach, callsPerSecond.getAsLong(), nowNanos);
     } else {
       handoverPolicy.clearObservation(nowNanos);
     }

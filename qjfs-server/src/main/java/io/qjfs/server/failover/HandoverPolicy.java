@@ -1,6 +1,7 @@
 package io.qjfs.server.failover;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -8,6 +9,7 @@ import io.qjfs.blocks.health.StorageReach;
 import io.qjfs.journal.PeerView;
 import io.qjfs.journal.protocol.PeerReport;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -24,8 +26,16 @@ public final class HandoverPolicy {
   /** Heartbeat phases cannot explain that only one server misses this many stopped nodes. */
   private static final long SIGNIFICANT_NODE_COUNT = 32;
 
-  /** Exceeds the age of a standby's report. Each of those nodes is already a second late. */
-  private static final long MANY_NODES_DURATION_NANOS = MILLISECONDS.toNanos(500);
+  /** Exceeds the age of a standby's report. The nodes or clients are already a second late. */
+  private static final long SHORT_DURATION_NANOS = MILLISECONDS.toNanos(500);
+
+  // A standby forwards fewer calls without delaying them.
+  private static final long MIN_FORWARDED_RATE = 1000;
+  private static final double FORWARDED_FRACTION = 0.25;
+
+  // If each server is cut from some clients, the role returns only for this many times the calls.
+  private static final double RETURN_FACTOR = 1.5;
+  private static final long RETURN_PERIOD_NANOS = MINUTES.toNanos(10);
 
   private static final int ROUND_TRIP_FACTOR = 4;
   private static final long MIN_ROUND_TRIP_DIFFERENCE_NANOS = MILLISECONDS.toNanos(100);
@@ -38,7 +48,8 @@ public final class HandoverPolicy {
   /** Why the active is worse than a standby. */
   public enum Cause {
     STORAGE_NODES,
-    JOURNAL_ROUND_TRIP
+    JOURNAL_ROUND_TRIP,
+    CLIENTS
   }
 
   /** A handover that is due once its cause has lasted for {@code delayNanos}. */
@@ -58,6 +69,10 @@ public final class HandoverPolicy {
 
   private int backoffShift;
 
+  // Of the last handover with the cause CLIENTS: the calls per second that the successor forwarded.
+  private long cededRate;
+  private long cededNanos;
+
   /** {@code listener} receives each handover that has started. */
   public HandoverPolicy(Duration heartbeatInterval, Consumer<Handover> listener) {
     this.heartbeatIntervalNanos = heartbeatInterval.toNanos();
@@ -70,9 +85,15 @@ public final class HandoverPolicy {
     isWorse = false;
   }
 
+  /** Returns the part of this standby's {@code forwardedRate} that is evidence against the active. */
+  long filterForwardedRate(long forwardedRate, long nowNanos) {
+    boolean isRecent = nowNanos - cededNanos < RETURN_PERIOD_NANOS;
+    return isRecent && forwardedRate <= RETURN_FACTOR * cededRate ? 0 : forwardedRate;
+  }
+
   /** {@code handoverStarter} receives the successor's ID, and returns whether it has begun. */
   void checkActive(
-      Predicate<String> handoverStarter, PeerView peers, StorageReach reach, long nowNanos) {
+      Predicate<String> handoverStarter, PeerView peers, StorageReach reach, long callRate, long nowNanos) {
     maxNodeCount = Math.max(isWorse ? maxNodeCount : 0, reach.reachableNodeCount());
     // A standby whose readiness lapses briefly does not restart the observation.
     if (!isWorse) {
@@ -81,11 +102,11 @@ public final class HandoverPolicy {
     isWorse =
         peers.reports().stream()
             .anyMatch(
-                standby -> compareWith(standby, peers.roundTripNanos(), maxNodeCount).isPresent());
+                standby -> compareWith(standby, peers.roundTripNanos(), callRate).isPresent());
     Optional<Handover> handover =
         peers.reports().stream()
             .filter(PeerReport::isPreferred)
-            .flatMap(standby -> compareWith(standby, peers.roundTripNanos(), maxNodeCount).stream())
+            .flatMap(standby -> compareWith(standby, peers.roundTripNanos(), callRate).stream())
             .findFirst();
     if (worseSinceNanos - activeSinceNanos > BACKOFF_RESET_NANOS) {
       backoffShift = 0;
@@ -96,11 +117,16 @@ public final class HandoverPolicy {
       // A cause that follows the role must not make the servers alternate quickly.
       backoffShift = Math.min(backoffShift + 1, MAX_BACKOFF_SHIFT);
       isWorse = false;
+      if (handover.get().cause() == Cause.CLIENTS) {
+        cededRate = peers.reports().stream().mapToLong(HandoverPolicy::getForwardedRate).sum();
+        cededNanos = nowNanos;
+      }
       listener.accept(handover.get());
     }
   }
 
-  private Optional<Handover> compareWith(PeerReport standby, long roundTripNanos, long nodeCount) {
+  private Optional<Handover> compareWith(PeerReport standby, long roundTripNanos, long callRate) {
+    long nodeCount = maxNodeCount;
     long standbyNodeCount = StorageReach.fromValues(standby.values()).reportedNodeCount();
     if (nodeCount < NODE_FRACTION * standbyNodeCount) {
       // The standby notices a node that has stopped up to one heartbeat interval later.
@@ -111,7 +137,7 @@ public final class HandoverPolicy {
               Cause.STORAGE_NODES,
               "reachableNodeCount=%d, standbyNodeCount=%d".formatted(nodeCount, standbyNodeCount),
               isSignificant
-                  ? MANY_NODES_DURATION_NANOS
+                  ? SHORT_DURATION_NANOS
                   : MIN_DURATION_NANOS + heartbeatIntervalNanos));
     }
     // A preferred standby has this server's storage nodes, so the two causes cannot alternate.
@@ -126,7 +152,24 @@ public final class HandoverPolicy {
                       NANOSECONDS.toMillis(standby.roundTripNanos())),
               MIN_DURATION_NANOS));
     }
+    long forwardedRate = getForwardedRate(standby);
+    if (forwardedRate >= Math.max(MIN_FORWARDED_RATE, FORWARDED_FRACTION * callRate)
+        && !isSlower(standby.roundTripNanos(), roundTripNanos)) {
+      return Optional.of(
+          new Handover(
+              standby.id(),
+              Cause.CLIENTS,
+              "forwardedCallsPerSecond=%d, callsPerSecond=%d".formatted(forwardedRate, callRate),
+              SHORT_DURATION_NANOS));
+    }
     return Optional.empty();
+  }
+
+  /** A standby of release 0.3.0 reports none. */
+  private static long getForwardedRate(PeerReport standby) {
+    List<Long> values = standby.values();
+    int index = FailoverMonitor.FORWARDED_RATE_INDEX;
+    return values.size() > index ? values.get(index) : 0;
   }
 
   static boolean isSlower(long roundTripNanos, long otherNanos) {

@@ -99,6 +99,7 @@ final class CallSender implements ForwardingChannel.Listener {
       }
       case ForwardingMessage.Success success -> {
         RpcCall rpc = removeCall(success.sequence());
+        policy.meter.recordServedCall();
         try {
           rpc.beginReply().writeBytes(success.response().asReadOnlyByteBuffer());
           rpc.sendReply();

@@ -39,6 +39,8 @@ final class ForwardingPolicy {
 
   private record Period(long epoch, long endNanos) {}
 
+  final ForwardingMeter meter = new ForwardingMeter();
+
   private final RecentCalls rejectedCalls = new RecentCalls();
   private final SequencedMap<ClientKey, Period> periods = new LinkedHashMap<>();
   private @Nullable Long refusalNanos;
@@ -105,6 +107,7 @@ final class ForwardingPolicy {
 
   synchronized void recordRefusal(long nowNanos) {
     refusalNanos = nowNanos;
+    meter.recordRefusal();
   }
 
   private boolean isThrottled(long nowNanos) {

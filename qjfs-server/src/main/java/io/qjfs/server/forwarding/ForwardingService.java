@@ -78,6 +78,11 @@ public final class ForwardingService {
     return receivedCallCount.sum();
   }
 
+  /** See {@link ForwardingMeter#sampleRate}. */
+  public long sampleForwardedRate() {
+    return policy.meter.sampleRate();
+  }
+
   public void setFeatureLevel(FeatureLevel level) {
     policy.setFeatureLevel(level);
   }

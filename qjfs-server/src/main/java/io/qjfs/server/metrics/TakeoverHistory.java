@@ -77,6 +77,7 @@ public final class TakeoverHistory {
             switch (handover.cause()) {
               case STORAGE_NODES -> "handed over, because it reached too few storage nodes";
               case JOURNAL_ROUND_TRIP -> "handed over, because its network was slow";
+              case CLIENTS -> "handed over, because many clients reached only the standby";
             });
   }
 

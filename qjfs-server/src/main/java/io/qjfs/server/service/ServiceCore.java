@@ -89,7 +89,7 @@ public final class ServiceCore {
 
   /** Must run on the executor of {@code journal}, every {@link FailoverMonitor#PERIOD_NANOS}. */
   public void updateReadiness(JournalClient journal, JournalStatus status) {
-    failoverMonitor.update(journal, status);
+    failoverMonitor.update(journal, status, forwarding.sampleForwardedRate());
     forwarding.updateLeaseHolder(status, failoverMonitor.getReadiness());
     pipeline.setReadyForStandbyReads(failoverMonitor.getReadiness().permitsReads());
   }

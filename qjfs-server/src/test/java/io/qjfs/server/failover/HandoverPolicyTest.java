@@ -1,6 +1,7 @@
 package io.qjfs.server.failover;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.qjfs.blocks.health.StorageReach;
@@ -11,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The standby's reports are 400 ms old, the sum of the periods on their way. */
 class HandoverPolicyTest {
@@ -30,6 +33,52 @@ class HandoverPolicyTest {
     assertThat(collectHandoverMillis(LOST_NODES, LOST_NODES)).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "100000, 25000, 0, true",
+    "100000, 24000, 0, false",
+    "1000, 1000, 0, true",
+    "900, 900, 0, false",
+    "100000, 50000, 300, false"
+  })
+  void activeHandsOverToAFastStandbyThatForwardsMuchOfItsLoad(
+      long callRate, long forwardedRate, long standbyRoundTripMillis, boolean expectsHandover) {
+    var policy = new HandoverPolicy(Duration.ofSeconds(3), _ -> {});
+    assertThat(startsHandover(policy, callRate, forwardedRate, standbyRoundTripMillis))
+        .isEqualTo(expectsHandover);
+  }
+
+  @Test
+  void formerActiveClaimsTheRoleOnlyForClearlyMoreCalls() {
+    var policy = new HandoverPolicy(Duration.ofSeconds(3), _ -> {});
+    assertThat(policy.filterForwardedRate(50_000, 0)).isEqualTo(50_000);
+    assertThat(startsHandover(policy, 100_000, 40_000, 0)).isTrue();
+
+    assertThat(policy.filterForwardedRate(60_000, MINUTES.toNanos(9))).isZero();
+    assertThat(policy.filterForwardedRate(61_000, MINUTES.toNanos(9))).isEqualTo(61_000);
+    assertThat(policy.filterForwardedRate(60_000, MINUTES.toNanos(11))).isEqualTo(60_000);
+  }
+
+  private static boolean startsHandover(
+      HandoverPolicy policy, long callRate, long forwardedRate, long standbyRoundTripMillis) {
+    StorageReach reach = createReach(ALL_NODES, 0);
+    List<Long> values = new ArrayList<>(reach.toValues());
+    values.addAll(List.of(0L, forwardedRate));
+    var standby =
+        new PeerReport("ns2", true, false, MILLISECONDS.toNanos(standbyRoundTripMillis), values);
+    List<String> successorIds = new ArrayList<>();
+    for (long millis = 0; millis <= 500; millis += 50) {
+      assertThat(successorIds).isEmpty();
+      policy.checkActive(
+          successorIds::add,
+          new PeerView(0, 0, List.of(standby)),
+          reach,
+          callRate,
+          MILLISECONDS.toNanos(millis));
+    }
+    return !successorIds.isEmpty();
+  }
+
   private static List<Long> collectHandoverMillis(
       LongUnaryOperator activeNodeCount, LongUnaryOperator standbyNodeCount) {
     var policy = new HandoverPolicy(Duration.ofSeconds(3), _ -> {});
@@ -41,6 +90,7 @@ class HandoverPolicyTest {
           _ -> handoverMillis.add(millis),
           new PeerView(0, 0, List.of(new PeerReport("ns2", true, false, 0, values))),
           createReach(activeNodeCount, millis),
+          0,
           MILLISECONDS.toNanos(millis));
     }
     return handoverMillis;

@@ -297,6 +297,36 @@ class ReadinessScenarioTest {
   }
 
   @Test
+  void activeThatIsCutFromBusyClientsHandsOverOnce() {
+    workload.stopStorageFaults();
+    runUntil(() -> isReady(standby) && isReady(lastStandby));
+    long epoch = active.getStatus().epoch();
+    disconnect(active, CLIENT_HOSTS.subList(0, 1), 30 * SECOND);
+    // The clients of the second host reach only the active.
+    disconnect(standby, CLIENT_HOSTS.subList(1, 2), 30 * SECOND);
+    disconnect(lastStandby, CLIENT_HOSTS, 30 * SECOND);
+    List<RetryingClient> clients =
+        List.of(
+            new RetryingClient(workload, 0, 400 * MILLISECOND, false),
+            new RetryingClient(workload, 1, 400 * MILLISECOND, false));
+    List<Reply> replies = new ArrayList<>();
+    for (int count = 0; count < 6000; count++) {
+      for (RetryingClient client : clients) {
+        client.sendRead(
+            "getFileInfo", GetFileInfoRequestProto.newBuilder().setSrc("/"), replies::add);
+      }
+      world.runFor(800 * MICROSECOND);
+    }
+    runUntil(() -> replies.size() == 12_000);
+
+    assertThat(replies).allMatch(reply -> reply.error() == null);
+    assertThat(workload.findServer(standby).getForwarding().getReceivedCallCount())
+        .isGreaterThan(1500);
+    assertThat(standby.isActive()).isTrue();
+    assertThat(standby.getStatus().epoch()).isEqualTo(epoch + 1);
+  }
+
+  @Test
   void activeThatReceivesOnlyForwardedCallsHandsOver() {
     disconnect(active, CLIENT_HOSTS, 30 * SECOND);
     world.runFor(5 * SECOND);
