@@ -1,5 +1,7 @@
 package io.qjfs.server.dispatch;
 
+import static java.util.Objects.requireNonNull;
+
 import io.qjfs.common.memory.HeapShare;
 import io.qjfs.protocol.RpcConnection;
 import io.qjfs.protocol.wire.ErrorType;
@@ -9,7 +11,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,15 +20,20 @@ final class DelayedCalls {
   private static final long KEEP_ALIVE_NANOS = 200_000_000;
 
   /** The RPC server's byte budget does not cover these calls once their connection has closed. */
-  private static final long MAX_RETAINED_BYTES =
+  static final long MAX_RETAINED_BYTES =
       HeapShare.DELAYED_CALLS.getLimitBytesPerEventLoop();
 
   /** One delay of a call. Compared by identity, so the timer of an earlier delay has no effect. */
   private static final class Delay {
-    private final ClientCall call;
+    /** Null after the delay, because its timer and its notifier outlive it. */
+    private @Nullable ClientCall call;
 
     Delay(ClientCall call) {
       this.call = call;
+    }
+
+    ClientCall getCall() {
+      return requireNonNull(call);
     }
   }
 
@@ -35,7 +41,7 @@ final class DelayedCalls {
   private final Consumer<ClientCall> timeoutAction;
   private final Map<RpcConnection, SequencedSet<Delay>> delaysByConnection = new LinkedHashMap<>();
 
-  /** Size of the requests to which a pending timer refers. */
+  /** Size of the requests of the delayed calls. */
   private long retainedBytes;
 
   DelayedCalls(TaskScheduler eventLoop, Consumer<ClientCall> timeoutAction) {
@@ -57,8 +63,7 @@ final class DelayedCalls {
                   ErrorType.RETRIABLE, "Too many calls are waiting: sizeBytes=" + retainedBytes));
       return;
     }
-    int requestBytes = call.rpc().getRequest().length;
-    retainedBytes += requestBytes;
+    retainedBytes += call.rpc().getRequest().length;
     Delay delay = new Delay(call);
     RpcConnection connection = call.rpc().getConnection();
     SequencedSet<Delay> delays =
@@ -67,21 +72,14 @@ final class DelayedCalls {
       scheduleKeepAlive(connection, delays);
     }
     delays.add(delay);
-    // The notifier may keep its callback indefinitely, which must not retain the request.
-    AtomicReference<@Nullable Delay> pending = new AtomicReference<>(delay);
-    Runnable endTask = () -> endDelay(pending.getAndSet(null));
-    eventLoop.scheduleTask(
-        () -> {
-          retainedBytes -= requestBytes;
-          endTask.run();
-        },
-        delayNanos);
+    Runnable endTask = () -> endDelay(delay);
+    eventLoop.scheduleTask(endTask, delayNanos);
     notifier.accept(() -> eventLoop.execute(endTask));
   }
 
-  private void endDelay(@Nullable Delay delay) {
-    if (delay != null && removeDelay(delay)) {
-      timeoutAction.accept(delay.call);
+  private void endDelay(Delay delay) {
+    if (delay.call != null) {
+      timeoutAction.accept(removeDelay(delay));
     }
   }
 
@@ -94,10 +92,7 @@ final class DelayedCalls {
   void sendKeepAlive(RpcConnection connection) {
     SequencedSet<Delay> delays = delaysByConnection.get(connection);
     if (delays != null && hasRetriedCall(delays)) {
-      Delay delay = delays.getLast();
-      removeDelay(delay);
-      delay
-          .call
+      removeDelay(delays.getLast())
           .rpc()
           .sendError(
               new RemoteError(
@@ -107,14 +102,14 @@ final class DelayedCalls {
   }
 
   private static boolean hasRetriedCall(SequencedSet<Delay> delays) {
-    return delays.stream().anyMatch(delay -> delay.call.rpc().getRetryCount() > 0);
+    return delays.stream().anyMatch(delay -> delay.getCall().rpc().getRetryCount() > 0);
   }
 
   /** For clients that send no pings. */
   private void scheduleKeepAlive(RpcConnection connection, SequencedSet<Delay> delays) {
     eventLoop.scheduleTask(
         () -> {
-          if (hasRetriedCall(delays)) {
+          if (!delays.isEmpty()) {
             sendKeepAlive(connection);
             scheduleKeepAlive(connection, delays);
           }
@@ -126,22 +121,25 @@ final class DelayedCalls {
     List<ClientCall> calls =
         delaysByConnection.values().stream()
             .flatMap(SequencedSet::stream)
-            .map(delay -> delay.call)
+            .map(this::releaseCall)
             .toList();
     delaysByConnection.values().forEach(SequencedSet::clear);
     delaysByConnection.clear();
     return calls;
   }
 
-  private boolean removeDelay(Delay delay) {
-    RpcConnection connection = delay.call.rpc().getConnection();
-    SequencedSet<Delay> delays = delaysByConnection.get(connection);
-    if (delays == null || !delays.remove(delay)) {
-      return false;
-    }
-    if (delays.isEmpty()) {
-      delaysByConnection.remove(connection);
-    }
-    return true;
+  private ClientCall removeDelay(Delay delay) {
+    ClientCall call = releaseCall(delay);
+    delaysByConnection.computeIfPresent(
+        call.rpc().getConnection(),
+        (_, delays) -> delays.remove(delay) && delays.isEmpty() ? null : delays);
+    return call;
+  }
+
+  private ClientCall releaseCall(Delay delay) {
+    ClientCall call = delay.getCall();
+    delay.call = null;
+    retainedBytes -= call.rpc().getRequest().length;
+    return call;
   }
 }

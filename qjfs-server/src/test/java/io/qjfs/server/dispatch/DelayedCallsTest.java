@@ -34,6 +34,21 @@ class DelayedCallsTest {
     return new WeakReference<>(request);
   }
 
+  /** A long takeover delays each call anew after a keep-alive or a change of the role. */
+  @Test
+  void callThatHasLeftDoesNotCountUntilItsTimerRuns() {
+    try (PipelineFixture eventLoop = new PipelineFixture()) {
+      var delayedCalls = new DelayedCalls(eventLoop, _ -> {});
+      byte[] request = new byte[(int) DelayedCalls.MAX_RETAINED_BYTES];
+      ReadMethod method = (_, _, _, _) -> {};
+      for (int callId = 0; callId < 3; callId++) {
+        ClientCall call = new ClientCall(new FakeCall("complete", callId, request), method, 0);
+        delayedCalls.addCall(call, 10_000_000_000L);
+        assertThat(delayedCalls.removeAllCalls()).containsExactly(call);
+      }
+    }
+  }
+
   @Test
   void notificationEndsDelayExactlyOnce() {
     try (PipelineFixture eventLoop = new PipelineFixture()) {

@@ -1,6 +1,7 @@
 package io.qjfs.bench.scenario;
 
 import io.qjfs.bench.driver.Connections;
+import io.qjfs.bench.driver.LatencyTimeline;
 import io.qjfs.bench.driver.Measurement;
 import io.qjfs.bench.report.ScenarioResult;
 import io.qjfs.bench.scenario.ServerFaults.Action;
@@ -186,18 +187,22 @@ final class OverloadScenarios {
 
   /**
    * The heavy clients close their connections with calls pending, and new clients of their users
-   * offer {@code rate}. Returns the slowest call of those, in milliseconds.
+   * offer {@code rate}. Returns the longest wait from then on, in milliseconds, of those calls and of
+   * the light users' pending ones.
    */
   private static double measureRecovery(ScenarioRun run, double rate) {
     SiteLoad load = run.getLoad();
-    long resendNanos = System.nanoTime() + PAUSE.toNanos();
+    long startNanos = System.nanoTime();
+    long resendNanos = startNanos + PAUSE.toNanos();
     load.pauseClients(PAUSE);
     load.startTaskLoad(
         createHeavyClients(SiteLoad.PIPELINED_CONNECTION_COUNT, true), run.getMix(), rate);
     ScenarioRun.sleepSeconds(RECOVERY_SECONDS);
-    double millis = load.stopTaskLoad().getMaximumMillis();
+    LatencyTimeline calls = load.stopTaskLoad().getTimeline();
     Polling.sleepFor(Duration.ofNanos(Math.max(0, resendNanos - System.nanoTime())));
-    return millis;
+    return Math.max(
+        calls.getMaximumMillis(due -> due - startNanos >= 0),
+        calls.getNormalServiceMillis(startNanos, due -> due - startNanos < 0));
   }
 
   /** Returns the calls per second while the heavy clients resend and finish their backlog. */
