@@ -564,6 +564,12 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
   @Override
   public void notifyOnReport(long blockId, Runnable callback) {
     reportWaiters.setCallback(blockId, callback);
+    if (reportScheduler.hasDeferredReplicas()) {
+      // The report may have preceded its edit while this server was a standby.
+      registry
+          .findRegisteredNodes(getReplicaNodeKeys(blockId))
+          .forEach(reportScheduler::processBacklog);
+    }
   }
 
   @Override

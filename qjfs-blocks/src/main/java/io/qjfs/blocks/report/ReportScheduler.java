@@ -143,6 +143,10 @@ public final class ReportScheduler {
     }
   }
 
+  public boolean hasDeferredReplicas() {
+    return applier.hasDeferredReplicas();
+  }
+
   /** Applies deferred replicas whose edits have arrived, and frees idle memory. */
   public void processBacklog() {
     applier.releaseIdleMemory();

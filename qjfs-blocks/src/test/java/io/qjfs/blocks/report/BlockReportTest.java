@@ -246,6 +246,14 @@ class BlockReportTest {
   }
 
   @Test
+  void appliesADeferredReplicaAsSoonAsACallWaitsForIt() {
+    server.sendIncrementalReport(node, node.storeReplica(BLOCK));
+    server.addOpenBlock(BLOCK, List.of(node));
+    server.manager.notifyOnReport(BLOCK, () -> {});
+    assertThat(server.manager.hasFinalizedReplica(BLOCK, 1001, TestNode.BLOCK_LENGTH)).isTrue();
+  }
+
+  @Test
   void runsCallbackOnceAfterFinalizedReplicaIsVisible() {
     server.addOpenBlock(BLOCK, nodes);
     List<Boolean> results = new ArrayList<>();

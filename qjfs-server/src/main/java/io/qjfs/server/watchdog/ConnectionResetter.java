@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -60,10 +61,15 @@ record ConnectionResetter(
       int[] selected =
           Arrays.stream(descriptors)
               .filter(descriptor -> (descriptor >= firstHighDescriptor) == isHigh)
+              .sorted()
               .toArray();
+      // Descending, because storage nodes connect to a standby before its clients do.
+      var remainingCount =
+          new AtomicInteger(Math.ceilDiv(selected.length, DescriptorChannel.MAX_BATCH_SIZE));
       resetCount +=
-          IntStream.range(0, Math.ceilDiv(selected.length, DescriptorChannel.MAX_BATCH_SIZE))
+          IntStream.range(0, remainingCount.get())
               .parallel()
+              .map(_ -> remainingCount.decrementAndGet())
               .map(index -> isPaused.getAsBoolean() ? resetBatch(getBatch(selected, index)) : 0)
               .sum();
     }
