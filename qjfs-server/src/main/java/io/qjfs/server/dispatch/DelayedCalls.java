@@ -20,8 +20,7 @@ final class DelayedCalls {
   private static final long KEEP_ALIVE_NANOS = 200_000_000;
 
   /** The RPC server's byte budget does not cover these calls once their connection has closed. */
-  static final long MAX_RETAINED_BYTES =
-      HeapShare.DELAYED_CALLS.getLimitBytesPerEventLoop();
+  static final long MAX_RETAINED_BYTES = HeapShare.DELAYED_CALLS.getLimitBytesPerEventLoop();
 
   /** One delay of a call. Compared by identity, so the timer of an earlier delay has no effect. */
   private static final class Delay {

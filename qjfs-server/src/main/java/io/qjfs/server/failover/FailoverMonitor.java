@@ -136,7 +136,7 @@ public final class FailoverMonitor {
     replacement = isActive ? findReplacement(peers) : Replacement.READY;
     if (isActive) {
       handoverPolicy.checkActive(
- journal::handOver, peers, reach, callsPerSecond.getAsLong(), nowNanos);
+          journal::handOver, peers, reach, callsPerSecond.getAsLong(), nowNanos);
     } else {
       handoverPolicy.clearObservation(nowNanos);
     }

@@ -85,7 +85,9 @@ public final class HandoverPolicy {
     isWorse = false;
   }
 
-  /** Returns the part of this standby's {@code forwardedRate} that is evidence against the active. */
+  /**
+   * Returns the part of this standby's {@code forwardedRate} that is evidence against the active.
+   */
   long filterForwardedRate(long forwardedRate, long nowNanos) {
     boolean isRecent = nowNanos - cededNanos < RETURN_PERIOD_NANOS;
     return isRecent && forwardedRate <= RETURN_FACTOR * cededRate ? 0 : forwardedRate;
@@ -93,7 +95,11 @@ public final class HandoverPolicy {
 
   /** {@code handoverStarter} receives the successor's ID, and returns whether it has begun. */
   void checkActive(
-      Predicate<String> handoverStarter, PeerView peers, StorageReach reach, long callRate, long nowNanos) {
+      Predicate<String> handoverStarter,
+      PeerView peers,
+      StorageReach reach,
+      long callRate,
+      long nowNanos) {
     maxNodeCount = Math.max(isWorse ? maxNodeCount : 0, reach.reachableNodeCount());
     // A standby whose readiness lapses briefly does not restart the observation.
     if (!isWorse) {
@@ -136,9 +142,7 @@ public final class HandoverPolicy {
               standby.id(),
               Cause.STORAGE_NODES,
               "reachableNodeCount=%d, standbyNodeCount=%d".formatted(nodeCount, standbyNodeCount),
-              isSignificant
-                  ? SHORT_DURATION_NANOS
-                  : MIN_DURATION_NANOS + heartbeatIntervalNanos));
+              isSignificant ? SHORT_DURATION_NANOS : MIN_DURATION_NANOS + heartbeatIntervalNanos));
     }
     // A preferred standby has this server's storage nodes, so the two causes cannot alternate.
     if (isSlower(roundTripNanos, standby.roundTripNanos())) {

@@ -187,8 +187,8 @@ final class OverloadScenarios {
 
   /**
    * The heavy clients close their connections with calls pending, and new clients of their users
-   * offer {@code rate}. Returns the longest wait from then on, in milliseconds, of those calls and of
-   * the light users' pending ones.
+   * offer {@code rate}. Returns the longest wait from then on, in milliseconds, of those calls and
+   * of the light users' pending ones.
    */
   private static double measureRecovery(ScenarioRun run, double rate) {
     SiteLoad load = run.getLoad();
