@@ -500,7 +500,7 @@ public final class BlockManager extends LocatingBlockService implements AutoClos
   }
 
   public MovableBlocks createMovableBlocks() {
-    return new MovableBlocks(index, lifecycle, registry, deletionPolicy);
+    return new MovableBlocks(index, lifecycle, registry, deletionPolicy, placement);
   }
 
   /** Lets the storage nodes of {@code identity} register. Must precede the first promotion. */

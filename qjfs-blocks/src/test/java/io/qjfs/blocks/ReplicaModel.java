@@ -190,7 +190,7 @@ final class ReplicaModel {
     }
   }
 
-  static final class Scenario implements AutoCloseable {
+  static class Scenario implements AutoCloseable {
     private static final int BLOCK_COUNT = 8;
 
     final TestJournal journal = new TestJournal();
@@ -527,12 +527,16 @@ final class ReplicaModel {
     void copyReplica(long blockId, String targetUuid) {
       for (Node node : nodes) {
         if (node.storage.uuid.equals(targetUuid) && !node.storage.replicas.containsKey(blockId)) {
-          node.recordChange(node.storage.storeReplica(blockId));
+          node.recordChange(node.storage.storeReplica(createReplica(blockId)));
           if (node.unusedCommandCounts.getOrDefault(blockId, 0) > 0) {
             node.recreatedBlockIds.add(blockId);
           }
         }
       }
+    }
+
+    StoredReplica createReplica(long blockId) {
+      return StoredReplica.createFinalized(blockId);
     }
 
     List<String> findHolders(long blockId) {

@@ -166,7 +166,7 @@ class ReplicaSafetyTest {
   }
 
   /** Stops a node as soon as its rule is completed, and erases it if it is decommissioned. */
-  private static final class Operator {
+  static final class Operator {
     final Scenario scenario;
     NodeRoster roster;
     int stopCount;
@@ -256,7 +256,7 @@ class ReplicaSafetyTest {
     }
   }
 
-  private static IntStream getSeeds() {
+  static IntStream getSeeds() {
     int firstSeed = Integer.getInteger("qjfs.firstSeed", 0);
     return IntStream.range(firstSeed, firstSeed + Integer.getInteger("qjfs.seedCount", 150))
         .parallel();

@@ -105,6 +105,15 @@ public final class TestNode {
     return registration.getDatanodeID().getHostName();
   }
 
+  /** Returns the rack, which starts with the zone if there is one. */
+  public String getRack() {
+    return getHostName().substring(getHostName().indexOf(".rack-"));
+  }
+
+  public String getZone() {
+    return getRack().replaceAll("/.*", "");
+  }
+
   public StoredReplica storeReplica(long blockId) {
     return storeReplica(StoredReplica.createFinalized(blockId));
   }

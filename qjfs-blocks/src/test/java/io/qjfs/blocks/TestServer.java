@@ -237,6 +237,10 @@ public final class TestServer implements AutoCloseable {
     ByteBuf output = Unpooled.buffer();
     manager.writeLocatedBlock(
         output, 1, blockId, generationStamp, TestNode.BLOCK_LENGTH, 7, clientAddress);
+    return parseLocatedBlock(output);
+  }
+
+  static LocatedBlockProto parseLocatedBlock(ByteBuf output) {
     try {
       return ReportBadBlocksRequestProto.parseFrom(ByteBufUtil.getBytes(output)).getBlocks(0);
     } catch (InvalidProtocolBufferException e) {

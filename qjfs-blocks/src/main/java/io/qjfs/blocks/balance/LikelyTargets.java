@@ -1,20 +1,24 @@
 package io.qjfs.blocks.balance;
 
+import io.qjfs.blocks.format.BlockRecord;
 import io.qjfs.blocks.node.FaultDomain;
 import io.qjfs.blocks.node.FaultDomain.Spread;
 import io.qjfs.blocks.node.NodeUsage;
 import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.policy.DeletionPolicy;
+import io.qjfs.blocks.policy.GroupSpread;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /**
  * The nodes to which the balancer may move the replicas of one source, weighted by how likely it
  * chooses each. {@code getBlocks} does not name them. Immutable.
  */
 final class LikelyTargets {
-  private record Target(long key, FaultDomain domain, double weight) {}
+  private record Target(StorageNode node, long key, FaultDomain domain, double weight) {}
 
   private final StorageNode source;
   private final List<Target> targets = new ArrayList<>();
@@ -38,7 +42,7 @@ final class LikelyTargets {
         // The balancer pairs nodes within a rack first, so those get half of the weight.
         double weight =
             deficits[i] / totalDeficit + (sharesRack(node) ? deficits[i] / rackDeficit : 0);
-        targets.add(new Target(node.getKey(), node.getDomain(), weight));
+        targets.add(new Target(node, node.getKey(), node.getDomain(), weight));
       }
     }
   }
@@ -90,6 +94,33 @@ final class LikelyTargets {
       possibleWeight += target.weight();
       if (spread.compareTo(requiredSpread) >= 0
           && DeletionPolicy.computeRank(blockId, target.key()) > sourceRank) {
+        successWeight += target.weight();
+      }
+    }
+    return successWeight == 0 ? 0 : successWeight / possibleWeight;
+  }
+
+  /**
+   * The same for an internal block of a group.
+   *
+   * @param others the holders of the other internal blocks
+   */
+  double estimateSuccess(BlockRecord block, List<StorageNode> others, GroupSpread spread) {
+    long sourceRank = DeletionPolicy.computeRank(block.blockId, source.getKey());
+    Set<FaultDomain> otherRacks =
+        others.stream().map(StorageNode::getDomain).collect(Collectors.toSet());
+    boolean isAloneInRack = !otherRacks.contains(source.getDomain());
+    double possibleWeight = 0;
+    double successWeight = 0;
+    for (Target target : targets) {
+      // The balancer itself keeps the number of racks, and one internal block per node.
+      if (otherRacks.contains(target.domain())
+          && (isAloneInRack || others.contains(target.node()))) {
+        continue;
+      }
+      possibleWeight += target.weight();
+      if (DeletionPolicy.computeRank(block.blockId, target.key()) > sourceRank
+          && spread.allowsMove(block.getLayout(), others, source, target.node())) {
         successWeight += target.weight();
       }
     }

@@ -1,6 +1,8 @@
 package io.qjfs.blocks.balance;
 
 import io.qjfs.blocks.format.BlockRecord;
+import io.qjfs.blocks.format.GroupIndexes;
+import io.qjfs.blocks.format.Replica;
 import io.qjfs.blocks.format.Row;
 import io.qjfs.blocks.format.RowFormat;
 import io.qjfs.blocks.index.BlockIndex;
@@ -11,17 +13,20 @@ import io.qjfs.blocks.node.NodeKeys;
 import io.qjfs.blocks.node.NodeRegistry;
 import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.policy.DeletionPolicy;
+import io.qjfs.blocks.policy.ReplicaPlacement;
+import io.qjfs.blocks.wire.InternalIds;
 import io.qjfs.protocol.wire.ErrorType;
 import io.qjfs.protocol.wire.RemoteError;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayList;
-import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.BlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.BlockWithLocationsProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.BlocksWithLocationsProto;
 import org.apache.hadoop.hdfs.protocol.proto.NamenodeProtocolProtos.GetBlocksRequestProto;
+import org.apache.hadoop.thirdparty.protobuf.ByteString;
 
 /**
  * Answers the balancer's {@code getBlocks} with blocks whose move is most likely to free the
@@ -41,12 +46,15 @@ public final class MovableBlocks {
   private static final int MAX_CANDIDATE_COUNT = 1 << 13;
   private static final int MAX_TRACKED_OFFERS = 1 << 16;
 
-  private record Candidate(BlockProto block, List<StorageNode> holders, long rank, double score) {}
+  /** {@code sizeBytes} is that of the source's replica. */
+  private record Candidate(
+      BlockWithLocationsProto.Builder message, long sizeBytes, long rank, double score) {}
 
   private final BlockIndex index;
   private final IndexLifecycle lifecycle;
   private final NodeRegistry registry;
   private final DeletionPolicy deletionPolicy;
+  private final ReplicaPlacement placement;
   private final IndexCursor cursor;
   private final LongArrayList selectedBlockIds = new LongArrayList();
   private final BlockRecord block = new BlockRecord();
@@ -63,7 +71,9 @@ public final class MovableBlocks {
       BlockIndex index,
       IndexLifecycle lifecycle,
       NodeRegistry registry,
-      DeletionPolicy deletionPolicy) {
+      DeletionPolicy deletionPolicy,
+      ReplicaPlacement placement) {
+    this.placement = placement;
     this.index = index;
     this.lifecycle = lifecycle;
     this.registry = registry;
@@ -97,9 +107,9 @@ public final class MovableBlocks {
     long remainingBytes = request.getSize();
     for (int i = 0; i < candidates.size() && remainingBytes > 0; i++) {
       Candidate candidate = candidates.get(i);
-      reply.addBlocks(encodeCandidate(candidate));
+      reply.addBlocks(candidate.message());
       offerCounts.put(candidate.rank(), offerCounts.get(candidate.rank()) + 1);
-      remainingBytes -= candidate.block().getNumBytes();
+      remainingBytes -= candidate.sizeBytes();
     }
     return reply.build();
   }
@@ -133,7 +143,7 @@ public final class MovableBlocks {
       budget -= DECODED_BLOCK_COST * selectedBlockIds.size();
       for (int i = 0; i < selectedBlockIds.size(); i++) {
         long blockId = selectedBlockIds.getLong(i);
-        if (index.snapshotBlock(blockId, block)
+        if (trySelectReplica(blockId, source)
             && block.length >= Math.max(1, request.getMinBlockSize())
             && deletionPolicy.isNextExcessReplica(block, source)
             && tryAddCandidate(source, targets, candidates)) {
@@ -143,13 +153,29 @@ public final class MovableBlocks {
     }
   }
 
+  /** Loads a block or, of a healthy group, the internal block on {@code source}. */
+  private boolean trySelectReplica(long blockId, StorageNode source) {
+    if (!index.snapshotBlock(blockId, block)) {
+      return false;
+    }
+    if (!block.isGroup()) {
+      return true;
+    }
+    Replica replica = block.findReplica(source);
+    if (replica == null || !block.isComplete() || block.needsRepair()) {
+      return false;
+    }
+    block.selectInternalBlock(replica.index);
+    return true;
+  }
+
   private static boolean containsNode(long word, int nodeIndex) {
     return RowFormat.findPosition(word, nodeIndex) < BlockRecord.INLINE_REPLICA_COUNT;
   }
 
   private static boolean containsNode(Row row, int nodeIndex) {
-    for (int position = 0, code; (code = row.getCode(position)) != 0; position++) {
-      if (RowFormat.getNodeIndex(code) == nodeIndex) {
+    for (int position = row.countPositions() - 1; position >= 0; position--) {
+      if (RowFormat.getNodeIndex(row.getCode(position)) == nodeIndex) {
         return true;
       }
     }
@@ -158,33 +184,51 @@ public final class MovableBlocks {
 
   private boolean tryAddCandidate(
       StorageNode source, LikelyTargets targets, List<Candidate> candidates) {
-    List<StorageNode> holders = block.selectNodes(replica -> !replica.node.equals(source));
-    double success = targets.estimateSuccess(block.blockId, holders);
+
+    List<Replica> replicas =
+        new ArrayList<>(
+            block.queryWholeBlock(() -> block.selectReplicas(each -> !each.node.equals(source))));
+    List<StorageNode> others = replicas.stream().map(replica -> replica.node).toList();
+    double success =
+        block.isInternalBlock()
+            ? targets.estimateSuccess(block, others, placement.getGroupSpread())
+            : targets.estimateSuccess(block.blockId, others);
     if (success == 0) {
       return false;
     }
     // The balancer copies from the first holder, unless one shares the target's rack.
-    holders.addFirst(source);
+    replicas.addFirst(Objects.requireNonNull(block.findReplica(source)));
     long rank = DeletionPolicy.computeRank(block.blockId, source.getKey());
-    BlockProto message =
-        BlockProto.newBuilder()
-            .setBlockId(block.blockId)
-            .setGenStamp(block.generationStamp)
-            .setNumBytes(block.length)
-            .build();
-    candidates.add(new Candidate(message, holders, rank, success / (1 + offerCounts.get(rank))));
+    candidates.add(
+        new Candidate(
+            block.queryWholeBlock(() -> encodeBlock(replicas)),
+            block.length,
+            rank,
+            success / (1 + offerCounts.get(rank))));
     return true;
   }
 
   /** The storage IDs are empty, because the index does not record a replica's disk. */
-  private static BlockWithLocationsProto encodeCandidate(Candidate candidate) {
-    var message = BlockWithLocationsProto.newBuilder().setBlock(candidate.block());
-    for (StorageNode node : candidate.holders()) {
+  private BlockWithLocationsProto.Builder encodeBlock(List<Replica> replicas) {
+    var message = BlockWithLocationsProto.newBuilder();
+    message
+        .getBlockBuilder()
+        .setBlockId(
+            block.isGroup() ? InternalIds.composeInternalId(block.blockId, 0) : block.blockId)
+        .setGenStamp(block.generationStamp)
+        .setNumBytes(block.length);
+    for (Replica replica : replicas) {
       message
-          .addDatanodeUuids(node.getLocation().info().getId().getDatanodeUuid())
+          .addDatanodeUuids(replica.node.getLocation().info().getId().getDatanodeUuid())
           .addStorageUuids("")
-          .addStorageTypes(node.getUsage().getMainStorageType());
+          .addStorageTypes(replica.node.getUsage().getMainStorageType());
     }
-    return message.build();
+    if (block.isGroup()) {
+      message
+          .setIndices(ByteString.copyFrom(GroupIndexes.encodeIndexes(replicas)))
+          .setDataBlockNum(block.getLayout().dataUnits())
+          .setCellSize(block.getLayout().cellSize());
+    }
+    return message;
   }
 }

@@ -1,6 +1,7 @@
 package io.qjfs.blocks.format;
 
 import io.qjfs.common.StripeLayout;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** The indexes of the internal blocks that a group of a given length has. */
@@ -23,6 +24,15 @@ public final class GroupIndexes {
 
   public static boolean contains(int mask, int index) {
     return (mask >>> index & 1) != 0;
+  }
+
+  /** Returns the indexes of {@code replicas} as Hadoop's messages have them. */
+  public static byte[] encodeIndexes(List<Replica> replicas) {
+    byte[] indexes = new byte[replicas.size()];
+    for (int i = 0; i < indexes.length; i++) {
+      indexes[i] = (byte) replicas.get(i).index;
+    }
+    return indexes;
   }
 
   /** Returns the indexes of {@code mask} in ascending order. */

@@ -3,7 +3,8 @@ package io.qjfs.blocks.health;
 /**
  * Counters for status pages, metrics and {@code getFsStats}. A count of unhealthy blocks is 0 only
  * if that is exact. Otherwise it is the positive result of the last index scan, or {@link
- * #UNKNOWN_COUNT}.
+ * #UNKNOWN_COUNT}. A block group counts as one block, which is missing if too few of its internal
+ * blocks are left to read it, and under-replicated if it lacks any.
  *
  * @param replicaCount replicas on live nodes
  * @param missingBlockCount complete blocks without a valid live replica

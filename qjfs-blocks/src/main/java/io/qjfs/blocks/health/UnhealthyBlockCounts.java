@@ -13,9 +13,34 @@ import java.util.function.Predicate;
  * of a pass run on the maintenance thread, and the others on any thread.
  */
 public final class UnhealthyBlockCounts {
-  /** See {@link BlockStatistics} for the meaning of the values. */
+  /**
+   * See {@link BlockStatistics} for the meaning of the values, which include the {@code groups}.
+   */
   public record Snapshot(
-      long missingCount, long underReplicatedCount, long corruptCount, boolean isExact) {}
+      long missingCount,
+      long underReplicatedCount,
+      long corruptCount,
+      boolean isExact,
+      Share groups) {
+    public Snapshot(
+        long missingCount, long underReplicatedCount, long corruptCount, boolean isExact) {
+      this(missingCount, underReplicatedCount, corruptCount, isExact, new Share(0, 0, 0));
+    }
+
+    public Share getReplicatedShare() {
+      return new Share(
+          subtractCount(missingCount, groups.missingCount),
+          subtractCount(underReplicatedCount, groups.underReplicatedCount),
+          subtractCount(corruptCount, groups.corruptCount));
+    }
+
+    private static long subtractCount(long totalCount, long groupCount) {
+      return totalCount == UNKNOWN_COUNT ? UNKNOWN_COUNT : totalCount - groupCount;
+    }
+  }
+
+  /** The part of a {@link Snapshot} that concerns either block groups or replicated blocks. */
+  public record Share(long missingCount, long underReplicatedCount, long corruptCount) {}
 
   /** Counts of complete blocks. Not thread-safe. */
   public static final class Tally {
@@ -32,6 +57,25 @@ public final class UnhealthyBlockCounts {
       unreachableCount += liveCount >= minCount && responsiveCount < minCount ? blockCount : 0;
     }
 
+    private void addFlags(int flags) {
+      missingCount += Integer.bitCount(flags & MISSING);
+      underReplicatedCount += Integer.bitCount(flags & UNDER_REPLICATED);
+      corruptCount += Integer.bitCount(flags & CORRUPT);
+    }
+
+    private void addTally(Tally other) {
+      missingCount += other.missingCount;
+      underReplicatedCount += other.underReplicatedCount;
+      unreachableCount += other.unreachableCount;
+    }
+
+    private Share toShare(int hiddenFlags) {
+      return new Share(
+          (hiddenFlags & MISSING) == 0 ? missingCount : UNKNOWN_COUNT,
+          (hiddenFlags & UNDER_REPLICATED) == 0 ? underReplicatedCount : UNKNOWN_COUNT,
+          (hiddenFlags & CORRUPT) == 0 ? corruptCount : UNKNOWN_COUNT);
+    }
+
     private int getFlags() {
       return (missingCount > 0 ? MISSING : 0)
           | (underReplicatedCount > 0 ? UNDER_REPLICATED : 0)
@@ -40,7 +84,8 @@ public final class UnhealthyBlockCounts {
   }
 
   /** The counts of a pass, and the registry's counters at its start. */
-  private record Pass(Tally tally, long declaredDeadCount, long declaredStaleCount) {}
+  private record Pass(
+      Tally tally, Tally groupTally, long declaredDeadCount, long declaredStaleCount) {}
 
   // Each of the first three flags means that some block has been in that condition.
   private static final int MISSING = 1;
@@ -56,7 +101,7 @@ public final class UnhealthyBlockCounts {
   /** The changes since the last finished pass began, and above them since the running one began. */
   private final AtomicInteger changeFlags = new AtomicInteger(ALL_FLAGS);
 
-  private volatile Pass finishedPass = new Pass(new Tally(), 0, 0);
+  private volatile Pass finishedPass = new Pass(new Tally(), new Tally(), 0, 0);
   private Pass runningPass = finishedPass;
 
   public UnhealthyBlockCounts(
@@ -115,7 +160,11 @@ public final class UnhealthyBlockCounts {
   public void beginPass() {
     changeFlags.updateAndGet(flags -> flags & ALL_FLAGS);
     runningPass =
-        new Pass(new Tally(), registry.getDeclaredDeadCount(), registry.getDeclaredStaleCount());
+        new Pass(
+            new Tally(),
+            new Tally(),
+            registry.getDeclaredDeadCount(),
+            registry.getDeclaredStaleCount());
   }
 
   /** Call it, on any thread, before the running pass removes omitted replicas of a block. */
@@ -124,7 +173,7 @@ public final class UnhealthyBlockCounts {
   }
 
   public void countBlock(BlockRecord block) {
-    countFlags(classifyBlock(block));
+    countFlags(block, classifyBlock(block));
     int minCount = block.getMinUnitCount();
     if (block.countUnits(block::isReadable) >= minCount
         && block.countUnits(each -> block.isReadable(each) && each.node.isResponsive())
@@ -133,23 +182,22 @@ public final class UnhealthyBlockCounts {
     }
   }
 
-  public void addTally(Tally tally) {
-    setBits(tally.getFlags() & getZeroCountFlags(finishedPass));
-    runningPass.tally.missingCount += tally.missingCount;
-    runningPass.tally.underReplicatedCount += tally.underReplicatedCount;
-    runningPass.tally.unreachableCount += tally.unreachableCount;
+  public void addTallies(Tally blocks, Tally groups) {
+    setBits((blocks.getFlags() | groups.getFlags()) & getZeroCountFlags(finishedPass));
+    runningPass.tally.addTally(blocks);
+    runningPass.tally.addTally(groups);
+    runningPass.groupTally.addTally(groups);
   }
 
   /** Call it once per pass for each block with a journaled deletion, whose row may look healthy. */
   public void countBlockWithDeletion(BlockRecord block) {
-    countFlags(dependsOnDeletedReplica.test(block) ? UNDER_REPLICATED : 0);
+    countFlags(block, dependsOnDeletedReplica.test(block) ? UNDER_REPLICATED : 0);
   }
 
-  private void countFlags(int flags) {
+  private void countFlags(BlockRecord block, int flags) {
     setBits(flags & getZeroCountFlags(finishedPass));
-    runningPass.tally.missingCount += Integer.bitCount(flags & MISSING);
-    runningPass.tally.underReplicatedCount += Integer.bitCount(flags & UNDER_REPLICATED);
-    runningPass.tally.corruptCount += Integer.bitCount(flags & CORRUPT);
+    runningPass.tally.addFlags(flags);
+    runningPass.groupTally.addFlags(block.isGroup() ? flags : 0);
   }
 
   /** Returns whether the pass has counted a block. */
@@ -174,11 +222,13 @@ public final class UnhealthyBlockCounts {
     // A pass that began before the last death may have counted a fraction of the blocks.
     int hiddenFlags = unknownFlags | (predatesDeath ? MISSING | UNDER_REPLICATED : 0);
     Tally tally = pass.tally;
+    Share total = tally.toShare(hiddenFlags);
     return new Snapshot(
-        (hiddenFlags & MISSING) == 0 ? tally.missingCount : UNKNOWN_COUNT,
-        (hiddenFlags & UNDER_REPLICATED) == 0 ? tally.underReplicatedCount : UNKNOWN_COUNT,
-        (hiddenFlags & CORRUPT) == 0 ? tally.corruptCount : UNKNOWN_COUNT,
-        tally.getFlags() != 0 ? flags == 0 : unknownFlags == 0);
+        total.missingCount,
+        total.underReplicatedCount,
+        total.corruptCount,
+        tally.getFlags() != 0 ? flags == 0 : unknownFlags == 0,
+        pass.groupTally.toShare(hiddenFlags));
   }
 
   private static int getZeroCountFlags(Pass pass) {

@@ -45,8 +45,24 @@ public final class GroupSpread {
     }
 
     /** A node that has registered later is a domain of its own. */
-    int getDomain(int nodeIndex) {
+    private int getDomain(int nodeIndex) {
       return nodeIndex < domainsByNodeIndex.length ? domainsByNodeIndex[nodeIndex] : nodeIndex;
+    }
+
+    int countNeighbors(List<StorageNode> nodes, StorageNode node) {
+      int domain = getDomain(node.getIndex());
+      int count = 0;
+      for (int i = 0; i < nodes.size(); i++) {
+        count += getDomain(nodes.get(i).getIndex()) == domain ? 1 : 0;
+      }
+      return count;
+    }
+
+    private boolean allowsMove(
+        StripeLayout layout, List<StorageNode> others, StorageNode source, StorageNode target) {
+      return evenLimits[others.size() + 1] > layout.parityUnits()
+          || countNeighbors(others, target) < layout.parityUnits()
+          || countNeighbors(others, source) >= layout.parityUnits();
     }
 
     /** Returns the number of {@code domains} above {@code limit} in each, if it can be kept. */
@@ -107,7 +123,18 @@ public final class GroupSpread {
     return excessCount;
   }
 
-  /** The same for some replicas of a whole {@code group}. */
+  /**
+   * Returns whether moving an internal block from {@code source} to {@code target} adds no excess.
+   *
+   * @param others the holders of the group's other internal blocks
+   */
+  public boolean allowsMove(
+      StripeLayout layout, List<StorageNode> others, StorageNode source, StorageNode target) {
+    return zones.allowsMove(layout, others, source, target)
+        && racks.allowsMove(layout, others, source, target);
+  }
+
+  /** Like the other {@code countExcess}, for some replicas of a whole {@code group}. */
   public int countExcess(BlockRecord group, List<Replica> replicas) {
     return countExcess(
         group.getLayout(),

@@ -131,18 +131,11 @@ final class GroupTargetSelection {
     if (rack == null) {
       return null;
     }
-    if (countChosen(spread.zones, node) >= limits.zoneLimit()) {
+    if (spread.zones.countNeighbors(chosen, node) >= limits.zoneLimit()) {
       return rack.zoneRange();
     }
-    return countChosen(spread.racks, node) >= limits.rackLimit() ? rack.rackRange() : null;
-  }
-
-  private int countChosen(GroupSpread.Level level, StorageNode node) {
-    int domain = level.getDomain(node.getIndex());
-    int count = 0;
-    for (int i = 0; i < chosen.size(); i++) {
-      count += level.getDomain(chosen.get(i).getIndex()) == domain ? 1 : 0;
-    }
-    return count;
+    return spread.racks.countNeighbors(chosen, node) >= limits.rackLimit()
+        ? rack.rackRange()
+        : null;
   }
 }

@@ -111,7 +111,11 @@ public final class ReplicaPlacement {
    * any other internal block of its group.
    */
   public boolean hasSpareNode(BlockRecord block) {
-    List<StorageNode> holders = block.queryWholeBlock(() -> block.selectNodes(Replica::isPresent));
+    return hasNodeBesides(block.queryWholeBlock(() -> block.selectNodes(Replica::isPresent)));
+  }
+
+  /** Returns whether a live node with a usable storage type is not among {@code holders}. */
+  public boolean hasNodeBesides(List<StorageNode> holders) {
     return getPools().topology.nodes.stream()
         .anyMatch(node -> node.getUsage().hasUsableStorage() && !holders.contains(node));
   }

@@ -72,7 +72,12 @@ final class GroupRecoveryAttempt extends AbstractAttempt {
       return null;
     }
     if (length == NO_LENGTH && isForced && selectHolders(this::mayAnswer).isEmpty()) {
-      length = isTruncation(group) ? group.length : computeSafeLength(layout, lengths, 0);
+      if (isTruncation(group)) {
+        // The group is missing.
+        return new RecoveryDecision(
+            group.blockId, recoveryId, Action.CLOSE, group.length, new long[0]);
+      }
+      length = computeSafeLength(layout, lengths, 0);
     }
     return length == NO_LENGTH ? retryTimedOutCommands(group) : createDecision(group, length);
   }

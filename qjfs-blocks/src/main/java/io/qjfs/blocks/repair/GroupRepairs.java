@@ -202,7 +202,17 @@ final class GroupRepairs {
             holders.size());
   }
 
-  /** Draws a node without any internal block of the group. */
+  /**
+   * Returns the nodes that take no further internal block. One with only an excess or invalid
+   * replica does, because that replica may stay until the group is repaired.
+   */
+  List<StorageNode> selectOccupiedNodes(BlockRecord group) {
+    Map<Integer, StorageNode> nodes = new TreeMap<>();
+    selectSources(group).forEach(source -> nodes.put(source.index, source.node));
+    selectFinalHolders(group).forEach(holder -> nodes.put(holder.index(), holder.node()));
+    return List.copyOf(nodes.values());
+  }
+
   private @Nullable StorageNode drawTarget(
       BlockRecord group,
       int index,
@@ -214,12 +224,13 @@ final class GroupRepairs {
             .filter(holder -> holder.index() != index)
             .map(Target::node)
             .toList();
-    List<StorageNode> usedNodes = group.selectNodes(_ -> true);
+    List<StorageNode> usedNodes = selectOccupiedNodes(group);
     group.selectInternalBlock(index);
     Predicate<StorageNode> isUsable =
         filter.and(
             node ->
                 !usedNodes.contains(node)
+                    && group.findReplica(node) == null
                     && !exclusions.isExcluded(Reason.DELETION, group, node)
                     && !exclusions.isExcluded(Reason.CORRUPT, group, node));
     // If a recent deletion was sent twice, the second command would delete the new replica.

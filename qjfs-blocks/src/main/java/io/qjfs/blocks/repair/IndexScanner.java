@@ -262,7 +262,7 @@ public final class IndexScanner {
       if (!isCounting) {
         continue;
       }
-      counts.addTally(worker.tally);
+      counts.addTallies(worker.tally, worker.groupTally);
       needsAnotherPass |= worker.hasSkippedRepair && activeEpoch.get() != null;
       needsAnotherPass |= !worker.excessIds.isEmpty();
       if (worker.hasUnderReplicatedBlock) {

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.qjfs.blocks.config.BlockPool;
 import io.qjfs.blocks.format.BlockRecord;
+import io.qjfs.blocks.format.GroupIndexes;
 import io.qjfs.blocks.format.Replica;
 import io.qjfs.blocks.node.StorageNode;
 import io.qjfs.blocks.wire.InternalIds;
@@ -89,10 +90,7 @@ public final class NodeCommands {
    * second source with one index would make it decode wrong bytes.
    */
   void addReconstruction(BlockRecord group, List<Replica> sources, List<StorageNode> targets) {
-    byte[] indexes = new byte[sources.size()];
-    for (int i = 0; i < indexes.length; i++) {
-      indexes[i] = (byte) sources.get(i).index;
-    }
+
     reconstructions
         .addBlockECReconstructioninfoBuilder()
         .setBlock(
@@ -102,7 +100,7 @@ public final class NodeCommands {
                 .setGenerationStamp(group.generationStamp)
                 .setNumBytes(group.length))
         .setSourceDnInfos(encodeNodes(sources.stream().map(source -> source.node).toList()))
-        .setLiveBlockIndices(ByteString.copyFrom(indexes))
+        .setLiveBlockIndices(ByteString.copyFrom(GroupIndexes.encodeIndexes(sources)))
         .setTargetDnInfos(encodeNodes(targets))
         .setTargetStorageUuids(encodeStorageIds(targets))
         .setTargetStorageTypes(encodeStorageTypes(targets, group.getReplicaLength(0)))

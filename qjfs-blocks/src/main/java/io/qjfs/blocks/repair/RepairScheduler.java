@@ -168,7 +168,7 @@ public final class RepairScheduler {
       }
     }
     group.selectWholeBlock();
-    if (!placement.hasSpareNode(group)) {
+    if (!placement.hasNodeBesides(groupRepairs.selectOccupiedNodes(group))) {
       return needsDeletion;
     }
     int lostMask = GroupRepairs.findLostIndexes(group);

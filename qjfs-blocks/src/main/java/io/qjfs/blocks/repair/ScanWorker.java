@@ -80,6 +80,7 @@ final class ScanWorker {
   final LongArrayList excessIds = new LongArrayList();
 
   final UnhealthyBlockCounts.Tally tally = new UnhealthyBlockCounts.Tally();
+  final UnhealthyBlockCounts.Tally groupTally = new UnhealthyBlockCounts.Tally();
 
   /** Whether a block that needs a command was not selected. */
   boolean hasSkippedRepair;
@@ -262,7 +263,8 @@ final class ScanWorker {
       uncountedIds.addLong(current.blockId);
       return;
     }
-    tally.addBlocks(1, replication, minCount, presentCount, getCount(sum, RESPONSIVE));
+    (current.isCompactGroup() ? groupTally : tally)
+        .addBlocks(1, replication, minCount, presentCount, getCount(sum, RESPONSIVE));
     hasUnderReplicatedBlock |= inServiceCount < replication;
     boolean mayNeedCopy =
         current.isCompactGroup()
