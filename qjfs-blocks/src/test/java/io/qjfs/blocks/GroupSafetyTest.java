@@ -197,6 +197,8 @@ class GroupSafetyTest {
 
     @Override
     void checkConvergence() {
+      // The faults leave nodes nearly full, but each must have room for an internal block.
+      nodes.forEach(node -> node.storage.remainingBytes += 16 * MIB);
       runWithoutFaults(120, false);
       if (!journal.records.isEmpty()
           || listLiveGroups().stream().anyMatch(this::hasExcessReplica)) {
@@ -215,7 +217,12 @@ class GroupSafetyTest {
         locations.forEach(
             (index, uuid) -> assertThat(findHolders(group.getInternalId(index))).contains(uuid));
         assertThat(group.countSurvivors(storages, node -> node.uuid))
-            .as("internal blocks of %s without any one node", group)
+            .as(
+                "internal blocks of %s without any one node: %s",
+                group,
+                group.listIndexes().stream()
+                    .map(index -> findHolders(group.getInternalId(index)))
+                    .toList())
             .isGreaterThanOrEqualTo(group.listIndexes().size() - 1);
       }
     }

@@ -59,9 +59,8 @@ final class GroupTargetSelection {
 
   /** Returns a node with which the group survives the loss of a rack, if the topology allows. */
   @Nullable StorageNode drawSpreadNode(Predicate<StorageNode> filter) {
-    int unitCount = Math.min(chosen.size() + 1, StripeLayout.MAX_TOTAL_UNITS);
-    int evenZoneLimit = spread.zones.getEvenLimit(unitCount);
-    int evenRackLimit = spread.racks.getEvenLimit(unitCount);
+    int evenZoneLimit = getEvenLimit(spread.zones);
+    int evenRackLimit = getEvenLimit(spread.racks);
     int safeZoneLimit = getSafeLimit(spread.zones);
     int safeRackLimit = getSafeLimit(spread.racks);
     return drawFirst(
@@ -71,6 +70,19 @@ final class GroupTargetSelection {
         new Limits(safeZoneLimit, safeRackLimit, Suitability.PREFERRED),
         new Limits(safeZoneLimit, safeRackLimit, Suitability.OVERCOMMITTED),
         new Limits(Integer.MAX_VALUE, safeRackLimit, Suitability.OVERCOMMITTED));
+  }
+
+  /** Like {@link #drawSpreadNode}, but also accepts a nearly full node. */
+  @Nullable StorageNode drawMoveTarget(Predicate<StorageNode> filter) {
+    int zoneLimit = getSafeLimit(spread.zones);
+    int rackLimit = getSafeLimit(spread.racks);
+    return drawFirst(
+        filter,
+        new Limits(
+            getEvenLimit(spread.zones), getEvenLimit(spread.racks), Suitability.OVERCOMMITTED),
+        new Limits(zoneLimit, rackLimit, Suitability.OVERCOMMITTED),
+        new Limits(zoneLimit, rackLimit, Suitability.LAST_RESORT),
+        new Limits(Integer.MAX_VALUE, rackLimit, Suitability.LAST_RESORT));
   }
 
   /** Returns null only if no node within {@code worstSuitability} passes {@code filter}. */
@@ -90,6 +102,10 @@ final class GroupTargetSelection {
       }
     }
     return node;
+  }
+
+  private int getEvenLimit(GroupSpread.Level level) {
+    return level.getEvenLimit(Math.min(chosen.size() + 1, StripeLayout.MAX_TOTAL_UNITS));
   }
 
   private int getSafeLimit(GroupSpread.Level level) {

@@ -242,7 +242,7 @@ public final class ReplicaPlacement {
               getPools(), randomSource.get(), block.getLayout(), holders, type, block.length);
       StorageNode node =
           requiresSpread
-              ? selection.drawSpreadNode(isUsable)
+              ? selection.drawMoveTarget(isUsable)
               : selection.drawAnyNode(isUsable, Suitability.LAST_RESORT);
       if (node != null) {
         return node;

@@ -1,5 +1,6 @@
 package io.qjfs.storagesim;
 
+import io.qjfs.common.StripeLayout;
 import io.qjfs.protocol.client.ClientConnection;
 import io.qjfs.protocol.client.ClientId;
 import io.qjfs.protocol.client.RpcClient;
@@ -7,14 +8,18 @@ import io.qjfs.protocol.wire.Protocols;
 import io.qjfs.storagesim.site.NodeTopology;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.BlockCommandProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.CommitBlockSynchronizationRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeCommandProto;
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.ReceivedDeletedBlockInfoProto.BlockStatus;
+import org.apache.hadoop.hdfs.protocol.proto.ErasureCodingProtos.BlockECReconstructionInfoProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.BlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfosProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ErasureCodingPolicyProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.NNHAStatusHeartbeatProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.RecoveringBlockProto;
 import org.jspecify.annotations.Nullable;
@@ -221,6 +226,11 @@ final class SimulatedNode {
       context.ignoredCommandCount.increment();
     } else if (command.hasBlkCmd()) {
       queueBlockCommands(command.getBlkCmd());
+    } else if (command.hasBlkECReconstructionCmd()) {
+      for (BlockECReconstructionInfoProto group :
+          command.getBlkECReconstructionCmd().getBlockECReconstructioninfoList()) {
+        queueCopy(() -> reconstructBlocks(group), group.getBlock().getNumBytes());
+      }
     } else if (command.hasRecoveryCmd()) {
       for (RecoveringBlockProto block : command.getRecoveryCmd().getBlocksList()) {
         commands.addCommand(() -> recoverBlock(block));
@@ -237,17 +247,18 @@ final class SimulatedNode {
         case INVALIDATE -> commands.addCommand(() -> deleteReplica(block));
         case TRANSFER -> {
           DatanodeInfosProto targets = command.getTargets(position);
-          Runnable transfer = () -> transferReplica(block, targets);
-          if (copyBytesPerSecond == NodeConditions.UNLIMITED) {
-            commands.addCommand(transfer);
-          } else {
-            copies.addCommand(
-                transfer,
-                1 + (long) (1e9 * (double) block.getNumBytes() / (double) copyBytesPerSecond));
-          }
+          queueCopy(() -> transferReplica(block, targets), block.getNumBytes());
         }
         case SHUTDOWN -> {} // A stock DataNode does not implement it either.
       }
+    }
+  }
+
+  private void queueCopy(Runnable copy, long sizeBytes) {
+    if (copyBytesPerSecond == NodeConditions.UNLIMITED) {
+      commands.addCommand(copy);
+    } else {
+      copies.addCommand(copy, 1 + (long) (1e9 * (double) sizeBytes / (double) copyBytesPerSecond));
     }
   }
 
@@ -295,13 +306,50 @@ final class SimulatedNode {
     if (replica != null
         && replica.state() == ReplicaState.FINALIZED
         && replica.length() >= block.getNumBytes()) {
-      int[] targets =
-          targetInfos.getDatanodesList().stream()
-              .mapToInt(target -> NodeTopology.parseNodeIndex(target.getId().getDatanodeUuid()))
-              .toArray();
+      int[] targets = parseNodeIndexes(targetInfos);
       shard.getPeers().thenAccept(peers -> peers.transferReplica(replica, targets));
       context.transferredReplicaCount.add(targets.length);
     }
+  }
+
+  /**
+   * As a DataNode does, gives each target the next internal block with bytes that has no source. It
+   * does not ask the sources whether they have their blocks.
+   */
+  private void reconstructBlocks(BlockECReconstructionInfoProto command) {
+    ErasureCodingPolicyProto policy = command.getEcPolicy();
+    // The codec does not affect the lengths.
+    var layout =
+        new StripeLayout(
+            StripeLayout.Codec.RS,
+            policy.getSchema().getDataUnits(),
+            policy.getSchema().getParityUnits(),
+            policy.getCellSize());
+    ExtendedBlockProto group = command.getBlock();
+    var sourceIndexes = new BitSet();
+    command.getLiveBlockIndices().forEach(sourceIndexes::set);
+    if (sourceIndexes.cardinality() < layout.countDataBlocks(group.getNumBytes())) {
+      return;
+    }
+    int[] targets = parseNodeIndexes(command.getTargetDnInfos());
+    int targetCount = 0;
+    for (int i = 0; i < layout.getTotalUnits() && targetCount < targets.length; i++) {
+      long length = layout.getInternalBlockLength(group.getNumBytes(), i);
+      if (length > 0 && !sourceIndexes.get(i)) {
+        var replica =
+            new Replica(
+                group.getBlockId() + i, group.getGenerationStamp(), length, ReplicaState.FINALIZED);
+        int[] target = {targets[targetCount++]};
+        shard.getPeers().thenAccept(peers -> peers.transferReplica(replica, target));
+      }
+    }
+    context.transferredReplicaCount.add(targetCount);
+  }
+
+  private static int[] parseNodeIndexes(DatanodeInfosProto nodes) {
+    return nodes.getDatanodesList().stream()
+        .mapToInt(node -> NodeTopology.parseNodeIndex(node.getId().getDatanodeUuid()))
+        .toArray();
   }
 
   /** Returns the replica with the ID and the generation stamp of {@code block}. */

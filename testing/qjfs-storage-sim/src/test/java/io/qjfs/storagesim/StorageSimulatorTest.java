@@ -40,6 +40,12 @@ import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.DatanodeComm
 import org.apache.hadoop.hdfs.protocol.proto.DatanodeProtocolProtos.HeartbeatRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfosProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ECSchemaProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ErasureCodingPolicyProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageTypesProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageUuidsProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsServerProtos.NNHAStatusHeartbeatProto.State;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.junit.jupiter.api.AfterEach;
@@ -174,6 +180,52 @@ class StorageSimulatorTest {
 
     standby.addCommand(0, deletion);
     waitUntil(() -> !active.getReplicas(0).containsKey(NEW_BLOCK_ID));
+  }
+
+  @Test
+  void reconstructsTheInternalBlocksThatHaveBytesAndNoSource() throws Exception {
+    startSimulator();
+    long firstId = Long.MIN_VALUE + 16 * NEW_BLOCK_ID;
+    var command =
+        DatanodeCommandProto.newBuilder()
+            .setCmdType(DatanodeCommandProto.Type.BlockECReconstructionCommand);
+    DatanodeInfosProto.Builder targets = DatanodeInfosProto.newBuilder();
+    for (int nodeIndex : new int[] {2, 3}) {
+      targets.mergeFrom(
+          createBlockCommand(Action.TRANSFER, 1, 1, nodeIndex).getBlkCmd().getTargets(0));
+    }
+    command
+        .getBlkECReconstructionCmdBuilder()
+        .addBlockECReconstructioninfoBuilder()
+        .setBlock(
+            ExtendedBlockProto.newBuilder()
+                .setPoolId("")
+                .setBlockId(firstId)
+                .setGenerationStamp(1001)
+                .setNumBytes(1024 + 7))
+        .setSourceDnInfos(targets)
+        .setLiveBlockIndices(ByteString.copyFrom(new byte[] {4, 0}))
+        .setTargetDnInfos(targets)
+        .setTargetStorageUuids(StorageUuidsProto.getDefaultInstance())
+        .setTargetStorageTypes(StorageTypesProto.getDefaultInstance())
+        .setEcPolicy(
+            ErasureCodingPolicyProto.newBuilder()
+                .setId(64)
+                .setCellSize(1024)
+                .setSchema(
+                    ECSchemaProto.newBuilder()
+                        .setCodecName("rs")
+                        .setDataUnits(3)
+                        .setParityUnits(2)));
+    active.addCommand(0, command.build());
+    waitUntil(
+        () ->
+            active.getReplicas(2).containsKey(firstId + 1)
+                && active.getReplicas(3).containsKey(firstId + 3));
+    assertThat(active.getReplicas(2).get(firstId + 1))
+        .isEqualTo(new Replica(firstId + 1, 1001, 7, FINALIZED));
+    assertThat(active.getReplicas(3).get(firstId + 3))
+        .isEqualTo(new Replica(firstId + 3, 1001, 1024, FINALIZED));
   }
 
   @Test
